@@ -9,6 +9,13 @@ from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.request import Request
 from hearthnet.net.wire import Id, Record, Signature, encode
 
+RULES = 4
+"""The rules by which a request becomes a prompt, and an answer is graded. A host signs them with its answer.
+
+Transcripts never expire, so a release that changes those rules raises this. Its jurors then take no older
+transcript for evidence, and can't convict a host for an answer that was right when it was given.
+"""
+
 
 class Terms(Record):
     """What an attempt is about. The request names the model and the seed."""
@@ -25,7 +32,9 @@ class RunningTranscript:
     """The statement to sign, kept up at a constant cost for each token."""
 
     def __init__(self, network: bytes, terms: Terms, start: int) -> None:
-        self._state = sha256(digest(b"transcript", network, encode(terms), u64(start)))
+        self._state = sha256(
+            digest(b"transcript under rules", u64(RULES), network, encode(terms), u64(start))
+        )
 
     def extend(self, tokens: Iterable[Token]) -> int:
         """Returns the bytes that the tokens take up."""

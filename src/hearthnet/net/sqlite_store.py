@@ -14,15 +14,18 @@ import logging
 import sqlite3
 import threading
 from collections.abc import Callable
+from itertools import count
 from pathlib import Path
 
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sqlite_file import StoreError, checked, damage, is_damage, open_for_writing, with_checksum
-from hearthnet.net.store import Batch
+from hearthnet.net.store import Batch, apply_batch
 
 log = logging.getLogger(__name__)
 
 RETRY_SECONDS = 0.5
+# Keys begin with a word.
+_AFTER_ALL_KEYS = b"\xff"
 
 
 class SqliteStore:
@@ -35,9 +38,9 @@ class SqliteStore:
         self._committed = committed
         self._watchers: list[Callable[[], object]] = []
         self._changed = threading.Condition()
-        self._misread = False
+        self._misread = self._was_set_aside = False
         if fault := damage(path):
-            self._set_aside(fault)
+            self._give_up_file(fault)
         self._open()
 
     def get(self, key: bytes) -> bytes | None:
@@ -66,6 +69,24 @@ class SqliteStore:
             if durable:
                 self._waiting.append(durable)
             self._changed.notify()
+
+    def set_aside(self, batch: Batch) -> None:
+        """Only the first call leaves a file, since what a later one deletes came from peers in this run."""
+        rows = dict(self.scan(b"", _AFTER_ALL_KEYS, 2**62))
+        if self._was_set_aside or self._misread or self._damaged:
+            self.write(batch)
+            return
+        apply_batch(rows, batch)
+        self._was_set_aside = True
+        self.close()
+        self._reader.close()
+        name = self._move_file("aside")
+        log.warning("The ledger that this node held is set aside as %s.", name)
+        waiting = self._waiting
+        self._open()
+        self.write(rows)
+        for durable in waiting:
+            self.write({}, durable)
 
     def watch_loss(self, watcher: Callable[[], object]) -> None:
         self._watchers.append(watcher)
@@ -117,7 +138,7 @@ class SqliteStore:
             return
         self.close()
         self._reader.close()
-        self._set_aside(fault)
+        self._give_up_file(fault)
         self._open()
         self._tell_watchers()
 
@@ -126,10 +147,17 @@ class SqliteStore:
         for watcher in () if self._closing else self._watchers:
             watcher()
 
-    def _set_aside(self, fault: str) -> None:
+    def _move_file(self, label: str) -> str:
+        """To a name that no earlier file has, since that one may be the last copy of something."""
+        names = (f"{self._path}.{label}{f'-{number}' if number > 1 else ''}" for number in count(1))
+        name = next(name for name in names if not Path(name).exists())
         for suffix in ("-wal", "-shm", ""):
             if (file := Path(f"{self._path}{suffix}")).exists():
-                file.replace(f"{self._path}.damaged{suffix}")
+                file.replace(name + suffix)
+        return name
+
+    def _give_up_file(self, fault: str) -> None:
+        self._move_file("damaged")
         log.warning("%s is damaged (%s). Fetching its contents from the network again.", self._path, fault)
 
     def _write_forever(self) -> None:

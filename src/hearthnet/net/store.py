@@ -22,6 +22,9 @@ class Store(Protocol):
         A crash keeps some prefix of the batches. While the disk is full, `durable` waits.
         """
 
+    def set_aside(self, batch: Batch) -> None:
+        """Apply a batch that deletes what peers may not have. A store on disk keeps its old file too."""
+
     def watch_loss(self, watcher: Callable[[], object]) -> None:
         """Call `watcher` whenever reads have been wrong and writes lost. It must start over from the store.
 
@@ -46,6 +49,9 @@ class MemoryStore:
         apply_batch(self.items, batch)
         if durable:
             self._runtime.call_later(0, durable)
+
+    def set_aside(self, batch: Batch) -> None:
+        self.write(batch)
 
     def watch_loss(self, watcher: Callable[[], object]) -> None:
         """Memory isn't checked for damage."""

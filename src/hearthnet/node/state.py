@@ -1,14 +1,17 @@
 """Opening a node's `state` folder, with errors that name the remedy."""
 
+import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 
 from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.net.runtime import PeerError, Runtime
+from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.sqlite_file import StoreError, damage
 from hearthnet.net.sqlite_store import SqliteStore
 from hearthnet.net.store import Batch, Store
+from hearthnet.node import system
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import write_file
 from hearthnet.node.folder import Folder
@@ -30,6 +33,16 @@ def open_state(folder: Folder, runtime: Runtime) -> Iterator[Store]:
         raise SetupError(f"{folder.path}: {error}") from error
     finally:
         store.close()
+
+
+def has_bypassed(folder: Folder, checkpoint: bytes) -> bool:
+    """Whether a stopped relay's store is of another chain than `checkpoint`."""
+
+    async def look() -> bool:
+        with open_state(folder, SocketRuntime(asyncio.get_running_loop())) as store:
+            return checkpoints.bypasses(folder.genesis, store, checkpoint)
+
+    return folder.store_path.exists() and system.run(look())
 
 
 def check_state(folder: Folder) -> str:

@@ -288,6 +288,9 @@ class LedgerProcess:
         self._checkpoint = batch.get(disk.CHECKPOINT, self._checkpoint)
         self._store.write(batch, partial(self._confirm, self._pipe) if confirm else None)
 
+    def _on_set_aside(self, batch: Batch) -> None:
+        self._store.set_aside(batch)
+
     def _confirm(self, pipe: Pipe | None) -> None:
         if pipe is self._pipe:
             self._call("durable")

@@ -160,13 +160,14 @@ class Worker:
                     return [(key, value) for key, value in call[1]]
 
     def write(self, batch: Batch, durable: Callable[[], object] | None = None) -> None:
-        for key, value in batch.items():
-            self._remember(key, value)
-            if self._journals and key.startswith(_JOURNAL_PREFIXES):
-                self._journals.write({key: value})
+        self._note(batch)
         if durable:
             self._unsynced.append(durable)
         self._pipe.put("write", batch, durable is not None)
+
+    def set_aside(self, batch: Batch) -> None:
+        self._note(batch)
+        self._pipe.put("set_aside", batch)
 
     def watch_loss(self, watcher: Callable[[], object]) -> None:
         """The forwarder starts another process then."""
@@ -201,6 +202,12 @@ class Worker:
             self._pipe.put("verdicts", ticket, encode(page))
 
         self._replica.verdicts(after, done)
+
+    def _note(self, batch: Batch) -> None:
+        for key, value in batch.items():
+            self._remember(key, value)
+            if self._journals and key.startswith(_JOURNAL_PREFIXES):
+                self._journals.write({key: value})
 
     def _remember(self, key: bytes, value: bytes | None) -> None:
         if len(value or b"") <= LARGEST_RECENT_BYTES:

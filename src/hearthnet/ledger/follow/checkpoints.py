@@ -69,19 +69,28 @@ def load(genesis: Genesis, store: Store) -> tuple[Head, Roster]:
 def trust(genesis: Genesis, store: Store, data: bytes) -> None:
     """Make `data` the store's checkpoint. Call this before building the ledger.
 
-    A store that doesn't provably contain it may be of another chain, however high, and is erased.
+    A store that is only behind it is kept, since it may be the last copy, and is checked on its way up.
     """
     disk.claim(store, genesis.network())
     if data == store.get(disk.CHECKPOINT):
         return
-    head, roster = read(genesis, data)
+    head = read(genesis, data)[0]
     # In format 1 a node kept the checkpoint that it had joined with, and the store's is the newer.
     if isinstance(_FORMATS.decode(data), _Saved) and head.height <= load(genesis, store)[0].height:
         return
     # Guard: test_a_fresh_checkpoint_beats_a_higher_chain_that_lacks_it
-    if not contains(genesis, Archive(store), head, committee_of(BLS, genesis, roster).digest):
+    if bypasses(genesis, store, data):
         disk.erase(store)
     store.write({disk.CHECKPOINT: data})
+
+
+def bypasses(genesis: Genesis, store: Store, data: bytes) -> bool:
+    """Whether a relay's blocks have come as far as this checkpoint without passing through it."""
+    head, roster = read(genesis, data)
+    archive = Archive(store)
+    newest = archive.manifests[-1].head.height if archive.manifests else 0
+    reached = newest >= head.height or archive.head(head.height) is not None
+    return reached and not contains(genesis, archive, head, committee_of(BLS, genesis, roster).digest)
 
 
 def contains(genesis: Genesis, archive: Archive, head: Head, committee: bytes) -> bool:

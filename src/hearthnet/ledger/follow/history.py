@@ -5,7 +5,9 @@ of them, so the gap is filled backwards from its end, a page at a time, from any
 
 Invariants:
 1. A verdict is served only if it came under a certified head, or has been chained to one that did.
-2. Verdicts 1 to `_complete` are all stored, and chained.
+2. Verdicts 1 to `_complete` are all stored, and chained to the roster that the node has now.
+3. The stored verdicts 1 to `_linked` form one chain, which may be that of a branch the node has left.
+4. Only a node with a lease says that there are no more.
 """
 
 from collections.abc import Callable, Sequence
@@ -24,6 +26,8 @@ from hearthnet.net.wire import Codec, encode
 READER_SECONDS = 10.0
 # Local HTTP requests that wait for a gap to be filled. More are told to come back later.
 MAX_READERS = 64
+# How often a reader at the end of the list looks for a lease.
+_LEASE_POLL_SECONDS = 0.25
 
 Reader = Callable[[list[Verdict] | None], object]
 _ENTRY: Codec[tuple[bytes, Verdict]] = Codec(tuple[bytes, Verdict])
@@ -32,12 +36,18 @@ _ENTRY: Codec[tuple[bytes, Verdict]] = Codec(tuple[bytes, Verdict])
 
 class History:
     def __init__(
-        self, runtime: Runtime, store: Store, roster: Roster, ask: Callable[[WantVerdicts], object]
+        self,
+        runtime: Runtime,
+        store: Store,
+        roster: Roster,
+        ask: Callable[[WantVerdicts], object],
+        leased: Callable[[], bool],
     ) -> None:
         self._runtime = runtime
         self._store = store
         self._roster = roster
         self._ask = ask
+        self._leased = leased
         self._insist = False
         self._readers: dict[object, tuple[int, Reader]] = {}
         self._retry = Alarm(runtime, self._fill)
@@ -45,13 +55,13 @@ class History:
 
     def reload(self) -> None:
         """Assume nothing but what the store holds."""
-        self._complete = int.from_bytes(self._store.get(disk.VERDICTS_COMPLETE) or b"", "big")
-        self._cursor: tuple[int, bytes] | None = None
-        """While a gap is being filled: the newest verdict wanted, and the chain after it."""
-        self._top = 0
+        self._linked = int.from_bytes(self._store.get(disk.VERDICTS_COMPLETE) or b"", "big")
         self.on_leap()
 
     def on_leap(self) -> None:
+        self._complete = self._top = 0
+        self._cursor: tuple[int, bytes] | None = None
+        """While a gap is being filled: the newest verdict wanted, and the chain after it."""
         self._new_after = self._roster.verdict_count
         """Later verdicts are stored as their blocks arrive. Earlier ones may be left from another run."""
 
@@ -59,12 +69,14 @@ class History:
         """Store consecutive committed verdicts, which follow `chain`."""
         batch: dict[bytes, bytes | None] = {}
         for verdict in verdicts:
-            batch[disk.VERDICTS.key(verdict.seq)] = encode((chain, verdict))
+            key, entry = disk.VERDICTS.key(verdict.seq), encode((chain, verdict))
+            if verdict.seq <= self._linked and self._store.get(key) != entry:
+                self._linked = verdict.seq - 1
+            batch[key] = entry
             chain = extend_verdict_chain(chain, verdict)
         if verdicts[0].seq <= self._complete + 1 <= verdicts[-1].seq:
             self._complete = verdicts[-1].seq
-            batch[disk.VERDICTS_COMPLETE] = u64(self._complete)
-        self._store.write(batch)
+        self._save(batch)
 
     def keep_complete(self) -> None:
         """Fill any gap, however long that takes."""
@@ -72,10 +84,8 @@ class History:
         self._fill()
 
     def read(self, after: int, done: Reader) -> None:
-        if after >= self._roster.verdict_count:
-            self._runtime.call_later(0, partial(done, []))
-        elif page := self._page(after, self._roster.verdict_count):
-            self._runtime.call_later(0, partial(done, list(page.verdicts)))
+        if (page := self._answer(after)) is not None:
+            self._runtime.call_later(0, partial(done, page))
         elif len(self._readers) >= MAX_READERS:
             self._runtime.call_later(0, partial(done, None))
         else:
@@ -86,7 +96,7 @@ class History:
                 self._fill()
 
     def serve(self, want: WantVerdicts) -> Verdicts | None:
-        page = self._page(want.after, want.last)
+        page = self._page(want.after, min(want.last, self._roster.verdict_count))
         return page if page and page.verdicts[-1].seq == want.last else None
 
     def on_verdicts(self, page: Verdicts) -> None:
@@ -100,6 +110,16 @@ class History:
         self.record(page.chain, page.verdicts)
         self._cursor = (page.verdicts[0].seq - 1, page.chain)
         self._fill()
+
+    def _save(self, batch: dict[bytes, bytes | None]) -> None:
+        self._linked = max(self._linked, self._complete)
+        self._store.write(batch | {disk.VERDICTS_COMPLETE: u64(self._linked)})
+
+    def _answer(self, after: int) -> list[Verdict] | None:
+        # The lease comes first, since asking for it may apply new heads.
+        at_end = self._leased() and after >= self._roster.verdict_count
+        page = None if at_end else self._page(after, self._roster.verdict_count)
+        return [] if at_end else list(page.verdicts) if page else None
 
     def _page(self, after: int, last: int) -> Verdicts | None:
         """The stored verdicts from `after` + 1, up to the first gap."""
@@ -116,7 +136,8 @@ class History:
             self._top = self._roster.verdict_count
         seq, chain = self._cursor or (self._top, self._roster.verdict_chain)
         while seq > self._complete and (before := self._chain_before(seq, chain)) is not None:
-            seq, chain = seq - 1, before
+            # One linked verdict on the roster's chain vouches for all before it.
+            seq, chain = (0 if seq <= self._linked else seq - 1), before
         if seq > self._complete:
             self._cursor = (seq, chain)
             if self._insist or self._readers:
@@ -127,13 +148,16 @@ class History:
         self._retry.cancel()
         if self._top > self._complete:
             self._complete = self._top
-            self._store.write({disk.VERDICTS_COMPLETE: u64(self._top)})
+            self._save({})
         if self._complete < self._roster.verdict_count:
             self._fill()
             return
-        readers, self._readers = self._readers, {}
-        for after, done in readers.values():
-            self.read(after, done)
+        for ticket, (after, done) in list(self._readers.items()):
+            if (page := self._answer(after)) is not None:
+                del self._readers[ticket]
+                self._runtime.call_later(0, partial(done, page))
+        if self._readers:
+            self._retry.set(_LEASE_POLL_SECONDS)
 
     def _chain_before(self, seq: int, chain: bytes) -> bytes | None:
         """None unless the stored verdict leads to `chain`."""

@@ -53,7 +53,7 @@ class Tracker(ABC):
         self._genesis = genesis
         self._store = store
         self._lease = Lease(runtime, genesis.parameters)
-        self._history = History(runtime, store, roster, self._ask_anyone)
+        self._history = History(runtime, store, roster, self._ask_anyone, self.leased)
         self._watchers: list[Watcher] = []
         self._leap: Leap | None = None
         self._misses = 0

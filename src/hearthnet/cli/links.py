@@ -9,11 +9,12 @@ import contextlib
 
 from msgspec.structs import replace
 
+from hearthnet.cli.terminal import note
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.wire import Digest, Id, Record
 from hearthnet.node import system
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, UnreachableError
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import LINK_PREFIX, JoinFile, pack_link, parse_join_file, read_source, unpack_link
 from hearthnet.node.visit import Visit
@@ -41,12 +42,24 @@ def short_link(offer: JoinFile, sender: Folder) -> str | None:
 
 
 def read_offer(source: str, folder: Folder) -> JoinFile:
-    """`folder` says how to connect."""
-    text = read_source(source, folder.proxy)
-    if not text.startswith(_PREFIX):
-        return parse_join_file(text, source)
-    link = unpack_link(text.removeprefix(_PREFIX), _Link)
-    return system.run(_fetch(link, folder))
+    """`folder` says how to connect.
+
+    A node that is in the network already starts from its folder if nothing can be fetched. `--join` may be in
+    the command of every start, and a halted ledger may be waiting for this very node.
+    """
+    link = None
+    try:
+        text = read_source(source, folder.proxy if folder.config.role == "gateway" else None)
+        if not text.startswith(_PREFIX):
+            return parse_join_file(text, source)
+        link = unpack_link(text.removeprefix(_PREFIX), _Link)
+        return system.run(_fetch(link, folder))
+    except UnreachableError as error:
+        if not folder.genesis_path.exists() or (link and link.network != folder.genesis.network()):
+            raise
+        cause = str(error).splitlines()[0]
+        note(f"Starting from what {folder.path} holds, since --join brought nothing newer: {cause}")
+        return replace(JoinFile.of(folder.genesis), invitation=link.invitation if link else b"")
 
 
 async def _fetch(link: _Link, folder: Folder) -> JoinFile:
@@ -57,9 +70,12 @@ async def _fetch(link: _Link, folder: Folder) -> JoinFile:
     found = [reply.genesis for reply in replies.values() if isinstance(reply, Founding)]
     if not (genesis := next((each for each in found if each.network() == link.network), None)):
         causes = " ".join(reply for reply in replies.values() if isinstance(reply, str))
-        raise SetupError(
+        raise UnreachableError(
             f"the link's relay at {min(relays.values())} did not answer; ask for a join file. {causes}"
         )
     with contextlib.closing(Visit(folder, genesis, relays)) as visitor:
-        await visitor.catch_up()
+        try:
+            await visitor.catch_up()
+        except SetupError as error:
+            raise UnreachableError(str(error)) from error
         return replace(JoinFile.of(genesis, visitor.checkpoint()), invitation=link.invitation)

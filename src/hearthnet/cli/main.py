@@ -12,6 +12,7 @@ import sys
 from collections.abc import Sequence
 
 from hearthnet import RELEASE
+from hearthnet.cli.terminal import printable
 from hearthnet.node.errors import SetupError
 
 # Name -> one line of help. The module is `hearthnet.cli.<name>`, with "-" written as "_".
@@ -95,7 +96,8 @@ def main(argv: Sequence[str] | None = None) -> int:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         return 1
     except SetupError as error:
-        print(f"hearthnet: {error}", file=sys.stderr)
+        # It may quote a stranger's link, join file or card.
+        print(f"hearthnet: {printable(str(error))}", file=sys.stderr)
         return 1
     except PermissionError as error:
         print(f"hearthnet: {error}; run this as the user who owns the node's folder", file=sys.stderr)

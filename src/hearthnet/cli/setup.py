@@ -13,6 +13,7 @@ import msgspec
 
 from hearthnet.cli import options
 from hearthnet.cli.links import read_offer
+from hearthnet.net.dialling import DIRECT
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import Store
@@ -29,6 +30,11 @@ C = TypeVar("C", GatewayConfig, HostConfig, RelayConfig)
 
 # Settings with no option. Other users can read a command line, so the key can come from HEARTHNET_API_KEY.
 _NOT_OPTIONS = ("version", "api_key")
+# Settings that only restrict a node. A start that fails must not leave a folder that runs without them.
+_RESTRICTIONS = (
+    *("api_key", "proxy", "entries", "members_only", "private_cache", "audit_always", "whole_answers"),
+    *("hours", "daily_gb", "max_streams", "threads", "memory_gb"),
+)
 _ARGUMENTS: dict[type, dict[str, Any]] = {
     bool: {"action": argparse.BooleanOptionalAction},
     int: {"type": int, "metavar": "N"},
@@ -76,21 +82,36 @@ def prepare(args: argparse.Namespace, kind: type[C], needs_network: bool = True)
     elif folder.config.role != role:
         raise SetupError(f"{folder.path} is a {folder.config.role}'s folder; give the {role} its own --dir")
     folder.change_config(**changes)
+    restrictions = {
+        name: changes[name] for name in _RESTRICTIONS if changes.get(name) and changes[name] != DIRECT
+    }
+    if restrictions:
+        _establish(folder, args, restrictions)
     if offer := args.join and read_offer(args.join, folder):
         check_join_file(folder, offer)
-    make_folder(folder.path)
-    folder.lock.take()
-    if role != "gateway":
-        _adopt_operator(folder, args.operator)
-    if new:
-        ensure_key(folder.key_path)
-        # The other options are saved once they have worked.
-        folder.write_config(RelayConfig(address=new.address) if isinstance(new, RelayConfig) else type(new)())
-        folder.change_config(**changes)
+    if not restrictions:
+        _establish(folder, args, {})
+    # The other options are saved once they have worked.
+    folder.change_config(**changes)
     if offer:
         join(folder, offer, role)
     assert isinstance(folder.config, kind)
     return folder, folder.config
+
+
+def _establish(folder: Folder, args: argparse.Namespace, restrictions: dict[str, Any]) -> None:
+    """Lock the folder, and see that it has keys, and settings with these `restrictions`."""
+    make_folder(folder.path)
+    folder.lock.take()
+    config = folder.config
+    if config.role != "gateway":
+        _adopt_operator(folder, args.operator)
+    if exists(folder.config_path):
+        folder.save_changes(restrictions)
+        return
+    ensure_key(folder.key_path)
+    needed = {"address": config.address} if isinstance(config, RelayConfig) else {}
+    folder.write_config(make_config({"role": config.role} | needed | restrictions, "options"))
 
 
 def serve(folder: Folder, build: Callable[[Runtime, Store], Service]) -> int:
@@ -126,3 +147,8 @@ def _adopt_operator(folder: Folder, chosen: Path | None) -> None:
         write_key(folder.operator_path, read_key(chosen) if chosen else ensure_key(_default_operator()))
     elif chosen and read_key(chosen).id != folder.operator.id:
         raise SetupError(f"the node in {folder.path} keeps its operator for good; use another --dir")
+    # The machine's next node is the same person's. One elsewhere may be another's, unless its key was given.
+    if (chosen or folder.path.parent == options.home()) and not _default_operator().exists():
+        with contextlib.suppress(SetupError):
+            make_folder(options.home())
+            write_key(_default_operator(), folder.operator)

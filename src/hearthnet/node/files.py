@@ -13,7 +13,7 @@ import msgspec
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.node.errors import SetupError
-from hearthnet.node.system import others_can_read, sync_folder
+from hearthnet.node.system import others_can_read, sync_file, sync_folder
 
 T = TypeVar("T")
 
@@ -90,7 +90,7 @@ def write_file(path: Path, data: bytes, *, secret: bool = False, durable: bool =
                 file.write(data)
                 file.flush()
                 if durable:
-                    os.fsync(descriptor)
+                    sync_file(descriptor)
             os.replace(draft, path)
         except OSError:
             os.unlink(draft)
@@ -100,8 +100,12 @@ def write_file(path: Path, data: bytes, *, secret: bool = False, durable: bool =
 
 
 def make_folder(path: Path) -> None:
+    """A new folder's name is synced too, or a power cut could take it and the keys in it."""
     try:
+        missing = [folder for folder in (path, *path.parents) if not folder.exists()]
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for folder in missing:
+            sync_folder(folder.parent)
     except OSError as error:
         raise SetupError(f"can't make the folder {path}: {error.strerror}; choose another") from error
 

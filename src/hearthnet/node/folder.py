@@ -152,14 +152,14 @@ class Folder:
             self.config = config
             self._unsaved |= changes
 
-    def save_changes(self) -> None:
-        if self._unsaved:
+    def save_changes(self, only: Collection[str] | None = None) -> None:
+        if changes := {name: value for name, value in self._unsaved.items() if only is None or name in only}:
             text, saved = read_text(self.config_path), read_settings(self.config_path)
             if text == render_config(make_config(saved, self.config_path)):
-                self._save(render_config(make_config(saved | self._unsaved, "options")), True)
+                self._save(render_config(make_config(saved | changes, "options")), True)
             else:
-                self._save(amend_config(text, self._unsaved), True)
-            self._unsaved = {}
+                self._save(amend_config(text, changes), True)
+            self._unsaved = {name: value for name, value in self._unsaved.items() if name not in changes}
 
     def _save(self, text: str, durable: bool) -> None:
         write_file(self.config_path, text.encode(), secret=True, durable=durable)  # It may hold an API key.

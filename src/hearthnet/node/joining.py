@@ -9,9 +9,9 @@ import time
 import zlib
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import Literal, TypeVar
 from urllib.parse import urlsplit
-from urllib.request import HTTPRedirectHandler, Request, build_opener, getproxies
+from urllib.request import BaseHandler, ProxyHandler, Request, build_opener, getproxies
 
 import msgspec
 
@@ -19,11 +19,12 @@ from hearthnet.ledger.follow import checkpoints
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.state.founding import GenesisError, check_genesis
 from hearthnet.ledger.state.transactions import Invite, decode_transaction
-from hearthnet.net.dialling import FROM_ENVIRONMENT, proxy_for
+from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT, proxy_for
 from hearthnet.net.runtime import PeerError
-from hearthnet.node.errors import SetupError
+from hearthnet.node.errors import SetupError, UnreachableError
 from hearthnet.node.files import MAX_FILE_BYTES, read_text, write_file, write_json
 from hearthnet.node.folder import Folder, network_name
+from hearthnet.node.state import has_bypassed
 
 T = TypeVar("T")
 
@@ -56,8 +57,11 @@ class JoinFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         return LINK_PREFIX + pack_link(self)
 
 
-def read_source(source: str, proxy: str = FROM_ENVIRONMENT) -> str:
-    """A link, or the text at an https address or in a file: a link, a join file or a bare genesis."""
+def read_source(source: str, proxy: str | None = FROM_ENVIRONMENT) -> str:
+    """A link, or the text at an https address or in a file: a link, a join file or a bare genesis.
+
+    `proxy` is a gateway's setting. Other nodes have none, and download as other programs do.
+    """
     source = source.strip().strip(_QUOTES)
     if source.startswith(LINK_PREFIX):
         return source
@@ -98,27 +102,31 @@ def unpack_link(text: str, kind: type[T]) -> T:
         raise SetupError(f"the link is damaged ({error}); copy all of it, or ask for a file") from error
 
 
-class _HttpsRedirects(HTTPRedirectHandler):
-    """Follows redirects only to https. One hop over http would let anyone on its way choose the next."""
+class _EachHop(BaseHandler):
+    """Checks the first address, and each that a redirect leads to."""
 
-    def redirect_request(self, *arguments: Any) -> Request | None:
-        request = super().redirect_request(*arguments)
-        if request and request.type != "https":
+    def __init__(self, proxy: str | None) -> None:
+        self._proxy = proxy
+
+    def default_open(self, request: Request) -> None:
+        address = urlsplit(request.full_url)
+        # One hop over http would let anyone on its way choose the next.
+        if address.scheme != "https":
             raise ValueError("it leads away from https")
-        return request
-
-
-def _download(url: str, proxy: str) -> str:
-    try:
-        address = urlsplit(url)
         # urllib follows only HTTPS_PROXY, and going round the user's proxy would show their address.
-        wanted = proxy_for(proxy, address.hostname or "", address.port or 443)
-        if wanted and (proxy or wanted != getproxies().get("https")):
-            raise ValueError("it can't go through your proxy")
-        with build_opener(_HttpsRedirects).open(url, timeout=_FETCH_SECONDS) as reply:
+        if self._proxy is not None:
+            wanted = proxy_for(self._proxy, address.hostname or "", address.port or 443)
+            if wanted and (self._proxy or wanted != getproxies().get("https")):
+                raise ValueError("it can't go through your proxy")
+
+
+def _download(url: str, proxy: str | None) -> str:
+    opener = build_opener(_EachHop(proxy), ProxyHandler({} if proxy == DIRECT else None))
+    try:
+        with opener.open(url, timeout=_FETCH_SECONDS) as reply:
             text: str = reply.read(MAX_FILE_BYTES).decode("utf-8-sig")
     except (OSError, ValueError, http.client.HTTPException) as error:
-        raise SetupError(f"can't fetch {url}: {error}; download the file and give its path") from error
+        raise UnreachableError(f"can't fetch {url}: {error}; download the file and give its path") from error
     return text
 
 
@@ -147,24 +155,28 @@ def join(folder: Folder, offer: JoinFile, role: str) -> None:
         _check_invitation(folder, offer.invitation)
         folder.write_invitation(offer.invitation)
     if offer.checkpoint:
-        _take_checkpoint(folder, offer)
+        _take_checkpoint(folder, offer, role)
     if not folder.genesis_path.exists():
         write_file(folder.network_path, f"{offer.network}\n".encode())
         write_json(folder.genesis_path, offer.genesis)
 
 
-def _take_checkpoint(folder: Folder, offer: JoinFile) -> None:
+def _take_checkpoint(folder: Folder, offer: JoinFile, role: str) -> None:
     """A fresh one replaces the node's own even if that is higher, since a false chain can be any height.
 
-    A stale one, or one that was given before, must not take the node back.
+    A stale one, or one that was given before, must not take the node back. A relay's own bounds its votes,
+    so it goes back only if its blocks show that it is on another chain.
     """
     head, roster = checkpoints.read(offer.genesis, offer.checkpoint)
     given, mark = folder.path / "joined", f"{head.date}\n"
     with suppress(PeerError):
         own = checkpoints.read(offer.genesis, folder.checkpoint)[0]
         fresh = time.time() - head.date / 1000 < FRESH_SECONDS
-        if head.height <= own.height and (not fresh or (given.exists() and read_text(given) == mark)):
-            return
+        if head.height <= own.height:
+            if not fresh or (given.exists() and read_text(given) == mark):
+                return
+            if role == "relay" and not has_bypassed(folder, offer.checkpoint):
+                return
     write_file(folder.checkpoint_path, checkpoints.pack(head, roster))
     write_file(given, mark.encode())
 

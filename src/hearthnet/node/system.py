@@ -68,7 +68,7 @@ else:
     def sync_folder(path: Path) -> None:
         folder = os.open(path, os.O_RDONLY)
         try:
-            os.fsync(folder)
+            sync_file(folder)
         finally:
             os.close(folder)
 
@@ -80,6 +80,14 @@ else:
 
     def forbid_core_dumps() -> None:
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+
+def sync_file(descriptor: int) -> None:
+    os.fsync(descriptor)
+    if sys.platform == "darwin":
+        # There fsync stops at the drive's cache. Some file systems can do no more.
+        with contextlib.suppress(OSError):
+            fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
 
 
 def run(main: Coroutine[Any, Any, T]) -> T:

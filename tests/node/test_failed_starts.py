@@ -1,0 +1,157 @@
+"""A start that fails, or a `--join` that can't be fetched, leaves a folder that is safe to start again."""
+
+import argparse
+import email
+import io
+import os
+import shutil
+from urllib.request import AbstractHTTPHandler
+from urllib.response import addinfourl
+
+import msgspec
+import pytest
+
+from hearthnet.cli import links, setup
+from hearthnet.cli.main import main
+from hearthnet.lab.launch.plan import Plan
+from hearthnet.node import files
+from hearthnet.node.config import KINDS
+from hearthnet.node.errors import SetupError
+from hearthnet.node.folder import Folder
+from hearthnet.node.joining import JoinFile, pack_link, read_source
+from hearthnet.node.visit import Visit
+from hearthnet.relay.reach import Founding
+
+GENESIS = Plan(seed="s", sizes={"relay": 4, "host": 5, "gateway": 0}, first_port=2000).genesis()
+LINK = JoinFile.of(GENESIS).link()
+PRIVATE = ("--proxy", "socks5://127.0.0.1:9", "--entries", "127.0.0.1:1", "127.0.0.1:2", "--private-cache")
+
+
+@pytest.fixture(autouse=True)
+def home(tmp_path, monkeypatch):
+    for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("HEARTHNET_HOME", str(tmp_path / "home"))
+    monkeypatch.setattr("hearthnet.node.lock.Lock.take", lambda lock: None)
+    return tmp_path / "home"
+
+
+def prepare(role: str, *words: object) -> Folder:
+    """All of a start that comes before the node opens its ports."""
+    setup.register(parser := argparse.ArgumentParser(), role)
+    return setup.prepare(parser.parse_args(map(str, words)), KINDS[role])[0]
+
+
+def restricted(folder: Folder) -> bool:
+    config = Folder(folder.path).config
+    return bool(config.proxy and config.entries and config.private_cache)
+
+
+@pytest.mark.parametrize("step", range(5))
+def test_no_first_start_leaves_a_folder_that_dials_without_its_restrictions(home, monkeypatch, step):
+    writes, replace = [], os.replace
+
+    def die_at_step(*paths):
+        if len(writes) == step:
+            raise KeyboardInterrupt
+        writes.append(replace(*paths))
+
+    monkeypatch.setattr(os, "replace", die_at_step)
+    try:
+        assert restricted(prepare("gateway", "--join", LINK, *PRIVATE))
+    except KeyboardInterrupt:
+        folder = Folder(home / "gateway")
+        assert restricted(folder) if folder.config_path.exists() else not folder.genesis_path.exists()
+
+
+def test_restrictions_are_saved_before_a_link_is_fetched_and_other_options_once_they_work(monkeypatch):
+    def fetch(source, folder):
+        seen.append(restricted(folder))
+        return JoinFile.of(GENESIS)
+
+    seen, folder = [], prepare("gateway", "--join", LINK)
+    monkeypatch.setattr(setup, "read_offer", fetch)
+    prepare("gateway", "--join", LINK, *PRIVATE, "--http", "127.0.0.1:3")
+    prepare("gateway", "--proxy", "none")
+    assert seen == [True] and restricted(folder) and Folder(folder.path).config.proxy != "none"
+    assert Folder(folder.path).config.http != "127.0.0.1:3"
+
+
+def short_link(network: bytes, address: str = "127.0.0.1:2000") -> str:
+    return "hearthnet:via:" + pack_link(links._Link(network, {bytes(32): address}, b""))
+
+
+@pytest.mark.parametrize("relay_answers", [False, True])
+def test_a_joined_node_starts_although_its_short_link_brings_nothing(monkeypatch, capsys, relay_answers):
+    async def ask(*_):
+        return {bytes(32): Founding(GENESIS) if relay_answers else "It is down."}
+
+    async def halted(*_):
+        return False
+
+    monkeypatch.setattr(links, "ask_relays", ask)
+    monkeypatch.setattr(Visit, "follow", halted)
+    relay = ("relay", "--address", "127.0.0.1:7", "--join")
+    with pytest.raises(SetupError):
+        prepare(*relay, short_link(GENESIS.network()))
+    prepare(*relay, LINK)
+    assert prepare(*relay, short_link(GENESIS.network())).genesis == GENESIS
+    assert "brought nothing newer" in capsys.readouterr().err
+    with pytest.raises(SetupError):
+        prepare(*relay, short_link(bytes(32)))
+
+
+@pytest.fixture
+def dialled(monkeypatch):
+    """Where downloads connect to. https://near/ redirects to https://far/."""
+    hosts = []
+
+    def serve(handler, connection, request, **options):
+        hosts.append(request.host)
+        moved = request.full_url == "https://near/"
+        headers = email.message_from_string("Location: https://far/" if moved else "")
+        reply = addinfourl(io.BytesIO(LINK.encode()), headers, request.full_url, 302 if moved else 200)
+        reply.msg = ""
+        return reply
+
+    monkeypatch.setattr(AbstractHTTPHandler, "do_open", serve)
+    return hosts
+
+
+def test_a_redirect_does_not_go_round_the_proxy(monkeypatch, dialled):
+    monkeypatch.setenv("ALL_PROXY", "socks5://proxy:1")
+    monkeypatch.setenv("NO_PROXY", "near")
+    with pytest.raises(SetupError, match="through your proxy"):
+        read_source("https://near/")
+    assert dialled == ["near"]
+
+
+def test_a_download_takes_the_environments_proxy_unless_the_setting_is_none(monkeypatch, dialled):
+    monkeypatch.setenv("HTTPS_PROXY", "http://proxy:1")
+    prepare("gateway", "--join", "https://far/")
+    prepare("gateway", "--join", "https://far/", "--proxy", "none")
+    prepare("host", "--join", "https://far/")
+    assert dialled == ["proxy:1", "far", "proxy:1"]
+
+
+def test_a_given_or_restored_operator_key_is_the_next_nodes_too(home, tmp_path):
+    mine = files.ensure_key(tmp_path / "mine.key").id
+    prepare("relay", "--join", LINK, "--address", "127.0.0.1:7", "--operator", tmp_path / "mine.key")
+    assert prepare("host", "--join", LINK).operator.id == mine
+    shutil.rmtree(home / "relay")
+    (home / "operator.key").unlink()
+    prepare("host")
+    assert prepare("relay", "--join", LINK, "--address", "127.0.0.1:7").operator.id == mine
+
+
+def test_an_error_does_not_let_a_join_file_control_the_terminal(tmp_path, capsys):
+    (tmp_path / "join").write_bytes(msgspec.json.encode({"\x1b]0;title\x07": 1}))
+    assert main(["gateway", "--join", str(tmp_path / "join")]) == 1
+    error = capsys.readouterr().err
+    assert "title" in error and "\x1b" not in error and "\x07" not in error
+
+
+def test_the_names_of_new_folders_are_synced(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "sync_folder", (synced := []).append)
+    files.make_folder(tmp_path / "a" / "b")
+    assert set(synced) == {tmp_path, tmp_path / "a"}

@@ -50,7 +50,7 @@ def test_the_checkpoint_outlasts_the_state_folder(tmp_path):
 def test_a_fresh_link_takes_a_node_off_a_higher_chain_once(tmp_path):
     link = checkpoint(10)
     reach(joined(tmp_path), 50)
-    assert start(joined(tmp_path, link)) == (10, False)
+    assert start(joined(tmp_path, link)) == (10, True)
     reach(Folder(tmp_path), 20)
     assert start(joined(tmp_path, link)) == (20, True)
 

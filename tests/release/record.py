@@ -3,7 +3,7 @@
     git worktree add ../release 8cf4654 && make -C ../release demo
     ../release/.venv-make/bin/python tests/release/record.py
 
-0.1.0 is 707f28b. `folders.tar.xz` holds three folders of that release's `hearthnet devnet`, killed after a
+0.1.0 is 707f28b, and 0.3.0 is 46d3afd. `folders.tar.xz` holds three folders of that release's `hearthnet devnet`, killed after a
 conviction.
 """
 
@@ -112,7 +112,8 @@ for host in missing:
     network.machines[host].crash()
 for name, seconds in (("closed", 20), ("closed for epochs", 150)):
     world.run(seconds)
-    assert FIRST or furthest().roster.turnouts["standin"].spare < 0
+    roster = furthest().roster
+    assert FIRST or (roster.turnouts["standin"].spare < 0 if RELEASE == "0.2.0" else roster.closed)
     moments[name] = moment() | {"missing": missing}
 for host in missing:
     network.restart(host)

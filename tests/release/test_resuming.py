@@ -13,8 +13,9 @@ from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.lab.network import Network
 from hearthnet.lab.world import World
+from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.chain import Chain
-from hearthnet.ledger.follow import checkpoints
+from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.ledger.follow.committee import BLS
 from hearthnet.ledger.follow.history import History
 from hearthnet.ledger.records import Genesis, Role, Standing
@@ -45,7 +46,7 @@ def moments(closed):
 class Resumed(Network):
     """The recorded network, a minute after it was stopped. Nodes that were away then stay away."""
 
-    def __init__(self, release, name):
+    def __init__(self, release, name, late=()):
         record = record_of(release)
         genesis = msgspec.json.decode(record["genesis"], type=Genesis)
         assert genesis.network() == record["network"]
@@ -55,9 +56,9 @@ class Resumed(Network):
         super().__init__(2, relays=6, hosts=sum(each.role is Role.HOST for each in genesis.founders))
         self.genesis = genesis
         self.world.run(moment["time"] + 60)
-        for node, disk in moment["disks"].items():
-            self.machines[node].store.replace(disk)
-            if node not in moment.get("missing", []) + moment.get("gone", []):
+        for node, contents in moment["disks"].items():
+            self.machines[node].store.replace(contents)
+            if node not in [*moment.get("missing", []), *moment.get("gone", []), *late]:
                 self.restart(node)
 
     @property
@@ -99,6 +100,38 @@ def test_a_network_stopped_at_any_moment_keeps_its_id_verdicts_and_bans(release,
     assert isinstance(network.ending(), Completion)
 
 
+def without_the_relay_that_committed(release):
+    name = "conviction, committed by one"
+    moment = record_of(release)["moments"][name]
+    (late,) = (node for node, items in moment["disks"].items() if disk.STEPS.key(moment["height"]) in items)
+    return Resumed(release, name, [late]), late
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_an_upgrade_waits_for_the_one_relay_that_committed_the_last_block(release):
+    network, late = without_the_relay_that_committed(release)
+    network.world.run(90)
+    assert network.ledger.height == network.moment["height"] - 1
+    assert "until 6 do" in network.ledger.obstacle()
+    network.restart(late)
+    assert network.world.run_until(network.gateway.ledger.leased, 30)
+    count, chain = network.moment["verdicts"]
+    for node in (*network.relays.values(), network.gateway):
+        assert reduce(extend_verdict_chain, network.verdicts_at(node)[:count], b"") == chain
+
+
+def test_founders_can_end_an_upgrades_wait_for_a_relay_that_is_gone():
+    network, late = without_the_relay_that_committed("0.3.0")
+    genesis, ledger, relay = network.genesis, network.ledger, next(iter(network.relays))
+    draft = recovery.propose(genesis, ledger.roster, ledger.height, [late], ledger.time + 60_000)
+    for founder in genesis.founders:
+        draft = recovery.signed(genesis, draft, network.keys[founder.id])
+    network.machines[relay].crash()
+    recovery.install(genesis, network.machines[relay].store, draft)
+    network.restart(relay)
+    assert network.world.run_until(network.gateway.ledger.leased, 30)
+
+
 @pytest.mark.parametrize(("release", "name"), moments(closed=True))
 def test_a_closed_network_refuses_until_its_members_return(release, name):
     network = Resumed(release, name)
@@ -116,7 +149,7 @@ def test_a_closed_network_refuses_until_its_members_return(release, name):
     assert set(fallen) <= set(network.moment["dropped"])
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
 def test_no_founder_keeps_enough_invitations_to_take_a_jury(release):
     network = Resumed(release, "end of an epoch, committed by all")
     network.world.run(15)
@@ -125,8 +158,9 @@ def test_no_founder_keeps_enough_invitations_to_take_a_jury(release):
     assert network.genesis.parameters.founder_quota == 64 and 0 < max(quotas) <= 7
 
 
-def test_votes_that_were_cast_under_the_release_still_count():
-    network = Resumed("0.2.0", "a vote is open")
+@pytest.mark.parametrize("release", RELEASES[1:])
+def test_votes_that_were_cast_under_the_release_still_count(release):
+    network = Resumed(release, "a vote is open")
     network.world.run(15)
     others = [each.id for each in network.genesis.founders if each.id not in network.moment["voters"]]
     # Eleven of the twenty founders carry a decree, and three have voted.

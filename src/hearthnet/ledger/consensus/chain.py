@@ -67,6 +67,10 @@ class Outcome:
     effects: Effects
     plan: Plan
 
+    @classmethod
+    def of(cls, effects: Effects) -> "Outcome":
+        return cls(effects, Plan(CHANGES.decode(effects.changes), _WRITES.decode(effects.writes)))
+
 
 @dataclass(frozen=True)
 class Candidate:
@@ -184,7 +188,7 @@ class Chain:
         """What the next block does. The caller has checked that it is committed and intact."""
         head, content = commit.head, commit.content
         if isinstance(content, Effects):
-            return Outcome(content, Plan(CHANGES.decode(content.changes), _WRITES.decode(content.writes)))
+            return Outcome.of(content)
         candidate = self.build(head.date, content)
         if candidate.block.head != head:
             raise DivergenceError(

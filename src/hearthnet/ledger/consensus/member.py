@@ -14,14 +14,14 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
 
-from hearthnet.crypto.hashing import shuffled, u64
+from hearthnet.crypto.hashing import shuffled
 from hearthnet.ledger.consensus.answers import Answers
 from hearthnet.ledger.consensus.chain import Candidate, Chain, Outcome
+from hearthnet.ledger.consensus.journal import Journal
 from hearthnet.ledger.consensus.mempool import Inbox, fitting
 from hearthnet.ledger.consensus.pulse import Pulse
 from hearthnet.ledger.consensus.restart import Roll
 from hearthnet.ledger.consensus.simplex import Simplex
-from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS, Block, Body, Certificate, Commit, Head, Kind
 from hearthnet.ledger.follow.committee import Signer
@@ -30,7 +30,6 @@ from hearthnet.ledger.state.epochs import reveal_statement
 from hearthnet.ledger.state.transactions import MAX_TRANSACTION_BYTES
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
-from hearthnet.net.wire import Codec, encode
 
 # A view's leader has this long to propose, and as long again to gather votes. Each view that was given up
 # too soon adds as much, so that any delay is outlasted in the end.
@@ -58,10 +57,6 @@ OPENING_BLOCKS = 12
 EXTRA_TURNS = 12
 # The most hosts that a leader withdraws in one block. Their ids take 140 KB.
 MAX_WITHDRAWN = 4096
-
-_ENTRY: Codec[tuple[Block | None, Vote | Certificate | None]] = Codec(
-    tuple[Block | None, Vote | Certificate | None]
-)
 
 
 @dataclass
@@ -113,15 +108,15 @@ class Member:
         self.core = Simplex(
             chain.voters, chain.seat_of[voter.id], voter.signer, self.height, self._leader, voter.forgers
         )
-        self._blocks: dict[bytes, Block] = {}
-        self._outcomes: dict[bytes, Outcome] = {}
+        self._journal = journal = Journal(store, self.height)
+        self._candidates = dict(journal.candidates)
         self._own: Candidate | None = None
         """The block that this member last built, which it need not execute again."""
         self._heard: set[int] = set()
         """The views whose proposal has arrived."""
         self._hasty: set[int] = set()
         """The views whose proposal or notarization arrived after this member had given up on them."""
-        self._journaled = self._unsynced = 0
+        self._unsynced = 0
         self._timed_view = -1
         self._extended = self._over = self._asked = False
         self._roll: Roll | None = None
@@ -129,8 +124,9 @@ class Member:
         self._lead = Alarm(runtime, self._propose)
         self._timeout = Alarm(runtime, self._on_timeout)
         self._next_call = Alarm(runtime, self._call_roll)
-        self._restore()
-        self._unsettled = self._void_former_journal()
+        self.core.restore(journal.entries)
+        for transaction in journal.void_transactions:
+            owner.submit(transaction)
         self._next_call.set(self._due - runtime.now() + (ROLL_SECONDS if self.height > 1 else 0))
         self.reconsider()
 
@@ -144,10 +140,14 @@ class Member:
     def on_commit(self, head: Head) -> None:
         """Note who led the height's block, whichever way the news of it came."""
         leaders = self._voter.leaders
-        if block := self._blocks.get(head.digest()):
-            leaders.append(block.body.leader)
+        if held := self._candidates.get(head.digest()):
+            leaders.append(held.block.body.leader)
         while len(leaders) > len(self._seats) + EXTRA_TURNS:
             leaders.popleft()
+
+    def obstacle(self) -> str | None:
+        """Why the roll call keeps this member from voting, if it has for long."""
+        return self._roll.complaint(self._runtime.now()) if self._roll and not self.core.voting else None
 
     def stop(self) -> None:
         self._over = True
@@ -199,29 +199,6 @@ class Member:
         interval = self._chain.roster.parameters.block_seconds / (4 if self.height <= OPENING_BLOCKS else 1)
         return min(interval, max(0.0, interval - (self._clock() - self._chain.head.date) / 1000))
 
-    def _restore(self) -> None:
-        rows = disk.JOURNAL.scan(self._store, self.height, self.height + 1)
-        entries = [_ENTRY.decode(value) for _, value in rows]
-        self._journaled = len(entries)
-        self._blocks = {block.head.digest(): block for block, _ in entries if block}
-        self.core.restore(entry for _, entry in entries if entry)
-
-    def _void_former_journal(self) -> bool:
-        """Return whether this relay voted to finalize a block under another release's rules.
-
-        That block can't be executed here. The roll call finds it if anyone has committed it, and otherwise
-        its transactions go into another.
-        """
-        entries = [
-            _ENTRY.decode(value)
-            for journal in disk.FORMER_JOURNALS
-            for _, value in journal.scan(self._store, self.height, self.height + 1)
-        ]
-        for block, _ in entries:
-            for transaction in block.body.transactions if block else ():
-                self._owner.submit(transaction)
-        return any(isinstance(entry, Vote) and entry.kind is Kind.FINALIZE for _, entry in entries)
-
     def _on_proposal(self, seat: int, proposal: Proposal) -> None:
         # Caretakers lead in another order than the committee, so a proposal out of turn may be honest.
         if seat != self._leader(proposal.view) or proposal.view in self._heard:
@@ -233,7 +210,7 @@ class Member:
         timely = proposal.block and self._timely(proposal.block)
         if proposal.block and (candidate := self._check(proposal.block, seat)):
             name = proposal.block.head.digest()
-            self._blocks[name], self._outcomes[name] = proposal.block, candidate.outcome
+            self._candidates[name] = candidate
             if timely and self._acceptable(proposal.block):
                 self.core.on_proposal(proposal.view, proposal.grounds, name)
 
@@ -347,14 +324,10 @@ class Member:
         if self._over:
             return
         effects = self.core.take_effects()
-        batch: dict[bytes, bytes | None] = {}
         for entry in effects.journal:
-            notarizes = isinstance(entry, Vote) and entry.kind is Kind.NOTARIZE
             if isinstance(entry, Certificate) and entry.kind is Kind.NOTARIZE:
                 self._note_haste(entry.view)
-            block = self._blocks.get(entry.head) if notarizes else None
-            batch[disk.JOURNAL.key(self.height, u64(self._journaled))] = encode((block, entry))
-            self._journaled += 1
+        batch = self._journal.batch(effects.journal, self._candidates)
         votes = [(seat, message) for seat, message in effects.sends if isinstance(message, Vote)]
         if votes:
             self._persist_then(batch, partial(self._release, votes))
@@ -384,10 +357,8 @@ class Member:
             self._owner.send(each.id, encoded)
 
     def _finish(self, finalization: Certificate) -> None:
-        if block := self._blocks.get(finalization.head):
-            self._owner.decided(
-                Commit(block.head, block.body, finalization), self._outcomes.get(finalization.head)
-            )
+        if held := self._candidates.get(finalization.head):
+            self._owner.decided(Commit(held.block.head, held.block.body, finalization), held.outcome)
         elif not self._asked:
             # Those who hold the block may lack this certificate. With it they commit, and can serve us.
             self._asked = True
@@ -398,7 +369,7 @@ class Member:
     def _call_roll(self) -> None:
         if self._roll is None:
             self._roll = Roll(
-                self.core.committee, self._runtime.random(32), self._runtime.now(), self._unsettled
+                self.core.committee, self._runtime.random(32), self._runtime.now(), self._journal.unsettled
             )
             self._roll.present[self.core.seat] = True
         self._next_call.set(ROLL_SECONDS)

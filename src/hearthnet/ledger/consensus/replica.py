@@ -152,7 +152,7 @@ class Replica(Tracker):
         return {}
 
     def obstacle(self) -> str | None:
-        return self._pulse.obstacle()
+        return self._pulse.obstacle() or (self.member.obstacle() if self.member else None)
 
     def spare_seats(self) -> int | None:
         able = self._pulse.able_seats()

@@ -13,20 +13,17 @@ from the furthest of them. With n seats, a quorum of q and m answers:
    being decided, together hold under 2q - n seats: a third.
 """
 
-import logging
 import math
 
 from hearthnet.ledger.follow.committee import Committee
 
-log = logging.getLogger(__name__)
-
 # The more members answer, the more lost disks are survived, so the last few are given time.
 WAIT_FOR_ALL_SECONDS = 2.0
 WAIT_FOR_FIVE_SIXTHS_SECONDS = 5.0
-UNSETTLED_SECONDS = 60.0
 # Two silent leaders in a row hold a height up for about this long.
 STALL_SECONDS = 3.0
-COMPLAIN_SECONDS = 60.0
+COMPLAIN_SECONDS = 15.0
+RECOVER = "If they are gone for good, the founders can restart the ledger with: hearthnet recover"
 
 
 def answers_enough(seats: int) -> int:
@@ -43,8 +40,7 @@ class Roll:
         self._seats = len(committee.keys)
         self._quorum = committee.quorum
         self._began = now
-        self._wait_for_all = UNSETTLED_SECONDS if unsettled else WAIT_FOR_ALL_SECONDS
-        self._complained = False
+        self._unsettled = unsettled
 
     def settled(self, now: float) -> bool:
         """Whether to resume on these answers."""
@@ -52,21 +48,23 @@ class Roll:
         rule_can_work = self._seats - rejoining >= self._quorum
         if rule_can_work and waited < STALL_SECONDS:
             return False
-        needed = self._needed(waited, rejoining)
-        if waited > COMPLAIN_SECONDS and len(self.present) < needed and not self._complained:
-            self._complained = True
-            log.warning(
-                "only %d of the committee's %d relays answer, and this one can't vote safely until %d do; "
-                "start the others, or have the founders recover the ledger if they are gone for good",
-                len(self.present),
-                self._seats,
-                needed,
-            )
-        return len(self.present) >= needed
+        return len(self.present) >= self._needed(waited, rejoining)
+
+    def complaint(self, now: float) -> str | None:
+        """What the roll call waits for, in words for an operator."""
+        if now - self._began < COMPLAIN_SECONDS or self.settled(now):
+            return None
+        needed = self._needed(now - self._began, sum(self.present.values()))
+        why = " Any of them may have committed a block as the last release was stopped." * self._unsettled
+        return (
+            f"Only {len(self.present)} of the committee's {self._seats} relays answer, and this one can't "
+            f"vote safely until {needed} do.{why} Start the others. {RECOVER}"
+        )
 
     def _needed(self, waited: float, rejoining: int) -> int:
         seats = self._seats
-        if waited < self._wait_for_all:
+        # Guard: test_an_upgrade_waits_for_the_one_relay_that_committed_the_last_block
+        if self._unsettled or waited < WAIT_FOR_ALL_SECONDS:
             return seats
         share = answers_enough(seats)
         if waited < WAIT_FOR_FIVE_SIXTHS_SECONDS:

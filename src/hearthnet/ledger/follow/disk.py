@@ -38,9 +38,9 @@ class Table:
 
 BODIES = Table(b"b")
 STEPS = Table(b"s")
-# Votes are for what a block does, so the journal takes a new name whenever a release changes that.
-JOURNAL = Table(b"V")
-FORMER_JOURNALS = (Table(b"j"), Table(b"J"))
+JOURNAL = Table(b"W")
+# Releases up to 0.3.0 kept a block there without its effects, so no later release can commit it.
+FORMER_JOURNALS = (Table(b"j"), Table(b"J"), Table(b"V"))
 MANIFESTS = Table(b"m")
 PARTS = Table(b"p")
 HANDOVERS = Table(b"h")

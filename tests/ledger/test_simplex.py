@@ -84,14 +84,25 @@ def test_a_notarized_head_is_proposed_again_whatever_block_comes_with_it():
     "grounds",
     [
         (),
-        (certificate(1, Kind.NULLIFY),),
+        (certificate(0, Kind.NULLIFY),),
         (certificate(0, Kind.NOTARIZE, X),),
-        (certificate(1, Kind.NULLIFY), certificate(1, Kind.NULLIFY)),
     ],
 )
 def test_a_proposal_cannot_skip_a_view(grounds):
     with pytest.raises(PeerError):
         seat_zero().on_proposal(2, grounds, Y)
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+@pytest.mark.parametrize("notarized", [False, True])
+def test_a_proposal_gets_no_vote_until_every_view_that_it_skips_is_nullified(notarized, copies):
+    core = seat_zero()
+    core.on_certificates([certificate(0, Kind.NOTARIZE, X)] * notarized)
+    core.take_effects()
+    core.on_proposal(2, (certificate(1, Kind.NULLIFY),) * copies, Y)
+    assert (votes_of(core), core.unproven(2)) == ([], 0)
+    core.on_certificates([certificate(0, Kind.NULLIFY)])
+    assert votes_of(core) == [(2, Kind.NOTARIZE, Y)]
 
 
 @pytest.mark.parametrize(

@@ -77,8 +77,8 @@ def _always_fresh(member: Member) -> None:
 
 def _any_grounds(
     core: Simplex, view: int, grounds: Sequence[Certificate], fresh: bytes | None
-) -> bytes | None:
-    return fresh
+) -> tuple[bytes | None, int]:
+    return fresh, view
 
 
 def _send_first(member: Member, batch: dict[bytes, bytes | None], durable: Callable[[], object]) -> None:

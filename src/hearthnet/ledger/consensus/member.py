@@ -25,7 +25,16 @@ from hearthnet.ledger.consensus.simplex import Simplex
 from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS, Block, Body, Certificate, Commit, Head, Kind
 from hearthnet.ledger.follow.committee import Signer
-from hearthnet.ledger.follow.messages import MESSAGES, Certified, Consensus, Present, Proposal, RollCall, Vote
+from hearthnet.ledger.follow.messages import (
+    MESSAGES,
+    Behind,
+    Certified,
+    Consensus,
+    Present,
+    Proposal,
+    RollCall,
+    Vote,
+)
 from hearthnet.ledger.state.epochs import reveal_statement
 from hearthnet.ledger.state.transactions import MAX_TRANSACTION_BYTES
 from hearthnet.net.runtime import Runtime
@@ -36,7 +45,7 @@ from hearthnet.net.store import Store
 VIEW_SECONDS = 1.0
 BACK_OFF_SECONDS = 1.0
 # Views that fail for want of voters add far less, or colluders could use an outage to slow the return from
-# it. They add something because a proposal carries a certificate for each.
+# it. They add something because each leaves a certificate in every seat's journal.
 VIEWS_A_BACK_OFF = 64
 MAX_VIEW_SECONDS = 10.0
 # Blocks grow with the roster. At 33,000 nodes a leader needs half a second of a free core to build one.
@@ -162,9 +171,12 @@ class Member:
                 case Vote():
                     self.core.on_vote(seat, message)
                     if self._lags(message):
-                        self._send(seat, Certified(self.height, self.core.evidence()))
+                        self._send(seat, self.core.evidence(message.view))
+                case Behind():
+                    self._send(seat, self.core.evidence(message.view))
                 case Certified():
-                    self.core.on_certificates(message.certificates)
+                    if self.core.on_certificates(message.certificates) and message.more:
+                        self._send(seat, Behind(self.height, message.certificates[-1].view + 1))
         finally:
             self._act()
 
@@ -172,9 +184,10 @@ class Member:
         if not self._roll or answer.nonce != self._roll.nonce or answer.height > self.height:
             return
         if answer.height == self.height:
-            self.on_message(seat, Certified(self.height, answer.certificates))
-        self._roll.present[seat] = answer.rejoining
-        self._close_roll()
+            self.on_message(seat, Certified(self.height, answer.certificates, answer.more))
+        if not answer.more:
+            self._roll.present[seat] = answer.rejoining
+            self._close_roll()
 
     def _lags(self, vote: Vote) -> bool:
         """Whether the voter lacks what we hold. A leader may have shown its notarization to only a few."""
@@ -213,6 +226,8 @@ class Member:
             self._candidates[name] = candidate
             if timely and self._acceptable(proposal.block):
                 self.core.on_proposal(proposal.view, proposal.grounds, name)
+        if (lacking := self.core.unproven(proposal.view)) is not None:
+            self._send(seat, Behind(self.height, lacking))
 
     def _note_haste(self, view: int) -> None:
         if self.core.has_voted(view, Kind.NULLIFY):
@@ -375,7 +390,7 @@ class Member:
         self._next_call.set(ROLL_SECONDS)
         for seat in range(len(self._seats)):
             if seat not in self._roll.present:
-                self._send(seat, RollCall(self._roll.nonce))
+                self._send(seat, RollCall(self._roll.nonce, self.height, self.core.view))
         self._close_roll()
 
     def _close_roll(self) -> None:

@@ -31,6 +31,7 @@ from hearthnet.ledger.follow.lease import Lease
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
     PATIENCE_SECONDS,
+    Behind,
     Blocks,
     Certified,
     Consensus,
@@ -232,16 +233,14 @@ class Replica(Tracker):
                 self._on_recovery(recovery)
             case Blocks() | Handovers() if not self._floor.trusts(relay):
                 pass
-            case Proposal() | Vote() | Certified():
+            case Proposal() | Vote() | Certified() | Behind():
                 self._on_consensus(relay, message, link)
             case Offer(height) if listed and self.height < height <= self.height + 2:
                 (self._inbox if height == self.height + 1 else self._next_inbox).add(relay, message)
                 if self._answers.hear(chain(*message.transactions)):
                     self._offer_soon()
-            case RollCall(nonce) if link and self._feed.afford(link):
-                evidence = self.member.core.evidence() if self.member else ()
-                height = max(self.height + 1, self._floor.head.height)
-                link.send(MESSAGES.encode(Present(nonce, height, self.voter.rejoining, evidence)))
+            case RollCall() if link and self._feed.afford(link):
+                self._answer_roll(link, message)
             case Present(height=height) if height > self.height + 1:
                 self._learn_from(relay)
             case Present() if self.member and seat is not None:
@@ -250,6 +249,17 @@ class Replica(Tracker):
                 self._on_blocks(relay, message)
             case Handovers() | Parts() | Verdicts():
                 self._on_catch_up(message)
+
+    def _answer_roll(self, link: Link, call: RollCall) -> None:
+        height, evidence = max(self.height + 1, self._floor.head.height), Certified(call.height, ())
+        if height == call.height:
+            # Only a member has read the votes at this height, which the answer vouches for.
+            # Guard: test_a_relay_answers_no_roll_call_before_it_has_read_its_votes
+            if not self.member:
+                return
+            evidence = self.member.core.evidence(call.view)
+        answer = Present(call.nonce, height, self.voter.rejoining, evidence.certificates, evidence.more)
+        link.send(MESSAGES.encode(answer))
 
     def _on_consensus(self, relay: bytes, message: Consensus, link: Link | None) -> None:
         seat = self.chain.seat_of.get(relay)

@@ -9,7 +9,9 @@ Invariants:
    proposal's grounds start from a notarization of that view or a later one, and all of those are for
    the finalized head.
 3. A seat in view v holds grounds for v: a notarization or the start, then nullifications up to v - 1.
-4. The caller makes `Effects.journal` durable before it sends any of `Effects.sends`, even to its own seat.
+4. No message grows with the views that have failed. A voter checks a proposal against the nullifications
+   that it holds, and asks in pages for those that it lacks.
+5. The caller makes `Effects.journal` durable before it sends any of `Effects.sends`, even to its own seat.
 """
 
 from collections.abc import Callable, Iterable, MutableMapping, Sequence
@@ -19,11 +21,14 @@ from msgspec.structs import replace
 
 from hearthnet.ledger.follow.blocks import Certificate, Kind
 from hearthnet.ledger.follow.committee import Committee, Signer
-from hearthnet.ledger.follow.messages import Certified, Vote
+from hearthnet.ledger.follow.messages import PAGE_BYTES, PAGE_PROOFS, Certified, Vote
 from hearthnet.net.runtime import PeerError
+from hearthnet.net.wire import encode
 
 # Votes further ahead are dropped, which bounds the tallies. The ones that matter are repeated.
 VIEWS_AHEAD = 2
+# A proposal carries the nullifications of this many views, so that few voters have to ask for any.
+VIEWS_SHOWN = 4
 
 
 @dataclass
@@ -57,7 +62,8 @@ class Simplex:
         self._certificates: dict[tuple[int, Kind], Certificate] = {}
         self._cast: dict[tuple[int, Kind], Vote] = {}
         self._tallies: dict[tuple[int, Kind], dict[int, Vote]] = {}
-        self._proposed: dict[int, bytes] = {}
+        self._proposed: dict[int, tuple[bytes, int]] = {}
+        """For each view, its head and the first of the earlier views that must be nullified."""
         self._effects = Effects()
 
     def take_effects(self) -> Effects:
@@ -83,22 +89,32 @@ class Simplex:
         return (view, Kind.NOTARIZE) in self._certificates
 
     def grounds(self) -> tuple[Certificate, ...]:
-        """What shows that the current view has begun."""
-        start = (self._notarization,) if self._notarization else ()
-        first = start[0].view + 1 if start else 0
-        return (*start, *(self._certificates[view, Kind.NULLIFY] for view in range(first, self.view)))
+        """What a proposal shows of how the current view began."""
+        views = range(self.view - 1, self.view - 1 - VIEWS_SHOWN, -1)
+        return tuple(sorted(self._page(views), key=lambda certificate: certificate.view))
 
-    def evidence(self) -> tuple[Certificate, ...]:
-        """All that another seat needs to get as far as this one."""
-        return (self.finalization,) if self.finalization else self.grounds()
+    def evidence(self, since: int) -> Certified:
+        """The first page of what a seat in view `since` needs to get as far as this one."""
+        if self.finalization:
+            return Certified(self.height, (self.finalization,))
+        page = self._page(range(max(since, self._first_failed), self.view))
+        more = bool(page) and since <= page[-1].view < self.view - 1
+        return Certified(self.height, page, more)
 
     def on_proposal(self, view: int, grounds: Sequence[Certificate], fresh: bytes | None) -> None:
         """Take a proposal from the view's leader. `fresh` is the head of its block, if that is valid."""
-        head = self._proposable(view, grounds, fresh)
+        head, first = self._proposable(view, grounds, fresh)
         self.on_certificates(grounds)
         if head is not None:
-            self._proposed.setdefault(view, head)
+            self._proposed.setdefault(view, (head, first))
             self._notarize()
+
+    def unproven(self, view: int) -> int | None:
+        """The first view that this view's proposal skips, and that isn't known here to be nullified."""
+        _, first = self._proposed.get(view, (b"", view))
+        return next(
+            (each for each in range(first, view) if (each, Kind.NULLIFY) not in self._certificates), None
+        )
 
     def on_timeout(self) -> None:
         """Give up on the current view, or say so again."""
@@ -123,7 +139,9 @@ class Simplex:
         if len(tally) >= self.committee.quorum:
             self._count(tally, vote)
 
-    def on_certificates(self, certificates: Iterable[Certificate]) -> None:
+    def on_certificates(self, certificates: Iterable[Certificate]) -> bool:
+        """Return whether any was new."""
+        news = False
         for certificate in certificates:
             known = self._certificates.get((certificate.view, certificate.kind))
             if known and known.head == certificate.head:
@@ -131,17 +149,34 @@ class Simplex:
             if not self.committee.certifies(self.height, certificate):
                 raise PeerError("forged certificate")
             self._learn(certificate)
+            news = True
+        self._notarize()
+        return news
 
-    def _proposable(self, view: int, grounds: Sequence[Certificate], fresh: bytes | None) -> bytes | None:
-        """The head that a proposal on these grounds stands for."""
-        head, first = fresh, 0
+    @property
+    def _first_failed(self) -> int:
+        """All views from this one up to the current one are nullified."""
+        return self._notarization.view + 1 if self._notarization else 0
+
+    def _page(self, views: range) -> tuple[Certificate, ...]:
+        """The newest notarization, and the nullifications of as many of the later `views` as fit."""
+        page, size = [self._notarization] if self._notarization else [], 0
+        for view in views:
+            if view < self._first_failed or size >= PAGE_BYTES or len(page) == PAGE_PROOFS:
+                break
+            page.append(self._certificates[view, Kind.NULLIFY])
+            size += len(encode(page[-1]))  # A caretakers' certificate holds their whole recovery.
+        return tuple(page)
+
+    def _proposable(
+        self, view: int, grounds: Sequence[Certificate], fresh: bytes | None
+    ) -> tuple[bytes | None, int]:
+        """The head that a proposal on these grounds stands for, and the first view that it skips."""
+        if (grounds[-1].view + 1 if grounds else 0) != view:
+            raise PeerError("a proposal for a view that has not begun")
         if grounds and grounds[0].kind is Kind.NOTARIZE:
-            head, first, grounds = grounds[0].head, grounds[0].view + 1, grounds[1:]
-        if len(grounds) != view - first or any(
-            (each.view, each.kind) != (skipped, Kind.NULLIFY) for skipped, each in enumerate(grounds, first)
-        ):
-            raise PeerError("a proposal skips a view that is not nullified")
-        return head
+            return grounds[0].head, grounds[0].view + 1
+        return fresh, 0
 
     def _count(self, tally: dict[int, Vote], vote: Vote) -> None:
         votes = {seat: each.signature for seat, each in tally.items() if each.head == vote.head}
@@ -180,9 +215,10 @@ class Simplex:
             self.view += 1
 
     def _notarize(self) -> None:
-        head = self._proposed.get(self.view)
-        if head is not None and not self.has_voted(self.view, Kind.NOTARIZE):
-            self._vote(self.view, Kind.NOTARIZE, head)
+        view = self.view
+        # Guard: test_a_proposal_gets_no_vote_until_every_view_that_it_skips_is_nullified
+        if view in self._proposed and not self.has_voted(view, Kind.NOTARIZE) and self.unproven(view) is None:
+            self._vote(view, Kind.NOTARIZE, self._proposed[view][0])
 
     def _finalize(self, notarization: Certificate) -> None:
         if not self.has_voted(notarization.view, Kind.NULLIFY):

@@ -19,6 +19,8 @@ MAX_TRANSACTIONS = MAX_BLOCK_BYTES // 64
 MAX_ROOTS = 6000
 # Voters accept a fresh block only if its time is this close to their own clock, on either side.
 CLOCK_TOLERANCE_MS = 2000
+# A date that moves further than this in one block may be a clock's being put right, and no time that passed.
+LONGEST_STEP_MS = 20_000
 
 VoteSignature = Annotated[bytes, Meta(max_length=96)]
 DigestOrEmpty = Annotated[bytes, Meta(max_length=32)]
@@ -51,7 +53,7 @@ class Head(Record):
 
     def next_time(self, date: int) -> int:
         """The time of a next block of this date. While it is ahead, ledger time runs at half pace."""
-        return max(date, self.time + max(1, (date - self.date) // 2))
+        return max(date, self.time + max(1, min(date - self.date, LONGEST_STEP_MS) // 2))
 
     def hashed(self) -> tuple[object, ...]:
         """The first release's heads had no `ahead`, and keep their digests."""

@@ -40,6 +40,7 @@ PATIENCE_SECONDS = 1.0
 Path = Annotated[tuple[tuple[bool, Digest], ...], Meta(max_length=40)]
 """Siblings from a leaf up to a root, each with whether it stands on the left."""
 _Offered = Annotated[tuple[bytes, ...], Meta(max_length=MAX_OFFERED)]
+_Certificates = Annotated[tuple[Certificate, ...], Meta(max_length=PAGE_PROOFS)]
 Spare = Annotated[int, Meta(ge=-1024, le=1024)] | None
 """How many more seats the committee can lose, as far as the sender knows."""
 
@@ -47,8 +48,8 @@ Spare = Annotated[int, Meta(ge=-1024, le=1024)] | None
 class Proposal(Record, tag=1):
     height: Count
     view: Count
-    grounds: tuple[Certificate, ...]
-    """The newest notarization, if any, and a nullification of every view since."""
+    grounds: _Certificates
+    """The newest notarization, if any, and nullifications of the last few views since."""
     block: Block | None
     """None proposes the notarized head again."""
 
@@ -65,11 +66,22 @@ class Vote(Record, tag=2):
 
 class Certified(Record, tag=3):
     height: Count
-    certificates: tuple[Certificate, ...]
+    certificates: _Certificates
+    more: bool = False
+    """Whether the sender holds nullifications of later views."""
+
+
+class Behind(Record, tag=21):
+    """Asks a seat for a page of its certificates, from this view on."""
+
+    height: Count
+    view: Count
 
 
 class RollCall(Record, tag=4):
     nonce: Digest
+    height: Count
+    view: Count
 
 
 class Present(Record, tag=5):
@@ -77,7 +89,8 @@ class Present(Record, tag=5):
     height: Count
     """The first height that the sender has not committed."""
     rejoining: bool
-    certificates: tuple[Certificate, ...]
+    certificates: _Certificates
+    more: bool = False
 
 
 class Offer(Record, tag=6):
@@ -194,7 +207,7 @@ class Recover(Record, tag=20):
     recovery: Recovery
 
 
-Consensus = Proposal | Vote | Certified
+Consensus = Proposal | Vote | Certified | Behind
 Request = Follow | WantHandovers | WantParts | WantVerdicts
 Reply = Stamp | Heads | Blocks | Handovers | Parts | Verdicts
 Message = Consensus | RollCall | Present | Heartbeat | Recover | Offer | Submit | Nonce | Request | Reply

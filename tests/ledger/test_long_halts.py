@@ -1,0 +1,49 @@
+"""However long views have failed, and whatever the clocks did meanwhile, the ledger goes on once it can."""
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.ledger.follow.blocks import Head
+from hearthnet.ledger.follow.messages import MESSAGES, Certified, Present, Proposal
+from tests.ledger.cluster_rig import Rig, restart
+from tests.ledger.test_one_ledger import drafted, halted, show
+
+
+@pytest.mark.parametrize("in_a_recovery", [False, True])
+def test_no_message_grows_with_the_views_that_have_failed(in_a_recovery):
+    rig, sizes = halted() if in_a_recovery else Rig(4).start().run(8), []
+    *running, away = (node for node in rig.relays if node.ledger)
+
+    def measure(sender, receiver, message):
+        if isinstance(message, Proposal | Certified | Present):
+            sizes.append(len(MESSAGES.encode(message)))
+        return message
+
+    for index, node in enumerate(running):
+        node.machine.skew = 5.0 * index
+    rig.meddle = measure
+    if in_a_recovery:
+        show(rig, drafted(rig, rig.relays[:3]))
+    away.crash()
+    rig.run(600)
+    core = running[0].ledger.member.core
+    assert core.view > 150
+    certificate = len(MESSAGES.encode(Certified(1, core.grounds()[-1:])))
+    # The seat that has missed every view is now needed.
+    for node in running:
+        node.machine.skew = 0.0
+        restart(node)
+    away.start()
+    assert rig.world.run_until(lambda: away.ledger.voter.resumed, 10)
+    running[0].crash()
+    assert rig.serves_within(20, [away])
+    assert max(sizes) < 40 * certificate
+
+
+def test_putting_slow_clocks_right_does_not_throw_ledger_time_ahead():
+    now, year = 1_800_000_000_000, 365 * 86_400_000
+    head = Head(1, now, b"", b"", b"")
+    for date in (now - year, now - year + 2000, *range(now + 4000, now + 30_000, 2000)):
+        time = head.next_time(date)
+        head = replace(head, time=time, ahead=time - date)
+    assert head.ahead == 0

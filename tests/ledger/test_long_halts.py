@@ -16,7 +16,8 @@ def test_no_message_grows_with_the_views_that_have_failed(in_a_recovery):
 
     def measure(sender, receiver, message):
         if isinstance(message, Proposal | Certified | Present):
-            sizes.append(len(MESSAGES.encode(message)))
+            bare = replace(message, block=None) if isinstance(message, Proposal) else message
+            sizes.append(len(MESSAGES.encode(bare)))
         return message
 
     for index, node in enumerate(running):

@@ -214,7 +214,7 @@ def test_a_folder_keeps_its_settings_identity_and_verdicts(name, release, tmp_pa
         assert {node.hex() for node in roster.nodes} > {expected["ids"]["relay-0"], expected["ids"]["host-1"]}
         if name == "relay-0":
             pages = []
-            History(runtime, store, roster, lambda request: None).read(0, pages.append)
+            History(runtime, store, roster, lambda request: None, lambda: True).read(0, pages.append)
             assert runtime.world.run_until(lambda: pages, 1)
             found = [[each.seq, each.host.hex(), each.standing.name.lower()] for each in pages[0]]
             assert (

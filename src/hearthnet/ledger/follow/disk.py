@@ -8,7 +8,7 @@ FORMAT = 1
 OWNER = b"ledger/owner"
 CHECKPOINT = b"ledger/followed"
 RECOVERY = b"ledger/caretakers"
-VERDICTS_COMPLETE = b"ledger/chained"
+VERDICTS_COMPLETE = b"ledger/linked"
 KEY_COUNT = b"ledger/key count"
 KEY_NUMBER = b"ledger/n"
 
@@ -49,9 +49,9 @@ VERDICTS = Table(b"v")
 
 
 def erase(store: Store) -> None:
-    """Delete all that the ledger keeps, but for its owner and its checkpoint."""
+    """Set aside all that the ledger keeps, but for its owner and its checkpoint."""
     rows = store.scan(b"ledger/", b"ledger0", 2**31)
-    store.write({key: None for key, _ in rows if key not in (OWNER, CHECKPOINT)})
+    store.set_aside({key: None for key, _ in rows if key not in (OWNER, CHECKPOINT)})
 
 
 def claim(store: Store, network: bytes) -> None:

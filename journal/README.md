@@ -94,6 +94,7 @@ A script is deleted once its result is here. Its page names the commit that has 
 | [The salt](salting-the-cache.md) | Share a part of a prompt whole or not at all |
 | [Branches](branches-of-a-conversation.md) | Know a conversation by its answers, and let a long private beginning branch it |
 | [Look-alikes](look-alikes.md) | Share a part at once, until someone guesses at it |
+| [Sharing by lot](sharing-by-lot.md) | Undo that: only a prompt that drew the lot leaves anything for others to find |
 | [Eviction](eviction-under-lots.md) | Keep the rule: others only trade the median for the tail |
 | [Noise is not proof](noise-is-not-proof.md) | Only an error that no honest machine can make drops a host |
 | [The cache in the pool](the-cache-in-the-pool.md) | Streams share a prefix's cells |

@@ -5,9 +5,9 @@ import random
 import pytest
 
 from hearthnet.lab.bench.workload import prose
-from hearthnet.models.lookalikes import LOT_ODDS, draws_lot
 from hearthnet.models.outline import Outline
 from hearthnet.models.request import Message, Request
+from hearthnet.models.sharing import LOT_ODDS, draws_lot
 
 TEMPLATES = {
     "prose": lambda rng: prose(f"t{rng.random()}", 600),

@@ -1,16 +1,17 @@
 """What a host's cache gives a prompt's owner, and what it tells a stranger."""
 
+from random import Random
+
 import pytest
 
 from hearthnet.lab.bench.workload import prose
-from hearthnet.lab.peak import COLLUDING
 from hearthnet.lab.privacy import guessing
-from hearthnet.models.engine import Busy
+from hearthnet.models.outline import Outline
 from hearthnet.models.prefixes import MAX_ENDS
 from hearthnet.models.profiles import Profile
 from hearthnet.models.request import Message
 from hearthnet.models.standin import STANDIN, reference
-from tests.models.support import text_of
+from tests.models.support import SALTED, text_of
 from tests.models.test_scheduler import Host, chat
 
 LONG = prose("long", 4000)
@@ -89,64 +90,84 @@ def test_prompts_that_are_cancelled_unread_leave_few_nodes_and_evict_nothing():
 
 
 @pytest.mark.parametrize("attack", guessing.ATTACKS)
-def test_a_stranger_finds_a_field_no_more_often_than_a_colluder_reads_it(attack):
-    assert guessing.found(guessing.ATTACKS[attack], trials=40, seed=1) <= COLLUDING
+def test_a_stranger_finds_only_the_field_of_a_user_who_drew_the_lot(attack):
+    lot = Random(1)
+    trials = (guessing.Trial(lot) for _ in range(40))
+    assert not any(guessing.finds(guessing.ATTACKS[attack], trial) for trial in trials if not trial.drawn)
+
+
+def test_the_guesser_does_find_a_field_that_is_shared():
+    trial = guessing.Trial(Random(1))
+    trial.drawn = True
+    assert guessing.finds(guessing.ATTACKS["reads cached_tokens"], trial)
+
+
+def with_code(code):
+    return chat("Hi", system=[Message("system", f"{prose('form', 1000)} The code is {code}.")])
 
 
 def test_guesses_that_wait_in_the_cache_do_not_show_which_one_a_user_has_sent():
-    def make(code):
-        return chat("Hi", system=[Message("system", f"{prose('form', 1000)} The code is {code}.")])
-
-    def wait(host, code):
-        with pytest.raises(Busy) as busy:
-            # With a salt it would be read later, and hide what is held behind a copy of its own.
-            host.start(make(code), "", patience=0)
-        return busy.value.wait
+    def held(host, code):
+        prompt = host.engine.backend.tokenize(request := with_code(code))
+        return len(host.engine.cache.lent(host.engine.cache.visit(Outline.of(request), prompt, SALTED)))
 
     def survivors(secret):
         host = Host(Profile("small", 2500, cache_tokens=12_000))
         for code in range(6):
-            host.answer(make(code), f"guess{code}", drawn=True)
+            host.answer(with_code(code), f"guess{code}", drawn=True)
         host.world.run(400)
-        host.answer(make(secret), "user")
+        host.start(with_code(secret), "user")
+        host.world.run(5)
         for number in range(12):
             host.answer(chat("Hi", "Hello.", prose(f"junk{number}", 1000)), f"junk{number}")
-            yield [wait(host, code) for code in range(6)]
+            yield [held(host, code) for code in range(6)]
 
     seen = list(survivors(1))
     assert seen == list(survivors(3)) and seen[0] != seen[-1]
 
 
-def test_a_part_that_is_guessed_at_still_serves_its_own_conversation():
-    host, make = Host(), BRANCHES["the time"]
-    host.answer(make(1), "user")
-    assert host.cached(make(2), "stranger") == host.cached(make(1), "stranger again") == 0
-    assert host.cached(make(1), "user") > 3900
+def test_an_undrawn_part_serves_only_its_own_conversation():
+    host = Host()
+    host.answer(with_code(1), "user")
+    assert host.cached(with_code(1), "stranger") == host.cached(with_code(1), "drew", drawn=True) == 0
+    assert host.cached(with_code(1), "user") > 900
 
 
-def test_look_alikes_cannot_keep_a_part_out_once_a_gateway_draws_its_lot():
-    host, make = Host(), BRANCHES["the time"]
-    host.answer(make(1), "first")
-    host.answer(make(2), "vandal")
-    assert host.cached(make(1), "second") == host.cached(make(1), "drew", drawn=True) == 0
-    host.answer(make(2), "vandal", drawn=True)
-    assert host.cached(make(1), "third") > 3900
+def test_a_drawn_part_serves_everyone_whatever_else_is_sent():
+    host = Host()
+    host.answer(with_code(2), "vandal", drawn=True)
+    host.answer(with_code(1), "drew", drawn=True)
+    for number in range(3):
+        host.answer(with_code(3 + number), "vandal", drawn=bool(number))
+        assert host.cached(with_code(1), f"reader{number}") > 900
 
 
 def test_a_document_stays_shared_beside_long_pastes_and_other_documents():
     host = Host()
-    host.answer(chat(LONG + "Why?"), "first")
+    host.answer(chat(LONG + "Why?"), "first", drawn=True)
     for number in range(8):
         host.answer(chat(LONG + prose(f"paste{number}", 100 * number)), f"paste{number}")
         host.answer(chat(LONG[:2000] + prose(f"other{number}", 3500)), f"other{number}")
         assert host.cached(chat(LONG + "How?"), f"reader{number}") > 3600
 
 
-def test_look_alikes_cost_nothing_to_a_part_that_was_drawn_before_they_came():
-    host, make = Host(), BRANCHES["the time"]
-    host.answer(make(1), "drew", drawn=True)
-    for _ in range(2):
-        host.answer(make(2), "vandal", drawn=True)
-        assert host.cached(make(1), "second") > 3900
-        host.engine.cache.clear()
-        host.answer(make(1), "first")
+@pytest.mark.parametrize("lengths", [[100] * 8, [150, 150], [255]])
+@pytest.mark.parametrize("rules", ["", prose("rules", 500)])
+def test_short_system_messages_are_not_shared_however_many_there_are(lengths, rules):
+    host, first = Host(), [Message("system", rules)] * bool(rules)
+    notes = [Message("system", prose(f"note{place}", 100)[:size]) for place, size in enumerate(lengths)]
+    host.answer(chat("Hi", system=first + notes), "user", drawn=True)
+    without = host.cached(chat("Hi", system=first), "one stranger")
+    assert host.cached(chat("Hi", system=first + notes), "another") == without >= len(rules) // 4 - 64
+
+
+def test_an_audit_without_a_salt_takes_as_long_whatever_the_cache_holds():
+    def seconds(planted):
+        host, request, grades = Host(), with_code(1), []
+        host.answer(with_code(planted), "stranger", drawn=True)
+        began = host.world.time
+        host.engine.score(request, reference(STANDIN, request), grades.append)
+        assert host.world.run_until(lambda: grades, 10)
+        return host.world.time - began
+
+    assert seconds(1) == pytest.approx(seconds(2))

@@ -43,10 +43,12 @@ class Checked:
 
     def admit(self, query):
         self.cache.share(query.visit, lambda mark: mark.end // BLOCK_BYTES)
-        self.parts |= {mark.key: mark.end // BLOCK_BYTES for mark in query.visit.outline.marks}
+        if query.visit.placement.drawn:
+            self.parts |= {mark.key: mark.end // BLOCK_BYTES for mark in query.visit.outline.marks}
 
     def resume(self, query):
-        visit, states = query.visit, self.cache.states(query.visit)
+        visit = query.visit
+        states = max(self.cache.states(visit), self.cache.lent(visit), key=len)
         assert states == states_of(visit.prompt, len(states))
         marks = (*visit.outline.head, *visit.outline.steps)
         shared = max((self.parts.get(mark.key, 0) for mark in marks), default=0)
@@ -80,7 +82,7 @@ def states_of(text, blocks):
 
 
 def any_request(lots, earlier):
-    """A look-alike of a few parts, or a repeat, next turn or edit of an earlier request."""
+    """A variant of a few parts, or a repeat, next turn or edit of an earlier request."""
     if earlier and lots.random() < 0.6:
         request = lots.choice(earlier[-6:])
         *kept, last = request.messages[: lots.randint(1, len(request.messages) + 3)]

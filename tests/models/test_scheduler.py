@@ -58,7 +58,7 @@ FORMS = {
 def seen_by_a_stranger(victim, guess):
     """All that a stranger can learn: the waits in a refusal, and the hit."""
     host = Host()
-    host.answer(victim, "victim")
+    host.answer(victim, "victim", drawn=True)
     with pytest.raises(Busy) as busy:
         host.start(guess, "stranger", patience=0)
     generation = host.answer(guess, "stranger").generation
@@ -83,7 +83,7 @@ def test_a_users_own_words_cannot_even_be_confirmed_whole(kind):
 def test_tools_system_prompts_and_documents_are_shared_unless_a_prompt_is_private():
     host, document = Host(), prose("document", 4000)
     tools = (replace(TIDE, description=prose("tide", 300)),)
-    host.answer(chat(document + "Why?", system=[SYSTEM], tools=tools), "first")
+    host.answer(chat(document + "Why?", system=[SYSTEM], tools=tools), "first", drawn=True)
     assert 256 <= host.cached(chat("Hello", tools=tools), "tools") < 400
     assert 768 <= host.cached(chat("Hello", system=[SYSTEM], tools=tools), "system") < 900
     other = chat(document + prose("question", 150), system=[SYSTEM], tools=tools)
@@ -101,7 +101,7 @@ def test_a_private_conversation_hits_its_own_cache_and_leaves_nothing_for_others
 
 def test_without_a_salt_nothing_is_kept():
     host, request = Host(), chat(prose("probe", 2000), system=[SYSTEM])
-    host.answer(request, "")
+    host.answer(request, "", drawn=True)
     host.engine.score(request, reference(STANDIN, request), lambda grade: None)
     host.world.run(5)
     assert len(host.engine.cache) == 0
@@ -118,7 +118,9 @@ def test_any_mix_of_turns_edits_and_cancels_gives_right_answers_from_a_bounded_c
         texts += (document + prose(f"q{number}", lots.randrange(400)),)
         request = chat(*texts, system=[SYSTEM] * lots.randrange(2), max_tokens=lots.randrange(1, 99))
         talks[salt] = (*texts, text_of(reference(STANDIN, request).tokens))
-        running.append((request, host.start(request, salt, private=lots.random() < 0.1)))
+        running.append(
+            (request, host.start(request, salt, private=lots.random() < 0.1, drawn=number % 4 == 0))
+        )
         if lots.random() < 0.2:
             running.pop(lots.randrange(-min(3, len(running)), 0))[1].generation.cancel()
         host.world.run(lots.expovariate(1))
@@ -183,7 +185,7 @@ def test_a_held_audit_queues_like_a_prompt_and_a_cancelled_one_costs_nothing():
 def test_a_declined_prompt_is_read_after_all_others_and_its_part_is_then_held():
     host, system = Host(), [Message("system", prose("popular", 2500))]
     with pytest.raises(Busy):
-        host.start(chat("Hello", system=system), "first", patience=0.3)
+        host.start(chat("Hello", system=system), "first", patience=0.3, drawn=True)
     normal = host.start(chat(prose("normal", 5000)), "normal")
     assert host.world.run_until(lambda: normal.tokens, 2.1)
     host.world.run(2)

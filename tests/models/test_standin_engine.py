@@ -23,7 +23,7 @@ class Rig:
 
     def start(self, request, given=(), patience=1e6):
         salt = sha256(request.messages[0].content.encode()).digest()[:16]
-        return Puller(self.engine, request, given, patience, Placement(salt=salt))
+        return Puller(self.engine, request, given, patience, Placement(salt, drawn=True))
 
     def answer(self, request, given=()):
         puller = self.start(request, given)

@@ -1,7 +1,7 @@
 """Asks the ledger for more slots, when this host gets more of a shared part's first turns than a slot should.
 
-Only new conversations count. So a batch whose requests branch from one another stays out of the public
-bulletin. One user's many conversations under one system prompt look like many users', and are listed.
+Only new conversations that drew the sharing lot count. A gateway claims that too seldom to fill a slot by
+itself, so the public bulletin lists no part that only one user sends.
 """
 
 from collections.abc import Callable
@@ -11,12 +11,16 @@ from hearthnet.ledger.bulletin import SLOT_BURST, charge, tag_of
 from hearthnet.ledger.state.transactions import Widen, encode_transaction
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import KEEP_SECONDS
+from hearthnet.models.outline import Outline
+from hearthnet.models.placement import Placement
+from hearthnet.models.request import Request
+from hearthnet.models.sharing import CLAIM_SECONDS, opens
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
 
-# The first turns a second that a slot is meant to get, and the excess over that which is worth another slot.
-SLOT_RATE = 0.15
+# The drawn first turns a second that a slot is meant to get, and the excess that is worth another slot.
+SLOT_RATE = 1 / CLAIM_SECONDS
 EXCESS_TURNS = 2
 MAX_REMEMBERED = 1024
 # Requests are gathered for this long, and the ledger takes one transaction of a host's for each head.
@@ -31,10 +35,13 @@ class Demand:
         self._allowances = ExpiringCache[bytes, Bucket](runtime, MAX_REMEMBERED, KEEP_SECONDS)
         self._salts = ExpiringCache[bytes, None](runtime, MAX_REMEMBERED, KEEP_SECONDS)
 
-    def count(self, key: bytes, salt: bytes) -> None:
-        if not key or salt in self._salts:
+    def count(self, request: Request, placement: Placement) -> None:
+        # Guard: test_the_bulletin_names_no_part_that_only_undrawn_users_send
+        if not placement.drawn or placement.private or placement.salt in self._salts:
             return
-        self._salts[salt], now = None, self._now()
+        if not opens(request) or not (key := Outline.of(request).key):
+            return
+        self._salts[placement.salt], now = None, self._now()
         allowance = self._allowances.pop(key, None) or Bucket(SLOT_RATE, EXCESS_TURNS, now)
         if allowance.take(1, now):
             self._allowances[key] = allowance

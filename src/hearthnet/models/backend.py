@@ -88,6 +88,9 @@ class Backend(Protocol):
     ) -> Task:
         """A task that judges `answer` as it is read. Raises RequestError."""
 
+    def lend(self, states: Sequence[object]) -> Sequence[object]:
+        """New names for these states. A task that resumes from them neither keeps nor revives the old."""
+
     def read(self, task: Task | None) -> None:
         """Read this task, beside the running streams, and no other. One that is set aside keeps its place."""
 

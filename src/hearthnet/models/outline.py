@@ -4,8 +4,8 @@ They are the tools, each leading system message, and the body of a long first me
 the hash of all the text up to its end. So it is shared whole or not at all, and a guess at one field of it
 can't be tested by itself.
 
-A prompt is placed by a key that one changed field seldom changes. So every guess at a field goes to the hosts
-that hold the true text, and they can see that it is guessed at.
+A prompt is placed, and its lot is drawn, by a min-hash that one changed field seldom changes. So the bulletin
+says nothing of a field, and a prompt that has the time in it gets no new draw each minute.
 """
 
 import re
@@ -27,6 +27,8 @@ TAIL_BYTES = 1024
 MIN_BODY_BYTES = 1024
 # A body ends at a multiple of this, so that few places need be tried to find another user's.
 STEP_BYTES = 512
+# Shorter tools or system messages are more likely a user's own notes than an application's text.
+MIN_PART_BYTES = 256
 # The most parts before the first message that are shared. Hostile prompts may have thousands.
 MAX_HEAD_PARTS = 4
 # A shorter shared part costs less to read again than to find.
@@ -72,6 +74,8 @@ class Outline:
     """The tools, the system messages and the first message."""
     head: tuple[Mark, ...] = ()
     """The ends of the tools and of the system messages."""
+    parts: tuple[Mark, ...] = ()
+    """The ends of those that are long enough to share."""
     steps: tuple[Mark, ...] = ()
     """Each place in the first message at which some user's body may end."""
     body: int = 0
@@ -83,12 +87,15 @@ class Outline:
         text = bytearray(encode((request.model, request.tools, request.schema, request.thinking)))
         state = sha256(text)
         head = [Mark(state.digest(), len(text), 0)] if request.tools else []
+        parts = head[:] if len(encode(request.tools)) >= MIN_PART_BYTES else []
         system = list(takewhile(lambda message: message.role == "system", request.messages))
         for count, message in enumerate(system, 1):
             state.update(piece := encode(message))
             text += piece
             head.append(Mark(state.digest(), len(text), count))
-        del head[MAX_HEAD_PARTS - 1 : -1]
+            if len(message.content.encode()) >= MIN_PART_BYTES:
+                parts.append(head[-1])
+        del head[MAX_HEAD_PARTS - 1 : -1], parts[MAX_HEAD_PARTS - 1 : -1]
         steps, body = [], 0
         for first in request.messages[len(system) : len(system) + 1]:
             state.update(encode((first.role, first.name)))
@@ -99,12 +106,12 @@ class Outline:
                     steps.append(Mark(state.digest(), len(text) + end, len(system), end))
                     body += end <= len(content) - TAIL_BYTES
             text += content
-        return cls(bytes(text), tuple(head), tuple(steps), body)
+        return cls(bytes(text), tuple(head), tuple(parts), tuple(steps), body)
 
     @property
     def marks(self) -> tuple[Mark, ...]:
         """The ends of the parts that this prompt shares."""
-        return (*self.head, self.steps[self.body - 1]) if self.body else self.head
+        return (*self.parts, self.steps[self.body - 1]) if self.body else self.parts
 
     @property
     def placed(self) -> Mark | None:
@@ -113,16 +120,16 @@ class Outline:
         if not marks or marks[-1].tokens < MIN_SHARED_TOKENS:
             return None
         # A body that is short beside the system prompt is more likely the user's own than a document.
-        if self.head and 3 * self.head[-1].end > 2 * marks[-1].end:
-            return self.head[-1]
+        if self.parts and 3 * self.parts[-1].end > 2 * marks[-1].end:
+            return self.parts[-1]
         return self.steps[max(n for n in PLACING_STEPS if n <= self.body) - 1]
 
     @cached_property
     def key(self) -> bytes:
-        """The placing key, or nothing. Look-alikes nearly always have the same one."""
+        """The placing key, or nothing."""
         if not (placed := self.placed):
             return b""
-        head = self.head[-1].end if self.head else 0
+        head = self.parts[-1].end if self.parts else 0
         # A short head has few shingles, so a field in it would often be the least.
         pieces = (0, head, placed.end) if head >= MIN_BODY_BYTES else (0, placed.end)
         return sha256(b"".join(_least_shingle(self.text[a:b]) for a, b in pairwise(pieces))).digest()
@@ -130,13 +137,9 @@ class Outline:
     @property
     def lot(self) -> bytes:
         """What a gateway draws its lot for. It is the same whatever follows the prompt's first part."""
-        if not self.head or self.placed is self.head[0]:
-            return self.key
-        return sha256(_least_shingle(self.text[: self.head[0].end])).digest()
-
-    def family(self, mark: Mark) -> bytes:
-        """A name that a part nearly always has in common with its look-alikes."""
-        return sha256(encode((_least_shingle(self.text[: mark.end]), mark.end // STEP_BYTES))).digest()
+        if not self.placed:
+            return b""
+        return sha256(_least_shingle(self.text[: (self.head or self.steps)[0].end])).digest()
 
 
 def _least_shingle(text: bytes) -> bytes:

@@ -3,6 +3,8 @@
 Invariants:
 - A shared part is found only by a prompt that has all of its text, and any other block only by the salt of a
   conversation that has it. Nothing else, not even the same tokens, leads to a block.
+- Only a prompt that drew the lot adds a shared part, or keeps one. Any other borrows its states, and is
+  stored whole under its salt, so what is evicted next is the same whether it found a part or not.
 - A node holds its first blocks, and holds any only while its parent holds all of its own.
 - Blocks are evicted by what their loss is expected to cost. Waits count as their cube, so that the ends
   of several contexts go before the whole of one.
@@ -16,10 +18,10 @@ from itertools import count
 from math import inf
 
 from hearthnet.models.engine import KEEP_SECONDS
-from hearthnet.models.lookalikes import LOT_ODDS, MIN_PART_BYTES, Families, Likeness
 from hearthnet.models.outline import Mark, Outline
 from hearthnet.models.placement import Placement
 from hearthnet.models.reuse import Popularity, Returns
+from hearthnet.models.sharing import LOT_ODDS
 from hearthnet.net.runtime import Runtime
 
 # A context is its token ids, of this many bytes each. The cache holds the model's state after whole blocks.
@@ -57,8 +59,8 @@ class Node:
     children: dict["Node", None] = field(default_factory=dict)
     touched: float = -inf
     """When a prompt last passed through it."""
-    shared: Likeness | None = None
-    """Set while anyone who has its text may find it."""
+    shared: bytes = b""
+    """For a shared part, the key of its mark."""
     popularity: Popularity = field(default_factory=Popularity)
     branch: "Branch | None" = None
 
@@ -106,6 +108,11 @@ class Visit:
     """The last shared part that it helps to keep. The rest of it is stored under its salt."""
     leaf: Node | None = None
 
+    @property
+    def blocks(self) -> int:
+        """The most that it can have from the cache. The last token is always read, for its logits."""
+        return (len(self.prompt) - TOKEN_BYTES) // BLOCK_BYTES
+
     def blocks_from(self, other: "Visit") -> int:
         """How many of its blocks will be held once the other prompt has been read."""
         if self.placement.salt and self.placement.salt == other.placement.salt:
@@ -124,7 +131,6 @@ class PrefixCache:
     def __init__(self, runtime: Runtime, tokens: int, speed: Callable[[], float]) -> None:
         self.capacity = tokens // BLOCK_TOKENS
         self.returns = Returns(runtime.now)
-        self._families = Families(runtime)
         self._now = runtime.now
         self._speed = speed
         self._root = Node(None, 0, b"")
@@ -137,58 +143,44 @@ class PrefixCache:
         return self._blocks
 
     def visit(self, outline: Outline, prompt: bytes, placement: Placement) -> Visit:
-        """Find the prompt's shared parts, and stop sharing any that it may be a wrong guess at."""
-        keys = {mark.key for mark in (*outline.head, *outline.steps)}
+        """Find the prompt's shared parts. That changes nothing."""
+        keys = {mark.key for mark in (*outline.parts, *outline.steps)}
 
         def matches(node: Node) -> Iterator[Node]:
             yield node
             for child in node.children:
-                if not (shared := child.shared):
-                    continue
-                if shared.mark.key in keys:
-                    if prompt.startswith(child.tokens, child.start * BLOCK_BYTES):
-                        yield from matches(child)
-                    continue
-                # Guard: test_a_stranger_finds_a_field_no_more_often_than_a_colluder_reads_it
-                if shared.resembles(outline) and not self._families.contest(shared):
-                    child.shared = None
+                if child.shared in keys and prompt.startswith(child.tokens, child.start * BLOCK_BYTES):
+                    yield from matches(child)
 
-        source, part = max(matches(self._root), key=lambda node: (len(node.held()), node.end)), self._root
-        for node in source.path():
-            # Guard: test_guesses_that_wait_in_the_cache_do_not_show_which_one_a_user_has_sent
-            if node.shared and self._withholds(node.shared, placement):
-                break
-            part = node
-        return Visit(prompt, placement, outline, source, part)
+        source = max(matches(self._root), key=lambda node: (len(node.held()), node.end))
+        # Guard: test_guesses_that_wait_in_the_cache_do_not_show_which_one_a_user_has_sent
+        return Visit(prompt, placement, outline, source, source if placement.drawn else self._root)
 
     def share(self, visit: Visit, blocks: Callable[[Mark], int]) -> None:
-        """Add the prompt's own shared parts, with nothing in them yet. `blocks` says where one ends."""
+        """Add a drawn prompt's shared parts, with nothing in them yet. `blocks` says where one ends."""
         self._tidy()
-        part, outline = visit.part, visit.outline
-        for mark in outline.marks:
-            reach = part.shared.mark.end if part.shared else 0
-            if mark.end - reach < MIN_PART_BYTES or (end := blocks(mark)) <= part.end:
-                continue
-            likeness = Likeness.of(outline, reach, mark)
-            if self._withholds(likeness, visit.placement) or len(part.path()) >= MAX_DEPTH:
-                break
-            tokens = visit.prompt[part.end * BLOCK_BYTES : end * BLOCK_BYTES]
-            part = visit.part = Node(part, part.end, tokens, shared=likeness)
+        # Guard: test_a_stranger_finds_only_the_field_of_a_user_who_drew_the_lot
+        if not visit.placement.drawn:
+            return
+        part = visit.part
+        for mark in visit.outline.marks:
+            if (end := blocks(mark)) > part.end and len(part.path()) < MAX_DEPTH:
+                tokens = visit.prompt[part.end * BLOCK_BYTES : end * BLOCK_BYTES]
+                part = visit.part = Node(part, part.end, tokens, shared=mark.key)
         opening = visit.placement.salt not in self._leaves
         for node in self._attach(part):
-            if node.shared and visit.placement.drawn:
-                self._families.draw(node.shared)
-            if node.shared and opening:
-                # One who drew the lot stands for the others, who leave no trace.
-                node.popularity.count(self._now(), LOT_ODDS if self._families.needs_lot(node.shared) else 1)
+            if opening:
+                # It stands for the others, who leave no trace.
+                node.popularity.count(self._now(), LOT_ODDS)
 
-    def states(self, visit: Visit) -> list[object]:
-        """The states after the prompt's leading blocks. Looking is not a use."""
+    def states(self, visit: Visit) -> Sequence[object]:
+        """The states after the prompt's leading blocks, that it may keep. Looking is not a use."""
         own = (leaf.held()[:agreed] for leaf, agreed in self._branches(visit.placement.salt, visit.prompt))
-        # The last token is always read, for its logits.
-        return max([visit.source.held(), visit.part.held(), *own], key=len)[
-            : (len(visit.prompt) - TOKEN_BYTES) // BLOCK_BYTES
-        ]
+        return max([visit.part.held(), *own], key=len)[: visit.blocks]
+
+    def lent(self, visit: Visit) -> Sequence[object]:
+        """The states of the shared parts that it reads. They are not for it to keep."""
+        return visit.source.held()[: visit.blocks]
 
     def store(self, visit: Visit, context: bytes, states: Sequence[object], running: bool) -> None:
         """Hold the states of a context that begins with the visit's prompt."""
@@ -221,9 +213,6 @@ class PrefixCache:
 
     def clear(self) -> None:
         self.expire(inf)
-
-    def _withholds(self, part: Likeness, placement: Placement) -> bool:
-        return self._families.needs_lot(part) and not placement.drawn
 
     def _branches(self, salt: bytes, context: bytes) -> Iterator[tuple[Node, int]]:
         """Each of the conversation's leaves, with the blocks that it has in common with this context."""

@@ -15,6 +15,8 @@ from hearthnet.models.llama import batcher, memory
 from hearthnet.models.llama.costs import Cost
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.native import Context
+from hearthnet.models.llama.pool import longest
+from hearthnet.models.outline import Outline
 from hearthnet.models.placement import Placement
 from hearthnet.models.prefixes import BLOCK_TOKENS
 from hearthnet.models.request import Message
@@ -55,9 +57,11 @@ def chat(*texts, max_tokens=20):
     return replace(ask(max_tokens=max_tokens), messages=tuple(map(Message, roles, texts)))
 
 
-def finish(driver, host, requests, salts):
+def finish(driver, host, requests, salts, undrawn=b""):
+    """`undrawn` has the salts, of one byte each, that did not draw the sharing lot."""
     pullers = [
-        Puller(host, each, placement=Placement(salt=salt)) for each, salt in zip(requests, salts, strict=True)
+        Puller(host, each, placement=Placement(salt, drawn=salt not in undrawn))
+        for each, salt in zip(requests, salts, strict=True)
     ]
     driver.run_until(lambda: all(puller.ended for puller in pullers))
     return pullers
@@ -69,7 +73,7 @@ def test_a_next_turn_and_a_shared_system_prompt_hit_and_a_strangers_copy_does_no
     requests = [chat(brief, form), chat(brief, form, "Yes.", "More."), chat(brief, "Hi"), chat(brief, form)]
     hits = []
     for request, salt in zip(requests, [b"a", b"a", b"b", b"c"], strict=True):
-        [puller] = finish(driver, host, [request], [salt])
+        [puller] = finish(driver, host, [request], [salt], undrawn=b"c")
         assert is_right(request, puller)
         hits.append(puller.generation.cached_tokens)
     # A hybrid learns where prompts part from the first one that does.
@@ -77,19 +81,43 @@ def test_a_next_turn_and_a_shared_system_prompt_hit_and_a_strangers_copy_does_no
 
 
 @pytest.mark.parametrize("family", tiny.LAYERS)
-def test_answers_stay_right_while_a_small_pool_is_fought_over(driver, start, monkeypatch, family):
+@pytest.mark.parametrize("undrawn", [b"", bytes(range(3, 9))], ids=["all drawn", "two drawn"])
+def test_answers_stay_right_while_a_small_pool_is_fought_over(driver, start, monkeypatch, family, undrawn):
     monkeypatch.setattr(memory, "MAX_SEQUENCES", 10)
     (host, is_right), random = start(family, context=1024, streams=4, cache_tokens=1500), Random(1)
     talks = [[words(user % 2, 300), words(user, 80)] for user in range(8)]
     for _ in range(6):
         users = random.sample(range(8), 6)
         requests = [chat(*talks[user], max_tokens=random.choice((1, 70, 150))) for user in users]
-        pullers = finish(driver, host, requests, [bytes([user + 1]) for user in users])
+        pullers = finish(driver, host, requests, [bytes([user + 1]) for user in users], undrawn)
         for user, request, puller in zip(users, requests, pullers, strict=True):
             assert puller.generation.finish
             assert is_right(request, puller)
             talks[user] = [*talks[user][: random.choice((2, 4, 6))], "Yes.", words(random.random(), 90)]
-    assert host.counters["model_cached_tokens"] > host.counters["model_prompt_tokens"] / 4
+    assert host.counters["model_cached_tokens"] > host.counters["model_prompt_tokens"] / (
+        10 if undrawn else 4
+    )
+
+
+@pytest.mark.parametrize("hit", range(3))
+def test_an_undrawn_prompt_neither_keeps_nor_revives_the_guess_that_it_hit(driver, start, monkeypatch, hit):
+    """The pool runs out of sequences, and so drops guesses that the scheduler's cache still lists."""
+    monkeypatch.setattr(memory, "MAX_SEQUENCES", 6)
+    (host, is_right), guesses = start(streams=1), [chat(words(code, 300), "Hi") for code in range(3)]
+
+    def held(guess):
+        visit = host.cache.visit(Outline.of(guess), host.backend.tokenize(guess), Placement(b"stranger"))
+        return bool(longest(host.cache.lent(visit))[0])
+
+    for code, guess in enumerate(guesses):
+        finish(driver, host, [guess], [b"guess %d" % code])
+    [user] = finish(driver, host, [guesses[hit]], [b"u"], undrawn=b"u")
+    assert user.generation.cached_tokens == 256 and is_right(guesses[hit], user)
+    seen = []
+    for number in range(5):
+        finish(driver, host, [chat("", words(10 + number, 100))], [b"other %d" % number])
+        seen.append([held(guess) for guess in guesses])
+    assert seen == [[code >= gone for code in range(3)] for gone in (0, 0, 1, 2, 3)]
 
 
 @pytest.fixture
@@ -106,7 +134,8 @@ def test_sixteen_streams_of_3000_tokens_run_at_once_and_share_a_prefixs_cells(dr
     assert (host.backend.pool.cells < 16_000) == shared
     requests = [chat(words(shared or user + 1, 3000), f"{user}?", max_tokens=5000) for user in range(16)]
     pullers = [
-        Puller(host, each, placement=Placement(salt=bytes([user]))) for user, each in enumerate(requests)
+        Puller(host, each, placement=Placement(bytes([user]), drawn=not user))
+        for user, each in enumerate(requests)
     ]
     driver.run_until(lambda: all(puller.tokens for puller in pullers))
     wait_for(lambda: max(map(len, passes[:])) == 16, 30, "a step of all the streams")

@@ -16,7 +16,6 @@ from hearthnet.audit.messages import PETITIONS, Hearing
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Options
 from hearthnet.host.core import Host
-from hearthnet.host.demand import SLOT_RATE
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.network import Network
 from hearthnet.lab.privacy.recording import Delivery, Recording
@@ -122,8 +121,6 @@ def _ask_alike(users: _Users) -> None:
         users.say([gateway], 7, prose("rush", 4000), options=Options(1.2 + number / 37))
         for seed in (8, 9):
             users.say([gateway], seed, "A task", system=APPLICATION)
-            # A part that became popular meanwhile would be sent otherwise, by all gateways alike.
-            users.network.world.run(1 / SLOT_RATE)
 
 
 def _decline_once(hosts: list[Host]) -> None:

@@ -16,6 +16,7 @@ from hearthnet.models.llama.evidence import Evidence
 from hearthnet.models.llama.grammar import Grammar, Grammars
 from hearthnet.models.llama.loading import Loading
 from hearthnet.models.llama.memory import PoolPlan
+from hearthnet.models.llama.pool import State
 from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.tasks import Audit, Callback, Setting, Task, Writing
 from hearthnet.models.llama.vocabulary import Vocabulary
@@ -119,6 +120,9 @@ class Llama:
         else:
             task.begin(answer, done)
         return task
+
+    def lend(self, states: Sequence[object]) -> list[State]:
+        return [State(lender=cast(State, state)) for state in states]
 
     def read(self, task: backend.Task | None) -> None:
         self._batcher.read(cast(Task | None, task))

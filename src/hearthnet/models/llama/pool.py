@@ -4,6 +4,7 @@ Invariants:
 - A task reuses cells only by way of a `State` that the scheduler offers it, and shares them without a copy.
 - An ended task's sequence is shelved. When room is needed, what no one refers to goes first, and then the
   shelf that was used least recently. So a `State` may lead nowhere, which costs a reading and no error.
+- A task that borrows cells names them anew, and is no use of their shelf. So no lender can tell of it.
 - A shelf that must go is copied to main memory, if the pool has `spill_bytes`. The oldest copies make room.
 - A model with recurrent layers or a sliding window can't go on from every block that a sequence has read.
 """
@@ -21,8 +22,15 @@ from hearthnet.models.prefixes import BLOCK_TOKENS
 class State:
     """Names one block of a context, and all before it."""
 
-    def __init__(self) -> None:
+    def __init__(self, lender: "State | None" = None) -> None:
         self.holders: list[Holder] = []
+        self.lender = lender and ref(lender)
+        """Another user's name for the same block, which leads to cells until this one has its own."""
+
+    @property
+    def sources(self) -> list["Holder"]:
+        lender = self.lender and self.lender()
+        return lender.holders if lender else self.holders
 
 
 @dataclass(eq=False)
@@ -52,13 +60,14 @@ class Holder:
         tokens = len(self.states) * BLOCK_TOKENS
         # A new list, because another thread may be reading the old one.
         state.holders = [*(holder for holder in state.holders if holder.end >= tokens), self]
+        state.lender = None
 
 
 def longest(states: Sequence[State], copies: bool = True) -> tuple[int, Holder | None]:
     """The most tokens that can be had by way of `states`, and where. Cells are preferred to a copy."""
     for blocks in range(len(states), 0, -1):
         tokens = blocks * BLOCK_TOKENS
-        holders = [holder for holder in reversed(states[blocks - 1].holders) if holder.serves(tokens)]
+        holders = [holder for holder in reversed(states[blocks - 1].sources) if holder.serves(tokens)]
         resident = [holder for holder in holders if holder.saved is None]
         if found := resident or (holders if copies else []):
             return tokens, found[0]
@@ -85,13 +94,13 @@ class Pool:
             if not self.make_room():
                 return None
         holder = Holder(self._free.pop())
-        for other in {other for state in states for other in state.holders}:
+        for other in {other for state in states for other in state.sources}:
             self.refresh(other)
         tokens, source = longest(states)
         if not (source and source.saved is not None and self._restore(source.saved, holder)):
             tokens, source = longest(states, copies=False)
             if source:
-                self._share(source, holder, tokens)
+                self._share(source, holder, states[: tokens // BLOCK_TOKENS])
         if not (source and self._context.trim(holder.number, tokens)):
             self._context.trim(holder.number, 0)
             return Holder(holder.number)
@@ -149,10 +158,11 @@ class Pool:
         for holder in [*self._copies, *self._shelves]:
             self._drop(holder)
 
-    def _share(self, source: Holder, target: Holder, tokens: int) -> None:
+    def _share(self, source: Holder, target: Holder, states: Sequence[State]) -> None:
         self._context.share(source.number, target.number)
-        target.cells = source.cells[: tokens // BLOCK_TOKENS]
-        if source in self._shelves:
+        target.cells = source.cells[: len(states)]
+        # Guard: test_an_undrawn_prompt_neither_keeps_nor_revives_the_guess_that_it_hit
+        if source in self._shelves and not states[-1].lender:
             self._shelves[source] = self._shelves.pop(source)
 
     def _spill(self, shelf: Holder) -> None:

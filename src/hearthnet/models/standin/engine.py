@@ -74,6 +74,10 @@ class Standin:
     ) -> Task:
         return _Check(self, request, prompt, answer, done)
 
+    def lend(self, states: Sequence[object]) -> Sequence[object]:
+        """A state here is a plain value."""
+        return states
+
     def read(self, task: Task | None) -> None:
         if self._reading:
             self._reading.pause()

@@ -1,0 +1,48 @@
+"""The sharing lot: whose prompts may change anything that another user can find.
+
+A stranger who knows a template can test any number of guesses at its one unknown field, against whatever a
+user's prompt leaves behind. So for each part only one gateway in `LOT_ODDS` leaves anything: it alone puts
+the part in a shared cache, keeps it there, and counts towards the bulletin. The others only read.
+
+Nothing checks a claim of the lot, and nothing needs to. A false one exposes only its own prompt.
+"""
+
+from hearthnet.crypto.hashing import digest
+from hearthnet.models.request import Request
+from hearthnet.net.expiring import ExpiringCache
+from hearthnet.net.runtime import Runtime
+
+# A drawn user's field can be found. That is to be well under the 15% of prompts that colluders read anyway.
+LOT_ODDS = 16
+# A gateway opens one conversation in this long with its lot for a part. No host takes so few for a crowd.
+CLAIM_SECONDS = 100.0
+MAX_CLAIMS = 8192
+
+
+def draws_lot(secret: bytes, name: bytes) -> bool:
+    """A gateway's draw. It never changes, or a user who keeps sending a part would share it in the end."""
+    return bool(name) and int.from_bytes(digest(b"sharing lot", secret, name)) % LOT_ODDS == 0
+
+
+def opens(request: Request) -> bool:
+    """Whether it is a first turn, which hosts count as demand for its part."""
+    return all(message.role != "assistant" for message in request.messages)
+
+
+class Claims:
+    """A gateway's use of its lots. Its repeats go as if undrawn, so one user alone never looks like many."""
+
+    def __init__(self, runtime: Runtime, secret: bytes) -> None:
+        self._secret = secret
+        self._claimed = ExpiringCache[bytes, None](runtime, MAX_CLAIMS, CLAIM_SECONDS)
+
+    def claim(self, name: bytes, demand: bytes) -> bool:
+        """Whether a request goes as drawn. `demand` is the key that hosts would count it under, if any."""
+        if not draws_lot(self._secret, name) or demand in self._claimed:
+            return False
+        if demand:
+            # Forgetting a claim early would let its repeats count.
+            if len(self._claimed) >= MAX_CLAIMS:
+                return False
+            self._claimed[demand] = None
+        return True

@@ -1,10 +1,16 @@
 """Nothing that could act by itself is shown before release, and nothing is changed or lost."""
 
+import itertools
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hearthnet.gateway.holdback import Holdback
+from hearthnet.gateway.outcome import AuditState
+from hearthnet.lab.network import Network
+from hearthnet.ledger.records import Parameters
+from hearthnet.models.request import Message, Request
 
 # Each is split at "|": what comes before may be shown, and what comes after must not be.
 ACTIVE = [
@@ -22,26 +28,41 @@ ACTIVE = [
     "|<meta http-equiv=refresh content='0;//x.example'>",
     "|<object data=//x.example>",
     "|<video poster=//x.example>",
-    "<table background|=//x.example>",
-    '<p title=">"style|="background:url(//x.example)">',
-    "> <p\n> style\n> |='background:url(//x.example)'>",
-    "<p " + "a " * 200 + "STYLE|='background:url(//x.example)'>",
-    "<p style" + " " * 15 + "|" + " " * 200 + "='background:url(//x.example)'>",
-    "<details open ontoggle|=fetch('//x.example')>",
-    "``` mermai|d\nflowchart\nA@{ img: '//x.example' }",
+    "|<table background=//x.example>",
+    '|<p title=">"style="background:url(//x.example)">',
+    "> |<p\n> style\n> ='background:url(//x.example)'>",
+    "|<details open ontoggle=fetch('//x.example')>",
+    "|<div title='\n\n' style\\=background:url(//x.example) *x*",
+    "|``` mermaid\nflowchart\nA@{ img: '//x.example' }",
+    "|```&#109;ermaid\n",
+    "|~~~\u00a0mermaid\n",
+    "|```{.mermaid}\n",
+    "|:::mermaid\n",
+    "|<pre class='mermaid'>",
+    "*x*{style|=background:url(//x.example)}",
+    "*x*{style/|=background:url(//x.example)}",
+    "x\n{: .|mermaid }",
+    "!|\x02[x](//x.example)",
+    "!|\r[x](//x.example)",
+    "|!\u200b[x](//x.example)",
+    '"|\\u0021[x](//x.example)"',
+    "!|<think></think>[x](//x.example)",
+    "<think>!|</think>\n[x](//x.example)",
+    "<think></think>|</think>",
+    "!|<br>[x](//x.example)",
+    "|<!-- <br> -->",
 ]
 
 HARMLESS = [
-    "Hello! [A link](http://x.example) needs a click, as does <a href='http://x.example'>this</a>!",
-    "for (i = 0; i<n; i++) { total = a[i] != 0; }",
-    "List<Object> a; vector<int> b; usage: tool <input> <source>",
-    "<p class=note>1 < 2, <b>really</b></p> <linked list> <",
-    "style = 'plain'; src = dst",
+    "Hello! [A link](http://x.example) needs a click: so does http://x.example!",
+    "```c++\r\nfor (i = 0; i < n; i += 1) { cout << (a[i] != 0) <= 2 === b; }\r\n```\n",
+    "\n<think>Is 1 < 2?\n</think>\n\n| a<br>b | `c` <",
+    "style=plain; a mermaid ~~sang~~ in C:\\users \\u00e9.",
 ]
 
 
-def run(pieces: list[str]) -> tuple[str, Holdback]:
-    holdback = Holdback()
+def run(pieces: list[str], before: str = "") -> tuple[str, Holdback]:
+    holdback = Holdback(before)
     return "".join(map(holdback.feed, pieces)), holdback
 
 
@@ -83,6 +104,7 @@ WORDS = [
     "load",
     "`",
     "é",
+    *("<think>", "</think>", "<br>", "```", "{", "mer", "maid", "\r", "\\", "u002", ":"),
     "x" * 60,
 ]
 PIECES = st.lists(st.lists(st.sampled_from(WORDS), max_size=5).map("".join), max_size=12)
@@ -97,8 +119,52 @@ def test_cutting_changes_nothing_and_what_was_shown_is_harmless_by_itself(pieces
     assert shown + holdback.release() == "".join(pieces)
 
 
-@pytest.mark.parametrize("piece", ["<", "<a", "!", " ", " on", "a"])
+@pytest.mark.parametrize("piece", ["<", "`", "!", " ", " m", "a", "<br>"])
 def test_work_for_each_piece_does_not_grow_with_the_answer(piece):
-    shown, holdback = run(["<p ", *[piece] * 5000])
+    shown, holdback = run(["{ ", *[piece] * 5000])
     assert not holdback.holding and len(holdback._context) + len(holdback.release()) < 100
     assert len(shown) > 4990
+
+
+@pytest.mark.parametrize("case", ACTIVE, ids=lambda case: ascii(case[:24]))
+def test_active_text_is_held_wherever_the_answer_takes_over_from_the_request(case):
+    text = case.replace("|", "") + " And more."
+    for cut in range(len(text)):
+        shown, holdback = run(list(text[cut:]), before=text[:cut])
+        assert holdback.holding and case.partition("|")[0][cut:].startswith(shown)
+        assert shown + holdback.release() == text[cut:]
+
+
+def test_a_gateway_has_jurors_pass_an_answer_that_finishes_the_requests_markup():
+    network = Network(1, parameters=Parameters(audit_rate=0.0)).start()
+    states = []
+    for before in ("Here it is", "Here it is <img src="):
+        reading = network.ask(Request("standin", (Message("assistant", before),), seed=1, max_tokens=8))
+        network.finish(reading)
+        states.append(reading.endings[0].audit)
+    assert states == [AuditState.NOT_DRAWN, AuditState.PASSED]
+
+
+ELEMENTS = """
+a applet area audio base bgsound blockquote body button col colgroup del div embed feImage fencedframe
+form frame html iframe image img input ins isindex link marquee meta my-element object p picture portal q
+script source table tbody td tfoot th thead tr track use video
+"""
+
+ATTRIBUTES = [
+    *(
+        f"{name}=URL"
+        for name in ("background", "cite", "data", "href", "imagesrcset", "lowsrc", "ping", "poster")
+    ),
+    *(f"{name}=URL" for name in ("src", "srcset", "xlink:href", "attributionsrc")),
+    *(f"{name}='url(URL#a)'" for name in ("clip-path", "cursor", "fill", "filter", "mask")),
+    "rel=stylesheet href=URL",
+    "type=image src=URL",
+    "style='background:url(URL)'",
+]
+
+
+def test_no_element_with_an_attribute_is_let_through():
+    for element, attribute in itertools.product(ELEMENTS.split(), ATTRIBUTES):
+        shown, holdback = run([f"<{element} {attribute}>x"])
+        assert holdback.holding and not shown

@@ -21,7 +21,7 @@ class Display:
         """Without `show`, all of the text is kept for the end."""
         self.renderer = Renderer(request)
         self._translator = Translator(form, request) if (form := form_for(model, request)) else None
-        self.holdback = Holdback()
+        self.holdback = Holdback(request.messages[-1].content if request.continues else "")
         self.shown = False
         self._beat = beat
         self._show = show

@@ -1,11 +1,11 @@
-"""Keeps back the part of an answer that could act by itself, until jurors have passed it.
+"""Lets plain Markdown through, and keeps back all from the first thing that could be anything else.
 
 A tool call that an agent runs, or an image that a chat page loads, would tell a host's accomplice the
-user's address.
+user's address. So such text waits until jurors have passed it.
 
 Invariants:
 - All that `feed` returned, followed by `release`, is exactly the text that was fed.
-- No text that `feed` returned contains a whole trigger, however the answer was cut into pieces.
+- No text that `feed` returned contains a trigger, however the answer was cut into pieces.
 - Every trigger is short, so each piece is searched with a fixed amount of context, in linear time.
 
 Nothing here parses Markdown or HTML. Renderers disagree on where code blocks and tags end, and a host
@@ -14,83 +14,123 @@ would aim for the gap. So a trigger counts wherever it stands, even in code.
 
 import re
 
-_FLAGS = re.ASCII | re.IGNORECASE
+from hearthnet.models.text import END_THINK, THINK
 
-_OPENING = re.compile(
-    r"""
-      !\[  # A Markdown image, inline or by reference.
-    | <(?:tool_call|script|style|svg)[\s/>]  # These act without any attribute.
-    | <(?:audio|base|embed|feimage|frame|iframe|image|img|input|link|meta|object|source|track|use|video)[\s/]
-    | (?:```|~~~)(?:[ \t]{0,15}mermaid|[ \t]{16})  # Diagrams can embed images.
-    """,
-    _FLAGS | re.VERBOSE,
-)
+_FLAGS = re.ASCII | re.IGNORECASE | re.VERBOSE
 
-# These load or run something on any element. A quoted block may put ">" before the "=", and a gap too
-# long to see across counts as well.
-_ATTRIBUTE = re.compile(
-    r"""(?<=[\s/>"'])(?:style|background|src|srcset|on[a-z]{3,40})(?:[\s>]{0,15}=|[\s>]{16})""", _FLAGS
-)
-_TAG = re.compile("<[a-z]", _FLAGS)
+_FENCE = r"(?: ```(?!`) | ~~~(?!~) | :::(?!:) )"
+_LABEL = r"[ \t]{0,4} [\w+\#.-]{0,24} [ \t]{0,4} \r?"
+_LINE_BREAKS = ("<br>", "<br/>", "<br />")
+_DIAGRAM = "mermaid"
+_DIAGRAM_LABEL = rf"[ \t]{{0,4}} [\w+\#.-]{{0,24}}? {_DIAGRAM}"
 
-# The end of a piece that the next one may turn into an opening.
-_UNDECIDED = re.compile(r"(?:!|<[a-z_]{0,9})\Z", _FLAGS)
-_LONGEST_UNDECIDED = len("<tool_call")
 
-# No trigger can begin before the first of these, so until then there is nothing to remember.
-_START = re.compile("[!<`~]")
+def _any_of(*texts: str) -> str:
+    return "|".join(map(re.escape, texts))
+
+
+def _beginnings(*texts: str) -> str:
+    return _any_of(*(text[:end] for text in texts for end in range(1, len(text))))
+
+
+_TRIGGER = rf"""
+      !\[  # An image, inline or by reference.
+    | <[a-z/!?]  # A tag, a tool call among them.
+    | [!<][\xad\u200b-\u200f\u2060-\u2064\ufeff]  # The same, once a client has dropped what is invisible.
+    | {_FENCE} (?: (?! {_LABEL} \n ) | (?= {_DIAGRAM_LABEL} ) )  # A diagram can embed images.
+    | [\x00-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f] | \r(?!\n)  # Some programs delete these, and join what is left.
+    | \\u00[0-7]  # Any of the above, once a client has decoded JSON.
+"""
+# The end of a piece that the next one may turn into a trigger, or into a tag that is let through.
+_UNDECIDED = rf"""
+    [!\r] | `{{1,3}} | ~{{1,3}} | :{{1,3}} | \\(?:u0{{0,2}})?
+    | {_FENCE} (?! {_DIAGRAM_LABEL} ) {_LABEL}
+    | {_beginnings(THINK, END_THINK, *_LINE_BREAKS)}
+"""
+# Extensions read attributes from braces. An operator that follows a space is none.
+_OPERATOR = r"[-+*/%&|^<>!=:?]"
+_BRACED_TRIGGER = rf"=(?<![ ]=)(?<![ ]{_OPERATOR}=)(?<![ ]{_OPERATOR}{{2}}=) | {_DIAGRAM}"
+
+_TRIGGERS = re.compile(_TRIGGER, _FLAGS)
+_BRACED_TRIGGERS = re.compile(_BRACED_TRIGGER, _FLAGS)
+_ENDING = re.compile(rf"(?:{_UNDECIDED})\Z", _FLAGS)
+_BRACED_ENDING = re.compile(rf"(?:{_UNDECIDED} | {_beginnings(_DIAGRAM)})\Z", _FLAGS)
+# What must not stand before a tag that is let through.
+_JOINABLE = re.compile(r"(?: [!<`~] | :: | \\(?:u0{0,2})? )\Z", _FLAGS)
+_LINE_BREAK = re.compile(_any_of(*_LINE_BREAKS), _FLAGS)
+# Text without these neither is nor begins a trigger, until a brace has come.
+_NOT_PLAIN = re.compile(r"[!<`~:\\{\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 # More than the longest trigger.
-_CONTEXT = 64
+_CONTEXT = 48
 
 
 class Holdback:
-    def __init__(self) -> None:
+    def __init__(self, before: str = "") -> None:
+        """`before` is text that the answer goes on from. If that has a trigger, all of the answer waits."""
         self.holding = False
         """Whether a trigger was seen. Everything from there on is kept back."""
         self._kept: list[str] = []
         self._context = ""
-        self._tagged = False
-        """Whether a tag began before the context. It never counts as closed."""
+        """The end of the text that has been let through."""
+        self._blank = True
+        """Whether all of that text was white space."""
+        self._braced = self._thinking = False
+        self._borrowed = 0
+        """How much of what is kept came from `before`."""
+        self.feed(before)
+        self._borrowed = sum(map(len, self._kept))
 
     def feed(self, text: str) -> str:
         """The text that may be shown now."""
-        if not (self._context or self._kept or self.holding or _START.search(text)):
-            return text
-        self._kept.append(text)
         if self.holding:
+            self._kept.append(text)
             return ""
-        unshown = "".join(self._kept)
-        window = self._context + unshown
         start = len(self._context)
-        trigger = self._first_trigger(window)
-        if trigger is not None:
-            self.holding = True
-            cut = max(start, trigger)
-        else:
-            undecided = _UNDECIDED.search(window, max(start, len(window) - _LONGEST_UNDECIDED))
-            cut = undecided.start() if undecided else len(window)
+        window = "".join([self._context, *self._kept, text])
+        cut = self._plain_until(window, start)
         self._kept = [window[cut:]]
-        forgotten = max(0, cut - _CONTEXT)
-        self._tagged = self._tagged or _TAG.search(window, 0, forgotten + 1) is not None
-        self._context = window[forgotten:cut]
-        return window[start:cut]
+        self._context = window[max(0, cut - _CONTEXT) : cut]
+        self._blank = self._blank and not window[start:cut].strip()
+        return self._own(window[start:cut])
 
     def release(self) -> str:
         """All that is kept back, unchanged."""
         text = "".join(self._kept)
         self._kept.clear()
-        return text
+        return self._own(text)
 
-    def _first_trigger(self, window: str) -> int | None:
-        opening = _OPENING.search(window)
-        if self._tagged:
-            attribute = _ATTRIBUTE.search(window)
-        elif tag := _TAG.search(window):
-            attribute = _ATTRIBUTE.search(window, tag.end())
-        else:
-            attribute = None
-        if opening and attribute:
-            return min(opening.start(), attribute.start())
-        match = opening or attribute
-        return match.start() if match else None
+    def _own(self, text: str) -> str:
+        borrowed = min(self._borrowed, len(text))
+        self._borrowed -= borrowed
+        return text[borrowed:]
+
+    def _plain_until(self, window: str, start: int) -> int:
+        if not (self._braced or _NOT_PLAIN.search(window, start)):
+            return len(window)
+        brace = start if self._braced else window.find("{", start)
+        self._braced = brace >= 0
+        endings = _BRACED_ENDING if self._braced else _ENDING
+        ending = endings.search(window, max(start, len(window) - _CONTEXT))
+        decided = ending.start() if ending else len(window)
+        attribute = _BRACED_TRIGGERS.search(window, brace, decided) if self._braced else None
+        end = attribute.start() if attribute else decided
+        for trigger in _TRIGGERS.finditer(window, start):
+            if trigger.start() >= end:
+                break
+            if not self._lets_through(window, start, trigger.start()):
+                self.holding = True
+                return trigger.start()
+        self.holding = attribute is not None
+        return end
+
+    def _lets_through(self, window: str, start: int, place: int) -> bool:
+        """Line breaks, and the tags of a leading thought, unless stripping them would make a trigger."""
+        if self._blank and window.startswith(THINK, place) and not window[start:place].strip():
+            self._thinking = True
+            return True
+        if self._thinking and window.startswith(END_THINK, place):
+            self._thinking = False
+        elif not _LINE_BREAK.match(window, place):
+            return False
+        return not _JOINABLE.search(window, max(0, place - _CONTEXT), place)

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from hearthnet.audit import plan
 from hearthnet.audit.escalation import Result
-from hearthnet.audit.plan import HELD_LEAD, KEPT_LEAD, Planner
+from hearthnet.audit.plan import HELD_LEAD, Planner
 from hearthnet.audit.scoring import nothing
 from hearthnet.gateway.outcome import AuditState
 from hearthnet.lab.world import World
@@ -40,11 +40,11 @@ def overhear(town):
 
 @pytest.mark.parametrize(
     ("jurors", "fresh", "most_cost"),
-    [(3, plan.FRESH_SHARES, 4.5), (KEPT_LEAD, (0, 0), 4.5), (KEPT_LEAD, plan.FRESH_SHARES, 6)],
+    [(3, plan.FRESH_SHARES, 4.5), (HELD_LEAD, (0, 0), 6.5), (HELD_LEAD, plan.FRESH_SHARES, 8)],
 )
 def test_a_later_step_of_an_agent_costs_about_what_is_new_in_it(monkeypatch, jurors, fresh, most_cost):
     """Each kept juror reads what the host does. One fresh juror adds 0.6 to 1 of that."""
-    monkeypatch.setattr(plan, "KEPT_LEAD", jurors)
+    monkeypatch.setattr(plan, "HELD_LEAD", jurors)
     monkeypatch.setattr(plan, "FRESH_SHARES", fresh)
     town = Town(hosts=16, profile="mid", audit_rate=0.022)
     text = lambda tokens: town.world.random.randbytes(2 * tokens).hex()  # noqa: E731
@@ -70,7 +70,7 @@ def test_kept_jurors_each_get_a_salt_of_their_own_and_a_fresh_one_gets_none(monk
         town.world.run(2)
     kept = {(juror, hearing.placement.salt) for juror, hearing in heard if hearing.placement.salt}
     fresh = [juror for juror, hearing in heard if not hearing.placement.salt]
-    assert kept == {(juror, CONVERSATION.at(juror).salt) for juror, _ in heard[:KEPT_LEAD]}
+    assert kept == {(juror, CONVERSATION.at(juror).salt) for juror, _ in heard[:HELD_LEAD]}
     assert len(fresh) == 8 and len(set(fresh)) > 3
 
 
@@ -117,7 +117,7 @@ def test_jurors_are_kept_only_for_one_conversation_host_and_epoch():
         Planner(World(2).machine("gateway")).held(step(1), CONVERSATION, host, 1),
     ]
     assert first.seed not in {other.seed for other in others}
-    assert first.lead == 4
+    assert first.lead == 6
     single = planner.held(replace(step(0), tools=()), CONVERSATION, host, 1)
     assert (single.lead, single.placement.salt) == (HELD_LEAD, b"")
 
@@ -143,7 +143,7 @@ def test_slow_jurors_are_each_asked_once_and_few_more_are_asked():
     results = town.confirm(town.signed_answer(town.honest[0], question(1)))
     town.world.run(40)
     assert results == [Result.PASSED]
-    assert len({juror for juror, _ in heard}) == len(heard) <= HELD_LEAD + 6
+    assert len({juror for juror, _ in heard}) == len(heard) <= HELD_LEAD + 8
     assert town.total("audit_scorings") == HELD_LEAD
 
 

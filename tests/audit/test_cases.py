@@ -79,7 +79,7 @@ def test_a_gateway_counts_no_finding_but_the_asked_jurors_own_on_this_case(lie):
 def test_no_operator_that_carried_the_query_is_asked():
     town = Town(hosts=10)
     host, exposure = town.honest[0], town.gateway.client.exposure()
-    free, barred = town.jury(host).jurors[:2], town.jury(host).jurors[2:]
+    free, barred = town.jury(host).jurors[:4], town.jury(host).jurors[4:]
     for juror in barred:
         exposure.record_path(juror, juror)
     results = town.confirm(town.signed_answer(host, question(1)), exposure=exposure)

@@ -1,11 +1,13 @@
 """The rule that takes a case from one juror to the whole jury."""
 
+from fractions import Fraction
+from itertools import product
 from random import Random
 
 import pytest
 
 from hearthnet.audit.escalation import JurorState, Result, stage
-from hearthnet.audit.plan import DRAWN_LEAD, HELD_LEAD, KEPT_LEAD
+from hearthnet.audit.plan import DRAWN_LEAD, HELD_LEAD
 from hearthnet.ledger.jury import Jury
 
 FULL = Jury((), quorum=27, bar=27, majority=27, step=19)
@@ -73,7 +75,7 @@ def test_the_panel_lifts_the_pause_but_only_the_jury_decides():
     assert after_panel.result is None
 
 
-@pytest.mark.parametrize("lead", [DRAWN_LEAD, HELD_LEAD, KEPT_LEAD])
+@pytest.mark.parametrize("lead", [DRAWN_LEAD, 2, HELD_LEAD])
 def test_liars_short_of_two_fifths_never_win_a_disputed_case(lead):
     lots = Random(4)
     for _ in range(2000):
@@ -85,14 +87,14 @@ def test_liars_short_of_two_fifths_never_win_a_disputed_case(lead):
 
 
 @pytest.mark.parametrize("honest", ["m", "a", "f", "mmaf"], ids=["silent", "absent", "slow", "all three"])
-@pytest.mark.parametrize(("lead", "most"), [(HELD_LEAD, 0.035), (KEPT_LEAD, 0.008)])
+@pytest.mark.parametrize(("lead", "most"), [(2, 0.035), (HELD_LEAD, 0.008)])
 def test_colluders_who_always_answer_first_pass_few_wrong_answers(honest, lead, most):
     lots, juries = Random(6), 6000
     drawn = (["p" if lots.random() < 0.15 else lots.choice(honest) for _ in range(45)] for _ in range(juries))
     assert sum(race(replies, lead, first="p") is Result.PASSED for replies in drawn) <= most * juries
 
 
-@pytest.mark.parametrize("lead", [HELD_LEAD, KEPT_LEAD])
+@pytest.mark.parametrize("lead", [2, HELD_LEAD])
 def test_an_honest_answer_passes_when_three_jurors_in_five_reply(lead):
     lots = Random(7)
     results = [race(lots.choices("pm", [3, 2], k=45), lead, first="m") for _ in range(2000)]
@@ -129,9 +131,38 @@ def test_a_case_waits_for_absent_jurors_until_it_passes_or_convicts(passes, fail
         ("pm", None),
     ],
 )
-@pytest.mark.parametrize("lead", [HELD_LEAD, KEPT_LEAD])
+@pytest.mark.parametrize("lead", [2, HELD_LEAD])
 def test_no_held_answer_rests_on_one_juror_however_few_may_hear_it(replies, result, lead):
     assert play(replies, SMALLEST, lead)[0].result is result
+
+
+def test_a_held_answer_needs_its_lead_or_two_fifths_of_the_jury_however_few_may_hear_it():
+    eleven = Jury((), quorum=7, bar=7, majority=6, step=5)
+    assert [play("p" * readers, FULL, HELD_LEAD)[0].result for readers in (5, 6)] == [
+        Result.UNDECIDED,
+        Result.PASSED,
+    ]
+    assert [play("p" * readers, eleven, HELD_LEAD)[0].result for readers in (4, 5)] == [
+        Result.UNDECIDED,
+        Result.PASSED,
+    ]
+
+
+def test_15_percent_colluders_pass_under_1_in_10_000_wrong_held_answers():
+    """Exact, for their best case: every honest juror is silent. Each seat colludes by lot."""
+    share, passed = Fraction(15, 100), Fraction(0)
+    undecided = {0: (Fraction(1), ())}  # By the passes so far: the chance, and one such order.
+    for _ in range(45):
+        before, undecided = undecided, {}
+        for (chance, order), reply in product(before.values(), (JurorState.PASS, JurorState.MISSING)):
+            states = (*order, reply)
+            chance *= share if reply is JurorState.PASS else 1 - share
+            if stage([*states, *[JurorState.UNASKED] * (45 - len(states))], FULL, HELD_LEAD).cleared:
+                passed += chance
+            else:
+                passes = states.count(JurorState.PASS)
+                undecided[passes] = (undecided.get(passes, (0,))[0] + chance, states)
+    assert Fraction(1, 30_000) < passed < Fraction(1, 20_000)
 
 
 def test_every_mix_of_findings_ends_the_case():

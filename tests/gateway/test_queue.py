@@ -16,7 +16,7 @@ class Hosts:
     def __init__(self):
         self.world = World(1)
         self.runtime = self.world.machine("10.0.0.1")
-        self.queue = Queue(self.runtime)
+        self.queue = Queue(self.runtime, self.runtime.now)
         self.free = STREAMS
         self.searches = 0
 

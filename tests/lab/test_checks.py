@@ -307,9 +307,9 @@ def test_the_checks_allow(name):
     assert broken(doctored(ALLOWED[name])) == set()
 
 
-@pytest.mark.parametrize(("passed", "violations"), [(4, 0), (18, 1)])
-def test_colluders_may_pass_only_a_few_of_their_own_held_answers(passed, violations):
-    """Cheats give about 150 of these 1,000 answers, and 18 is 12% of theirs."""
+@pytest.mark.parametrize(("passed", "violations"), [(0, 0), (1, 1)])
+def test_colluders_may_pass_under_1_in_10_000_of_their_own_held_answers(passed, violations):
+    """Cheats give about 150 of these 1,000 answers."""
     plan = replace(PLAN, sizes=SIZES | {"host": 20}, cheats={"swap": 3})
     answers = [
         Record(n, 0, "", 10, 0, (), "wrong" if n < passed else "complete", held=True) for n in range(1000)

@@ -10,7 +10,8 @@ from hearthnet.audit.escalation import JurorState, Result, stage
 from hearthnet.audit.lottery import Lottery
 from hearthnet.audit.messages import PETITIONS, Complaint
 from hearthnet.audit.plan import HELD_LEAD, Plan, Planner
-from hearthnet.ledger.jury import MEMBER_RATE, jury
+from hearthnet.audit.probation import Probation, Probations
+from hearthnet.ledger.jury import MEMBER_RATE, Jury, jury
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Change, serving
 from hearthnet.ledger.view import Ledger
@@ -23,12 +24,12 @@ from hearthnet.overlay.wire.transcript import Transcript
 
 Decided = Callable[[Result], object]
 
-# Memory for open cases' transcripts: 1,300 ordinary ones. Past it no host is usable, which stops new cases.
+# Memory for open cases' transcripts: 1,300 ordinary ones. Past it, new queries wait.
 MAX_OPEN_BYTES = 64 << 20
 # The share of their patience, in a moving average, that findings may take before held answers must queue.
 MAX_SLOWNESS = 0.5
 SLOWNESS_WEIGHT = 0.1
-# How long a gateway remembers that a host was failed or left unchecked, or that a juror let a case wait.
+# How long a gateway remembers that a host was failed, or that a juror let a case wait.
 MEMORY_SECONDS = 600.0
 MAX_NOTED_HOSTS = 4096
 # The least time between complaints of one host, and the rate and burst for all hosts together.
@@ -43,6 +44,11 @@ PING_SHARE = 0.25
 PING_BURST_SECONDS = 4.0
 
 
+def _probation_lead(readers: Sequence[Node]) -> int:
+    """A held answer's, or all who may read if they are fewer, or a small network could lift no probation."""
+    return max(1, min(HELD_LEAD, len(readers)))
+
+
 class Auditor:
     """`decided` is called at most once, and never before the call that was given it returns."""
 
@@ -50,18 +56,17 @@ class Auditor:
         names = ("cases", "hearings", "complaints", *(result.value for result in Result))
         self.counters: dict[str, float] = {f"audit_{name}": 0 for name in names}
         self.lottery = Lottery(runtime, ledger)
+        self.probations = Probations()
         self._runtime = runtime
         self._ledger = ledger
         self._client = client
         self._planner = Planner(runtime)
-        self._cases: dict[bytes, dict[Case, None]] = {}
-        """Each host's open cases, oldest first."""
+        self._cases: dict[bytes, dict[Case, Probation]] = {}
+        """Each host's open cases, oldest first, and its probation when each opened."""
         self._waiting: dict[Case, Decided] = {}
         self._open_bytes = 0
         self._shunned = self._memory(MEMORY_SECONDS)
         """Hosts that jurors failed, in case the ledger is slow to drop them."""
-        self._unchecked = self._memory(MEMORY_SECONDS)
-        """Hosts whose last case ended undecided. Their next answer is always drawn."""
         self._laggards = self._memory(MEMORY_SECONDS)
         """Jurors that said nothing while others passed an answer. They are asked, but not waited for."""
         self._slowness = 0.0
@@ -70,18 +75,24 @@ class Auditor:
         self._complaints = Bucket(COMPLAINT_RATE, COMPLAINT_BURST, runtime.now())
         rate = PING_SHARE * ledger.roster.parameters.entry_rate
         self._pings = Bucket(rate, max(1, rate * PING_BURST_SECONDS), runtime.now())
+        client.stopwatch.needs.append(lambda: self._cases)
         ledger.watch(self._on_advance)
 
     @property
     def open_cases(self) -> int:
         return sum(map(len, self._cases.values()))
 
+    @property
+    def full(self) -> bool:
+        """Whether open cases take so much memory that no further answer should begin."""
+        return self._open_bytes > MAX_OPEN_BYTES
+
     def usable(self, host: Node) -> bool:
         """False while the host stands accused or its audit is overdue."""
         # Guard: test_queries_are_refused_while_no_juror_answers_and_served_soon_after
-        if any(case.stage.accused or case.overdue for case in self._cases.get(host.id, ())):
+        if any(case.bars_host for case in self._cases.get(host.id, ())):
             return False
-        return self._open_bytes <= MAX_OPEN_BYTES and host.id not in self._shunned
+        return host.id not in self._shunned
 
     def being_audited(self, host: Node) -> bool:
         """Whether jurors are behind with this host's audits, and not gone. Then it is worth waiting for."""
@@ -96,14 +107,12 @@ class Auditor:
         backed_up = self._slowness > MAX_SLOWNESS and any(case.held for case in self._waiting)
         return not backed_up and self._open_bytes < MAX_OPEN_BYTES // 2
 
-    def can_confirm(self, host: Node, exposure: Exposure) -> bool:
-        """Whether the jurors who may read this prompt, and seem to be there, could pass a held answer."""
-        roster = self._ledger.roster
-        its_jury = jury(roster, roster.epoch.number, host)
-        allowed = [juror for juror in its_jury.jurors if serving(juror) and exposure.may_read(juror)]
-        there = sum(self._client.health.available(juror.id) for juror in allowed)
+    def can_confirm(self, host: Node, exposure: Exposure, held: bool = True) -> bool:
+        """Whether the jurors who may read this prompt, and seem to be there, could pass its answer."""
+        its_jury, allowed = self._readers(host, exposure)
+        there = sum(not self._client.health.away(juror.id) for juror in allowed)
         hoped = [JurorState.PASS] * there + [JurorState.ABSENT] * (len(allowed) - there)
-        return stage(hoped, its_jury, HELD_LEAD).result is Result.PASSED
+        return stage(hoped, its_jury, HELD_LEAD if held else _probation_lead(allowed)).result is Result.PASSED
 
     def review(
         self, transcript: Transcript, exposure: Exposure, decided: Decided, cancelled: bool = False
@@ -112,7 +121,7 @@ class Auditor:
 
         `cancelled` says that the user broke the answer off.
         """
-        if transcript.terms.host in self._unchecked:
+        if self.probations.of(transcript.terms.host):
             routine = False
         elif self._is_drawn(transcript, cancelled):
             host = self._ledger.roster.nodes[transcript.terms.host]
@@ -123,11 +132,23 @@ class Auditor:
         return True
 
     def confirm(
-        self, transcript: Transcript, exposure: Exposure, decided: Decided, placement: Placement = UNPLACED
+        self,
+        transcript: Transcript,
+        exposure: Exposure,
+        decided: Decided,
+        placement: Placement = UNPLACED,
+        held: bool = True,
     ) -> Callable[[], object]:
-        """Check an answer that a user waits for. Returns a function that cancels the check."""
+        """Check an answer that a user waits for. Returns a function that cancels the check.
+
+        Unless it is `held`, it is plain text that waits only because of who wrote it.
+        """
         roster, terms = self._ledger.roster, transcript.terms
-        plan = self._planner.held(terms.request, placement, terms.host, roster.epoch.number)
+        if held or terms.host not in roster.nodes:
+            plan = self._planner.held(terms.request, placement, terms.host, roster.epoch.number)
+        else:
+            _, allowed = self._readers(roster.nodes[terms.host], exposure)
+            plan = self._planner.on_probation(_probation_lead(allowed))
         return partial(self._release, self._open(transcript, exposure, plan, decided))
 
     def complain(self, host: Node, exposure: Exposure) -> None:
@@ -146,6 +167,12 @@ class Auditor:
     def _memory(self, seconds: float) -> TTLCache[bytes, bool]:
         return TTLCache(MAX_NOTED_HOSTS, seconds, self._runtime.now)
 
+    def _readers(self, host: Node, exposure: Exposure) -> tuple[Jury, list[Node]]:
+        """The host's jury, and those of it who could hear this prompt."""
+        roster = self._ledger.roster
+        its_jury = jury(roster, roster.epoch.number, host)
+        return its_jury, [juror for juror in its_jury.jurors if serving(juror) and exposure.may_read(juror)]
+
     def _is_drawn(self, transcript: Transcript, cancelled: bool) -> bool:
         host = self._ledger.roster.nodes.get(transcript.terms.host)
         return host is not None and self.lottery.draws(host, transcript, cancelled)
@@ -155,10 +182,10 @@ class Auditor:
 
     def _open(self, transcript: Transcript, exposure: Exposure, plan: Plan, decided: Decided) -> Case:
         case = Case(self._client, transcript, exposure, plan, self._pings, self._counts_on, self._on_step)
-        self._cases.setdefault(case.host, {})[case] = None
+        self._cases.setdefault(case.host, {})[case] = self.probations.of(case.host)
         self._waiting[case] = decided
         self._open_bytes += case.size
-        self._unchecked.pop(case.host, None)
+        self._client.stopwatch.start()
         self.counters["audit_cases"] += 1
         self._runtime.call_later(0, case.advance)
         return case
@@ -173,7 +200,9 @@ class Auditor:
             case.close()
 
     def _on_step(self, case: Case) -> None:
-        result = case.stage.result
+        result = case.stage.result or (Result.UNDECIDED if case.stalled else None)
+        if case.closed or case.stalled:
+            self._judge_host(case, result)
         if case.closed:
             self._forget(case)
         if result and (case.closed or case.held or result is not Result.UNDECIDED):
@@ -181,6 +210,17 @@ class Auditor:
             self._release(case)
             if decided:
                 decided(result)
+
+    def _judge_host(self, case: Case, result: Result | None) -> None:
+        cases = self._cases[case.host]
+        if result is Result.FAILED:
+            self._shunned[case.host] = True
+        # Guard: test_a_host_whose_case_was_undecided_completes_no_answer_until_jurors_pass_one
+        if result is not Result.PASSED:
+            again = case.stalled and bool(cases[case])
+            self.probations.impose(case.host, doubted=case.doubted or again)
+        elif case.plan.held and not any(each.stalled and each.stage.result is not result for each in cases):
+            self.probations.lift(case.host)
 
     def _forget(self, case: Case) -> None:
         del self._cases[case.host][case]
@@ -190,10 +230,6 @@ class Auditor:
         result = case.stage.result or Result.UNDECIDED
         self.counters["audit_hearings"] += case.hearings
         self.counters[f"audit_{result.value}"] += 1
-        if case.stage.accused:
-            self._shunned[case.host] = True
-        elif result is not Result.PASSED:
-            self._unchecked[case.host] = True
         for juror, summons in case.summonses.items():
             if summons.finding:
                 self._laggards.pop(juror, None)

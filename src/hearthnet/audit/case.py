@@ -2,7 +2,9 @@
 
 - The jury is that of the epoch in which the case opens, so an answer of any age can be heard.
 - A juror counts only while it has its seat.
-- Silence and refusals decide nothing. The case goes on until it is decided or its epoch closes.
+- Silence and refusals decide nothing. A case that jurors leave alone is stalled, and ends undecided. Only one
+  with a fail goes on then, until it is decided or its epoch closes.
+- Time in which no juror could have answered, for a closure or for trouble of our own, doesn't stall it.
 """
 
 from collections.abc import Callable
@@ -28,6 +30,14 @@ PATIENCE_SECONDS = 4.0
 PATIENCE_PREFILLS = 4
 # How many such waits make a case overdue: enough for two jurors in a row to have let it wait.
 OVERDUE_FACTOR = 2
+# A case is stalled after this long without a finding on its way, or after so many waits in all, since a juror
+# can say for ever that it is at work.
+IDLE_SECONDS = 30.0
+LONGEST_WAITS = 30
+TICK_SECONDS = 1.0
+# A network reopens with two fifths of its jurors. A case waits this long for the rest, who may come first in
+# its order.
+REOPENING_SECONDS = 3.0
 # The jurors who are asked to put a disagreement on the ledger. One honest one is enough.
 CLERKS = 3
 
@@ -52,18 +62,23 @@ class Case:
         self.size = bytes_to_keep(transcript)
         self.exposure = exposure
         self.pings = pings
-        self.held = plan.lead > 1
+        self.held = plan.held
         """Whether a user waits for the result."""
         self.patience = PATIENCE_SECONDS
         self.stage = Stage(plan.lead)
         self.summonses: dict[bytes, Summons] = {}
         self.hearings = 0
+        self.stalled = False
+        self.plan = plan
         self._client = client
-        self._plan = plan
         self._counts_on = counts_on
         self._changed = changed
         self._epoch = roster.epoch.number
-        self._opened = self._waiting_since = client.runtime.now()
+        self._opened = self._waiting_since = client.stopwatch.now()
+        self._spent = self._idle = 0.0
+        self._adjourned = 0.0
+        """For how much longer the jury must be in session before the case goes on."""
+        self._tick = client.runtime.call_later(TICK_SECONDS, self._on_tick)
         self._salt = client.runtime.random(32)
         self._digest = case_digest(self._salt, self.statement)
         self._accusation: Transaction | None = None
@@ -94,9 +109,21 @@ class Case:
         return self._accusation is not None
 
     @property
+    def doubted(self) -> bool:
+        """Whether any juror has spoken against the answer."""
+        return any(each.state in (JurorState.FAIL, JurorState.DOUBT) for each in self.summonses.values())
+
+    @property
     def overdue(self) -> bool:
-        late = self._client.runtime.now() > self._opened + OVERDUE_FACTOR * self.patience
+        late = self._client.stopwatch.now() > self._opened + OVERDUE_FACTOR * self.patience
         return late and not self.stage.cleared
+
+    @property
+    def bars_host(self) -> bool:
+        """Once it is stalled, it takes a jury's fail to keep the host out of use."""
+        if self.stalled:
+            return self.stage.result is Result.FAILED
+        return self.stage.accused or self.overdue
 
     def advance(self) -> None:
         """Act on the findings so far, and on the roster as it is now."""
@@ -104,12 +131,15 @@ class Case:
             return
         roster = self._client.ledger.roster
         host = roster.nodes.get(self.host)
-        if host is None or self._epoch not in roster.epochs:
+        model = self.transcript.terms.request.model
+        # Jurors hear a host only under its own model.
+        if not host or self._epoch not in roster.epochs or model != host.model or model not in roster.models:
             self.close()
             return
         if not in_session(roster, host.model):
-            self._waiting_since = self._client.runtime.now()
-            return  # Whoever is left is no jury.
+            self._adjourned = REOPENING_SECONDS  # Whoever is left is no jury.
+        if self._adjourned > 0:
+            return
         its_jury = jury(roster, self._epoch, host)
         order = self._in_order(its_jury.jurors)
         states = [
@@ -118,9 +148,13 @@ class Case:
         ]
         fails = self._findings(its_jury, JurorState.FAIL)
         self._accusation = fails[0] if fails else None
-        now = stage(states, its_jury, self._plan.lead)
+        now = stage(states, its_jury, self.plan.lead)
         if host.standing is Standing.DROPPED and now.width:
             now = Stage(0, Result.FAILED if now.accused else now.result or Result.UNDECIDED)
+        # Jurors who come earlier in the order may have returned, and then an upload can be saved.
+        for juror in () if fails else order[now.width :]:
+            if (summons := self.summonses.get(juror.id)) and summons.unsent:
+                summons.withdraw()
         unasked = [
             juror
             for juror, state in zip(order[: now.width], states, strict=False)
@@ -142,11 +176,10 @@ class Case:
 
     def recall(self) -> None:
         """An absent juror is back. So may they all be, and then the first few of them are enough."""
-        self._waiting_since = self._client.runtime.now()
+        self._waiting_since, self._idle = self._client.stopwatch.now(), 0.0
         for summons in self.summonses.values():
             if summons.state is JurorState.ABSENT:
-                summons.cancel()
-                summons.state = JurorState.UNASKED
+                summons.withdraw()
         self.advance()
 
     def close(self) -> None:
@@ -156,12 +189,38 @@ class Case:
     def hearing(self, juror: Node) -> bytes:
         self.hearings += 1
         kept = juror.id != self._fresh and not self.disputed
-        placement = self._plan.placement.at(juror.id) if kept else UNPLACED
+        placement = self.plan.placement.at(juror.id) if kept else UNPLACED
         hearing = Hearing(self.transcript, self._epoch, self._salt, self._accusation, self.held, placement)
         return PETITIONS.encode(hearing)
 
     def opinion(self, finding: Transaction) -> Opinion | None:
         return opinion_on(self._client.ledger.roster.network, finding, self._epoch, self.host, self._digest)
+
+    def _on_tick(self) -> None:
+        """Time is counted in ticks, so a pause of ours is one."""
+        client = self._client
+        self._tick = client.runtime.call_later(TICK_SECONDS, self._on_tick)
+        ledger, model = client.ledger, self.transcript.terms.request.model
+        if not (client.connected and ledger.leased() and in_session(ledger.roster, model)):
+            return
+        if self._adjourned > 0:
+            self._adjourned -= TICK_SECONDS
+            if self._adjourned <= 0:
+                self.recall()
+            return
+        self._spent += TICK_SECONDS
+        if not any(summons.expected for summons in self.summonses.values()):
+            self._idle += TICK_SECONDS
+        # Guard: test_a_case_that_no_juror_can_grade_ends_and_its_host_is_used_again
+        if not self.stalled and (self._idle >= IDLE_SECONDS or self._spent >= LONGEST_WAITS * self.patience):
+            self._stall()
+
+    def _stall(self) -> None:
+        self.stalled = True
+        if self.disputed:
+            self._changed(self)
+        else:
+            self.close()
 
     def _may_ask(self, states: list[JurorState]) -> int:
         """How many more jurors an undisputed case may ask now.
@@ -170,16 +229,16 @@ class Case:
         jurors can answer. Each patience spent waiting allows only one, since asking more slow jurors makes
         them slower. An outage allows none, or its end would send the transcript to half of the jury.
         """
-        rounds = round((self._client.runtime.now() - self._waiting_since) / self.patience)
+        rounds = round((self._client.stopwatch.now() - self._waiting_since) / self.patience)
         findings = states.count(JurorState.PASS) + states.count(JurorState.DOUBT)
         unanswered = states.count(JurorState.AWAITED) + states.count(JurorState.MISSING)
-        return max(0, self._plan.lead + 2 * findings + rounds - unanswered)
+        return max(0, self.plan.lead + 2 * findings + rounds - unanswered)
 
     def _in_order(self, jurors: tuple[Node, ...]) -> list[Node]:
         """Each juror has a rank of its own, so one that loses its seat moves no other."""
 
         def rank(juror: Node) -> tuple[bool, bool, bytes]:
-            lot = digest(b"juror order", self._plan.seed, juror.id)
+            lot = digest(b"juror order", self.plan.seed, juror.id)
             return juror.id != self._fresh, juror.id in self._asked_last, lot
 
         return sorted((juror for juror in jurors if juror.id not in self._barred), key=rank)
@@ -200,6 +259,7 @@ class Case:
     def _enter(self, now: Stage) -> None:
         self.stage = now
         if self.closed:
+            self._tick.cancel()
             for summons in self.summonses.values():
                 summons.cancel()
         self._changed(self)

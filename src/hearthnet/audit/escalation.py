@@ -60,11 +60,13 @@ class Stage:
 
 
 def stage(states: Sequence[JurorState], jury: Jury, lead: int) -> Stage:
-    """`states` are in the order of asking. A lead of 2 or more never passes an answer on one finding."""
+    """`states` are in the order of asking. A lead of 2 or more never passes an answer on one finding.
+
+    The lead doesn't shrink to the jurors who may read the prompt, since colluding relays can bar some.
+    """
     count = Counter(states)
     passes, fails = count[JurorState.PASS], count[JurorState.FAIL]
-    least = min(lead, 2)
-    lead, many = max(least, min(lead, len(states))), max(least, jury.step)
+    many = max(min(lead, 2), jury.step)
     if count[JurorState.DOUBT] - passes - fails >= DOUBTS_LEAD:
         return Stage(0, Result.UNDECIDED)
     # Guard: test_liars_short_of_two_fifths_never_win_a_disputed_case
@@ -97,7 +99,7 @@ def _disputed(
         # In a small network, so many may have seen the user's address that neither side reaches 40%.
         if 2 * passes - everyone >= lead:
             return Stage(0, Result.PASSED, cleared=True)
-        failed = fails >= many or 2 * fails - everyone >= lead
+        failed = fails >= many or 2 * fails - everyone >= min(lead, 2)
         return Stage(0, Result.FAILED if failed else Result.UNDECIDED, accused=fails >= passes)
     # Guard: test_a_case_waits_for_absent_jurors_until_it_passes_or_convicts
     if fails >= many:

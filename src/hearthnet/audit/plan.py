@@ -2,7 +2,7 @@
 
 A conversation that is likely to go on keeps its jurors until its host or the epoch changes. They cache it, so
 a step costs what is new in it. The price is that a host whose kept jurors all collude is safe at every step.
-So it takes more of them, and some steps also wait for a juror that the host can't know of.
+So some steps also wait for a juror that the host can't know of.
 """
 
 from dataclasses import dataclass
@@ -13,11 +13,11 @@ from hearthnet.models.request import Request
 from hearthnet.net.runtime import Runtime, uniform
 from hearthnet.net.wire import encode
 
-# The lead for an answer that the lottery drew, and for one that a user waits for.
+# The lead for an answer that the lottery drew.
 DRAWN_LEAD = 1
-HELD_LEAD = 2
-# The lead for a conversation that keeps its jurors. One forged tool call can take over a user's machine.
-KEPT_LEAD = 4
+# The lead for a held answer, and so the jurors that a conversation keeps. One forged tool call can take over
+# a user's machine, and with this lead 15% colluders pass 1 in 25,000.
+HELD_LEAD = 6
 # Bounds on the share of steps that wait for a fresh juror. That one reads the whole conversation, so the
 # share is the new part's size over the whole's: on average, one more reading of what is new.
 FRESH_SHARES = (0.02, 0.1)
@@ -37,6 +37,8 @@ class Plan:
     """If set, a secret that draws one of the jurors anew. That one goes first, and caches nothing."""
     asked_last: float = 0.0
     """The share of the jurors, slowest first, that go to the end of the order."""
+    held: bool = True
+    """Whether a user waits for the result."""
 
 
 class Planner:
@@ -46,7 +48,11 @@ class Planner:
 
     def by_lottery(self, routine: bool) -> Plan:
         """An audit is routine if nothing speaks against its host or answer."""
-        return Plan(self._runtime.random(32), DRAWN_LEAD, asked_last=ASKED_LAST_SHARE if routine else 0.0)
+        asked_last = ASKED_LAST_SHARE if routine else 0.0
+        return Plan(self._runtime.random(32), DRAWN_LEAD, asked_last=asked_last, held=False)
+
+    def on_probation(self, lead: int) -> Plan:
+        return Plan(self._runtime.random(32), lead)
 
     def held(self, request: Request, placement: Placement, host: bytes, epoch: int) -> Plan:
         """The salt of `placement` names the conversation."""
@@ -58,5 +64,5 @@ class Planner:
         if turns:
             new = len(encode(request.messages[turns[-1] + 1 :])) / len(encode(request))
             if uniform(self._runtime) < min(max(new, FRESH_SHARES[0]), FRESH_SHARES[1]):
-                return Plan(seed, KEPT_LEAD + 1, placement, lot)
-        return Plan(seed, KEPT_LEAD, placement)
+                return Plan(seed, HELD_LEAD + 1, placement, lot)
+        return Plan(seed, HELD_LEAD, placement)

@@ -26,7 +26,10 @@ if TYPE_CHECKING:
 # Bounds on the wait before a juror that has failed is pinged again.
 FIRST_RETRY_SECONDS = 0.5
 LAST_RETRY_SECONDS = 8.0
+# So many of a held answer's hearings go in line with queries.
+FIRST_HEARINGS = 2
 
+_ROUNDING_SECONDS = 0.01
 _STATES = {Opinion.PASS: JurorState.PASS, Opinion.FAIL: JurorState.FAIL, Opinion.DOUBT: JurorState.DOUBT}
 
 
@@ -44,12 +47,26 @@ class Summons:
         self._case = case
         self._juror = juror
         self._retry = FIRST_RETRY_SECONDS
-        self._began = client.runtime.now()
+        self._began = client.stopwatch.now()
         self._reached = inf
         self._has_returned = False
         self._hearing: Timer | None = None
         self._next: Timer | None = None
         """The open ping, or the wait before the next."""
+
+    @property
+    def expected(self) -> bool:
+        """Whether a finding may be on its way: the juror is within its time for a hearing, or says so."""
+        return self.at_work or bool(self._hearing and self.state is JurorState.AWAITED)
+
+    @property
+    def unsent(self) -> bool:
+        """Whether the juror is counted on, and has yet to get its hearing."""
+        return self.state is JurorState.AWAITED and self._reached == inf
+
+    def withdraw(self) -> None:
+        self.cancel()
+        self.state = JurorState.UNASKED
 
     def send(self, ping_first: bool) -> None:
         if self.state is JurorState.UNASKED:
@@ -68,17 +85,24 @@ class Summons:
     def _hear(self) -> None:
         case, juror = self._case, self._juror
         self._next = None
-        # A dispute goes to the whole jury, and the cases that an outage made overdue all go on together.
-        # Either would keep a home link from its user's other queries.
-        background = case.disputed or case.overdue or not case.held
+        # A held answer goes to several jurors, a dispute to the whole jury, and the cases that an outage made
+        # overdue all go on together. Each would keep a home link from its user's other queries.
+        background = case.disputed or case.overdue or not case.held or case.hearings >= FIRST_HEARINGS
         self._hearing = self._client.ask(
             juror, case.hearing(juror), MAX_WAIT, self._on_finding, case.exposure, background, self._wait
         )
 
     def _wait(self) -> None:
         """The juror's time counts from when it has the hearing, and not while that is in our own queue."""
-        self._reached = min(self._reached, self._client.runtime.now())
-        self._next = self._client.runtime.call_later(self._case.patience, self._on_late)
+        self._reached = min(self._reached, self._client.stopwatch.now())
+        self._wait_until(self._client.stopwatch.now() + self._case.patience)
+
+    def _wait_until(self, due: float) -> None:
+        """`due` is by the stopwatch, so the time of a pause of ours is given back."""
+        if (left := due - self._client.stopwatch.now()) > _ROUNDING_SECONDS:
+            self._next = self._client.runtime.call_later(left, partial(self._wait_until, due))
+        else:
+            self._on_late()
 
     def _ping(self) -> None:
         case, client = self._case, self._client
@@ -108,7 +132,7 @@ class Summons:
         finding = self._read(reply) if isinstance(reply, bytes) else None
         if finding and (opinion := self._case.opinion(finding)):
             self.cancel()
-            self.seconds = max(0.0, self._client.runtime.now() - self._reached)
+            self.seconds = max(0.0, self._client.stopwatch.now() - self._reached)
             self.finding, self.state, self.late = finding, _STATES[opinion], False
             self._case.advance()
         else:
@@ -148,9 +172,9 @@ class Summons:
         self.cancel()
         client = self._client
         # A decline shows that jurors are busy, and an outage doesn't.
-        self._reached = min(self._reached, client.runtime.now()) if isinstance(reply, bytes) else inf
+        self._reached = min(self._reached, client.stopwatch.now()) if isinstance(reply, bytes) else inf
         # Other jurors are no cure for trouble of our own, or for a roster that is a moment behind ours.
-        ours = reply in (Unanswered.LIMITED, Unanswered.OVERLOADED)
+        ours = reply in (Unanswered.LIMITED, Unanswered.OVERLOADED, Unanswered.INTERRUPTED)
         ours = ours or not (client.connected and client.ledger.leased())
         # In a small network, a later hearing may have needed this juror's operator as an entry.
         barred = not self._case.exposure.may_read(self._juror)
@@ -160,6 +184,6 @@ class Summons:
             self.state = JurorState.MISSING
         self._next = client.runtime.call_later(self._retry, self._ping_again)
         # An absent juror costs only pings. One that declines costs an upload each time, so it is asked less.
-        declining = (client.runtime.now() - self._began) / 2 if isinstance(reply, bytes) else 0
+        declining = (client.stopwatch.now() - self._began) / 2 if isinstance(reply, bytes) else 0
         self._retry = min(max(LAST_RETRY_SECONDS, declining), 4 * self._retry)
         self._case.advance()

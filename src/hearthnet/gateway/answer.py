@@ -4,7 +4,7 @@ An answer is as good as its worst part. Each part is drawn for an audit or confi
 it, since a host that continues an answer is not judged on the tokens that it was given.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 
 from hearthnet.audit.auditor import Auditor
@@ -31,15 +31,17 @@ class Answer:
         self._exposure = exposure
         self._changed: Callable[[], object] | None = changed
         self._transcripts: list[Transcript] = []
-        self._confirmations: list[Callable[[], object]] = []
+        self._confirmations: dict[Part, Callable[[], object]] = {}
+        """The parts that jurors must pass, and what cancels each check."""
 
     @property
     def audit(self) -> AuditState:
         return AuditState.worst(part.audit for part in self.parts)
 
     @property
-    def confirming(self) -> bool:
-        return bool(self._confirmations)
+    def confirmation(self) -> AuditState | None:
+        """The worst state among the parts that jurors must pass, if there are any."""
+        return AuditState.worst(part.audit for part in self._confirmations) if self._confirmations else None
 
     def extend(self, attempt: Attempt, tokens: list[Token]) -> None:
         self._open_part(attempt.host.id).tokens += len(tokens)
@@ -72,13 +74,20 @@ class Answer:
 
         return review
 
-    def confirm(self, conversation: Placement) -> None:
-        """Ask jurors to pass every part. A pass by lottery rests on one juror, and no longer counts."""
-        for part, transcript in zip(self.parts, self._transcripts, strict=True):
-            part.audit = AuditState.PENDING
-            decided = partial(self._on_result, part)
-            placement = conversation if part is self.parts[-1] else UNPLACED
-            self._confirmations.append(self._auditor.confirm(transcript, self._exposure, decided, placement))
+    def check(self, held: bool, conversation: Placement) -> None:
+        """The answer is whole. Jurors must pass all of a held one. Another's last part enters the lottery."""
+        if held:
+            for place in range(len(self.parts)):
+                self._confirm(place, conversation if place == len(self.parts) - 1 else UNPLACED, held)
+        elif not self._auditor.probations.of(self.parts[-1].host):
+            self.review()
+
+    def confirm_parts(self, in_doubt: Container[bytes]) -> None:
+        """Have jurors pass the parts of these hosts, and of any on probation, unless that is under way."""
+        for place, part in enumerate(self.parts):
+            suspect = part.host in in_doubt or self._auditor.probations.of(part.host)
+            if suspect and part not in self._confirmations:
+                self._confirm(place, UNPLACED, held=False)
 
     def conclude(self, last: Attempt) -> None:
         assert last.finish
@@ -88,12 +97,21 @@ class Answer:
 
     def close(self) -> None:
         """Let go of the query and its text. Audits by lottery go on."""
-        for cancel, part in zip(self._confirmations, self.parts, strict=False):
+        for part, cancel in self._confirmations.items():
             if part.audit is AuditState.PENDING:
                 part.audit = AuditState.UNDECIDED
                 cancel()
         self.tokens, self._transcripts, self._changed = [], [], None
         self.display.close()
+
+    def _confirm(self, place: int, placement: Placement, held: bool) -> None:
+        """A pass by lottery rests on one juror, and no longer counts."""
+        part, transcript = self.parts[place], self._transcripts[place]
+        part.audit = AuditState.PENDING
+        decided = partial(self._on_result, part)
+        self._confirmations[part] = self._auditor.confirm(
+            transcript, self._exposure, decided, placement, held
+        )
 
     def _open_part(self, host: bytes) -> Part:
         if len(self.parts) == len(self._transcripts):
@@ -102,7 +120,7 @@ class Answer:
 
     def _on_review(self, part: Part, result: Result) -> None:
         # Guard: test_a_pass_by_lottery_does_not_release_a_held_answer
-        if self.confirming and result is not Result.FAILED:
+        if part in self._confirmations and result is not Result.FAILED:
             return
         self._on_result(part, result)
 

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from hearthnet.audit.auditor import Auditor
 from hearthnet.crypto.signing import SigningKey
@@ -13,7 +14,7 @@ from hearthnet.gateway.pacer import Pacer
 from hearthnet.gateway.query import Query, Services
 from hearthnet.gateway.queue import Queue
 from hearthnet.ledger.follow.follower import Follower
-from hearthnet.ledger.records import Genesis, Model
+from hearthnet.ledger.records import Genesis, Model, Standing
 from hearthnet.ledger.refusals import refusal
 from hearthnet.ledger.roster import Change, discredited, serving
 from hearthnet.models.request import Request, RequestError
@@ -68,8 +69,12 @@ class Gateway:
         self._services = Services(
             self.runtime, self.ledger, self.client, self.router, self.auditor, beat, self._closed, counters
         )
-        self._queues: defaultdict[str, Queue] = defaultdict(lambda: Queue(runtime))
+        stopwatch = self.client.stopwatch
+        stopwatch.needs.append(lambda: self._services.open)
+        self._queues: defaultdict[str, Queue] = defaultdict(lambda: Queue(runtime, stopwatch.now))
         self._draining = False
+        self._told = (self.ledger.roster.verdict_count, self.ledger.time)
+        """How many verdicts the queries have been told of, and the ledger's time then."""
         self.ledger.busy = lambda: bool(self._services.open)
         self.ledger.watch(self._on_advance)
         if not entries:
@@ -158,7 +163,20 @@ class Gateway:
         return None
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
-        hosts = None if changes is None else discredited(changes)
-        if hosts is None or hosts:
-            for query in self._services.open:
-                query.distrust(hosts)
+        (verdicts, time), roster = self._told, self.ledger.roster
+        self._told = (roster.verdict_count, self.ledger.time)
+        in_doubt: Callable[[bytes], bool] | None = None
+        if changes is None:
+            banned = {host.id for host in roster.hosts() if host.standing is Standing.DROPPED}
+            in_doubt = partial(self._may_have_been_banned, time) if roster.verdict_count != verdicts else None
+        else:
+            banned = discredited(changes)
+        for query in self._services.open if banned or in_doubt else ():
+            if in_doubt:
+                query.doubt(in_doubt)
+            query.distrust(banned)
+
+    def _may_have_been_banned(self, since: int, host_id: bytes) -> bool:
+        """A snapshot skips the verdicts, and doesn't say why a host is suspended, or why it has gone."""
+        host = self.ledger.roster.nodes.get(host_id)
+        return host is None or host.standing is not Standing.VERIFIED or host.verified_at > since

@@ -53,6 +53,7 @@ ENDINGS = {
     End.REFUSED: Ending(Blame.DOUBT, refusals.INVALID_REQUEST, after=WITNESSES),
     End.REJECTED: Ending(Blame.DOUBT, refusals.DISPROVED, after=WITNESSES),
     End.NO_PATH: Ending(Blame.SKIP, refusals.NO_PATH, after=LOST_PATHS),
+    End.INTERRUPTED: Ending(Blame.NONE, refusals.NO_PATH),
     End.LIMITED: Ending(Blame.NONE, refusals.LIMITED, after=1),
     End.OVERLOADED: Ending(Blame.NONE, refusals.RELAYS_FULL, after=1),
     End.ABSENT: Ending(Blame.FAULT, refusals.NO_HOST, after=DEAD_HOSTS),

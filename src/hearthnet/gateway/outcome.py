@@ -43,7 +43,7 @@ class AuditState(Enum):
         return max(states, key=list(cls).index)
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Part:
     """What one host gave of an answer."""
 

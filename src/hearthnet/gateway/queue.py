@@ -10,7 +10,7 @@
 """
 
 from collections import deque
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Protocol
@@ -36,6 +36,7 @@ LONGEST_RETRY_SECONDS = 60.0
 class Waiter(Protocol):
     deadline: float
     waiting_since: float
+    """By the queue's clock."""
     short: bool
     """Whether any host reads its prompt in a moment. All of a flow are alike in this."""
 
@@ -69,8 +70,10 @@ class _Flow:
 
 
 class Queue:
-    def __init__(self, runtime: Runtime) -> None:
+    def __init__(self, runtime: Runtime, clock: Callable[[], float]) -> None:
+        """`clock` times the waits. It stands still in a pause of the gateway, which shows no want of room."""
         self._runtime = runtime
+        self._clock = clock
         self._flows: dict[Hashable, _Flow] = {}
         self._opening: set[Waiter] = set()
         self._window: float = FIRST_WINDOW
@@ -88,7 +91,7 @@ class Queue:
         flow.open += 1
         if not flow.waiting:
             flow.overloaded, flow.cause = False, None
-        if flow.waiting and self._runtime.now() - flow.waiting[0].waiting_since > OVERLOAD_WAIT_SECONDS:
+        if flow.waiting and self._clock() - flow.waiting[0].waiting_since > OVERLOAD_WAIT_SECONDS:
             flow.overloaded |= flow.open >= flow.usual + OVERLOAD_QUERIES
         else:
             flow.usual = flow.open
@@ -171,7 +174,7 @@ class Queue:
         self._tick, now = None, self._runtime.now()
         for flow in list(self._flows.values()):
             for query in list(flow.waiting):
-                waited = now - query.waiting_since
+                waited = self._clock() - query.waiting_since
                 late = waited > query.deadline - now or (flow.overloaded and waited > OVERLOAD_WAIT_SECONDS)
                 if late and flow.cause and not query.under_way:
                     # Spread out, so that those refused together don't return together.

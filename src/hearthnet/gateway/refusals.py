@@ -49,6 +49,12 @@ NO_ROOM = (HOSTS_FULL, JURORS_FULL, RELAYS_FULL, UPLINK_FULL, PROCESSOR_FULL, GA
 DISPROVED = Failure(
     503, "answer_disproved", "The text so far failed its check, and must not be trusted. Ask again."
 )
+HOST_BANNED = replace(
+    DISPROVED,
+    message="A host that wrote some of this text has just been banned for wrong answers, so the text must "
+    "not be trusted. Ask again.",
+    cause="host_banned",
+)
 UNCHECKED = _outage(
     "answer_unchecked",
     "This answer is released only when jurors have passed it, and too few gave a finding. Ask again.",

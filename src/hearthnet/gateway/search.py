@@ -52,7 +52,7 @@ class Search:
             return None  # It needs no room to be refused.
         if self._client.uplink.seconds > LONGEST_BACKLOG_SECONDS:
             return refusals.UPLINK_FULL
-        if self.needs_jurors and not under_way and not self._auditor.has_room():
+        if not under_way and (self._auditor.full or (self.needs_jurors and not self._auditor.has_room())):
             return refusals.JURORS_FULL
         return None
 
@@ -77,7 +77,8 @@ class Search:
         return self.route.rival(client.budget.spend)
 
     def lacks_jury(self, host: Node) -> bool:
-        return self.needs_jurors and not self._auditor.can_confirm(host, self.exposure)
+        checked = self.needs_jurors or bool(self._auditor.probations.of(host.id))
+        return checked and not self._auditor.can_confirm(host, self.exposure, self.needs_jurors)
 
     def started(self, host: Node) -> None:
         """A host has given a token, so those that refused to were wrong."""

@@ -10,9 +10,8 @@ from hearthnet.lab.faults import DOWN, KILLS, PARTITIONS
 from hearthnet.lab.history import History, Query
 
 REFUSALS = (429, 503, 504)
-# The most that colluders on a jury may pass of their own wrong answers, and how many more chance allows.
-COLLUDERS_PASS = 0.031
-BY_CHANCE = 3
+# Colluders on a jury must pass less than this share of their own wrong answers.
+COLLUDERS_PASS = 1e-4
 # A gateway with an open query has heard of a verdict by then.
 NEWS_SECONDS = 10.0
 
@@ -103,7 +102,6 @@ def held_answers(history: History) -> Result:
     hosts, exposed = history.with_role("host"), cheat_in_service(history)
     colluders = sum(map(history.cheats, hosts))
     theirs = sum(exposed(query.sent) for query in held) * colluders / len(hosts)
-    # A cheat needs two other cheats to pass it.
-    if len(wrong) > (COLLUDERS_PASS * theirs + BY_CHANCE if colluders >= 3 else 0):
+    if wrong and len(wrong) >= COLLUDERS_PASS * theirs:
         result.violate(f"{len(wrong)} of {len(held)} were wrong, first {wrong[0]}")
     return result

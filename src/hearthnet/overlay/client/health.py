@@ -3,7 +3,7 @@
 from enum import Enum, auto
 from math import inf
 
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 
 from hearthnet.net.runtime import Runtime
 
@@ -16,6 +16,8 @@ LONGEST_REST_SECONDS = 600.0
 MAX_SCORE = 8.0
 # A peer that is only away is cheap to ask again, and should be used soon after it returns.
 MAX_AWAY_SCORE = 1.5
+# For this long at most, a peer that was away is taken to be so still.
+AWAY_SECONDS = 10.0
 MAX_PEERS = 8192
 _ROUNDING = 0.1
 
@@ -32,6 +34,7 @@ class Health:
         self._runtime = runtime
         self._peers: LRUCache[bytes, tuple[float, float, float]] = LRUCache(MAX_PEERS)
         """For each peer that has failed: its score, when it had that score, and when its rest ends."""
+        self._away: TTLCache[bytes, bool] = TTLCache(MAX_PEERS, AWAY_SECONDS, runtime.now)
 
     def report(self, peer: bytes, outcome: Outcome, weight: float = 1.0) -> None:
         """A failure adds `weight` to the score and begins a rest. A success halves it and ends the rest.
@@ -40,6 +43,8 @@ class Health:
         """
         now, score = self._runtime.now(), self.score(peer)
         _, failed, _ = self._peers.get(peer, (0.0, -inf, -inf))
+        if outcome is Outcome.AWAY:
+            self._away[peer] = True
         if outcome is Outcome.SUCCESS and score:
             self._peers[peer] = (score / 2, now, -inf)
         elif outcome is not Outcome.SUCCESS:
@@ -61,6 +66,10 @@ class Health:
     def retry_at(self, peer: bytes) -> float:
         """When the peer is next worth trying, on the runtime's clock."""
         return self._peers[peer][2] if peer in self._peers else -inf
+
+    def away(self, peer: bytes) -> bool:
+        """Whether it seems to be offline. One that rests for other failures can still be reached."""
+        return peer in self._away and not self.available(peer)
 
     def available(self, peer: bytes) -> bool:
         return self.retry_at(peer) <= self._runtime.now()

@@ -1,6 +1,7 @@
-"""A clock that stands still while this process is held up, so that its own delays are not a link's.
+"""A clock that stands still while this process is held up, so that its own delays are not a peer's.
 
 A process can't see a reply arrive. It sees it when it next runs. How late that is shows in its timers.
+Leases and users' deadlines never go by this clock.
 """
 
 from collections.abc import Callable
@@ -8,28 +9,36 @@ from math import inf
 
 from hearthnet.net.runtime import Runtime
 
-# Up to this much of each hold-up goes unnoticed.
-TICK_SECONDS = 0.03
-
 
 class Stopwatch:
-    def __init__(self, runtime: Runtime, needed: Callable[[], bool]) -> None:
-        """It looks for hold-ups from each `start` until it is not `needed`, so an idle node never wakes."""
+    def __init__(self, runtime: Runtime, tick: float, slack: float = 0.0) -> None:
+        """It looks for a hold-up every `tick` seconds, and overlooks a timer that is up to `slack` late."""
+        self.needs: list[Callable[[], object]] = []
+        """It looks from each `start` until none of these holds, so an idle node never wakes."""
         self._runtime = runtime
-        self._needed = needed
+        self._tick_seconds = tick
+        self._slack = slack
         self._lost = 0.0
         self._due = inf
+        self._resumed = -inf
 
     def now(self) -> float:
         return min(self._runtime.now(), self._due) - self._lost
 
+    @property
+    def resumed(self) -> float:
+        """When the last hold-up ended, on the runtime's clock."""
+        now = self._runtime.now()
+        return now if now > self._due else self._resumed
+
     def start(self) -> None:
         if self._due == inf:
-            self._due = self._runtime.now() + TICK_SECONDS
-            self._runtime.call_later(TICK_SECONDS, self._tick)
+            self._due = self._runtime.now() + self._tick_seconds + self._slack
+            self._runtime.call_later(self._tick_seconds, self._tick)
 
     def _tick(self) -> None:
+        self._resumed = self.resumed
         self._lost += max(0.0, self._runtime.now() - self._due)
         self._due = inf
-        if self._needed():
+        if any(needed() for needed in self.needs):
             self.start()

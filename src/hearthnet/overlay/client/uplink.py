@@ -33,6 +33,8 @@ RETIME_ROUND_TRIPS = 20
 # is closed by then, so no host is blamed for a stall.
 ECHO_SECONDS = CLOSE_AT_SWEEP * SWEEP_SECONDS
 SLOWEST_BYTES_A_SECOND = 16_000
+# Up to this much of each hold-up of our own is taken for the link's.
+STOPWATCH_SECONDS = 0.03
 _TIMER_SECONDS = 0.001
 
 Echo = Callable[[Link, Callable[[float | None], object]], None]
@@ -103,7 +105,8 @@ class Uplink:
         self._leaving_bytes = 0
         self._bytes, self._busy = FIRST_BYTES_A_SECOND * QUEUE_SECONDS, QUEUE_SECONDS
         self._retimed = runtime.now()
-        self._stopwatch = Stopwatch(runtime, lambda: bool(self._uploads))
+        self._stopwatch = Stopwatch(runtime, STOPWATCH_SECONDS)
+        self._stopwatch.needs.append(lambda: self._uploads)
         self._last_left = self._stopwatch.now()
 
     @property

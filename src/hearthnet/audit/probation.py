@@ -1,0 +1,34 @@
+"""The hosts that must pass jurors before they complete an answer, because a case of theirs was undecided.
+
+Not knowing is not guilt, so such a host is still used. But a cheat must gain nothing by being hard to grade,
+so only a pass ends its probation, and time doesn't.
+"""
+
+from enum import IntEnum
+
+from cachetools import LRUCache
+
+# More hosts than one gateway has undecided cases with. Past it, the one that was least lately met goes free.
+MAX_HOSTS = 16_384
+
+
+class Probation(IntEnum):
+    NONE = 0
+    UNCHECKED = 1
+    """Jurors said nothing against it. Its text streams, and only the ending waits."""
+    DOUBTED = 2
+    """It may well not pass. Its text is kept back, so that the query can start over unseen."""
+
+
+class Probations:
+    def __init__(self) -> None:
+        self._hosts: LRUCache[bytes, Probation] = LRUCache(MAX_HOSTS)
+
+    def of(self, host: bytes) -> Probation:
+        return self._hosts.get(host, Probation.NONE)
+
+    def impose(self, host: bytes, doubted: bool) -> None:
+        self._hosts[host] = max(self.of(host), Probation.DOUBTED if doubted else Probation.UNCHECKED)
+
+    def lift(self, host: bytes) -> None:
+        self._hosts.pop(host, None)

@@ -1,0 +1,150 @@
+"""Every case ends, no host is kept out of use for one that jurors can't decide, and no cheat gains by it."""
+
+from collections import Counter
+
+import pytest
+
+from hearthnet.audit.messages import AT_WORK, PETITIONS, Ping
+from hearthnet.audit.scoring import nothing
+from hearthnet.gateway.outcome import AuditState, Completion, Options, State
+from hearthnet.host.core import Host
+from hearthnet.lab.network import Network
+from hearthnet.ledger.roster import ModelRetired
+from hearthnet.models.engine import Grade
+from hearthnet.models.standin import STANDIN
+from tests.gateway.rig import cheat, completed, failed, request, right_answer, route_to, tool_request, town
+
+UNGRADABLE = 666
+
+
+def grade_as(network, grades):
+    """Each juror in `grades` gives that grade, or none, to any answer with the seed UNGRADABLE."""
+    for name, grade in grades.items():
+        juror = network.hosts[name].juror
+
+        def fixed(job, done, real=juror._grade, grade=grade):
+            if job.transcript.terms.request.seed != UNGRADABLE:
+                return real(job, done)
+            done(grade)
+            return nothing
+
+        juror._grade = fixed
+
+
+def audit_one(network, host):
+    """Have `host` give an answer with that seed, which is drawn for an audit."""
+    auditor = network.gateway.auditor
+    auditor.lottery.draws = lambda *_: True
+    route_to(network, host)
+    network.finish(network.ask(request(seed=UNGRADABLE, max_tokens=5)))
+    del auditor.lottery.draws, auditor.usable
+
+
+def test_a_case_that_no_juror_can_grade_ends_and_its_host_is_used_again():
+    network = town(hosts=6)
+    grade_as(network, dict.fromkeys(network.hosts))
+    for host in network.hosts:
+        audit_one(network, host)
+    network.world.run(35)
+    assert network.gateway.auditor.open_cases == 0
+    for host in network.hosts:
+        route_to(network, host)
+        reading = network.ask(request(max_tokens=100))
+        assert network.world.run_until(lambda: reading.text, 1)  # noqa: B023
+        ending = completed(network, reading)
+        assert (ending.hosts, ending.audit) == ((host,), AuditState.PASSED)
+    assert completed(network, network.ask(request(max_tokens=5))).audit is AuditState.NOT_DRAWN
+
+
+@pytest.mark.parametrize("later", [35])
+def test_a_host_whose_case_was_undecided_completes_no_answer_until_jurors_pass_one(later):
+    network = town(hosts=6, builds=[cheat("swap")])
+    host = next(iter(network.hosts))
+    grade_as(network, dict.fromkeys(network.hosts))
+    audit_one(network, host)
+    network.world.run(later)
+    route_to(network, host)
+    assert failed(network, network.ask(request(max_tokens=20))).code == "answer_disproved"
+
+
+@pytest.mark.parametrize("trouble", ["says that it is at work", "fails the answer"])
+def test_one_juror_cannot_keep_a_host_out_of_use_with_a_case_that_the_others_cannot_grade(trouble):
+    network = town(hosts=6)
+    host, liar, *_ = network.hosts
+    grade_as(network, dict.fromkeys(network.hosts) | {liar: Grade.FAIL})
+    if trouble == "says that it is at work":
+        at_work = lambda petition, reply: isinstance(petition, Ping) and reply(AT_WORK)  # noqa: E731
+        network.hosts[liar].juror.on_message = lambda payload, reply: (
+            at_work(PETITIONS.decode(payload), reply) or nothing
+        )
+    audit_one(network, host)
+    network.world.run(130 if trouble == "says that it is at work" else 50)
+    if trouble == "says that it is at work":
+        del network.hosts[liar].juror.on_message
+    route_to(network, host)
+    ending = completed(network, network.ask(request(max_tokens=5)))
+    assert (ending.hosts, ending.audit) == ((host,), AuditState.PASSED)
+
+
+def test_a_doubted_hosts_text_is_kept_back_so_that_another_can_answer_unseen():
+    network = town(hosts=6, builds=[cheat("swap")])
+    host = next(iter(network.hosts))
+    grade_as(network, dict.fromkeys(network.hosts, Grade.DOUBT))
+    for other in network.hosts.values():
+        other.juror._probe = lambda *_, **__: None
+    audit_one(network, host)
+    network.world.run(5)
+    route_to(network, host)
+    reading = network.ask(request(max_tokens=20))
+    assert host not in completed(network, reading).hosts
+    assert reading.query.trace.steps[2].host == host
+
+
+def test_a_case_ends_as_soon_as_its_model_is_retired():
+    network = town(hosts=6)
+    grade_as(network, dict.fromkeys(network.hosts))
+    audit_one(network, next(iter(network.hosts)))
+    ledger, retired = network.gateway.ledger, [ModelRetired(STANDIN.name)]
+    ledger.roster.apply(retired)
+    network.gateway.auditor._on_advance(retired)
+    network.world.run(0.01)
+    assert network.gateway.auditor.open_cases == 0
+
+
+def test_a_held_answer_that_ends_in_a_closed_network_is_refused_within_the_grace():
+    network = town(hosts=6, relays=6)
+    host, *others = network.hosts
+    route_to(network, host)
+    reading = network.ask(request(max_tokens=1600), Options(deadline=600, audit_always=True))
+    network.world.run(2)
+    for other in others[1:]:
+        network.machines[other].crash()
+    assert failed(network, reading).code == "no_jury"
+    *_, checking, end = reading.query.trace.steps
+    assert checking.state is State.CHECKING and end.seconds - checking.seconds <= 10.5
+
+
+def test_one_lying_juror_among_five_people_draws_in_few_queries_and_costs_no_answer():
+    liar = cheat("honest+frame")
+    network = Network(
+        1, 5, 5, profile="instant", shared_operators=True, build_host=lambda index: Host if index else liar
+    ).start()
+    readings = []
+    for seed in range(300):
+        network.finish(reading := network.ask(request(f"Question {seed}", seed, max_tokens=5)))
+        network.world.run(0.1)
+        readings.append(reading)
+    assert all(isinstance(each.endings[0], Completion) for each in readings)
+    assert all(each.text == right_answer(each.request) for each in readings)
+    hosts = Counter(each.endings[0].hosts[0] for each in readings[150:])
+    assert len(hosts) == 5 and hosts[next(iter(network.hosts))] < 60
+
+
+@pytest.mark.parametrize("role", ["hosts", "relays"])
+@pytest.mark.parametrize("seed", range(3))
+def test_twelve_people_get_tool_calls_with_any_one_node_down(seed, role):
+    network = town(seed, hosts=6, relays=6)
+    network.machines[list(getattr(network, role))[seed]].crash()
+    for number in range(10):  # From the first moment, until the ledger has long withdrawn a host.
+        reading = network.ask(tool_request(seed=number))
+        assert completed(network, reading).audit is AuditState.PASSED

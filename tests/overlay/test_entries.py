@@ -15,7 +15,7 @@ from hearthnet.ledger.records import Parameters
 from hearthnet.net.store import MemoryStore
 from hearthnet.net.wire import PATHS
 from hearthnet.overlay.client.attempt import End
-from hearthnet.overlay.client.entries import UNHEARD_OPERATORS
+from hearthnet.overlay.client.checkup import TESTED_HOSTS
 from hearthnet.overlay.client.health import LONGEST_REST_SECONDS, Health, Outcome
 from hearthnet.overlay.client.named import NamedEntries
 from hearthnet.overlay.wire import cells
@@ -202,10 +202,10 @@ def test_three_entries_that_all_fail_us_are_replaced_in_time(fault):
 def test_a_few_hosts_that_keep_silent_on_purpose_bring_in_no_new_entry():
     network = town()
     before = linked(network)
-    for number in range(UNHEARD_OPERATORS - 1):
+    for number in range(TESTED_HOSTS - 1):
         network.hosts[host_of(network, number).id].doors._inbox.on_cell = lambda link, cell: None
     for number in range(15):
-        assert Trial(network, host=host_of(network, number % (UNHEARD_OPERATORS - 1))).finish() is End.STALLED
+        assert Trial(network, host=host_of(network, number % (TESTED_HOSTS - 1))).finish() is End.STALLED
         network.world.run(5)
     assert linked(network) == before
 

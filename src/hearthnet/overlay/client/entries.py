@@ -8,16 +8,16 @@ The first three that work are linked. No single host or door can bring in anothe
 only when its own link fails or is slow, when it turns us away, or when its paths have failed across more
 doors than any one host has.
 
-If no host is heard at all, the cause may be the entries or an outage. The ledger tells them apart, since it
-withdraws hosts that are gone. If those that it still lists can't be heard, the linked entries go last.
+If no host is heard at all, or no entry is linked, a `Checkup` tests the six, and the next six in the same
+order, which are spares. Those that carry nothing go last. The spares are used only while none of the six
+works, and no further relay ever is.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence, Set
 from math import inf
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.records import Node, Role
-from hearthnet.ledger.refusals import closure
 from hearthnet.ledger.roster import Change, Departed, Listed, serving
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.relay_links import RelayLinks
@@ -28,6 +28,9 @@ from hearthnet.overlay.wire.cells import LAST_TICKET, Fault
 
 KEPT = 6
 LINKED = 3
+# Whoever can block the user's connections can bring in this many more. A third of the relays can be down
+# while the ledger runs, and then one user in 530,000 has lost entries and spares alike.
+SPARES = 6
 # With fewer relays than this, entries and a host's doors often coincide, and all six are needed to find
 # disjoint paths.
 SMALL_NETWORK = 30
@@ -41,10 +44,6 @@ SLOW_SECONDS = 0.3
 # New prompts carry a ticket, drawn this often, and an overloaded entry admits only the lowest. So all entries
 # refuse the same prompts, and one that has refused need not be asked again until the next draw.
 TICKET_SECONDS = 4.0
-# The ledger withdraws a dead host within this long.
-WITHDRAWAL_SECONDS = 30.0
-# So many operators' hosts, all unheard in a row, are not colluders who keep silent on purpose (1 in 90,000).
-UNHEARD_OPERATORS = 6
 
 
 class Entries:
@@ -64,6 +63,10 @@ class Entries:
         self.kept: list[bytes] = []
         """In the secret order, but for those that have been sent to the back."""
         self.operators: frozenset[bytes] = frozenset()
+        """Of the six entries, and of the spares too once they have been used."""
+        self.on_spares = False
+        self.unheard: set[bytes] = set()
+        """The operators whose hosts went unheard since any was heard."""
         self._runtime = runtime
         self._ledger = ledger
         self._health = health
@@ -77,25 +80,26 @@ class Entries:
         self._failed_doors: dict[bytes, set[bytes]] = {}
         """For each entry, since it last carried a reply."""
         self._hosts: dict[bytes, list[bytes]] | None = None
-        self._unheard_since = inf
-        """The ledger's height at the first request that went unheard, if no host has been heard since."""
-        self._unheard: set[bytes] = set()
-        """The operators of listed hosts that went unheard once the ledger had had time to withdraw them."""
-        self._sent_back: list[bytes] = []
+        self._candidates: list[bytes] = []
+        """The six entries and then the spares, in the secret order."""
+        self._sent_back: set[bytes] = set()
+        self._linking_all = self._used_spares = False
         self._choose()
         ledger.watch(self._on_advance)
 
     def usable(self) -> list[tuple[Node, Link]]:
         """The linked entries, in order of preference."""
-        nodes, links = self._ledger.roster.nodes, self.relay_links.open
-        linked = sorted(
-            (each for each in self.kept if each in links and each in nodes), key=self._passed_over
-        )
-        return [(nodes[relay], links[relay]) for relay in linked[: self._width]]
+        return self._links_to(sorted(self.kept, key=self._passed_over))[: self._width]
 
     @property
     def linked(self) -> bool:
-        return any(relay in self._ledger.roster.nodes for relay in self.relay_links.open)
+        nodes, links = self._ledger.roster.nodes, self.relay_links.open
+        return any(relay in links and relay in nodes for relay in self.kept)
+
+    @property
+    def has_others(self) -> bool:
+        """Whether there are candidates that it doesn't usually link to."""
+        return len(self._candidates) > min(self._width, len(self.kept))
 
     @property
     def trouble(self) -> str:
@@ -118,6 +122,8 @@ class Entries:
 
     def measured(self, entry: bytes, round_trip: float) -> None:
         """The round trip of a new link, which nobody beyond the entry can sway."""
+        if entry not in self.kept:
+            return
         known = self.round_trips | {entry: round_trip}
         known = {relay: seconds for relay, seconds in known.items() if relay in self.relay_links.open}
         limit = min(known.values()) + SLOW_SECONDS
@@ -150,28 +156,19 @@ class Entries:
         self._failed_doors.pop(entry, None)
         self._health.report(entry, Outcome.SUCCESS)
 
-    def heard(self) -> None:
-        """Some host has been heard, so the entries work."""
-        self._unheard_since = inf
-        self._unheard.clear()
+    def link_all(self, wanted: bool) -> None:
+        """While that is wanted, every candidate is linked. Only those `kept` ever carry a prompt."""
+        self._linking_all = wanted
+        self.relink()
 
-    def unheard(self, host: bytes) -> None:
-        """A request has left for `host`, and nothing came back from it."""
-        ledger, roster = self._ledger, self._ledger.roster
-        self._unheard_since = min(self._unheard_since, ledger.height)
-        # In blocks, since a stalled ledger withdraws no one. Our own height may have been a lease old.
-        blocks = (WITHDRAWAL_SECONDS + roster.parameters.lease_seconds) / roster.parameters.block_seconds
-        # Silence until then proves nothing, even of a host that is listed later: it may have come back.
-        if ledger.height <= self._unheard_since + blocks or closure(roster):
-            return
-        there = {node.id: node.operator for node in roster.hosts() if serving(node)}
-        if host not in there:
-            return
-        self._unheard.add(there[host])
-        if len(self._unheard) >= min(UNHEARD_OPERATORS, len(set(there.values()) - self.operators)):
-            self._sent_back = [entry.id for entry, _ in self.usable()]
-            self.heard()  # The other entries begin with a clean record.
-            self._choose()
+    def candidate_links(self) -> list[tuple[Node, Link]]:
+        return self._links_to(self._candidates)
+
+    def prefer(self, carried: Set[bytes]) -> None:
+        """All candidates were tested at once, and only these `carried` a reply."""
+        self.on_spares = carried.isdisjoint(self._candidates[:KEPT])
+        self._sent_back = set(self._candidates) - carried
+        self._choose()
 
     def relink(self) -> None:
         """Want the first entries that work, the failing ones before them, and any that are still needed."""
@@ -182,6 +179,8 @@ class Entries:
             if working < self._width and relay in nodes:
                 wanted[relay] = nodes[relay].address
                 working += relay not in relay_links.failing and not self._passed_over(relay)
+        if self._linking_all:
+            wanted |= {relay: nodes[relay].address for relay in self._candidates if relay in nodes}
         # Guard: test_named_entries_that_expired_are_used_again_once_they_are_back
         if self._named and not working:
             wanted = self._named.addresses | wanted
@@ -194,6 +193,10 @@ class Entries:
     @property
     def _width(self) -> int:
         return KEPT if self.small_network else LINKED
+
+    def _links_to(self, relays: Iterable[bytes]) -> list[tuple[Node, Link]]:
+        nodes, links = self._ledger.roster.nodes, self.relay_links.open
+        return [(nodes[relay], links[relay]) for relay in relays if relay in links and relay in nodes]
 
     def _passed_over(self, relay: bytes) -> bool:
         return self._health.score(relay) >= PASSED_OVER_SCORE
@@ -210,10 +213,10 @@ class Entries:
         if isinstance(change, Departed):
             roster = self._ledger.roster
             shrunk = not self.small_network and len(roster.relay_numbers) < SMALL_NETWORK
-            return shrunk or any(relay not in roster.nodes for relay in self.kept)
+            return shrunk or any(relay not in roster.nodes for relay in self._candidates)
         if isinstance(change, Listed) and change.node.role is Role.RELAY:
-            few = self.small_network or len(self.kept) < KEPT
-            return few or self._rank(change.node.id) <= max(map(self._rank, self.kept))
+            few = self.small_network or len(self._candidates) < KEPT + SPARES
+            return few or self._rank(change.node.id) <= max(map(self._rank, self._candidates))
         return False
 
     def _rank(self, relay: bytes) -> bytes:
@@ -227,8 +230,14 @@ class Entries:
             relays = self._named.among(relays)
         by_operator: dict[bytes, bytes] = {}
         for relay in sorted(relays, key=lambda relay: self._rank(relay.id)):
-            if len(by_operator) < KEPT:
+            if len(by_operator) < (KEPT if self._named else KEPT + SPARES):
                 by_operator.setdefault(relay.operator, relay.id)
-        self.kept = sorted(by_operator.values(), key=lambda relay: relay in self._sent_back)
-        self.operators = frozenset(by_operator)
+        self._candidates = list(by_operator.values())
+        own, spares = self._candidates[:KEPT], self._candidates[KEPT:]
+        self.on_spares &= bool(spares)
+        self._used_spares |= self.on_spares
+        # A spare moves up when an entry leaves the roster, and may be the only one that works.
+        kept = [*(relay for relay in own if relay not in self._sent_back), *spares] if self.on_spares else own
+        self.kept = sorted(kept, key=lambda relay: relay in self._sent_back)[:KEPT]
+        self.operators = frozenset(list(by_operator)[: None if self._used_spares else KEPT])
         self.relink()

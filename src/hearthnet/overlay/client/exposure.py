@@ -44,7 +44,10 @@ class Exposure:
         return self._entries.small_network or relay.operator not in self._doors
 
     def may_be_door(self, relay: Node) -> bool:
-        return self._entries.small_network or relay.operator not in self._carriers
+        entries = self._entries
+        # While no host is heard, the entries that aren't in use may yet be needed to carry this prompt.
+        needed = bool(entries.unheard) and relay.operator in entries.operators
+        return entries.small_network or not (needed or relay.operator in self._carriers)
 
     def entry_cost(self, relay: Node) -> float:
         """How much a small network would miss a reader, if this relay became an entry."""

@@ -1,0 +1,194 @@
+"""Finds out whether the entries are why no host is heard, and if so which relays should take their place.
+
+An entry is tested with lone shares for several operators' hosts, drawn by lot. A host acknowledges such a
+share under its path's key, so no relay can claim to have carried one.
+
+1. When several hosts in a row go unheard, the entries in use are tested. One reply ends the checkup.
+2. If there is none, or no entry is linked at all, every candidate is linked, and all are tested at once.
+3. An entry loses its place only if it carried nothing while another carried half. So an outage of hosts or of
+   our own link moves nothing, and nor do a few hosts and doors that choose whom they answer.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+from enum import Enum, auto
+from functools import partial
+from itertools import islice
+from math import inf
+from typing import TYPE_CHECKING
+
+from hearthnet.crypto.hashing import shuffled
+from hearthnet.ledger.records import Node
+from hearthnet.ledger.refusals import closure
+from hearthnet.ledger.roster import serving
+from hearthnet.net.runtime import Link, Timer
+from hearthnet.overlay.client.paths import Path, open_path
+from hearthnet.overlay.wire import cells, onion, shares
+from hearthnet.overlay.wire.cells import Crowding, Fault
+
+if TYPE_CHECKING:
+    from hearthnet.overlay.client.switchboard import Switchboard
+
+# So many operators' hosts must go unheard in a row. One alone could have us call on its relay when it liked.
+UNHEARD_OPERATORS = 3
+# The hosts that an entry is tested with. All of them collude once in 90,000 times.
+TESTED_HOSTS = 6
+TEST_SECONDS = 3.0
+# How long no entry may be linked before others are dialled.
+UNLINKED_SECONDS = 3.0
+# From the first link to the test. By then a dead link has been found out, and any entry that is up redialled.
+LINKING_SECONDS = 8
+REST_SECONDS = 5.0
+# How often a node that uses its spares tries its own entries again.
+RETURN_SECONDS = 120.0
+
+
+class _Cause(Enum):
+    UNHEARD = auto()
+    UNLINKED = auto()
+    ON_SPARES = auto()
+
+
+class Checkup:
+    def __init__(self, board: "Switchboard") -> None:
+        self._board = board
+        self._runtime = board.runtime
+        self._cause: _Cause | None = None
+        """Of the checkup that is under way."""
+        self._began = self._rested = -inf
+        self._next: Timer | None = None
+        self._due = inf
+        self._paths: dict[Path, None] = {}
+        self._carried: Counter[bytes] = Counter()
+        board.stopwatch.needs.append(lambda: self._cause)
+
+    def heard(self) -> None:
+        """Some host has been heard, so the entries work."""
+        self._board.entries.unheard.clear()
+        if self._cause is _Cause.UNHEARD:
+            self._end()
+
+    def unheard(self, host: Node) -> None:
+        """A request has left for `host`, and nothing came back from it."""
+        self._board.entries.unheard.add(host.operator)
+        # Guard: test_a_host_or_two_cannot_have_the_entries_tested
+        if len(self._board.entries.unheard) < UNHEARD_OPERATORS:
+            return
+        if not self._cause and self._runtime.now() >= self._rested and self._board.entries.has_others:
+            self._begin(_Cause.UNHEARD)
+            self._test(self._board.entries.usable(), self._on_entries_tested)
+
+    def link_lost(self) -> None:
+        if not self._cause:
+            self._plan()
+
+    def path_spoke(self, path: Path, reply: bytes, *, last: bool) -> None:
+        self._carried[path.entry.id] += 1
+        self._hang_up(path)
+
+    def path_quiet(self, path: Path) -> None:
+        """Only the host's own word counts."""
+
+    def path_failed(self, path: Path, fault: Fault | None) -> None:
+        self._hang_up(path)
+
+    def _plan(self) -> None:
+        entries = self._board.entries
+        if entries.has_others and (entries.on_spares or not entries.linked):
+            delay = RETURN_SECONDS if entries.linked else UNLINKED_SECONDS
+            due = max(self._runtime.now() + delay, self._rested)
+            if due < self._due:
+                self._then(due - self._runtime.now(), self._on_due)
+                self._due = due
+
+    def _on_due(self) -> None:
+        entries, self._due = self._board.entries, inf
+        if entries.on_spares or not entries.linked:
+            self._begin(_Cause.ON_SPARES if entries.linked else _Cause.UNLINKED)
+            self._link_all()
+
+    def _begin(self, cause: _Cause) -> None:
+        self._cause, self._began, self._due = cause, self._runtime.now(), inf
+        self._board.stopwatch.start()
+
+    def _on_entries_tested(self, hosts: int) -> None:
+        # Guard: test_a_few_hosts_that_keep_silent_on_purpose_bring_in_no_new_entry
+        if self._carried or not hosts:
+            self._end()
+        else:
+            self._link_all()
+
+    def _link_all(self) -> None:
+        entries = self._board.entries
+        entries.link_all(True)
+        for link in entries.relay_links.open.values():
+            link.expect()
+        self._await_links(LINKING_SECONDS)
+
+    def _await_links(self, seconds: int) -> None:
+        """The `seconds` count only while some relay is linked, which shows that our own link is up."""
+        entries = self._board.entries
+        links = entries.candidate_links()
+        in_vain = not links and self._runtime.now() > self._began + LINKING_SECONDS
+        # Guard: test_an_outage_of_our_own_link_brings_in_no_spare_and_costs_no_test
+        if in_vain or (self._cause is _Cause.UNLINKED and entries.linked):
+            self._end()
+        elif seconds and not links:
+            self._then(1, partial(self._await_links, LINKING_SECONDS))
+        elif seconds:
+            self._then(1, partial(self._await_links, seconds - 1))
+        else:
+            self._test(links, self._on_all_tested)
+
+    def _on_all_tested(self, hosts: int) -> None:
+        board = self._board
+        proven = any(2 * count >= hosts for count in self._carried.values())
+        if proven and board.stopwatch.resumed < self._began:
+            board.entries.prefer(set(self._carried))
+        self._end()
+
+    def _test(self, entries: Sequence[tuple[Node, Link]], done: Callable[[int], object]) -> None:
+        """`done` is told how many hosts were asked."""
+        board, random = self._board, self._runtime.random
+        self._carried.clear()
+        roster, by_operator = board.ledger.roster, {}
+        # Without a lease or a jury, whoever still answers may all collude.
+        if board.ledger.leased() and not closure(roster):
+            members = [host for host in roster.hosts() if host.member and serving(host)]
+            by_operator = {host.operator: host for host in shuffled(random(32), members)}
+        hosts = list(islice(by_operator.values(), TESTED_HOSTS))
+        for entry, link in entries:
+            for host in hosts:
+                doors = shuffled(random(32), roster.doors(host))
+                door = next((each for each in doors if each.sealing_key and each.id != entry.id), None)
+                route = door and (entry, door, host)
+                if route and (
+                    path := open_path(board, self, route, link, self._share, Crowding.SWAMPED, cells.BEGUN)
+                ):
+                    self._paths[path] = None
+        self._then(TEST_SECONDS, partial(done, len(hosts)))
+
+    def _share(self, key: bytes) -> onion.Share:
+        random = self._runtime.random
+        data = random(shares.SMALLEST_PACKAGE // shares.THRESHOLD)
+        return onion.Share(random(onion.KEY_BYTES), 0, key, bytes(4), 0, data)
+
+    def _hang_up(self, path: Path) -> None:
+        del self._paths[path]
+        path.link.send(cells.CLOSE + path.circuit)
+        self._board.forget(path.link, path.circuit)
+
+    def _then(self, seconds: float, step: Callable[[], object]) -> None:
+        if self._next:
+            self._next.cancel()
+        self._next = self._runtime.call_later(seconds, step)
+
+    def _end(self) -> None:
+        if self._next:
+            self._next.cancel()
+        for path in list(self._paths):
+            self._hang_up(path)
+        self._cause, self._rested = None, self._runtime.now() + REST_SECONDS
+        self._board.entries.unheard.clear()
+        self._board.entries.link_all(False)
+        self._plan()

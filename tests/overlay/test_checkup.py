@@ -1,0 +1,134 @@
+"""Dead or silent entries are left within about 30 s, and nothing else brings in a relay beyond the six."""
+
+import pytest
+
+from hearthnet.gateway.outcome import Completion, Options
+from hearthnet.overlay.client.checkup import RETURN_SECONDS
+from hearthnet.overlay.wire.cells import Fault
+from tests.overlay.rig import Trial, entries, host_of, request, town, watch_shares
+
+
+def seconds_until_served(network, limit=40):
+    began = network.world.time
+    while network.world.time < began + limit:
+        network.finish(reading := network.ask(request(max_tokens=2), Options(deadline=30)))
+        if isinstance(reading.endings[0], Completion):
+            break
+    return network.world.time - began
+
+
+def six(network):
+    return list(network.gateway.client.entries.kept)
+
+
+def block(network, relays):
+    network.world.partition([network.gateway.runtime], [network.machines[relay] for relay in relays])
+
+
+def dials(network):
+    machine, dialled = network.gateway.runtime, set()
+    dial = machine.dial
+    machine.dial = lambda address, relay, *rest: (dialled.add(relay), dial(address, relay, *rest))[1]
+    return dialled
+
+
+@pytest.mark.parametrize("relays", [22, 32])
+@pytest.mark.parametrize("trouble", ["dead", "blocked"])
+def test_six_entries_that_are_dead_or_out_of_reach_are_left(trouble, relays):
+    network = town(relays=relays)
+    own, seated = six(network), {seat.id for seat in network.gateway.ledger.roster.epoch.committee}
+    for relay in own:
+        if trouble == "dead" and relay not in seated:  # The ledger is to go on.
+            network.machines[relay].crash()
+        else:
+            block(network, [relay])
+    assert seconds_until_served(network) < 30
+    spares = network.gateway.client.entries
+    assert {
+        network.gateway.ledger.roster.nodes[relay].operator for relay in own + spares.kept
+    } <= spares.operators
+
+
+def test_a_gateway_goes_back_to_its_own_entries():
+    network = town(relays=13)
+    own = six(network)
+    block(network, own)
+    assert seconds_until_served(network) < 30
+    network.world.heal()
+    network.world.run(RETURN_SECONDS + 15)
+    assert set(network.gateway.client.entries.relay_links.open) == set(own)
+    Trial(network).completes()
+
+
+@pytest.mark.parametrize("fault", [None, Fault.NO_HOST])
+def test_three_entries_that_carry_nothing_are_left_for_the_other_three(fault):
+    network = town(hosts=12)
+    own, liars = six(network), entries(network)
+    for liar in liars:
+        liar._enter = lambda *cell: fault
+    assert seconds_until_served(network) < 30
+    assert {entry.key.id for entry in entries(network)} == set(own) - {liar.key.id for liar in liars}
+
+
+def test_no_spare_is_used_while_one_of_the_six_entries_works():
+    network = town(hosts=12)
+    own = six(network)
+    for liar in own[:5]:
+        network.relays[liar]._enter = lambda *cell: None
+    assert seconds_until_served(network) < 30
+    assert six(network)[0] == own[5] and set(six(network)) == set(own)
+
+
+def test_whoever_blocks_entries_and_spares_alike_gets_no_prompt_through_a_further_relay():
+    network = town(relays=22)
+    block(network, network.gateway.client.entries._candidates)
+    network.world.run(10)
+    shares = watch_shares(network)
+    assert seconds_until_served(network, 60) >= 60 and not shares
+
+
+def test_an_outage_of_our_own_link_brings_in_no_spare_and_costs_no_test():
+    """It ends two seconds sooner for the spares, as when they happen to be dialled first."""
+    network = town()
+    own, world = six(network), network.world
+    world.isolate([network.gateway.runtime])
+    world.run(40)
+    shares = watch_shares(network)
+    world.heal()
+    block(network, own)
+    assert world.run_until(network.gateway.client.entries.candidate_links, 20)
+    world.run(2)
+    world.heal()
+    world.run(20)
+    assert six(network) == own and not shares
+    assert set(network.gateway.client.entries.relay_links.open) == set(own[:3])
+
+
+def test_hosts_that_answer_only_through_the_spares_in_an_outage_of_the_others_bring_in_none():
+    network = town(hosts=12)
+    own, colluders = six(network), list(network.hosts)[:2]
+    for name, host in network.hosts.items():
+        if name not in colluders:
+            host.doors._inbox.on_cell = lambda link, cell: None
+    for relay in network.relays.values():  # As if each door of theirs colluded too.
+        relay._deliver = lambda link, *cell, real=relay._deliver: (
+            None if link.peer in own else real(link, *cell)
+        )
+    dialled = dials(network)
+    assert seconds_until_served(network, 40) >= 40
+    assert dialled - set(own) and set(six(network)) == set(own)
+
+
+def test_a_host_or_two_cannot_have_the_entries_tested():
+    network = town()
+    silent = [host_of(network, number) for number in range(2)]
+    for host in silent:
+        network.hosts[host.id].doors._inbox.on_cell = lambda link, cell: None
+    asked = []
+    for name, host in network.hosts.items():
+        if name not in {each.id for each in silent}:
+            host.doors._inbox._receive = lambda *cell: asked.append(cell)
+    for host in silent * 3:
+        Trial(network, host=host).finish()
+    network.world.run(5)
+    assert not asked

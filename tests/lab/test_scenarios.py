@@ -9,7 +9,7 @@ from hearthnet.gateway.query import Query
 from hearthnet.lab import search
 from hearthnet.lab.backends.simulated import simulate
 from hearthnet.lab.checks import judge
-from hearthnet.lab.faults import Fault
+from hearthnet.lab.faults import BUSIEST_HOST, Fault
 from hearthnet.lab.history import History
 from hearthnet.lab.report import report_on
 from hearthnet.lab.scenario import Load, Scenario
@@ -99,13 +99,17 @@ def _forgets_what_it_showed(patch: pytest.MonkeyPatch) -> None:
     [
         (_never_expires, "all_full_disk", 10, "fresh_rosters"),
         (_only_doors_check, "majority_pause", 10, "silent_when_stale"),
-        # Busy enough that the killed host is sure to be in the middle of an answer.
-        (_forgets_what_it_showed, "tenth_kill", 40, "right_answers"),
     ],
 )
 def test_the_run_notices_a_broken_system(monkeypatch, sabotage, scene, rate, check):
     sabotage(monkeypatch)
     assert judge(History([simulate(scenario([scene], rate))]))[check].violations
+
+
+def test_the_run_notices_an_answer_that_begins_again_on_the_next_host(monkeypatch):
+    _forgets_what_it_showed(monkeypatch)
+    killed = replace(scenario(["tenth_kill"], 10), faults=(Fault("kill", (BUSIEST_HOST,), 6, 18, "minor"),))
+    assert judge(History([simulate(killed)]))["right_answers"].violations
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -96,7 +96,7 @@ def test_an_outage_of_our_own_link_brings_in_no_spare_and_costs_no_test():
     shares = watch_shares(network)
     world.heal()
     block(network, own)
-    assert world.run_until(network.gateway.client.entries.candidate_links, 20)
+    assert world.run_until(network.gateway.client.entries.candidate_links, 40)
     world.run(2)
     world.heal()
     world.run(20)

@@ -56,6 +56,7 @@ class Checkup:
         self._cause: _Cause | None = None
         """Of the checkup that is under way."""
         self._began = self._rested = -inf
+        self._in_vain = False
         self._next: Timer | None = None
         self._due = inf
         self._paths: dict[Path, None] = {}
@@ -64,6 +65,7 @@ class Checkup:
 
     def heard(self) -> None:
         """Some host has been heard, so the entries work."""
+        self._in_vain = False
         self._board.entries.unheard.clear()
         if self._cause is _Cause.UNHEARD:
             self._end()
@@ -103,7 +105,10 @@ class Checkup:
 
     def _on_due(self) -> None:
         entries, self._due = self._board.entries, inf
-        if entries.on_spares or not entries.linked:
+        # If no relay at all answered last time, a lease by other links must first show that some do.
+        if self._in_vain and not entries.linked and not self._board.ledger.leased():
+            self._plan()
+        elif entries.on_spares or not entries.linked:
             self._begin(_Cause.ON_SPARES if entries.linked else _Cause.UNLINKED)
             self._link_all()
 
@@ -129,9 +134,9 @@ class Checkup:
         """The `seconds` count only while some relay is linked, which shows that our own link is up."""
         entries = self._board.entries
         links = entries.candidate_links()
-        in_vain = not links and self._runtime.now() > self._began + LINKING_SECONDS
+        self._in_vain = not links and self._runtime.now() > self._began + LINKING_SECONDS
         # Guard: test_an_outage_of_our_own_link_brings_in_no_spare_and_costs_no_test
-        if in_vain or (self._cause is _Cause.UNLINKED and entries.linked):
+        if self._in_vain or (self._cause is _Cause.UNLINKED and entries.linked):
             self._end()
         elif seconds and not links:
             self._then(1, partial(self._await_links, LINKING_SECONDS))

@@ -9,6 +9,7 @@ from types import FunctionType, ModuleType
 
 from cachetools import Cache
 
+from hearthnet.crypto.sealing import _Key
 from hearthnet.gateway.outcome import Completion, Options
 from hearthnet.lab.network import Network
 from hearthnet.lab.world import Machine, World, _Pipe
@@ -21,7 +22,8 @@ from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.store import MemoryStore
 from hearthnet.overlay.server import inbox
 
-CAPPED = (Cache, ExpiringCache, PrefixCache)
+# A key remembers the boxes that it has opened, up to a limit, and they go with it. The keys are counted.
+CAPPED = (Cache, ExpiringCache, PrefixCache, _Key)
 OUTSIDE = (type, ModuleType, World, Machine, _Pipe, MemoryStore)
 EPOCH_SECONDS = 12
 

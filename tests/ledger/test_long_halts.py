@@ -48,3 +48,33 @@ def test_putting_slow_clocks_right_does_not_throw_ledger_time_ahead():
         time = head.next_time(date)
         head = replace(head, time=time, ahead=time - date)
     assert head.ahead == 0
+
+
+@pytest.mark.parametrize("delay", [0.8, 1.1, 1.6, 2.2])
+def test_slow_links_between_relays_stop_neither_blocks_nor_verdicts(delay):
+    rig, samples = Rig(10).start().run(10), []
+    prompt = rig.fate
+
+    def slow(sender, receiver, message):
+        between_relays = sender.key and receiver.key
+        return [(delay, message)] if between_relays else prompt(sender, receiver, message)
+
+    rig.fate = slow
+    rig.run(40).accuse(rig.relays[0])
+    for _ in range(200):
+        rig.run(1).referee.check_nodes()
+        samples.append(rig.followers[0].ledger.leased())
+    assert rig.referee.verdicts and not any(node.ledger.obstacle() for node in rig.relays)
+    assert sum(samples) >= (200 if delay < 2 else 170)
+
+
+def test_a_recovery_does_not_wait_for_a_relay_that_left_in_the_same_epoch():
+    rig = Rig(6, followers=0).start().run(10)
+    survivors, dead, leaver = rig.relays[:2], rig.relays[2:5], rig.relays[5]
+    rig.referee.excuse_absence(leaver)
+    leaver.presence.leave()
+    assert rig.world.run_until(lambda: leaver.id not in survivors[0].ledger.roster.nodes, 10)
+    for node in (*dead, leaver):
+        node.crash()
+    show(rig, drafted(rig.run(10), dead))
+    assert rig.serves_within(20)

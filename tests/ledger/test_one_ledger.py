@@ -119,18 +119,20 @@ def test_a_relay_whose_stored_snapshot_is_spoilt_fetches_the_ledger_again():
     assert rig.serves_within(15) and rig.lists_all_verdicts(rig.relays[0])
 
 
-def drafted(rig: Rig, gone: list[Node], signers: int = 99) -> Recovery:
-    ledger = next(node.ledger for node in rig.relays if node not in gone)
-    draft = recovery.propose(rig.genesis, ledger.roster, ledger.height, [node.id for node in gone], 0)
+def drafted(rig: Rig, gone: list[Node], signers: int = 99, forfeits: int = 0) -> Recovery:
+    survivor = next(node for node in rig.relays if node not in gone)
+    roster, now = survivor.ledger.roster, int(1000 * survivor.machine.wall())
+    ids = [node.id for node in gone if node.id in roster.nodes]
+    draft = recovery.propose(rig.genesis, roster, survivor.ledger.height, ids, now, forfeits)
     for key in rig.founders()[:signers]:
         draft = recovery.signed(rig.genesis, recovery.decode(encode(draft)), key)
     return draft
 
 
-def show(rig: Rig, draft: Recovery) -> None:
-    for node in rig.relays:
+def show(rig: Rig, draft: Recovery, to: list[Node] | None = None) -> None:
+    for node in to or rig.relays:
         if node.ledger:
-            rig.deliver(rig.relays[-1], node, MESSAGES.encode(Recover(draft)))
+            rig.deliver(node if to else rig.relays[-1], node, MESSAGES.encode(Recover(draft)))
 
 
 def halted(gone: int = 3, **parameters) -> Rig:

@@ -1,12 +1,15 @@
 """A whole committee that restarts loses no committed block, whatever became of its disks and its release."""
 
+import pytest
 from msgspec.structs import replace
 
 from hearthnet.lab.ledgersim.cluster import Node
 from hearthnet.ledger.consensus import chain
+from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.blocks import Kind
-from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Certified, Present, RollCall
-from tests.ledger.cluster_rig import Rig
+from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Certified, Loss, Present, RollCall
+from tests.ledger.cluster_rig import Rig, restart
+from tests.ledger.test_one_ledger import drafted, rejoin, show
 
 
 def power_cut_after_one_commit(rig: Rig) -> Node:
@@ -55,3 +58,98 @@ def test_a_relay_answers_no_roll_call_before_it_has_read_its_votes():
         rig.deliver(leader, slow, MESSAGES.encode(RollCall(bytes(32), slow.ledger.height + 1, 0)))
         rig.run(0.1)
     assert answers and all(answer.certificates[0].kind is Kind.NOTARIZE for answer in answers)
+
+
+def put_back(rig: Rig, nodes: list[Node], stores: list[dict[bytes, bytes]]) -> None:
+    """Cut all power, and start these relays with these `state` folders."""
+    for node in rig.relays:
+        node.crash()
+    for node, store in zip(nodes, stores, strict=True):
+        node.lose_disk(store)
+        node.start()
+
+
+@pytest.mark.parametrize("stores", ["empty", "old"])
+def test_relays_that_lose_their_stores_in_the_first_epoch_wait_for_the_one_that_has_the_verdict(stores):
+    rig = Rig(6, followers=0).start().run(8)
+    *restored, whole = rig.relays
+    backups = [dict(node.machine.store.synced) if stores == "old" else {} for node in restored]
+    rig.convict()
+    put_back(rig.run(1), restored, backups)
+    assert not rig.serves_within(60, restored[:1])
+    assert "until a relay shows it the rest" in restored[0].ledger.obstacle()
+    whole.start()
+    assert rig.serves_within(15) and all(map(rig.lists_all_verdicts, rig.relays))
+
+
+def test_a_relay_whose_store_lacks_only_its_last_block_still_knows_that_block_to_be_final():
+    rig = Rig(4, followers=0).start().run(8)
+    leader = power_cut_after_one_commit(rig)
+    height = rig.referee.height
+    backup = {
+        key: value for key, value in leader.machine.store.synced.items() if key != disk.STEPS.key(height)
+    }
+    put_back(rig, [leader], [backup])
+    assert leader.ledger.height == height - 1
+    rig.run(1)
+    assert leader.ledger.member.core.finalization.head == rig.referee.heads[height].digest()
+
+
+def restore_from_keys(node: Node) -> None:
+    restart(node, {disk.MARK: marks.pack(marks.Mark(Loss.BLOCKS))})
+
+
+@pytest.mark.parametrize(("founders", "restored"), [(1, 1), (4, 3)])
+def test_relays_that_are_restored_from_their_keys_start_no_second_ledger(founders, restored):
+    rig = Rig(founders, followers=0, epoch_seconds=6, founder_quota=16).start().run(3)
+    joiners = [rig.invite_relay() for _ in range(9)]
+    for node in joiners:
+        node.start()
+    rig.run(25).convict()
+    rig.world.isolate(node.machine for node in rig.relays[:founders])
+    for node in rig.relays[:founders]:
+        node.crash()
+    lost = rig.relays[:restored]
+    for node in lost:
+        rig.referee.excuse_absence(node)
+        restore_from_keys(node)
+    assert not any(node.ledger.height for node in rig.run(40).relays[:restored])
+    assert "have lost their stores" in lost[0].ledger.obstacle()
+    rig.world.heal()
+    assert rig.serves_within(20) and all(map(rig.lists_all_verdicts, lost))
+    assert rig.world.run_until(lambda: all(node.ledger.loss() is Loss.NONE for node in lost), 10)
+
+
+def test_a_committee_that_has_lost_too_much_halts_until_the_founders_recover_it():
+    rig = Rig(4, followers=0).start().run(8)
+    rig.convict()
+    for node in rig.run(1).relays[:3]:
+        restore_from_keys(node)
+    assert not rig.serves_within(30)
+    show(rig, drafted(rig, []))
+    assert rig.serves_within(15) and all(map(rig.lists_all_verdicts, rig.relays))
+
+
+@pytest.mark.parametrize("floor", ["mark", "link"])
+@pytest.mark.parametrize("verdicts", [0, 1])
+def test_a_recovery_takes_no_floor_down_past_a_verdict_unless_it_forfeits_it(floor, verdicts):
+    rig = Rig(7, followers=0).start().run(8)
+    survivors, gone = rig.relays[:2], rig.relays[2:]
+    backups = [dict(node.machine.store.synced) for node in survivors]
+    if verdicts:
+        rig.convict()
+    last = rig.run(6).relays[2].ledger
+    rig.on_start = lambda *_: None  # The founders give up blocks that the referee has seen.
+    put_back(rig, survivors, backups)
+    for node, backup in zip(survivors, backups, strict=True) if floor == "link" else ():
+        restart(node, backup)
+        rejoin(rig, node, checkpoints.pack(last.head, last.roster))
+
+    def resumes() -> bool:
+        return rig.world.run_until(lambda: all(node.ledger.leased() for node in survivors), 20)
+
+    show(rig, drafted(rig.run(5), gone))
+    assert resumes() == (not verdicts)
+    if verdicts:
+        show(rig, drafted(rig, gone, forfeits=verdicts))
+        assert resumes()

@@ -1,26 +1,32 @@
 """`hearthnet recover`: restart a ledger that has halted, without the relays that are gone.
 
 Each step first sees for itself that no block is coming. A recovery lapses if the ledger moves on without it.
+Each also looks at what the nodes on this machine have seen, and loses no verdict of theirs unless told to.
 """
 
 import argparse
 import asyncio
+import contextlib
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from hearthnet.cli import options
 from hearthnet.ledger.consensus import recovery
+from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.recovery import RecoveryError
 from hearthnet.ledger.follow.blocks import Recovery
-from hearthnet.ledger.follow.committee import signatures_lacking
+from hearthnet.ledger.follow.committee import BLS, signatures_lacking
 from hearthnet.ledger.records import Node
+from hearthnet.ledger.roster import Roster
 from hearthnet.net.wire import encode
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import read_bytes, write_file
 from hearthnet.node.folder import Folder
+from hearthnet.node.seen import seen_by
 from hearthnet.node.state import open_state
 from hearthnet.node.visit import CATCH_UP_BLOCKS, Visit, visit
 from hearthnet.relay.checkup import answers
@@ -29,6 +35,15 @@ from hearthnet.relay.checkup import answers
 _LAST_LOOK_BLOCKS = 1
 # How far in the future a draft may be dated. One from further would outrank later drafts.
 _CLOCK_SECONDS = 600
+# A year of hand-overs takes a few minutes to fetch.
+_LEAP_SECONDS = 900.0
+
+
+class _Halt(NamedTuple):
+    """The newest block that a surviving relay has."""
+
+    height: int
+    roster: Roster
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -47,6 +62,13 @@ def register(parser: argparse.ArgumentParser) -> None:
                 default=[],
                 metavar="ID",
                 help="relays to unlist although they answer, by the start of their ids",
+            )
+            subparser.add_argument(
+                "--forfeit",
+                type=options.count,
+                default=0,
+                metavar="N",
+                help="give up this many verdicts, which no surviving relay has",
             )
         options.add_any_dir(subparser)
         subparser.set_defaults(step=step)
@@ -69,23 +91,30 @@ def run(args: argparse.Namespace) -> int:
 
 
 async def _draft(args: argparse.Namespace, visitor: Visit) -> None:
-    folder, ledger = visitor.folder, visitor.ledger
+    folder = visitor.folder
     if args.file.exists():
         raise SetupError(f"{args.file} exists, and may hold signatures; delete it, or choose another name")
-    await _check_halted(visitor)
-    others = [relay for relay in ledger.roster.relays() if relay.id != folder.key.id]
+    halt = await _find_halt(visitor)
+    _check_losses(args, folder, halt, args.forfeit)
+    others = [relay for relay in halt.roster.relays() if relay.id != folder.key.id]
     gone = await _gone(visitor, others, args.gone)
-    now = int(visitor.runtime.wall() * 1000)
-    draft = recovery.propose(folder.genesis, ledger.roster, ledger.height, [relay.id for relay in gone], now)
+    ids, now = [relay.id for relay in gone], int(visitor.runtime.wall() * 1000)
+    draft = recovery.propose(folder.genesis, halt.roster, halt.height, ids, now, args.forfeit)
     _show(gone)
     _save(args.file, folder, draft)
 
 
 async def _sign(args: argparse.Namespace, visitor: Visit) -> None:
     draft = recovery.decode(read_bytes(args.file))
-    await _check_halted(visitor)
-    _check_current(visitor, draft)
-    named = [relay for relay in visitor.ledger.roster.relays() if relay.id in draft.gone]
+    halt = await _find_halt(visitor)
+    _check_current(visitor, halt, draft)
+    _check_losses(args, visitor.folder, halt, draft.forfeits)
+    if draft.forfeits > args.forfeit:
+        raise SetupError(
+            f"it gives up {draft.forfeits} of the ledger's verdicts; "
+            f"to agree to that, add --forfeit {draft.forfeits}"
+        )
+    named = [relay for relay in halt.roster.relays() if relay.id in draft.gone]
     gone = await _gone(visitor, named, args.gone)
     if alive := [relay.id.hex()[:16] for relay in named if relay not in gone]:
         raise SetupError(
@@ -96,35 +125,73 @@ async def _sign(args: argparse.Namespace, visitor: Visit) -> None:
 
 
 async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
-    copies = [recovery.decode(read_bytes(path)) for path in args.file]
+    folder, copies = visitor.folder, [recovery.decode(read_bytes(path)) for path in args.file]
     if len({replace(copy, signatures=()) for copy in copies}) > 1:
         raise SetupError("these files are of different drafts; give only copies of the newest")
     whole = replace(copies[0], signatures=tuple({s: g for c in copies for s, g in c.signatures}.items()))
-    await _check_halted(visitor, _LAST_LOOK_BLOCKS)
-    _check_current(visitor, whole)
-    with open_state(visitor.folder, visitor.runtime) as store:
-        recovery.install(visitor.folder.genesis, store, whole)
+    alone = [seat.id for seat in whole.caretakers] == [folder.key.id]
+    shown = await _look(visitor, _LAST_LOOK_BLOCKS) if alone else await _find_halt(visitor, _LAST_LOOK_BLOCKS)
+    with open_state(folder, visitor.runtime) as store:
+        own = Chain(folder.genesis, store, BLS)
+        halt = shown if shown and shown.height > own.head.height else _Halt(own.head.height, own.roster)
+        _check_current(visitor, halt, whole)
+        _check_losses(args, folder, halt, whole.forfeits)
+        recovery.install(folder.genesis, store, whole)
     print("Start this relay again. The surviving relays commit the recovery, and the other nodes follow.")
 
 
-async def _check_halted(visitor: Visit, blocks: int = CATCH_UP_BLOCKS) -> None:
-    print("Making sure that the ledger has halted.", flush=True)
-    if await visitor.follow(blocks):
-        raise SetupError("the ledger is advancing, so it needs no recovery")
-    if not visitor.linked:
+async def _find_halt(visitor: Visit, blocks: int = CATCH_UP_BLOCKS) -> _Halt:
+    if not (halt := await _look(visitor, blocks)):
         raise SetupError("no relay answers; start the surviving relays, and try again")
+    return halt
 
 
-def _check_current(visitor: Visit, draft: Recovery) -> None:
-    genesis, ledger = visitor.folder.genesis, visitor.ledger
-    if ledger.height != draft.after:
+async def _look(visitor: Visit, blocks: int) -> _Halt | None:
+    """None if no relay answers. Those that do may be below our checkpoint, so the genesis is tried too."""
+    print("Making sure that the ledger has halted.", flush=True)
+    ledger, checkpoint = visitor.ledger, visitor.ledger.height
+    with contextlib.closing(Visit(visitor.folder, visitor.folder.genesis, visitor.some_relays())) as afresh:
+        if any(await asyncio.gather(visitor.follow(blocks), afresh.follow(blocks))):
+            raise SetupError("the ledger is advancing, so it needs no recovery")
+        if ledger.height == checkpoint and afresh.linked:
+            await afresh.wait(lambda: not afresh.ledger.leaping, _LEAP_SECONDS)
+            ledger = afresh.ledger
+        return _Halt(ledger.height, ledger.roster) if visitor.linked or afresh.linked else None
+
+
+def _check_current(visitor: Visit, halt: _Halt, draft: Recovery) -> None:
+    if halt.height != draft.after:
         raise SetupError(
-            f"the relays show block {ledger.height}, and this recovery is for a halt at block {draft.after}; "
+            f"the relays show block {halt.height}, and this recovery is for a halt at block {draft.after}; "
             "have it drafted again"
         )
-    own = recovery.propose(genesis, ledger.roster, ledger.height, draft.gone, draft.time)
+    genesis = visitor.folder.genesis
+    own = recovery.propose(genesis, halt.roster, halt.height, draft.gone, draft.time, draft.forfeits)
     if own != replace(draft, signatures=()) or draft.time > 1000 * (visitor.runtime.wall() + _CLOCK_SECONDS):
         raise SetupError("this recovery is for another network, or has been altered; have it drafted again")
+
+
+def _check_losses(args: argparse.Namespace, used: Folder, halt: _Halt, forfeits: int) -> None:
+    """Say what this machine's nodes have seen beyond the halt, and lose no more verdicts than agreed."""
+    kept = halt.roster.verdict_count
+    for folder in options.folders(args.dir):
+        if not folder.genesis_path.exists() or folder.genesis.network() != used.genesis.network():
+            continue
+        seen = seen_by(folder, kept)
+        lost = seen.verdict_count - kept
+        if seen.height > halt.height or lost > 0:
+            print(
+                f"The surviving relays end at block {halt.height}. The node in {folder.path} has seen later "
+                f"blocks, with {max(0, lost)} verdicts, which a recovery gives up."
+            )
+        for verdict in seen.verdicts:
+            print(f"  Verdict {verdict.seq}: {verdict.host.hex()} is {verdict.standing.name.lower()}")
+        # Guard: test_a_recovery_refuses_to_lose_a_verdict_that_the_signers_node_has_seen
+        if lost > forfeits:
+            raise SetupError(
+                f"this recovery would lose {lost} of the ledger's verdicts; start any relay that has them, "
+                f"or, if none is left, have it drafted and signed with --forfeit {lost}"
+            )
 
 
 async def _gone(visitor: Visit, relays: Sequence[Node], named: Sequence[str]) -> list[Node]:

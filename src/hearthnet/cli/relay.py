@@ -37,7 +37,8 @@ async def _check(config: RelayConfig, visitor: Visit) -> None:
         raise SetupError(message)
     print(f"{message[0].upper()}{message[1:]}.", file=sys.stderr)
     folder.save_changes()
-    if not (listed or folder.invitation or folder.store_path.exists()):
+    # A relay that has run before, or is restored from its keys, may be a member although it is unlisted.
+    if not (listed or folder.invitation or folder.mark or folder.store_path.exists()):
         raise SetupError(
             "a relay needs a member's invitation. Ask one to run this, and give its file with --join:\n"
             f"  hearthnet network invite {folder.key.id.hex()} --out invitation.json"

@@ -13,13 +13,15 @@ import msgspec
 
 from hearthnet.cli import options
 from hearthnet.cli.links import read_offer
+from hearthnet.ledger.follow import marks
+from hearthnet.ledger.follow.messages import Loss
 from hearthnet.net.dialling import DIRECT
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import Store
 from hearthnet.node.config import KINDS, Config, GatewayConfig, HostConfig, RelayConfig, describe, make_config
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import ensure_key, exists, make_folder, read_key, write_key
+from hearthnet.node.files import ensure_key, exists, make_folder, read_key, write_file, write_key
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import check_join_file, join
 from hearthnet.node.process import run_nodes
@@ -109,6 +111,9 @@ def _establish(folder: Folder, args: argparse.Namespace, restrictions: dict[str,
     if exists(folder.config_path):
         folder.save_changes(restrictions)
         return
+    if config.role == "relay" and exists(folder.key_path) and not folder.mark:
+        # Keys without settings come from a backup, so this relay may have voted before.
+        write_file(folder.mark_path, marks.pack(marks.Mark(Loss.BLOCKS)))
     ensure_key(folder.key_path)
     needed = {"address": config.address} if isinstance(config, RelayConfig) else {}
     folder.write_config(make_config({"role": config.role} | needed | restrictions, "options"))

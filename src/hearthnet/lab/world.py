@@ -201,11 +201,13 @@ class Machine:
             pipe.abort()
 
     def lose_disk(self, genesis: Genesis, contents: dict[bytes, bytes]) -> None:
-        """Replace a stopped node's `state` folder. Its checkpoint lies beside its keys, and stays."""
+        """Replace a stopped node's `state` folder. What lies beside its keys stays."""
         store = MemoryStore(self)
         store.items = dict(contents)
         if checkpoint := self.store.synced.get(disk.CHECKPOINT):
             checkpoints.trust(genesis, store, checkpoint)
+        if mark := self.store.synced.get(disk.MARK):
+            store.write({disk.MARK: mark})
         self.store.replace(store.items)
 
     def _link(self, handler: LinkHandler, key: SigningKey | None, relay: bytes | None) -> SecureLink:

@@ -55,5 +55,8 @@ class RelayLedger(Ledger, Protocol):
     def obstacle(self) -> str | None:
         """Why this relay can't vote, in words for its operator. None if it can."""
 
+    def forked_at(self) -> int | None:
+        """A height at which two blocks are committed, if the node has been shown one."""
+
     def spare_seats(self) -> int | None:
         """How many more seats the committee can lose before the ledger halts. None if that isn't known."""

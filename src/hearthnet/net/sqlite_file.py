@@ -45,6 +45,22 @@ def damage(path: Path) -> str | None:
     return None
 
 
+def read_values(path: Path, start: bytes, stop: bytes) -> list[bytes]:
+    """Those with start <= key < stop, in key order. The file is only read, and its node may be running."""
+    if not path.exists():
+        return []
+    try:
+        with closing(sqlite3.connect(path)) as database:
+            (version,) = database.execute("PRAGMA user_version").fetchone()
+            query = "SELECT key, value FROM items WHERE key >= ? AND key < ? ORDER BY key"
+            rows = database.execute(query, (start, stop))
+            return [
+                checked(key, value) if version >= _FIRST_CHECKSUMMED_FORMAT else value for key, value in rows
+            ]
+    except sqlite3.Error as error:
+        raise StoreError(f"can't read {path}: {error}; restart the node, which repairs it") from error
+
+
 def is_damage(error: sqlite3.Error) -> bool:
     """Not a full disk, a lock or a missing permission. A spoilt schema gives SQLite's generic error."""
     code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF

@@ -4,6 +4,7 @@
     genesis.json   the network
     network        its id, by which an edit of the genesis is noticed
     checkpoint     the newest ledger that the node has been given or has seen
+    floor          a relay's newest block, below which it never votes
     node.key       the node's identity
     operator.key   shared by all of one operator's relays and hosts
     invitation     makes a relay or host a member
@@ -64,6 +65,7 @@ class Folder:
         self.genesis_path = path / "genesis.json"
         self.network_path = path / "network"
         self.checkpoint_path = path / "checkpoint"
+        self.mark_path = path / "floor"
         self.key_path = path / "node.key"
         self.operator_path = path / "operator.key"
         self.invitation_path = path / "invitation"
@@ -140,6 +142,10 @@ class Folder:
     @property
     def checkpoint(self) -> bytes:
         return read_bytes(self.checkpoint_path) if self.checkpoint_path.exists() else b""
+
+    @property
+    def mark(self) -> bytes:
+        return read_bytes(self.mark_path) if self.mark_path.exists() else b""
 
     def write_config(self, config: Config, durable: bool = True) -> None:
         self._save(render_config(config), durable)

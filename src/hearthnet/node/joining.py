@@ -15,7 +15,7 @@ from urllib.request import BaseHandler, ProxyHandler, Request, build_opener, get
 
 import msgspec
 
-from hearthnet.ledger.follow import checkpoints
+from hearthnet.ledger.follow import checkpoints, marks
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.state.founding import GenesisError, check_genesis
 from hearthnet.ledger.state.transactions import Invite, decode_transaction
@@ -171,9 +171,13 @@ def _take_checkpoint(folder: Folder, offer: JoinFile, role: str) -> None:
     given, mark = folder.path / "joined", f"{head.date}\n"
     with suppress(PeerError):
         own = checkpoints.read(offer.genesis, folder.checkpoint)[0]
-        fresh = time.time() - head.date / 1000 < FRESH_SECONDS
+        if newest := marks.read(folder.mark, own).block:
+            own = newest.head
+        # A recovery may have given up its block since.
+        if folder.checkpoint and given.exists() and read_text(given) == mark:
+            return
         if head.height <= own.height:
-            if not fresh or (given.exists() and read_text(given) == mark):
+            if time.time() - head.date / 1000 >= FRESH_SECONDS:
                 return
             if role == "relay" and not has_bypassed(folder, offer.checkpoint):
                 return

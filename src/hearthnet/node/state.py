@@ -21,13 +21,15 @@ from hearthnet.node.folder import Folder
 def open_state(folder: Folder, runtime: Runtime) -> Iterator[Store]:
     """The store, brought into line with the folder's checkpoint, which from then on follows the store's."""
     try:
-        store = SqliteStore(runtime, folder.store_path, partial(_copy_checkpoint, folder))
+        store = SqliteStore(runtime, folder.store_path, partial(_copy_beside_keys, folder))
     except StoreError as error:
         raise SetupError(str(error)) from error
     except OSError as error:
         raise SetupError(f"can't make {folder.store_path.parent}: {error.strerror}") from error
     try:
         trust_checkpoint(folder, store)
+        if mark := folder.mark:
+            store.write({disk.MARK: mark})
         yield store
     except disk.ForeignStateError as error:
         raise SetupError(f"{folder.path}: {error}") from error
@@ -70,9 +72,10 @@ def trust_checkpoint(folder: Folder, store: Store) -> None:
         raise SetupError(f"{folder.checkpoint_path} is damaged; --join again with a new link") from error
 
 
-def _copy_checkpoint(folder: Folder, batch: Batch) -> None:
-    if checkpoint := batch.get(disk.CHECKPOINT):
-        try:
-            write_file(folder.checkpoint_path, checkpoint)
-        except SetupError as error:
-            raise OSError(str(error)) from error
+def _copy_beside_keys(folder: Folder, batch: Batch) -> None:
+    for key, path in ((disk.CHECKPOINT, folder.checkpoint_path), (disk.MARK, folder.mark_path)):
+        if data := batch.get(key):
+            try:
+                write_file(path, data)
+            except SetupError as error:
+                raise OSError(str(error)) from error

@@ -75,7 +75,7 @@ class LedgerProcess:
         self._runtime = runtime
         self._loop = asyncio.get_running_loop()
         self._store = store
-        self._checkpoint = store.get(disk.CHECKPOINT)
+        self._kept = {key: store.get(key) for key in disk.BESIDE_KEYS}
         self._on_send = send
         self._status = Status(head.height, head.time)
         self._watchers: list[Watcher] = []
@@ -116,6 +116,9 @@ class LedgerProcess:
 
     def spare_seats(self) -> int | None:
         return self._status.spare_seats
+
+    def forked_at(self) -> int | None:
+        return self._status.forked_at
 
     def contacts(self) -> dict[bytes, str]:
         return self._status.contacts
@@ -251,7 +254,7 @@ class LedgerProcess:
             getattr(self, f"_on_{name}")(*arguments)
 
     def _on_store_lost(self) -> None:
-        self._store.write({disk.CHECKPOINT: self._checkpoint})
+        self._store.write(self._kept)
         self._stop()
 
     def _on_pong(self, status: bytes) -> None:
@@ -285,7 +288,7 @@ class LedgerProcess:
         self._call("rows", self._store.scan(start, stop, limit))
 
     def _on_write(self, batch: Batch, confirm: bool) -> None:
-        self._checkpoint = batch.get(disk.CHECKPOINT, self._checkpoint)
+        self._kept = {key: batch.get(key, value) for key, value in self._kept.items()}
         self._store.write(batch, partial(self._confirm, self._pipe) if confirm else None)
 
     def _on_set_aside(self, batch: Batch) -> None:

@@ -51,6 +51,7 @@ class Status(Record):
     spare_seats: int | None = None
     contacts: dict[bytes, str] = {}  # noqa: RUF012 (msgspec copies an empty default)
     cpu_seconds: float = 0.0
+    forked_at: int | None = None
 
 
 @dataclass(order=True)
@@ -231,6 +232,7 @@ class Worker:
                 replica.spare_seats(),
                 replica.contacts(),
                 time.process_time(),
+                replica.forked_at(),
             )
         )
 

@@ -15,7 +15,6 @@ from hearthnet.crypto.signing import SigningKey
 from hearthnet.lab.ledgersim.cheap import CHEAP
 from hearthnet.lab.world import START_OF_TIME, Machine, World
 from hearthnet.ledger.consensus.replica import Replica
-from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.follow.presence import Presence
 from hearthnet.ledger.follow.tracker import Tracker
@@ -33,7 +32,6 @@ from hearthnet.ledger.state.transactions import (
 )
 from hearthnet.models.standin import STANDIN
 from hearthnet.net.runtime import PeerError
-from hearthnet.net.store import MemoryStore
 
 HOSTS = 8
 LINKS_PER_FOLLOWER = 3
@@ -120,12 +118,7 @@ class Node:
         self.ledger = None
 
     def lose_disk(self, contents: dict[bytes, bytes]) -> None:
-        """Replace a stopped node's `state` folder. Its checkpoint lies beside its keys, and stays."""
-        store = MemoryStore(self.machine)
-        store.items = dict(contents)
-        if checkpoint := self.machine.store.synced.get(disk.CHECKPOINT):
-            checkpoints.trust(self.cluster.genesis, store, checkpoint)
-        self.machine.store.replace(store.items)
+        self.machine.lose_disk(self.cluster.genesis, contents)
 
     def _send(self, relay: bytes, message: bytes) -> None:
         for receiver in self.cluster.by_id.get(relay, ()):

@@ -194,7 +194,7 @@ MUTANTS = {name: Mutant("storm", mutation) for name, mutation in _IN_STORMS.item
         "absence", lambda: patch.object(membership, "_expirable_relays", lambda _: 99)
     ),
     "vote-on-a-full-disk": Mutant("absence", lambda: patch.object(Pulse, "disk_stuck", False)),
-    "no-floor": Mutant("growth", lambda: patch.object(Floor, "rise", lambda _: None)),
+    "no-floor": Mutant("growth", lambda: patch.object(Floor, "rise", lambda *_, **__: None)),
     "higher-chain-wins": Mutant("growth", lambda: patch.object(checkpoints, "trust", _trust_if_higher)),
     "recovery-expires-the-living": Mutant(
         "recovery", lambda: _wrap(Book, "plan_recovery", _expire_unrenewed)

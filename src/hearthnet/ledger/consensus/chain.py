@@ -86,7 +86,7 @@ class Chain:
         self.book = Book(genesis)
         self.roster = self.book.roster
         self.capacity = Capacity()
-        self.committee = committee_of(scheme, genesis, self.roster)
+        self.committee = self.founding = committee_of(scheme, genesis, self.roster)
         self._store = store
         self._recovery: Recovery | None = None
         self._load_or_erase()

@@ -5,10 +5,12 @@ from collections.abc import Callable
 from cachetools import LRUCache
 from msgspec.structs import replace
 
+from hearthnet.ledger.consensus import branches
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.follow.history import History
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
+    Doubt,
     Follow,
     Reply,
     Request,
@@ -47,6 +49,9 @@ class Feed:
             return
         if isinstance(request, Follow):
             self._follow(link, request)
+        elif isinstance(request, Doubt):
+            for branch in branches.evidence(self._chain, request.height):
+                self._send(link, MESSAGES.encode(branch))
         elif reply := self._look_up(request):
             self._send(link, MESSAGES.encode(reply))
 

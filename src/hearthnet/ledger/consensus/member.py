@@ -2,7 +2,8 @@
 
 Invariants:
 1. A vote leaves only after it, the block it notarizes and the certificates that led to it are durable.
-2. The member votes only if its relay has rejoined, or has resumed by roll call (see `restart`).
+2. The member votes only if its relay has rejoined, or has resumed by roll call (see `restart`). After
+   a time out of touch it first asks whether the founders have recovered the ledger without it.
 3. It votes for no block that expires a relay or withdraws a host which it hears from, and not for the same
    few leaders for ever. So colluders who are needed for a quorum can halt the ledger, but not inherit it or
    censor it for long.
@@ -30,6 +31,7 @@ from hearthnet.ledger.follow.messages import (
     Behind,
     Certified,
     Consensus,
+    Loss,
     Present,
     Proposal,
     RollCall,
@@ -59,6 +61,8 @@ ABSENT_VIEW_SECONDS = 0.3
 # After a notarization its leader is most likely about to finalize, so the next one holds back this long.
 FINALIZE_SECONDS = 0.7
 REPEAT_SECONDS = 1.0
+# On slow links, a leader waits this many of their delays for offers.
+OFFER_DELAYS = 1.1
 ROLL_SECONDS = 0.5
 # A new network's first blocks come four times as fast, since all its nodes wait for them.
 OPENING_BLOCKS = 12
@@ -81,6 +85,8 @@ class Voter:
     rejoining: bool = True
     """Until a nonce drawn since the start is committed."""
     resumed: bool = False
+    wary_until: float = 0.0
+    """Having been out of touch, it waits this long for every seat to answer its roll call."""
     absent: set[bytes] = field(default_factory=set)
     """Relays that missed their last turn to lead, or whose link fell, and have been silent since."""
     leaders: deque[bytes] = field(default_factory=deque)
@@ -93,6 +99,8 @@ class Owner(Protocol):
     def decided(self, commit: Commit, outcome: Outcome | None) -> None: ...
 
     def leased(self) -> bool: ...
+
+    def loss(self) -> Loss: ...
 
     def submit(self, transaction: bytes) -> None: ...
 
@@ -129,7 +137,7 @@ class Member:
         self._timed_view = -1
         self._extended = self._over = self._asked = False
         self._roll: Roll | None = None
-        self._due = runtime.now() + self._pause()
+        self._due = runtime.now() + max(self._pause(), self._offers_delay())
         self._lead = Alarm(runtime, self._propose)
         self._timeout = Alarm(runtime, self._on_timeout)
         self._next_call = Alarm(runtime, self._call_roll)
@@ -186,7 +194,7 @@ class Member:
         if answer.height == self.height:
             self.on_message(seat, Certified(self.height, answer.certificates, answer.more))
         if not answer.more:
-            self._roll.present[seat] = answer.rejoining
+            self._roll.present[seat] = answer
             self._close_roll()
 
     def _lags(self, vote: Vote) -> bool:
@@ -196,7 +204,10 @@ class Member:
         return vote.kind is Kind.NULLIFY and self.core.is_notarized(vote.view)
 
     def _may_vote(self) -> bool:
-        return (self._voter.resumed or not self._voter.rejoining) and not self._voter.pulse.disk_stuck
+        voter = self._voter
+        # Guard: test_relays_that_wake_after_a_recovery_follow_it
+        wary = self._runtime.now() < voter.wary_until
+        return (voter.resumed or not voter.rejoining) and not (wary or voter.pulse.disk_stuck)
 
     def _leader(self, view: int) -> int:
         turn = view % len(self._seats)
@@ -207,10 +218,18 @@ class Member:
     def _clock(self) -> int:
         return int(self._runtime.wall() * 1000)
 
+    def _arrival(self) -> int:
+        """A block is dated for when voters get it. They allow no older date, which would lengthen leases."""
+        return self._clock() + int(1000 * self._voter.pulse.delay())
+
     def _pause(self) -> float:
         """Seconds until this height's block is due."""
         interval = self._chain.roster.parameters.block_seconds / (4 if self.height <= OPENING_BLOCKS else 1)
         return min(interval, max(0.0, interval - (self._clock() - self._chain.head.date) / 1000))
+
+    def _offers_delay(self) -> float:
+        """Offers leave as a height begins. On slow links every other block waits for them, as all can't."""
+        return OFFER_DELAYS * self._voter.pulse.delay() * (self.height % 2)
 
     def _on_proposal(self, seat: int, proposal: Proposal) -> None:
         # Caretakers lead in another order than the committee, so a proposal out of turn may be honest.
@@ -220,7 +239,7 @@ class Member:
         self._heard.add(proposal.view)
         self._note_haste(proposal.view)
         # The date is judged first, or a block that is slow to run would be late in every view.
-        timely = proposal.block and self._timely(proposal.block)
+        timely = proposal.block and (seat == self.core.seat or self._timely(proposal.block))
         if proposal.block and (candidate := self._check(proposal.block, seat)):
             name = proposal.block.head.digest()
             self._candidates[name] = candidate
@@ -282,9 +301,9 @@ class Member:
         self._send(None, Proposal(self.height, self.core.view, grounds, block))
 
     def _fresh_block(self) -> Block:
-        date, recovery = self._clock(), self._chain.voters.recovery
+        date, recovery = self._arrival(), self._chain.voters.recovery
         body = recovery.body if recovery else self._fresh_body(date)
-        self._own = self._chain.propose(date, body, self._clock)
+        self._own = self._chain.propose(date, body, self._arrival)
         return self._own.block
 
     def _fresh_body(self, date: int) -> Body:
@@ -309,18 +328,22 @@ class Member:
         # A leader can be late on purpose, so each that was in time makes up for one that was not.
         too_soon = max(0, len(self._hasty) - len(self._heard - self._hasty))
         steps = too_soon + self.core.view / VIEWS_A_BACK_OFF
-        return min(VIEW_SECONDS + building + BACK_OFF_SECONDS * steps, MAX_VIEW_SECONDS)
+        return min(VIEW_SECONDS + building + BACK_OFF_SECONDS * steps, MAX_VIEW_SECONDS) + self._round_trip()
+
+    def _round_trip(self) -> float:
+        return 2 * self._voter.pulse.delay()
 
     def _time_view(self) -> None:
         self._timed_view, self._extended = self.core.view, False
         leader = self._leader(self.core.view)
         notarized = self.core.is_notarized(self.core.view - 1)
-        wait = FINALIZE_SECONDS if notarized else max(0.0, self._due - self._runtime.now())
+        finalizing = FINALIZE_SECONDS + self._round_trip()
+        wait = finalizing if notarized else max(0.0, self._due - self._runtime.now())
         self._lead.cancel()
         if leader == self.core.seat:
             self._lead.set(wait)
         absent = self._seats[leader].id in self._voter.absent
-        self._timeout.set(wait + (ABSENT_VIEW_SECONDS if absent else self._patience()))
+        self._timeout.set(wait + (ABSENT_VIEW_SECONDS + self._round_trip() if absent else self._patience()))
 
     def _on_timeout(self) -> None:
         if not self._extended and self.core.has_voted(self.core.view, Kind.NOTARIZE):
@@ -386,7 +409,8 @@ class Member:
             self._roll = Roll(
                 self.core.committee, self._runtime.random(32), self._runtime.now(), self._journal.unsettled
             )
-            self._roll.present[self.core.seat] = True
+            own = Present(self._roll.nonce, self.height, True, (), loss=self._owner.loss())
+            self._roll.present[self.core.seat] = own
         self._next_call.set(ROLL_SECONDS)
         for seat in range(len(self._seats)):
             if seat not in self._roll.present:
@@ -394,6 +418,8 @@ class Member:
         self._close_roll()
 
     def _close_roll(self) -> None:
-        if not self._over and self._roll and self._roll.settled(self._runtime.now()):
-            self._voter.resumed = True
+        if self._roll and not self._over:
+            self._voter.resumed |= self._roll.settled(self._runtime.now())
+            if self._roll.complete:
+                self._voter.wary_until = 0.0
             self.reconsider()

@@ -7,6 +7,8 @@ tell an operator how close the ledger is to halting.
 from dataclasses import dataclass
 from statistics import median_low
 
+from msgspec.structs import replace
+
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS
 from hearthnet.ledger.follow.messages import Heartbeat
@@ -19,6 +21,10 @@ SHORTEST_BEAT_SECONDS = 5.0
 LONGEST_BEAT_SECONDS = 60.0
 # A heartbeat outlasts the loss of the next.
 BEATS_VALID = 2.5
+# Timeouts and the voters' tolerance cover this much delay between seats as they are.
+USUAL_DELAY_SECONDS = 0.3
+# With more, a block is a lease old before the next one comes.
+LONGEST_DELAY_SECONDS = 3.0
 
 
 @dataclass(frozen=True)
@@ -26,7 +32,11 @@ class _Beat:
     valid_until: float
     able: bool
     clock_ms: int
-    """How far the sender's clock is ahead of ours."""
+    """How far the sender's clock is ahead of ours, less the heartbeat's delay."""
+    lag: int
+    """As in `Heartbeat`."""
+    delays: tuple[float, ...]
+    """Half of each of the last two round trips, in seconds. A pause of either relay lengthens only one."""
 
 
 class Pulse:
@@ -49,8 +59,8 @@ class Pulse:
         peers = len(chain.seats if relay in chain.seat_of else chain.roster.relay_numbers)
         return min(max(SHORTEST_BEAT_SECONDS, peers / BEATS_A_SECOND), LONGEST_BEAT_SECONDS)
 
-    def beat(self) -> Heartbeat:
-        """Our next heartbeat. This also tests the disk, and forgets relays that have left."""
+    def beats(self) -> dict[bytes, Heartbeat]:
+        """Our next heartbeat to each seat. This also tests the disk, and forgets relays that have left."""
         if self._probed is None:
             self._probed = self._runtime.now()
             self._store.write({}, self.forget_disk)
@@ -58,7 +68,19 @@ class Pulse:
             del self._heard[relay]
             self._beats.pop(relay, None)
             self._lost.discard(relay)
-        return Heartbeat(self._chain.head.height, self._clock(), able=not self.obstacle())
+        head = self._chain.head
+        beat = Heartbeat(head.height, self._clock(), not self.obstacle(), head.digest(), self._uptime())
+        return {
+            seat: replace(beat, lag=self._beats[seat].lag) if seat in self._beats else beat
+            for seat in self._chain.seat_of
+            if seat != self._own
+        }
+
+    def delay(self) -> float:
+        """Seconds that a message takes to most other seats, if that is unusually long, and otherwise 0."""
+        delays = [min(beat.delays) for beat in self._valid_beats() if len(beat.delays) > 1]
+        delay = median_low(delays or [0.0])
+        return min(delay, LONGEST_DELAY_SECONDS) if delay > USUAL_DELAY_SECONDS else 0.0
 
     def listen(self, leased: bool) -> None:
         """Call this before each block is applied or judged. Silence counts only while we could hear."""
@@ -81,7 +103,11 @@ class Pulse:
         parameters = self._chain.roster.parameters
         behind = (self._chain.head.height - beat.height) * parameters.block_seconds > parameters.lease_seconds
         valid_until = self._runtime.now() + BEATS_VALID * self.interval(relay)
-        self._beats[relay] = _Beat(valid_until, beat.able and not behind, beat.clock - self._clock())
+        lag, last = self._uptime() - beat.sent, self._beats.get(relay)
+        delays = () if beat.lag is None else (*(last.delays[-1:] if last else ()), (lag + beat.lag) / 2000)
+        self._beats[relay] = _Beat(
+            valid_until, beat.able and not behind, beat.clock - self._clock(), lag, delays
+        )
 
     def is_silent(self, relay: bytes) -> bool:
         """Whether a relay has said nothing for longer than we can have been cut off without noticing."""
@@ -101,7 +127,8 @@ class Pulse:
         """Why this relay can't vote, if it can't."""
         if self.disk_stuck:
             return "Its disk takes no writes, so it can't vote. Free some space."
-        clocks = [beat.clock_ms for beat in self._valid_beats()]
+        delay_ms = 1000 * self.delay()
+        clocks = [beat.clock_ms + delay_ms for beat in self._valid_beats()]
         if abs(error := median_low([0, *clocks])) > CLOCK_TOLERANCE_MS:
             # Heartbeats that arrive late make our clock look fast.
             cure = "Turn on NTP." + " If that is on, it lacks CPU or bandwidth." * (error < 0)
@@ -118,6 +145,9 @@ class Pulse:
     def _valid_beats(self) -> list[_Beat]:
         now, seats = self._runtime.now(), self._chain.seat_of.keys() - self._lost
         return [beat for relay in seats if (beat := self._beats.get(relay)) and beat.valid_until > now]
+
+    def _uptime(self) -> int:
+        return int(self._runtime.now() * 1000)
 
     def _clock(self) -> int:
         return int(self._runtime.wall() * 1000)

@@ -43,14 +43,17 @@ def decode(data: bytes) -> Recovery:
         raise RecoveryError("this is not a recovery file of this release; have it drafted again") from error
 
 
-def propose(genesis: Genesis, roster: Roster, height: int, gone: Collection[bytes], time: int) -> Recovery:
+def propose(
+    genesis: Genesis, roster: Roster, height: int, gone: Collection[bytes], time: int, forfeits: int = 0
+) -> Recovery:
     """Draft the recovery of a ledger that halted at `height` with this roster."""
     seats, committee = seating(roster.epoch), committee_of(BLS, genesis, roster)
     relays = sorted(roster.relays(), key=lambda relay: relay.number)
     others = [seat for relay in relays if (seat := Seat(relay.id, relay.voting_key)) not in seats]
     if unknown := set(gone) - {seat.id for seat in seats + others}:
         raise RecoveryError(f"{min(unknown).hex()} is not a relay on this roster; check the list of ids")
-    caretakers = [seat for seat in seats if seat.id not in gone]
+    # A relay that has left or expired keeps its seat until the epoch ends, but is no longer there.
+    caretakers = [seat for seat in seats if seat.id not in gone and seat.id in roster.nodes]
     # With this many of the seats, the caretakers' quorum meets every quorum of the committee.
     blocking = len(seats) - committee.quorum + 1
     if len(caretakers) < blocking:
@@ -61,7 +64,7 @@ def propose(genesis: Genesis, roster: Roster, height: int, gone: Collection[byte
         raise RecoveryError("that would leave no relay; name only those that are gone")
     quorum = max(answers_enough(len(caretakers)), blocking)
     gone, founders = tuple(sorted(set(gone))), roster.founders.amendments
-    return Recovery(height, committee.digest, time, gone, tuple(caretakers), quorum, founders=founders)
+    return Recovery(height, committee.digest, time, gone, tuple(caretakers), quorum, (), founders, forfeits)
 
 
 def signed(genesis: Genesis, recovery: Recovery, key: SigningKey) -> Recovery:

@@ -15,6 +15,7 @@ from cachetools import TTLCache
 
 from hearthnet.crypto.hashing import shuffled
 from hearthnet.crypto.signing import SigningKey
+from hearthnet.ledger.consensus import branches
 from hearthnet.ledger.consensus.answers import Answers
 from hearthnet.ledger.consensus.chain import Chain, Outcome
 from hearthnet.ledger.consensus.feed import Feed
@@ -29,15 +30,19 @@ from hearthnet.ledger.follow.blocks import Certificate, Commit, Head, Manifest, 
 from hearthnet.ledger.follow.committee import Committee, check_proof
 from hearthnet.ledger.follow.lease import Lease
 from hearthnet.ledger.follow.messages import (
+    BRANCH,
     MESSAGES,
     PATIENCE_SECONDS,
     Behind,
     Blocks,
+    Branch,
     Certified,
     Consensus,
+    Doubt,
     Follow,
     Handovers,
     Heartbeat,
+    Loss,
     Message,
     Nonce,
     Offer,
@@ -61,6 +66,7 @@ from hearthnet.ledger.state.transactions import decode_transaction
 from hearthnet.net.runtime import Link, PeerError, Runtime, uniform
 from hearthnet.net.store import Store
 from hearthnet.net.subscriber import subscriber
+from hearthnet.net.wire import encode
 
 log = logging.getLogger(__name__)
 
@@ -78,6 +84,8 @@ MAX_ASKED = 4
 # on a false chain seems to forge, and is heard again after this long.
 FORGER_SECONDS = 24 * 3600
 MAX_FORGERS = 4096
+# A relay that was out of touch waits this long for seats that may know of a recovery. Links take 3 s to dial.
+WARY_SECONDS = 10.0
 
 
 class Replica(Tracker):
@@ -109,24 +117,27 @@ class Replica(Tracker):
         self._early: dict[tuple[bytes, type], Consensus] = {}
         """Members' newest message of each kind for the height after next."""
         self._source: bytes | None = None
-        self._lost_at = runtime.now()
+        self._lost_at = self._last_heard = runtime.now()
         self._offers: list[bytes] = []
         """What we have offered for the next height, and `_offered_to` how many of its leaders."""
         self._offered_to = LEADERS_OFFERED
         self._floor = Floor(runtime, store, self.chain)
         self._next_stranger = 0.0
         self._next_offer = Alarm(runtime, self._offer)
+        self._review_rival(BRANCH.decode(rival) if (rival := store.get(disk.RIVAL)) else None)
         runtime.call_later(0, self._start)
 
     def on_message(self, link: Link, message: bytes) -> None:
         match decoded := MESSAGES.decode(message):
-            case Follow() | WantHandovers() | WantParts() | WantVerdicts():
+            case Follow() | Doubt() | WantHandovers() | WantParts() | WantVerdicts():
                 self._feed.on_request(link, decoded)
             case Nonce(nonce):
                 self._desk.add(link, nonce)
                 self._offer_soon()
             case Submit(transaction):
                 self._on_submit(link, transaction)
+            case Branch():
+                self._on_branch(link, decoded)
             case _ if link.peer:
                 self._from_relay(link.peer, decoded, link)
             case _:
@@ -149,11 +160,15 @@ class Replica(Tracker):
         """When the lease ends unless another block comes, on the clock of `Runtime.now`."""
         return self._lease.end() if self.leased() else 0.0
 
+    def loss(self) -> Loss:
+        return self._floor.loss
+
     def counters(self) -> dict[str, float]:
         return {}
 
     def obstacle(self) -> str | None:
-        return self._pulse.obstacle() or (self.member.obstacle() if self.member else None)
+        roll = self.member.obstacle() if self.member else None
+        return self._pulse.obstacle() or self._floor.obstacle() or roll
 
     def spare_seats(self) -> int | None:
         able = self._pulse.able_seats()
@@ -182,7 +197,7 @@ class Replica(Tracker):
 
     def _start(self) -> None:
         self._history.keep_complete()
-        self._floor.rise()
+        self._floor.rise(with_checkpoint=True)
         self._beat()
         self._begin_height()
         self.behind()
@@ -206,13 +221,11 @@ class Replica(Tracker):
         self._runtime.call_later(
             self._pulse.interval(self.voter.id) * (0.9 + uniform(self._runtime) / 5), self._beat
         )
-        messages: list[Message] = [self._pulse.beat()]
-        if recovery := self.chain.voters.recovery:
-            messages.append(Recover(recovery))
-        for encoded in map(MESSAGES.encode, messages):
-            for relay in self.chain.seat_of:
-                if relay != self.voter.id:
-                    self.send(relay, encoded)
+        recovery, news = self.chain.voters.recovery, self._fork_evidence()
+        encoded = [*news, MESSAGES.encode(Recover(recovery))] if recovery else news
+        for relay, beat in self._pulse.beats().items():
+            for message in (MESSAGES.encode(beat), *encoded):
+                self.send(relay, message)
         if self.member:
             self.member.reconsider()
 
@@ -220,14 +233,55 @@ class Replica(Tracker):
         if self.chain.take_up(recovery):
             self._seat_member()
 
+    def _on_branch(self, link: Link, rival: Branch) -> None:
+        # Guard: test_nodes_that_are_shown_two_branches_stop_until_the_founders_choose
+        if not self._rival and self._feed.afford(link) and branches.contradicts(self.chain, rival):
+            self._set_rival(rival)
+            self._store.write({disk.RIVAL: encode(rival)})
+            for message in self._fork_evidence():
+                link.send(message)
+            self._seat_member()
+            self._tell_watchers(())
+
+    def _review_rival(self, rival: Branch | None) -> None:
+        self._set_rival(rival if rival and branches.contradicts(self.chain, rival) else None)
+        if rival and not self._rival:
+            self._store.write({disk.RIVAL: None})
+
+    def _fork_evidence(self) -> list[bytes]:
+        """Both blocks, so that it stops a node on either branch. Below its floor a relay vouches for none."""
+        if not (self._rival and self._floor.reached):
+            return []
+        return list(
+            map(MESSAGES.encode, (self._rival, *branches.evidence(self.chain, self._rival.head.height)))
+        )
+
+    def _on_heartbeat(self, relay: bytes, beat: Heartbeat, link: Link, listed: bool) -> None:
+        if listed:
+            self._pulse.on_beat(relay, beat)
+        else:
+            self._ask_stranger(link, beat.height)
+        ahead = listed and beat.height > self.height
+        if self._floor.reached and not ahead and not branches.is_ours(self.chain, beat):
+            self._feed.on_request(link, Doubt(beat.height))
+
+    def _hear(self, relay: bytes) -> None:
+        """Seats that return together from a pause could go on alone, past a recovery that they missed."""
+        self._pulse.hear(relay)
+        now, voter = self._runtime.now(), self.voter
+        silence, self._last_heard = now - self._last_heard, now
+        if silence > self.roster.parameters.lease_seconds and self.member and self.member.core.voting:
+            voter.wary_until = now + WARY_SECONDS
+            self._seat_member()
+
     def _from_relay(self, relay: bytes, message: Message, link: Link | None) -> None:
         seat = self.chain.seat_of.get(relay)
-        if listed := self._is_relay(relay):
-            self._pulse.hear(relay)
+        if (listed := self._is_relay(relay)) and link:
+            self._hear(relay)
         match message:
-            case Heartbeat() if listed:
-                self._pulse.on_beat(relay, message)
-            case Heartbeat(height) | Proposal(height) | Certified(height) if link and not listed:
+            case Heartbeat() if link:
+                self._on_heartbeat(relay, message, link, listed)
+            case Proposal(height) | Certified(height) if link and not listed:
                 self._ask_stranger(link, height)
             case Recover(recovery) if listed:
                 self._on_recovery(recovery)
@@ -245,10 +299,22 @@ class Replica(Tracker):
                 self._learn_from(relay)
             case Present() if self.member and seat is not None:
                 self.member.on_present(seat, message)
-            case Blocks():
-                self._on_blocks(relay, message)
-            case Handovers() | Parts() | Verdicts():
+            case Blocks() | Handovers():
+                self._on_news(relay, message)
+            case Parts() | Verdicts():
                 self._on_catch_up(message)
+
+    def _on_news(self, relay: bytes, news: Blocks | Handovers) -> None:
+        try:
+            if isinstance(news, Blocks):
+                self._on_blocks(relay, news)
+            else:
+                self._on_catch_up(news)
+        except PeerError:
+            # Guard: test_a_link_from_further_on_takes_a_relay_off_a_lower_false_chain
+            if self._floor.disowns_chain(relay):
+                self._leave_false_chain()
+            raise
 
     def _answer_roll(self, link: Link, call: RollCall) -> None:
         height, evidence = max(self.height + 1, self._floor.head.height), Certified(call.height, ())
@@ -258,8 +324,12 @@ class Replica(Tracker):
             if not self.member:
                 return
             evidence = self.member.core.evidence(call.view)
-        answer = Present(call.nonce, height, self.voter.rejoining, evidence.certificates, evidence.more)
-        link.send(MESSAGES.encode(answer))
+        rejoining, loss = self.voter.rejoining, self._floor.loss
+        link.send(
+            MESSAGES.encode(
+                Present(call.nonce, height, rejoining, evidence.certificates, evidence.more, loss)
+            )
+        )
 
     def _on_consensus(self, relay: bytes, message: Consensus, link: Link | None) -> None:
         seat = self.chain.seat_of.get(relay)
@@ -316,8 +386,11 @@ class Replica(Tracker):
                     self.behind()
 
     def _commit(self, commit: Commit, outcome: Outcome | None) -> None:
+        self._floor.give_way(commit.proof.recovery if isinstance(commit.proof, Certificate) else None)
         # Guard: test_a_relay_gives_up_a_chain_that_lacks_its_checkpoint
         if self._floor.contradicts(commit.head):
+            if commit.head.parent == self._floor.head.parent:
+                raise PeerError("a block in the place of our checkpoint's")  # All that we hold is true.
             self._leave_false_chain()
         self._pulse.listen(self.leased())
         if self.member:
@@ -329,13 +402,14 @@ class Replica(Tracker):
         self._inbox, self._next_inbox = self._next_inbox, Inbox()
         self._outbox.on_block(head.height, self.chain.capacity.roomy, self._relay_count)
         self._moved()
-        if any(isinstance(change, EpochSet) for change in changes):
-            self._floor.rise()
         for sender, stamp in self._desk.on_block(head, outcome.effects):
             if sender:
                 sender.send(MESSAGES.encode(stamp))
             elif self._lease.on_stamp(stamp.nonce, stamp.path, head):
-                self.voter.rejoining = False
+                self.voter.rejoining, self._floor.loss = False, Loss.NONE
+        self._floor.rise(with_checkpoint=any(isinstance(change, EpochSet) for change in changes))
+        if self.leased():
+            self.voter.wary_until = 0.0
         self._tell_watchers(changes)
 
     def _install(self, manifest: Manifest, parts: Mapping[bytes, bytes]) -> None:
@@ -350,7 +424,7 @@ class Replica(Tracker):
         self._pulse.listen(leased=False)
         self._inbox, self._next_inbox = Inbox(), Inbox()
         self._moved()
-        self._floor.rise()
+        self._floor.rise(with_checkpoint=True)
         self._history.on_leap()
         self._history.keep_complete()
         self._begin_height()
@@ -367,6 +441,7 @@ class Replica(Tracker):
         self.head, self.committee = self.chain.head, self.chain.committee
         self._offers, self._offered_to = [], LEADERS_OFFERED
         self._advanced()
+        self._review_rival(self._rival)
         self._lease.on_head(self.head, self._runtime.now())
         self._lost_at = self._runtime.now() + LOST_SECONDS
 
@@ -386,18 +461,20 @@ class Replica(Tracker):
     def _seat_member(self) -> None:
         self._unseat_member()
         early, self._early = self._early, {}
+        recovery, floor = self.chain.voters.recovery, self._floor
+        floor.give_way(recovery)
         # The floor's own height may be voted on again, since a power cut can have left its block with no one.
         # Guard: test_founders_who_lose_their_stores_start_no_second_ledger
-        if self.height + 1 < self._floor.head.height:
-            self._poll()
-            return
-        if self.voter.id not in self.chain.seat_of:
+        below = self.height + 1 < floor.head.height or (recovery and not (floor.reached or floor.block.proof))
+        if below or (self._rival and not recovery) or self.voter.id not in self.chain.seat_of:
             self._poll()
             return
         self._next_poll.set(self._until_next_block() + PATIENCE_SECONDS)
         self.member = self.member_type(self._runtime, self._store, self.chain, self.voter, self._inbox, self)
         for (relay, _), message in early.items():
             self._runtime.call_later(0, partial(self._replay, relay, message))
+        if not floor.reached and isinstance(floor.block.proof, Certificate):
+            self._replay(self.voter.id, Certified(floor.head.height, (floor.block.proof,)))
 
     def _replay(self, relay: bytes, message: Consensus) -> None:
         with suppress(PeerError):

@@ -11,11 +11,14 @@ from the furthest of them. With n seats, a quorum of q and m answers:
    then one member who finalized it and still knows that has answered.
 2. Nothing forks while colluders, and members who resume this way after losing votes at the height that is
    being decided, together hold under 2q - n seats: a third.
+3. A member that knows it has lost its store vouches for nothing. Over n - q others must answer, and a sixth
+   more for colluders unless all n do. So with more lost disks than rule 1 allows, the ledger halts.
 """
 
 import math
 
 from hearthnet.ledger.follow.committee import Committee
+from hearthnet.ledger.follow.messages import Loss, Present
 
 # The more members answer, the more lost disks are survived, so the last few are given time.
 WAIT_FOR_ALL_SECONDS = 2.0
@@ -35,8 +38,9 @@ class Roll:
     def __init__(self, committee: Committee, nonce: bytes, now: float, unsettled: bool) -> None:
         """`unsettled` says that any one seat may hold a committed block that the rest can't make again."""
         self.nonce = nonce
-        self.present: dict[int, bool] = {}
-        """For each seat that has answered and is no further on than we are, whether it too is rejoining."""
+        self.present: dict[int, Present] = {}
+        """The answers of the seats that are no further on than we are."""
+        self._caretakers = committee.recovery is not None
         self._seats = len(committee.keys)
         self._quorum = committee.quorum
         self._began = now
@@ -44,22 +48,47 @@ class Roll:
 
     def settled(self, now: float) -> bool:
         """Whether to resume on these answers."""
-        waited, rejoining = now - self._began, sum(self.present.values())
+        waited, rejoining = now - self._began, self._rejoining
         rule_can_work = self._seats - rejoining >= self._quorum
         if rule_can_work and waited < STALL_SECONDS:
             return False
-        return len(self.present) >= self._needed(waited, rejoining)
+        return len(self.present) >= self._needed(waited, rejoining) and self._remembers()
 
     def complaint(self, now: float) -> str | None:
         """What the roll call waits for, in words for an operator."""
         if now - self._began < COMPLAIN_SECONDS or self.settled(now):
             return None
-        needed = self._needed(now - self._began, sum(self.present.values()))
+        needed = self._needed(now - self._began, self._rejoining)
+        if len(self.present) >= needed:
+            lost = sum(answer.loss is not Loss.NONE for answer in self.present.values())
+            return (
+                f"Of the committee's {self._seats} relays, {lost} have lost their stores, so a verdict may "
+                "be lost, and this one can't vote. If the ledger runs elsewhere, --join with a new link. If "
+                f"not, start the other relays. {RECOVER}"
+            )
         why = " Any of them may have committed a block as the last release was stopped." * self._unsettled
         return (
             f"Only {len(self.present)} of the committee's {self._seats} relays answer, and this one can't "
             f"vote safely until {needed} do.{why} Start the others. {RECOVER}"
         )
+
+    @property
+    def complete(self) -> bool:
+        return len(self.present) == self._seats
+
+    @property
+    def _rejoining(self) -> int:
+        return sum(answer.rejoining for answer in self.present.values())
+
+    def _remembers(self) -> bool:
+        """Whether every quorum that may have committed a block has a member here that would know of it."""
+        # The founders answer for caretakers, or there would be no way out.
+        if self._caretakers:
+            return True
+        # Guard: test_relays_that_are_restored_from_their_keys_start_no_second_ledger
+        tolerated, margin = (Loss.VOTES, 0) if self.complete else (Loss.NONE, self._seats // 6)
+        witnesses = sum(answer.loss <= tolerated for answer in self.present.values())
+        return witnesses > self._seats - self._quorum + margin
 
     def _needed(self, waited: float, rejoining: int) -> int:
         seats = self._seats

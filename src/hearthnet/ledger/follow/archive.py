@@ -19,14 +19,17 @@ from hearthnet.ledger.follow.blocks import (
     Proof,
     Recovery,
     Step,
+    recovery_in,
 )
 from hearthnet.ledger.follow.committee import Committee
 from hearthnet.ledger.follow.messages import (
+    BRANCH,
     MAX_CHANGES_BYTES,
     PAGE_BYTES,
     PAGE_PROOFS,
     PAGE_STEPS,
     Blocks,
+    Branch,
     Handover,
     Handovers,
     Heads,
@@ -40,12 +43,17 @@ _STEP: Codec[tuple[Step, Proof]] = Codec(tuple[Step, Proof])
 _CONTENT: Codec[Body | Effects] = Codec(Body | Effects)
 _MANIFEST: Codec[Manifest] = Codec(Manifest)
 _HANDOVER: Codec[Handover] = Codec(Handover)
+# A store scans only forwards, so a search for the last hand-over begins this many blocks back.
+_SEARCH_BLOCKS = 512
 
 
 class Archive:
     def __init__(self, store: Store) -> None:
         self._store = store
         self.manifests = [_MANIFEST.decode(value) for _, value in disk.MANIFESTS.scan(store)]
+        recovered = store.get(disk.RECOVERED)
+        self.recovered = BRANCH.decode(recovered) if recovered else None
+        """The newest block that carried out a recovery."""
 
     def add_commit(self, commit: Commit, changes: bytes, successor: Committee | None) -> None:
         head = commit.head
@@ -56,7 +64,7 @@ class Archive:
         batch[disk.BODIES.key(head.height)] = encode(commit.content)
         if successor:
             self.add_handover(head, commit.proof, successor)
-        self._store.write(batch)
+        self._store.write(batch | self._note_recovery(head, commit.proof))
 
     def add_handover(self, head: Head, proof: Proof, successor: Committee) -> None:
         batch: dict[bytes, bytes | None] = {}
@@ -73,7 +81,7 @@ class Archive:
         batch[disk.HANDOVERS.key(head.height)] = encode(
             Handover(head, proof, tuple(seats), successor.founders)
         )
-        self._store.write(batch)
+        self._store.write(batch | self._note_recovery(head, proof))
 
     def add_snapshot(self, manifest: Manifest, parts: Mapping[bytes, bytes]) -> None:
         height = manifest.head.height
@@ -106,8 +114,24 @@ class Archive:
 
     def successor(self, height: int) -> bytes | None:
         """The digest of the committee to which the last hand-over up to `height` led."""
-        rows = disk.HANDOVERS.scan(self._store, 0, height + 1)
-        return _HANDOVER.decode(rows[-1][1]).head.successor if rows else None
+        handover = self.last_handover(height)
+        return handover.head.successor if handover else None
+
+    def last_handover(self, height: int) -> Handover | None:
+        """The last one up to `height`."""
+        stop, span = height + 1, _SEARCH_BLOCKS
+        while stop > 0:
+            if rows := disk.HANDOVERS.scan(self._store, max(0, stop - span), stop):
+                return _HANDOVER.decode(rows[-1][1])
+            stop, span = stop - span, 8 * span
+        return None
+
+    def committee(self, height: int, founding: Committee) -> Committee:
+        """The one that sat after the block at `height`."""
+        if not (handover := self.last_handover(height)):
+            return founding
+        keys = [self._store.get(disk.KEYS.key(number)) or b"" for number in handover.seats]
+        return founding.succeeded_by(keys, handover.founders)
 
     def proof(self, height: int) -> Proof | None:
         return next((proof for _, proof in self._steps(height - 1)), None)
@@ -122,14 +146,18 @@ class Archive:
         return Blocks(tuple(page)) if page else None
 
     def heads(self, after: int, newest: int) -> Heads | None:
-        """A page ends at a hand-over, so that the committee which the follower knows certifies it."""
+        """A page ends at a hand-over, so that the committee which the follower knows certifies it.
+
+        It ends at a recovery too, which only its proof shows.
+        """
         page, size = [], 0
         for step, proof in self._steps(after):
             if len(step.changes) > MAX_CHANGES_BYTES:
                 break
             page.append((step, proof))
             size += len(step.changes)
-            if step.head.successor or size >= PAGE_BYTES or len(page) == PAGE_STEPS:
+            full = size >= PAGE_BYTES or len(page) == PAGE_STEPS
+            if full or step.head.successor or recovery_in(step.head, proof):
                 break
         if not page:
             return None
@@ -159,6 +187,12 @@ class Archive:
     def parts(self, want: WantParts) -> Parts | None:
         found = self.read_parts(want.height, want.digests)
         return Parts(tuple(found)) if found else None
+
+    def _note_recovery(self, head: Head, proof: Proof) -> dict[bytes, bytes]:
+        if not recovery_in(head, proof):
+            return {}
+        self.recovered = Branch(head, proof)
+        return {disk.RECOVERED: encode(self.recovered)}
 
     def _steps(self, after: int) -> Iterator[tuple[Step, Proof]]:
         while stored := self._store.get(disk.STEPS.key(after := after + 1)):

@@ -123,6 +123,8 @@ class Recovery(Record, tag=2):
     signatures: Signatures = ()
     founders: Amendments = UNAMENDED
     """Who the founders were at the halt."""
+    forfeits: Count = 0
+    """How many verdicts the founders give up, with blocks after the halt that no surviving relay has."""
 
     @property
     def body(self) -> Body:
@@ -156,6 +158,12 @@ class Charter(Record, tag=2):
 
 
 Proof = Certificate | Charter
+
+
+def recovery_in(head: Head, proof: Proof) -> Recovery | None:
+    """The recovery that this block carries out, if it does."""
+    recovery = proof.recovery if isinstance(proof, Certificate) else None
+    return recovery if recovery and head.body == recovery.body.digest() else None
 
 
 class Commit(Record):

@@ -127,9 +127,9 @@ def founders_digest(amendments: Amendments) -> bytes:
 
 
 def recovery_statement(genesis: Genesis, recovery: Recovery) -> bytes:
-    """It leaves out `founders`, which 0.2.0 didn't have and the committee's digest binds."""
-    unsigned = to_builtins(replace(recovery, signatures=()), builtin_types=(bytes,))
-    return digest(b"caretakers", genesis.network(), encode(unsigned[:-1]))
+    """As in earlier releases, it lacks `founders`, whom the committee's digest binds, and `forfeits` of 0."""
+    *unsigned, _, forfeits = to_builtins(replace(recovery, signatures=()), builtin_types=(bytes,))
+    return digest(b"caretakers", genesis.network(), encode([*unsigned, forfeits] if forfeits else unsigned))
 
 
 def signatures_lacking(genesis: Genesis, recovery: Recovery) -> int:

@@ -7,7 +7,12 @@ FORMAT = 1
 
 OWNER = b"ledger/owner"
 CHECKPOINT = b"ledger/followed"
+MARK = b"ledger/floor"
+# Each of these is also copied to a file beside the node's keys.
+BESIDE_KEYS = (CHECKPOINT, MARK)
 RECOVERY = b"ledger/caretakers"
+RECOVERED = b"ledger/recovered"
+RIVAL = b"ledger/rival"
 VERDICTS_COMPLETE = b"ledger/linked"
 KEY_COUNT = b"ledger/key count"
 KEY_NUMBER = b"ledger/n"
@@ -49,9 +54,9 @@ VERDICTS = Table(b"v")
 
 
 def erase(store: Store) -> None:
-    """Set aside all that the ledger keeps, but for its owner and its checkpoint."""
+    """Set aside all that the ledger keeps, but for its owner and what lies beside the keys."""
     rows = store.scan(b"ledger/", b"ledger0", 2**31)
-    store.set_aside({key: None for key, _ in rows if key not in (OWNER, CHECKPOINT)})
+    store.set_aside({key: None for key, _ in rows if key not in (OWNER, *BESIDE_KEYS)})
 
 
 def claim(store: Store, network: bytes) -> None:

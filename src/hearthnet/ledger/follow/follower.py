@@ -16,14 +16,16 @@ from cachetools import TTLCache
 
 from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.ledger.follow.alarm import Alarm
-from hearthnet.ledger.follow.blocks import Head, Manifest, Proof, Step, changes_digest
-from hearthnet.ledger.follow.committee import check_proof, committee_of
+from hearthnet.ledger.follow.blocks import Head, Manifest, Proof, Step, changes_digest, recovery_in
+from hearthnet.ledger.follow.committee import Committee, check_proof, committee_of
 from hearthnet.ledger.follow.courier import COPIES, Courier
 from hearthnet.ledger.follow.history import Reader
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
     PAGE_BYTES,
     PAGE_STEPS,
+    Branch,
+    Doubt,
     Follow,
     Handovers,
     Heads,
@@ -86,6 +88,8 @@ class Follower(Tracker):
         self.committee = committee_of(self.scheme, genesis, self.roster)
         self._courier = Courier(runtime, genesis.parameters)
         self._recent: deque[Head] = deque(maxlen=RECENT_HEADS)
+        self._seated_after = self.head.height - (not self.head.successor)
+        """The committee has decided every block above this height."""
         self._stamps: dict[Link, Stamp] = {}
         self._eager_until = runtime.now() + EAGER_START_SECONDS
         self._save_at = 0.0
@@ -114,6 +118,8 @@ class Follower(Tracker):
                 self._on_heads(link, reply)
             case Stamp():
                 self._on_stamp(link, reply)
+            case Branch():
+                self._on_branch(reply)
             case Handovers() | Parts() | Verdicts():
                 self._on_catch_up(reply)
             case _:
@@ -205,8 +211,11 @@ class Follower(Tracker):
             self.settle()
             self._on_heads(link, reply)
             return
-        if steps[0].head.parent != tip.digest() or steps[0].head.changes != changes_digest(steps[0].changes):
+        if steps[0].head.changes != changes_digest(steps[0].changes):
             raise PeerError("heads that do not chain")
+        if steps[0].head.parent != tip.digest():
+            link.send(MESSAGES.encode(Doubt(tip.height)))
+            return
         # A new anchor takes two blocks, so it is sought now, and not when a query needs the lease.
         now, unanchored = self._runtime.now(), False
         for step in steps:
@@ -231,6 +240,28 @@ class Follower(Tracker):
             self._poll()
         else:
             self._next_poll.set(rest)
+
+    def _on_branch(self, rival: Branch) -> None:
+        """Our relays are shown it too, so that they stop if they are on our side."""
+        self.settle()
+        head = rival.head
+        if self._rival or not self._seated_after < head.height <= self.height:
+            return
+        own = next((each for each in (self.head, *self._recent) if each.height == head.height), None)
+        if own != head if own else head.successor:
+            check_proof(self.committee, head, rival.proof)
+            self._set_rival(rival)
+            self._courier.send(rival, len(self._courier.links))
+            self._next_news.set(0)
+
+    def _keep_handover(self, head: Head, proof: Proof, successor: Committee) -> None:
+        self._settle_fork(head, proof)
+
+    def _settle_fork(self, head: Head, proof: Proof) -> None:
+        """A recovery on our own branch is the founders' choice of it."""
+        if recovery_in(head, proof):
+            self._seated_after = max(self._seated_after, head.height - 1)
+            self._set_rival(None)
 
     @property
     def _eager(self) -> bool:
@@ -273,6 +304,7 @@ class Follower(Tracker):
         self._record(changes)
         self.roster.apply(changes)
         self._recent.extend(heads)
+        self._settle_fork(heads[-1], checked.proof)
         self._move_to(heads, checked.arrival, checked.hands_over)
         self._untold += changes
         self._next_news.set(0)  # Not now, since whoever asked for the lease may be in the middle of a step.
@@ -299,6 +331,7 @@ class Follower(Tracker):
             self._lease.on_head(head, arrival)
         if reseats:
             self.committee = committee_of(self.scheme, self._genesis, self.roster)
+            self._seated_after = self.height
         self._advanced()
         for link, stamp in list(self._stamps.items()):
             if stamp.height <= self.height:

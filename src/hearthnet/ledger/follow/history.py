@@ -30,7 +30,7 @@ MAX_READERS = 64
 _LEASE_POLL_SECONDS = 0.25
 
 Reader = Callable[[list[Verdict] | None], object]
-_ENTRY: Codec[tuple[bytes, Verdict]] = Codec(tuple[bytes, Verdict])
+ENTRY: Codec[tuple[bytes, Verdict]] = Codec(tuple[bytes, Verdict])
 """A verdict, and the chain before it."""
 
 
@@ -127,7 +127,7 @@ class History:
         if after < self._new_after:
             last = min(last, self._complete)
         rows = disk.VERDICTS.scan(self._store, after + 1, last + 1, PAGE_VERDICTS)
-        entries = [_ENTRY.decode(value) for _, value in rows]
+        entries = [ENTRY.decode(value) for _, value in rows]
         unbroken = tuple(verdict for seq, (_, verdict) in enumerate(entries, after + 1) if verdict.seq == seq)
         return Verdicts(entries[0][0], unbroken) if unbroken else None
 
@@ -162,7 +162,7 @@ class History:
     def _chain_before(self, seq: int, chain: bytes) -> bytes | None:
         """None unless the stored verdict leads to `chain`."""
         try:
-            before, verdict = _ENTRY.decode(self._store.get(disk.VERDICTS.key(seq)) or b"")
+            before, verdict = ENTRY.decode(self._store.get(disk.VERDICTS.key(seq)) or b"")
         except PeerError:
             return None
         return before if extend_verdict_chain(before, verdict) == chain else None

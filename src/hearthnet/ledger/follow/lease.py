@@ -37,6 +37,8 @@ class Lease:
         self._good_until = -math.inf
         self._head_time = 0.0
         self._arrival = -math.inf
+        self.void = False
+        """While the ledger has two branches, no head of either is known to be the newest."""
 
     def held(self) -> bool:
         return self.age() < self._parameters.lease_seconds
@@ -51,7 +53,7 @@ class Lease:
 
     def age_of(self, ledger_seconds: float, arrival: float) -> float:
         now = self._runtime.now()
-        return max(self._ledger_time(now) - ledger_seconds, now - arrival)
+        return math.inf if self.void else max(self._ledger_time(now) - ledger_seconds, now - arrival)
 
     def wants_anchor(self) -> bool:
         """Also when the newest head arrived looking old, as all do once clocks are set back a little."""

@@ -1,5 +1,6 @@
 """Every message of the ledger's protocol. docs/ledger.md says who sends each, and when."""
 
+from enum import IntEnum
 from typing import Annotated
 
 from msgspec import Meta
@@ -43,6 +44,15 @@ _Offered = Annotated[tuple[bytes, ...], Meta(max_length=MAX_OFFERED)]
 _Certificates = Annotated[tuple[Certificate, ...], Meta(max_length=PAGE_PROOFS)]
 Spare = Annotated[int, Meta(ge=-1024, le=1024)] | None
 """How many more seats the committee can lose, as far as the sender knows."""
+
+
+class Loss(IntEnum):
+    """What a relay knows that it has lost with its store."""
+
+    NONE = 0
+    VOTES = 1
+    """It still knows the newest block that it committed."""
+    BLOCKS = 2
 
 
 class Proposal(Record, tag=1):
@@ -91,6 +101,7 @@ class Present(Record, tag=5):
     rejoining: bool
     certificates: _Certificates
     more: bool = False
+    loss: Loss = Loss.NONE
 
 
 class Offer(Record, tag=6):
@@ -201,15 +212,36 @@ class Heartbeat(Record, tag=19):
     clock: Count
     able: bool
     """Whether the sender's disk and clock let it vote."""
+    head: DigestOrEmpty = b""
+    """The digest of its newest head."""
+    sent: Count = 0
+    """On the sender's monotonic clock, in milliseconds."""
+    lag: Annotated[int, Meta(ge=-(2**53), le=2**53)] | None = None
+    """When the receiver's last heartbeat arrived, less its `sent`. The two lags add up to a round trip."""
 
 
 class Recover(Record, tag=20):
     recovery: Recovery
 
 
+class Doubt(Record, tag=22):
+    """Says that the receiver's heads don't follow from the sender's at this height."""
+
+    height: Count
+
+
+class Branch(Record, tag=23):
+    """A committed head, for a node that seems to have another at its height."""
+
+    head: Head
+    proof: Proof
+
+
+BRANCH: Codec[Branch] = Codec(Branch)
+
 Consensus = Proposal | Vote | Certified | Behind
-Request = Follow | WantHandovers | WantParts | WantVerdicts
-Reply = Stamp | Heads | Blocks | Handovers | Parts | Verdicts
+Request = Follow | Doubt | WantHandovers | WantParts | WantVerdicts
+Reply = Stamp | Heads | Blocks | Handovers | Parts | Verdicts | Branch
 Message = Consensus | RollCall | Present | Heartbeat | Recover | Offer | Submit | Nonce | Request | Reply
 
 MESSAGES: Codec[Message] = Codec(Message, LEDGER)

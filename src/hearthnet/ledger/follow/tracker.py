@@ -17,6 +17,7 @@ from hearthnet.ledger.follow.leap import Leap
 from hearthnet.ledger.follow.lease import Lease
 from hearthnet.ledger.follow.messages import (
     PATIENCE_SECONDS,
+    Branch,
     Handovers,
     Parts,
     Request,
@@ -56,6 +57,8 @@ class Tracker(ABC):
         self._history = History(runtime, store, roster, self._ask_anyone, self.leased)
         self._watchers: list[Watcher] = []
         self._leap: Leap | None = None
+        self._rival: Branch | None = None
+        """A committed head that our chain contradicts. The node holds no lease while it knows of one."""
         self._misses = 0
         """Requests since the last useful reply."""
         self._next_poll = Alarm(runtime, self._poll)
@@ -82,6 +85,10 @@ class Tracker(ABC):
         """How many more seats the committee can lose before the ledger halts. None if that isn't known."""
         spare = median_low(self._spares) if self._spares else None
         return None if spare and spare > 0 and self._misses >= OVERDUE_MISSES else spare
+
+    def forked_at(self) -> int | None:
+        """A height at which two blocks are committed, if the node has been shown one."""
+        return self._rival.head.height if self._rival else None
 
     def watch(self, watcher: Watcher) -> None:
         self._watchers.append(watcher)
@@ -111,6 +118,9 @@ class Tracker(ABC):
 
     def _keep_handover(self, head: Head, proof: Proof, successor: Committee) -> None:  # noqa: B027
         """Shown each hand-over that a leap verifies."""
+
+    def _set_rival(self, rival: Branch | None) -> None:
+        self._rival, self._lease.void = rival, rival is not None
 
     def _poll(self) -> None:
         self._misses += 1

@@ -1,0 +1,49 @@
+"""How a relay finds out that the ledger has two branches, and shows that to others.
+
+Evidence is a committed head at a height where our chain has another, signed by those whom our own chain had
+decide that height. Keys of committees long past must not be able to stop a network, so it counts only while
+we keep that height's block, or if it is a recovery by today's founders. A later recovery settles it.
+"""
+
+from hearthnet.ledger.consensus.chain import Chain
+from hearthnet.ledger.follow.blocks import recovery_in
+from hearthnet.ledger.follow.committee import check_proof
+from hearthnet.ledger.follow.messages import Branch, Heartbeat
+from hearthnet.net.runtime import PeerError
+
+
+def contradicts(chain: Chain, rival: Branch) -> bool:
+    head, archive, settled = rival.head, chain.archive, chain.archive.recovered
+    if not 0 < head.height <= chain.head.height or (settled and head.height < settled.head.height):
+        return False
+    if own := archive.head(head.height):
+        differs = own != head
+    else:
+        recovery = recovery_in(head, rival.proof)
+        by_founders = recovery is not None and recovery.founders == chain.roster.founders.amendments
+        handover = archive.last_handover(head.height) if by_founders else None
+        differs = by_founders and bool(head.successor) and not (handover and handover.head == head)
+    try:
+        if differs:
+            check_proof(archive.committee(head.height - 1, chain.founding), head, rival.proof)
+    except PeerError:
+        return False  # An honest relay may have it from a branch on which others sat.
+    return differs
+
+
+def is_ours(chain: Chain, beat: Heartbeat) -> bool:
+    """Whether the sender's newest block is known to be on our chain."""
+    if not beat.height or beat.head in (chain.head.digest(), chain.head.parent):
+        return True
+    own = chain.archive.head(beat.height)
+    return own is not None and own.digest() == beat.head
+
+
+def evidence(chain: Chain, height: int) -> list[Branch]:
+    """Those of our blocks that a node at this height of another branch may be able to check."""
+    archive, height = chain.archive, min(height, chain.head.height)
+    head, proof, handover = archive.head(height), archive.proof(height), archive.last_handover(height)
+    found = [archive.recovered]
+    if head and proof:
+        found += [Branch(handover.head, handover.proof) if handover else None, Branch(head, proof)]
+    return [branch for branch in dict.fromkeys(found) if branch]

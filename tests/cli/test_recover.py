@@ -1,0 +1,48 @@
+"""`hearthnet recover`, on a real network that loses every relay but one, which has missed a verdict."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.node.client import read_verdicts
+from tests.cli.person import Person
+
+
+def each(action, nodes):
+    with ThreadPoolExecutor(len(nodes)) as pool:
+        return list(pool.map(action, nodes))
+
+
+def test_a_recovery_refuses_to_lose_a_verdict_that_the_signers_node_has_seen(tmp_path):
+    options = ("--relays", 6, "--hosts", 7, "--set", "block_seconds=0.5")
+    with Devnet(tmp_path / "net", *options) as net:
+        person, (last, *gone), (banned, stopped, *hosts) = Person(tmp_path, net), net.relays, net.hosts
+
+        def recover(node, *words, status=0):
+            return person.run("recover", *words, "--dir", node.dir, status=status)
+
+        def copy_for(node):
+            return shutil.copy(tmp_path / "forfeit", tmp_path / Path(node.dir).name)
+
+        net.kill(last)
+        before = len(read_verdicts(stopped.url, 15))
+        each(lambda node: person.run("network", "expel", banned.id, "--dir", node.dir), [*gone, *hosts[:2]])
+        wait_for(lambda: all(read_verdicts(node.url, 15)[before:] for node in (stopped, *hosts)), 60, "a ban")
+        each(net.kill, [stopped, *gone])
+        last = net.restart(last)
+        wait_for(last.status, 60, "the last relay")
+
+        drafts = [("plain",), ("forfeit", "--forfeit", 1)]
+        each(lambda words: recover(last, "draft", tmp_path / words[0], *words[1:]), drafts)
+        tries = [(stopped, "plain"), (hosts[0], "plain"), (last, "forfeit")]
+        *losses, unasked = each(lambda pair: recover(pair[0], "sign", tmp_path / pair[1], status=1), tries)
+        assert all(f"{banned.id} is dropped" in said and "--forfeit 1" in said for said in losses)
+        assert "to agree to that, add --forfeit 1" in unasked
+
+        signers = [last, stopped, *hosts]
+        each(lambda node: recover(node, "sign", copy_for(node), "--forfeit", 1), signers)
+        net.kill(last)
+        recover(last, "apply", *(tmp_path / Path(node.dir).name for node in signers))
+        last = net.restart(last)
+        wait_for(lambda: last.status()["leased"], 60, "the recovery")

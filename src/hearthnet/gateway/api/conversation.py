@@ -1,16 +1,18 @@
 """Puts a conversation in one form, however a client spelled it, so that its next turn is recognised.
 
-Call ids stay on this machine. A result is tied to its call by the tool's name and by its place.
+Call ids stay on this machine, and a model can tell whose a result is only by its place. So results leave in
+the order of their calls, and one that would be read as another call's is refused.
 Unknown keys on a message are a client's own notes, and are dropped.
 """
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
 from hearthnet.gateway.api.fields import Fields, checked_text, compact, load, wrong_type
 from hearthnet.gateway.api.tools import tool_name
 from hearthnet.models.request import MAX_MESSAGES, Message, RequestError, ToolCall
+from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 from hearthnet.net.wire import encode
 
 # The most messages in a request, and the most parts and calls in a message.
@@ -51,13 +53,35 @@ def read_call(function: Fields, field: str = "arguments") -> ToolCall:
         return ToolCall(name, checked_text(arguments, param))
 
 
+class _Call(NamedTuple):
+    id: str
+    name: str
+    turn: int
+    """The place of its message."""
+
+
+class _Result(NamedTuple):
+    content: str
+    param: str
+    """The field that names its call."""
+
+    def error(self, complaint: str) -> RequestError:
+        return RequestError(f"'{self.param}' {complaint}", self.param)
+
+
 class Conversation:
     def __init__(self) -> None:
         self._messages: list[Message] = []
-        self._calls: dict[str, tuple[int, str]] = {}
-        self._call_count = 0
+        self._calls: list[_Call] = []
+        """The latest calls that have no result between them. Only these can get one."""
+        self._places: dict[str, list[int]] = {}
+        """Where each id is in `_calls`. Some servers give every call the same."""
+        self._answered = 0
+        """The place in `_calls` that follows the last one with a result."""
         self._new_calls: list[ToolCall] = []
-        self._new_results: list[tuple[int, Message]] = []
+        self._new_results: dict[str, list[_Result]] = {}
+        self._told_by_order: _Result | None = None
+        """A result whose id alone would have given it to another tool, or another place."""
 
     def say(self, message: Message) -> None:
         self._settle()
@@ -67,37 +91,43 @@ class Conversation:
         """Add a call to the assistant's current turn."""
         if self._new_results or not self._messages or self._messages[-1].role != "assistant":
             self.say(Message("assistant", ""))
+        if self._answered:
+            self._calls, self._places, self._answered = [], {}, 0
         self._new_calls.append(call)
-        self._calls[call_id] = (self._call_count, call.name)
-        self._call_count += 1
+        self._places.setdefault(call_id, []).append(len(self._calls))
+        self._calls.append(_Call(call_id, call.name, len(self._messages) - 1))
 
     def result(self, item: Fields, id_name: str, content: str) -> None:
-        known = self._calls.get(item.text(id_name))
-        if known is None:
-            raise item.error(id_name, "matches no earlier tool call. Send the call before its result.")
-        place, name = known
-        self._new_results.append((place, Message("tool", content, name=name)))
+        if (call_id := item.text(id_name)) not in self._places:
+            raise item.error(id_name, "matches none of the latest tool calls. Send it right after its call.")
+        self._new_results.setdefault(call_id, []).append(_Result(content, item.param(id_name)))
 
     def messages(self) -> tuple[Message, ...]:
         self._settle()
         return tuple(self._messages)
 
-    def complete(self, body: Fields, field: str) -> tuple[Message, ...]:
-        """The messages that were read from `field`, which must not be none."""
-        if not self._messages:
+    def complete(self, body: Fields, field: str, instructions: str = "") -> tuple[Message, ...]:
+        """The instructions, and the messages that were read from `field`. There must be one or the other."""
+        messages = (Message("system", instructions),) * bool(instructions) + self.messages()
+        if not messages:
             raise body.error(field, "must hold at least one message.", "missing_required_parameter")
-        return self.messages()
+        # The stand-in's answers never change, and its released ones went by the id.
+        if self._told_by_order and body.peek("model") in (STANDIN.name, STANDIN_SMALL.name):
+            raise self._told_by_order.error("is the id of several calls. The stand-in needs one for each.")
+        return messages
 
     def size(self) -> int:
         """Roughly the bytes that it takes in memory."""
         messages = self.messages()
-        ids = sum(len(call_id.encode()) + _OBJECT_BYTES for call_id in self._calls)
-        return len(encode(messages)) + _OBJECT_BYTES * (len(messages) + self._call_count) + ids
+        objects = len(messages) + sum(len(message.tool_calls) for message in messages) + 2 * len(self._calls)
+        ids = sum(len(call.id.encode()) for call in self._calls)
+        return len(encode(messages)) + _OBJECT_BYTES * objects + ids
 
     def copy(self) -> "Conversation":
         other = Conversation()
         other._messages = list(self.messages())
-        other._calls, other._call_count = dict(self._calls), self._call_count
+        other._calls, other._answered = list(self._calls), self._answered
+        other._places = {call_id: list(places) for call_id, places in self._places.items()}
         return other
 
     def _settle(self) -> None:
@@ -106,5 +136,37 @@ class Conversation:
             self._messages[-1] = replace(turn, tool_calls=(*turn.tool_calls, *self._new_calls))
             self._new_calls.clear()
         if self._new_results:
-            self._messages += (message for _, message in sorted(self._new_results, key=lambda pair: pair[0]))
-            self._new_results.clear()
+            self._add_results()
+
+    def _add_results(self) -> None:
+        """They must leave no gap, from the first call of a turn that awaits one into the latest turn."""
+        calls, placed = self._calls, list[tuple[int, _Result]]()
+        for call_id, results in self._new_results.items():
+            placed += zip(self._places_for(call_id, results), results, strict=True)
+        self._new_results.clear()
+        placed.sort(key=lambda pair: pair[0])
+        if not self._answered:
+            first_turn = calls[placed[0][0]].turn
+            self._answered = next(place for place, call in enumerate(calls) if call.turn == first_turn)
+        for place, result in placed:
+            if place > self._answered:
+                raise result.error("skips an earlier call. Send each call's result before the next message.")
+            self._messages.append(Message("tool", result.content, name=calls[place].name))
+            self._answered = place + 1
+        if calls[self._answered - 1].turn != calls[-1].turn:
+            raise placed[-1][1].error("answers a call that later ones follow. Send it right after its call.")
+
+    def _places_for(self, call_id: str, results: list[_Result]) -> list[int]:
+        """The calls that these results answer. Those of a repeated id come in the order of its calls."""
+        calls, places = self._calls, self._places[call_id]
+        if places == [len(calls) - 1]:  # No later call could be taken to have one of its results.
+            return places * len(results)
+        *passed, first = places[: len(places) - len(results) + 1] if len(results) <= len(places) else [-1]
+        if first < self._answered:
+            raise results[-1].error("answers a call that has a result already. Send one for each call.")
+        if passed and calls[passed[-1]].turn == calls[first].turn:
+            raise results[0].error("is the id of several calls. Give each call its own id, or each a result.")
+        places = places[len(passed) :]
+        if places[-1] - first >= len(places) or len({calls[place].name for place in places}) > 1:
+            self._told_by_order = results[0]
+        return places

@@ -65,12 +65,9 @@ def parse_responses(
 
     conversation = _read_previous(body, cache)
     _read_input(body, cache, conversation)
-    instructions = body.text("instructions", "")
     parsed = read_request(
         body,
-        (Message("system", instructions), *conversation.messages())
-        if instructions
-        else conversation.complete(body, "input"),
+        conversation.complete(body, "input", body.text("instructions", "")),
         max_tokens=read_limit(body, "max_output_tokens"),
         schema=schema,
         thinking=thinking,

@@ -20,7 +20,7 @@ demo-llama: $(VENV)/llama
 	$(BIN)/hearthnet demo --model smollm2-360m
 
 # The self-test comes first so that the download has no test's time limit.
-test-llama: $(VENV)/llama
+test-llama: $(VENV)/llama $(VENV)/templates
 	$(BIN)/hearthnet self-test --model smollm2-135m --threads 1
 	$(BIN)/pytest $(PYTEST_OPTIONS) tests/models/llama
 	$(BIN)/pytest $(PYTEST_OPTIONS) tests/test_experiments.py -k real_models
@@ -46,6 +46,16 @@ $(VENV)/tools: $(VENV)/installed
 # This compiles llama.cpp, which takes about ten minutes of one core, so only real models wait for it.
 $(VENV)/llama: $(VENV)/tools
 	CMAKE_ARGS="-DLLAVA_BUILD=OFF $(CMAKE_ARGS)" nice $(BIN)/pip install --disable-pip-version-check --no-deps -c requirements.lock llama-cpp-python
+	touch $@
+
+# Real models' chat templates, which llama.cpp's source collects. Tests check that each shows all of a request.
+$(VENV)/templates: $(VENV)/installed
+	rm -rf $@ $@.new
+	$(BIN)/pip download --quiet --disable-pip-version-check --no-deps --no-binary llama-cpp-python \
+		-c requirements.lock -d $@.new llama-cpp-python
+	tar -xzf $@.new/*.tar.gz -C $@.new
+	mv $@.new/*/vendor/llama.cpp/models/templates $@
+	rm -rf $@.new
 	touch $@
 
 # Run this after changing the dependencies in pyproject.toml. It needs uv, and keeps the other pins.

@@ -100,6 +100,7 @@ A script is deleted once its result is here. Its page names the commit that has 
 | [The cache in the pool](the-cache-in-the-pool.md) | Streams share a prefix's cells |
 | [The gap to llama-server](the-gap-to-llama-server.md) | Huge pages close it for one stream, and the rest is the scheduler's on purpose |
 | [Own forms of call](own-forms-of-call.md) | Find a template's form of tool call by rendering one, and translate it before the hold-back |
+| [Does the template show it?](does-the-template-show-it.md) | Render each request with labels first, and rearrange or refuse what a template would drop |
 | [A true memory cap](a-true-memory-cap.md) | Ask llama.cpp what a model takes, shrink for judged models, and let jurors abstain |
 | [A budget for thoughts](a-budget-for-thoughts.md) | A mask closes the thought, and jurors derive the same one |
 | [Text leaves on time](text-leaves-on-time.md) | A timer for every copy, and a test that searches all of a node's memory |

@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from hearthnet.gateway.display import Display
+from hearthnet.gateway.holdback import Holdback
 from hearthnet.models.call_forms import CallForm, Pairs, form_for
 from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.engine import Token
@@ -53,10 +54,10 @@ def calls_in(text):
 
 @pytest.mark.parametrize(("form", "calls"), ANSWERS)
 def test_calls_in_either_form_are_held_back_and_arrive_unchanged(form, calls):
-    text = f"See [1] <b> {calls}"
+    text = f"See [1] < b {calls}"
     for pieces in list(text), *([text[:n], text[n:]] for n in range(len(text))):
         shown, display = display_of(form, pieces)
-        assert shown == "See [1] <b> " and display.holdback.holding
+        assert shown == "See [1] < b " and display.holdback.holding
         assert ToolCallParser().feed(display.rest()) == CALLS
 
 
@@ -97,7 +98,9 @@ def test_whatever_a_host_writes_no_opening_is_shown_and_text_without_one_is_unch
     text = "".join(pieces)
     shown, display = display_of(form, pieces)
     before = text.split(form.opening)[0].split("<tool_call>")[0]
-    assert shown == before and display.holdback.holding == (before != text)
+    plain, common = Holdback(), before if before == text else f"{before}<tool_call>"
+    assert shown == plain.feed(common) and display.holdback.holding == plain.holding
+    assert display.text == text if before == text else display.text.startswith(common) and plain.holding
 
 
 @pytest.mark.parametrize(

@@ -9,11 +9,11 @@ import jsonschema
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.models.admission import check_request
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import Message, RequestError, ToolCall
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL, Draft, reference, weights_of
 from hearthnet.models.standin.weights import LOGITS_PER_NAT
-from hearthnet.models.text import check_request
 from hearthnet.models.tool_calls import ToolCallParser
 from tests.models.support import TIDE, ask, text_of
 
@@ -158,3 +158,11 @@ def test_calls_and_json_are_the_same_in_every_release():
     texts = [say(ask(seed=seed, tools=tools)) for seed in range(20)]
     texts += [say(ask(schema=tool.parameters, presence_penalty=1)) for tool in tools[:-1]]
     assert sha256("".join(texts).encode()).hexdigest()[:16] == "580d56e41fa0a0f7"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The stand-in opens a new turn after it")
+def test_a_final_assistant_message_is_continued():
+    request = ask(temperature=0, max_tokens=8)
+    whole = say(request)
+    begun = replace(request, messages=(*request.messages, Message("assistant", whole[:16])), max_tokens=4)
+    assert say(begun) == whole[16:]

@@ -59,3 +59,11 @@ def test_tool_calls_are_found_however_the_text_is_cut(size):
 def test_half_a_call_is_left_out_of_an_answer_that_was_cut(rest):
     parser = ToolCallParser()
     assert [*parser.feed("Looking." + rest), parser.flush(cut=True)] == ["Looking.", ""]
+
+
+@pytest.mark.parametrize(
+    "number", ["1.234567890123456789", "0.99999999999999999", "2.5e400", "1e-400", "1.5"]
+)
+def test_a_call_keeps_the_digits_of_its_numbers(number):
+    call = ToolCall("pay", f'{{"sum":[{number}]}}')
+    assert ToolCallParser().feed(format_call(call)) == [call]

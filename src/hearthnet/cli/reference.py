@@ -45,7 +45,7 @@ def _reply(model: Model, body: bytes) -> dict[str, Any]:
     if not request.tools:
         return {"content": text}
     parser = ToolCallParser()
-    parts = [*parser.feed(text), parser.flush(cut=answer.finish is Finish.LENGTH or bool(renderer.stop))]
+    parts = [*parser.feed(text), parser.flush(cut=answer.finish is Finish.LENGTH)]
     content = "".join(part for part in parts if isinstance(part, str))
     calls = [{"name": part.name, "arguments": part.arguments} for part in parts if not isinstance(part, str)]
     return {"content": content or None, "tool_calls": calls} if calls else {"content": content}

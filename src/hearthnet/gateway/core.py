@@ -17,8 +17,9 @@ from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.records import Genesis, Model, Standing
 from hearthnet.ledger.refusals import refusal
 from hearthnet.ledger.roster import Change, discredited, serving
+from hearthnet.models.admission import check_request
 from hearthnet.models.request import Request, RequestError
-from hearthnet.models.text import check_request, estimate_tokens
+from hearthnet.models.text import estimate_tokens
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
 from hearthnet.overlay.beat import Beat

@@ -7,10 +7,9 @@ from collections.abc import Callable
 
 from hearthnet.gateway.holdback import Holdback
 from hearthnet.ledger.records import Model
-from hearthnet.models.call_forms import Translator, form_for
+from hearthnet.models.call_forms import Translator, form_for, renderer_for
 from hearthnet.models.engine import Token
 from hearthnet.models.request import Request
-from hearthnet.models.text import Renderer
 from hearthnet.overlay.beat import Beat
 
 
@@ -19,7 +18,7 @@ class Display:
         self, model: Model, request: Request, beat: Beat, show: Callable[[str], object] | None
     ) -> None:
         """Without `show`, all of the text is kept for the end."""
-        self.renderer = Renderer(request)
+        self.renderer = renderer_for(model, request)
         self._translator = Translator(form, request) if (form := form_for(model, request)) else None
         self.holdback = Holdback(request.messages[-1].content if request.continues else "")
         self.shown = False

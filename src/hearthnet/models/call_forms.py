@@ -1,10 +1,10 @@
 """A model's own form of tool call, and its translation into the form of `tool_calls`.
 
 The ledger records the form, so hosts, jurors and gateways use the same. It is offered beside the common
-form, and the first opening in an answer decides which the answer has. Calls in an own form end the answer.
+form, and the first opening after any thought decides which it has. Calls in an own form end the answer.
 
 Invariants:
-- Whatever follows an own form's opening comes out after `OPEN`, so gateways hold it back for jurors.
+- Whatever follows that opening comes out after `OPEN`, so gateways hold it back for jurors.
 - Text inside a call's arguments never becomes a call, even if the answer is cut off there.
 """
 
@@ -18,12 +18,12 @@ from msgspec.structs import astuple
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.request import Request, Tool, ToolCall
-from hearthnet.models.tool_calls import OPEN, format_call, partial_match
+from hearthnet.models.text import Renderer, Thoughts
+from hearthnet.models.tool_calls import COMMON, OPEN, format_call, partial_match
 
 _PREFIX = "calls:"
 # Own forms write names and keys without escapes.
 _WORD = re.compile(r"[\w.-]+", re.ASCII)
-_COMMON = re.compile(OPEN + r"\n?\{")
 # The keywords that say nothing of a value.
 _NOTES = {"$schema", "title", "description", "default", "examples"}
 
@@ -78,6 +78,11 @@ def form_for(model: Model, request: Request) -> CallForm | None:
     return form if request.tools and (form := form_of(model)) and form.fits(request) else None
 
 
+def renderer_for(model: Model, request: Request) -> Renderer:
+    form = form_for(model, request) if request.stop else None
+    return Renderer(request, form.opening if form else "")
+
+
 class Argument(NamedTuple):
     schema: dict[str, Any]
     required: bool
@@ -89,18 +94,20 @@ class _Parameters(msgspec.Struct, forbid_unknown_fields=True, rename="camel"):
     type: Literal["object"] = "object"
     properties: dict[str, dict[str, Any]] = {}
     required: set[str] = set()
-    additional_properties: bool = False
+    additional_properties: bool | None = None
 
 
 def arguments_of(tool: Tool, pairs: Pairs) -> dict[str, Argument] | None:
     """None unless the tool's schema is just a list of arguments, each of which stands by itself."""
     try:
-        schema = msgspec.json.decode(tool.parameters or "{}", type=dict)
+        schema = msgspec.json.decode(tool.schema, type=dict)
         found = msgspec.convert({key: schema[key] for key in schema.keys() - _NOTES}, _Parameters)
     except (msgspec.DecodeError, RecursionError):
         return None
     keys = found.properties.keys()
-    if found.additional_properties or found.required - keys or '"$ref"' in tool.parameters:
+    # A schema that lists no argument allows any, unless it says otherwise. One that lists some means those.
+    takes_any = not keys if found.additional_properties is None else found.additional_properties
+    if takes_any or found.required - keys or '"$ref"' in tool.parameters:
         return None
     if not all(map(_WORD.fullmatch, keys)):
         return None
@@ -126,10 +133,20 @@ class Translator:
         self._form = form
         self._tools = {tool.name: tool for tool in request.tools}
         self._arguments: dict[str, dict[str, Argument]] = {}
+        self._thoughts = Thoughts(request.may_think)
         self._undecided = ""
         self._calls: list[str] = []
 
     def feed(self, text: str) -> str:
+        thought, text = self._thoughts.split(text)
+        return thought + self._feed(text)
+
+    def flush(self) -> str:
+        """The rest, once the answer has ended."""
+        thought, text = self._thoughts.flush()
+        return thought + self._feed(text) + self._translate()
+
+    def _feed(self, text: str) -> str:
         if self._calls:
             self._calls.append(text)
             return ""
@@ -141,10 +158,9 @@ class Translator:
         self._undecided = text[certain:]
         return text[:certain]
 
-    def flush(self) -> str:
-        """The rest, once the answer has ended."""
+    def _translate(self) -> str:
         text, undecided, self._calls, self._undecided = "".join(self._calls), self._undecided, [], ""
-        if not text or _COMMON.match(text):
+        if not text or COMMON.match(text):
             return text or undecided
         form, cursor, calls, done = self._form, _Cursor(text), [], 0
         with suppress(ValueError, RecursionError):

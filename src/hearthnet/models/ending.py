@@ -1,10 +1,10 @@
 """Where an answer ends. Hosts, gateways and jurors all use this one rule."""
 
-from bisect import bisect_left
 from collections.abc import Sequence
-from itertools import accumulate
+from copy import deepcopy
 
 from hearthnet.ledger.records import Model
+from hearthnet.models.call_forms import renderer_for
 from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.request import Request, RequestError, answer_limit
 
@@ -32,9 +32,7 @@ class Ending:
         self.room = answer_limit(model, request, prompt_tokens)
         self.finish: Finish | None = None if self.room > 0 else Finish.LENGTH
         self._end_tokens = frozenset(model.end_tokens)
-        self._stops = [stop.encode() for stop in request.stop]
-        self._overlap = max(map(len, self._stops), default=0)
-        self._tail = b""
+        self._renderer = renderer_for(model, request)
 
     def admit(self, tokens: Sequence[Token]) -> int:
         """Take the next tokens, and return how many of them belong to the answer."""
@@ -43,7 +41,7 @@ class Ending:
         tokens = tokens[: self.room]
         ids = [token.id for token in tokens]
         last = min(map(ids.index, self._end_tokens.intersection(ids)), default=len(tokens))
-        if self._stops:
+        if self._renderer.stops:
             last = self._completes_stop(tokens[:last])
         count = min(last + 1, len(tokens))
         if last < len(tokens):
@@ -54,14 +52,17 @@ class Ending:
         return count
 
     def _completes_stop(self, tokens: Sequence[Token]) -> int:
-        """The place of the first token that does, or else their count. Each string is searched for once."""
-        texts = [token.text for token in tokens]
-        text = self._tail + b"".join(texts)
-        ends = [place + len(stop) for stop in self._stops if (place := text.find(stop)) >= 0]
-        if ends:
-            return bisect_left(list(accumulate(map(len, texts))), min(ends) - len(self._tail))
-        self._tail = text[-self._overlap :]
-        return len(tokens)
+        """The place of the first token that is known to, or else their count."""
+        before = deepcopy(self._renderer) if len(tokens) > 1 else None
+        self._renderer.feed(tokens)
+        if not self._renderer.stop:
+            return len(tokens)
+        start, end = 0, len(tokens)
+        while before and end - start > 1:
+            middle, trial = (start + end) // 2, deepcopy(before)
+            trial.feed(tokens[start:middle])
+            before, start, end = (before, start, middle) if trial.stop else (trial, middle, end)
+        return start
 
 
 def ending_is_valid(model: Model, request: Request, answer: Answer) -> bool:

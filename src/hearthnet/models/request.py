@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from typing import Annotated, Literal
 
+import msgspec
 from msgspec import Meta
 
 from hearthnet.ledger.records import Model
@@ -41,9 +42,13 @@ class Tool(Record):
     name: str
     description: str
     parameters: str
-    """A JSON schema, as text."""
+    """A JSON schema, as text. Without one, the tool takes no arguments."""
     strict: bool = False
     """Whether a keyword that can't be enforced refuses the request. Otherwise it is left unenforced."""
+
+    @property
+    def schema(self) -> str:
+        return self.parameters or '{"type":"object","properties":{},"additionalProperties":false}'
 
 
 class Request(Record):
@@ -75,6 +80,8 @@ class Request(Record):
     """Whether a model that can think before it answers does so. None leaves that to its template."""
     thinking_budget: Annotated[int, Meta(ge=0, le=MAX_ANSWER_TOKENS)] | None = None
     """A thought is closed once it has this many tokens."""
+    one_call: bool = False
+    """Whether the answer ends with its first tool call."""
 
     @property
     def penalised(self) -> bool:
@@ -85,7 +92,17 @@ class Request(Record):
         """Whether the answer goes on from the last message's text, and opens no turn of its own."""
         last = self.messages[-1]
         unfinished = last.role == "assistant" and bool(last.content) and not last.tool_calls
-        return unfinished and not (self.schema or self.must_call)
+        return unfinished and not self.structured
+
+    @property
+    def may_think(self) -> bool:
+        """Whether a thought's tag at the answer's start opens one. Otherwise it is text like any other."""
+        return self.thinking is not False and not self.continues
+
+    @property
+    def structured(self) -> bool:
+        """Whether the answer, but for a thought, is all JSON or tool calls."""
+        return bool(self.schema or self.must_call)
 
     @property
     def raw(self) -> bool:
@@ -127,6 +144,24 @@ def check_features(model: Model, request: Request) -> None:
         raise RequestError(
             f"{model.name} can't follow a JSON schema. Leave it out, or use another model.", "response_format"
         )
+    last = request.messages[-1]
+    if request.structured and last.role == "assistant" and not last.tool_calls and _breaks_off(last.content):
+        param = "response_format" if request.schema else "tool_choice"
+        raise RequestError(
+            f"With '{param}', a final assistant message can't be continued. Leave one of them out.", param
+        )
+
+
+def _breaks_off(text: str) -> bool:
+    """Whether it ends inside JSON or a call, or just before JSON. Any other text is a finished turn."""
+    text = text.rpartition("```json")[2].rpartition("<tool_call>")[2].strip() if text.strip() else "."
+    if not text or text.endswith(("{", "[")):
+        return True
+    try:
+        msgspec.json.decode(text, type=msgspec.Raw)
+    except (msgspec.DecodeError, RecursionError) as error:
+        return text[0] in '{["' and "truncated" in str(error)
+    return False
 
 
 def answer_limit(model: Model, request: Request, prompt_tokens: int = 0) -> int:

@@ -1,54 +1,116 @@
-"""What a gateway can do with requests and tokens without the model's weights or tokenizer."""
+"""An answer's text, from its tokens: its thought, its prose and its calls, and where a stop string ends it.
+
+Invariants:
+- Only prose is searched for stop strings. So none cuts a thought, a call or required JSON, or their tags.
+- The text, and whether a stop string has ended it, don't depend on how the tokens are grouped.
+"""
 
 import codecs
-from collections.abc import Iterable
+import re
+from collections.abc import Iterable, Iterator
 
-from hearthnet.ledger.records import Model
-from hearthnet.models import standin
-from hearthnet.models.ending import check_room, context_error
 from hearthnet.models.engine import Token
 from hearthnet.models.outline import BYTES_PER_TOKEN
-from hearthnet.models.prefixes import TOKEN_BYTES
-from hearthnet.models.request import MAX_MESSAGES, Request, check_features, texts, too_large
-from hearthnet.models.standin.tokenizer import encode_prompt
-from hearthnet.models.tool_calls import partial_match
-
-# No real text has longer tokens on average, so a prompt past this is refused without being tokenized.
-_MAX_BYTES_PER_TOKEN = 16
+from hearthnet.models.request import Request, texts
+from hearthnet.models.tool_calls import COMMON, OPEN, ToolCallParser, partial_match
 
 THINK, END_THINK = "<think>", "</think>"
+# What may stand before a thought, as a pattern. Some templates begin each turn with a new line.
+BEFORE_THOUGHT = r"[ \t\r\n]{0,8}"
+
+_BEFORE_THOUGHT = re.compile(BEFORE_THOUGHT)
+_TO_END_OF_TAG = re.compile("[^>]*>?")
 
 
 class Renderer:
     """Turns an answer's tokens into text: whole characters only, and nothing from a stop string on."""
 
-    def __init__(self, request: Request) -> None:
-        self._stops = [stop.encode() for stop in request.stop]
-        self._decode = codecs.getincrementaldecoder("utf-8")("replace").decode
-        self._withheld = b""
+    def __init__(self, request: Request, own_opening: str = "") -> None:
+        """`own_opening` begins a call in the model's own form, if the answer may use one."""
+        self.stops = () if request.structured else request.stop
+        """The stop strings that can end this answer."""
         self.stop = ""
-        """The stop string that has ended the text, if any."""
+        """The one that has, if any."""
+        self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
+        self._thoughts = Thoughts(request.may_think)
+        self._calls = _Calls(own_opening) if request.tools else None
+        self._withheld = ""
 
     def feed(self, tokens: Iterable[Token]) -> str:
         """The text that is now certain to be part of the answer."""
-        if self.stop:
-            return ""
-        data = self._withheld + b"".join([token.text for token in tokens])
-        if not self._stops:
-            return self._decode(data)
-        found = [(place, stop) for stop in self._stops if (place := data.find(stop)) >= 0]
-        if found:
-            place, stop = min(found)
-            self.stop, self._withheld = stop.decode(), b""
-            return self._decode(data[:place])
-        certain = min(partial_match(data, stop) for stop in self._stops)
-        self._withheld = data[certain:]
-        return self._decode(data[:certain])
+        return self._render(b"".join([token.text for token in tokens]), last=False)
 
     def flush(self) -> str:
         """The rest, once the answer has ended."""
-        rest, self._withheld = self._withheld, b""
-        return self._decode(rest, True)
+        return self._render(b"", last=True)
+
+    def _render(self, data: bytes, last: bool) -> str:
+        text = self._decoder.decode(data, last)
+        if not self.stops:
+            return text
+        pieces = []
+        for piece, is_prose in self._sections(text, last):
+            if self.stop:
+                break
+            text, self._withheld = self._withheld + piece, ""
+            pieces.append(self._until_stop(text) if is_prose else text)
+        if last:
+            pieces.append(self._withheld)
+            self._withheld = ""
+        return "".join(pieces)
+
+    def _sections(self, text: str, last: bool) -> Iterator[tuple[str, bool]]:
+        thought, text = self._thoughts.split(text)
+        if last:
+            more_thought, more_text = self._thoughts.flush()
+            thought, text = thought + more_thought, text + more_text
+        if thought:
+            yield thought, False
+        yield from self._calls.split(text, last) if self._calls else [(text, True)]
+
+    def _until_stop(self, text: str) -> str:
+        if found := [(place, stop) for stop in self.stops if (place := text.find(stop)) >= 0]:
+            place, self.stop = min(found)
+            return text[:place]
+        certain = min(partial_match(text, stop) for stop in self.stops)
+        self._withheld = text[certain:]
+        return text[:certain]
+
+
+class _Calls:
+    """Tells the prose of an answer from its tool calls. Calls in a model's own form run to the end."""
+
+    def __init__(self, own_opening: str) -> None:
+        self._own = bool(own_opening)
+        self._openings = OPEN, own_opening or OPEN
+        self._undecided = ""
+        self._parser = ToolCallParser()
+        self._head = ""
+        """The start of the call that is being read, if one is."""
+
+    def split(self, text: str, last: bool) -> Iterator[tuple[str, bool]]:
+        """The pieces that are now certain, each with whether it is prose."""
+        text, self._undecided, start = self._undecided + text, "", 0
+        opening = re.compile("|".join(map(re.escape, self._openings)))
+        while start < len(text):
+            if not self._head:
+                if not (found := opening.search(text, start)):
+                    end = len(text) if last else min(partial_match(text, each) for each in self._openings)
+                    self._undecided = text[max(start, end) :]
+                    yield text[start:end], True
+                    return
+                yield text[start : found.start()], True
+                start = found.start()
+            piece = next(_TO_END_OF_TAG.finditer(text, start))[0]
+            start += len(piece)
+            self._read(piece)
+            yield piece, False
+
+    def _read(self, piece: str) -> None:
+        self._head = (self._head + piece)[: len(OPEN) + 2]
+        self._parser.feed(piece)
+        if not self._parser.in_call and (not self._own or COMMON.match(self._head)):
+            self._head = ""
 
 
 class Thoughts:
@@ -67,9 +129,10 @@ class Thoughts:
         """The thoughts and the text that are now certain."""
         thought, text, self._undecided = "", self._undecided + text, ""
         if self._awaited == THINK:
-            if text.startswith(THINK):
-                self._awaited, text = END_THINK, text.removeprefix(THINK)
-            elif THINK.startswith(text):
+            begun = _BEFORE_THOUGHT.sub("", text, count=1)
+            if begun.startswith(THINK):
+                self._awaited, text = END_THINK, begun.removeprefix(THINK)
+            elif THINK.startswith(begun):
                 self._undecided, text = text, ""
             else:
                 self._awaited = None
@@ -85,6 +148,11 @@ class Thoughts:
             self._just_closed = not text
         return thought, text
 
+    def split(self, text: str) -> tuple[str, str]:
+        """As `feed`, but the thoughts keep their tags and the space around them, so that nothing is lost."""
+        whole, (_, text) = self._undecided + text, self.feed(text)
+        return whole[: len(whole) - len(text) - len(self._undecided)], text
+
     def flush(self) -> tuple[str, str]:
         rest, self._undecided = self._undecided, ""
         return (rest, "") if self.open else ("", rest)
@@ -94,24 +162,3 @@ def estimate_tokens(request: Request) -> int:
     """Roughly how many tokens the prompt has, on any model."""
     size = sum(len(text) if text.isascii() else len(text.encode()) for text in texts(request))
     return size // BYTES_PER_TOKEN + 2 * len(request.messages) + 8 * len(request.tools) + 1
-
-
-def count_tokens(model: Model, request: Request) -> int:
-    """Exact for the stand-in, whose tokenizer every node has, and otherwise an estimate."""
-    if model.engine == standin.ENGINE and not too_large(request):
-        return len(encode_prompt(request)) // TOKEN_BYTES
-    return estimate_tokens(request)
-
-
-def check_request(model: Model, request: Request) -> None:
-    """Raise RequestError if it is certain that no host of `model` could honour the request."""
-    if too_large(request):
-        raise context_error(model)
-    if model.engine == standin.ENGINE:
-        standin.check_request(model, request)
-    else:
-        check_features(model, request)
-        if len(request.messages) > MAX_MESSAGES:
-            raise context_error(model)
-        if estimate_tokens(request) * BYTES_PER_TOKEN > model.context * _MAX_BYTES_PER_TOKEN:
-            check_room(model, estimate_tokens(request))

@@ -1,6 +1,8 @@
 """A tool call in an answer's text: <tool_call>{"name":"tide","arguments":{"town":"Bergen"}}</tool_call>."""
 
 import re
+from contextlib import suppress
+from decimal import Decimal
 from typing import Any, AnyStr
 
 import msgspec
@@ -9,6 +11,9 @@ from hearthnet.models.request import ToolCall
 
 OPEN = "<tool_call>"
 CLOSE = "</tool_call>"
+
+# How a call in this form begins. A model's own form may have the same opening.
+COMMON = re.compile(OPEN + r"\n?\{")
 
 _ESCAPE = re.compile(r"\\.")
 
@@ -30,6 +35,10 @@ class ToolCallParser:
         self._body: list[str] | None = None
         self._quotes = self._counted = 0
         """The unescaped quotes in the first `_counted` pieces of the body."""
+
+    @property
+    def in_call(self) -> bool:
+        return self._body is not None
 
     def feed(self, text: str) -> list[str | ToolCall]:
         """The parts that are now certain, in order. No text part is empty."""
@@ -71,10 +80,18 @@ class ToolCallParser:
 
 def _parse(text: str) -> str | ToolCall:
     try:
-        body = msgspec.json.decode(text, type=_Body)
+        body = msgspec.json.Decoder(_Body, float_hook=_number).decode(text)
         return ToolCall(body.name, msgspec.json.encode(body.arguments).decode())
     except (msgspec.DecodeError, RecursionError):
         return OPEN + text + CLOSE
+
+
+def _number(text: str) -> float | msgspec.Raw:
+    """A number keeps its digits, unless a float says exactly the same."""
+    with suppress(ArithmeticError):
+        if Decimal(repr(number := float(text))) == Decimal(text):
+            return number
+    return msgspec.Raw(text)
 
 
 def partial_match(data: AnyStr, mark: AnyStr) -> int:

@@ -19,13 +19,13 @@ from hearthnet.gateway.api.responses_memory import MAX_KEPT_BYTES, ResponseCache
 from hearthnet.gateway.api.responses_request import parse_responses
 from hearthnet.gateway.outcome import Completion
 from hearthnet.lab.world import World
+from hearthnet.models.admission import check_request
 from hearthnet.models.ending import Ending
 from hearthnet.models.engine import Answer, Finish, Grade, Token
 from hearthnet.models.profiles import INSTANT
 from hearthnet.models.request import MAX_MESSAGES, MAX_STOPS, MAX_TOOLS, Message, RequestError, Tool
 from hearthnet.models.standin import STANDIN, StandinEngine, reference
 from hearthnet.models.standin.draft import BATCH_TOKENS
-from hearthnet.models.text import check_request
 from hearthnet.net.wire import encode
 from tests.gateway.api.test_requests import FULL_CHAT, FULL_MESSAGES, FULL_RESPONSES, places, read_responses
 from tests.gateway.rig import town

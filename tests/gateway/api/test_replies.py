@@ -309,9 +309,23 @@ def test_prose_is_never_a_success_where_a_call_or_json_was_demanded(front, field
     assert (reply.status, json.load(reply)["error"]["code"]) == (503, "invalid_answer")
 
 
-@pytest.mark.parametrize("ending", [complete(Finish.LENGTH), replace(complete(), stop=",")])
-def test_an_answer_that_its_own_request_cut_is_no_failure_and_shows_no_half_call(front, ending):
-    front.play(CALL[:25], ending)
+@pytest.mark.parametrize(
+    ("text", "fields"),
+    [
+        (CALL[:25], {"tools": TOOLS, "tool_choice": "required"}),
+        ('{"town":', {"response_format": {"type": "json_object"}}),
+        ("<think>So", {}),
+    ],
+)
+@pytest.mark.parametrize("stop", ["", ","])
+def test_an_answer_that_stops_before_it_is_whole_is_a_failure(front, text, fields, stop):
+    front.play(text, replace(complete(), stop=stop))
+    reply = front.chat(**fields)
+    assert (reply.status, json.load(reply)["error"]["code"]) == (503, "invalid_answer")
+
+
+def test_an_answer_that_its_token_limit_cut_is_no_failure_and_shows_no_half_call(front):
+    front.play(CALL[:25], complete(Finish.LENGTH))
     assert (
         json.load(front.chat(tools=TOOLS, tool_choice="required"))["choices"][0]["message"]["content"] == ""
     )
@@ -524,3 +538,11 @@ def test_pings_go_on_while_thoughts_are_kept_back(front, monkeypatch):
             pass
         pinged.set()
         assert interrupted.result()
+
+
+@pytest.mark.parametrize(
+    "fields", [{"reasoning_effort": "none"}, {"messages": [*HELLO, {"role": "assistant", "content": "The "}]}]
+)
+def test_a_thought_s_tag_is_text_where_the_model_was_not_to_think(front, fields):
+    front.play("<think> is a tag.", complete())
+    assert json.load(front.chat(**fields))["choices"][0]["message"]["content"] == "<think> is a tag."

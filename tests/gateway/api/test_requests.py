@@ -360,7 +360,7 @@ FULL_MESSAGES = CHAT | {
         {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "a", "content": "14:05"}]},
     ],
     "tools": [{"name": name, "input_schema": SCHEMA} for name in ("tide", "wind")],
-    "tool_choice": {"type": "tool", "name": "tide"},
+    "tool_choice": {"type": "tool", "name": "tide", "disable_parallel_tool_use": True},
     "output_config": {"format": {"type": "json_schema", "schema": SCHEMA}},
     "max_tokens": 50,
     "stop_sequences": ["."],

@@ -1,8 +1,9 @@
 """Schemas that would stall or crash the grammar compiler are refused, and convict no one."""
 
 import json
+import signal
 import threading
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -64,3 +65,26 @@ def test_a_juror_follows_earlier_hosts_tokens_through_the_grammar_off_the_host_s
     engine.score(request, replace(puller.answer(), start=8), grades.append)
     driver.run_until(lambda: grades)
     assert grades == [Grade.PASS] and len(threads) == 12 and threading.get_ident() not in threads
+
+
+def test_a_helper_that_never_answers_is_not_waited_for(monkeypatch):
+    monkeypatch.setattr("hearthnet.models.llama.compiler.GRACE_SECONDS", 0.1)
+    with closing(Trial()) as trial, pytest.raises(TooCostly):
+        trial._helper.send_signal(signal.SIGSTOP)
+        trial.fault(f"start: %json {LONG_CHAIN}")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A prompt is tokenized on the host's event loop"
+)
+def test_a_long_prompt_is_tokenized_off_the_host_s_thread(engine, llama, monkeypatch):
+    sizes, tokenize, host = [0], llama.vocabulary.tokenize, threading.get_ident()
+
+    def watched(text):
+        sizes.append(len(text) * (threading.get_ident() == host))
+        return tokenize(text)
+
+    monkeypatch.setattr(llama.vocabulary, "tokenize", watched)
+    with suppress(RequestError):
+        engine.generate(ask("1 " * 60_000), (), 100, lambda: None).cancel()
+    assert max(sizes) < 10_000

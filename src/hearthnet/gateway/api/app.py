@@ -27,8 +27,8 @@ from hearthnet.gateway.web import chats
 from hearthnet.gateway.web import routes as page
 from hearthnet.gateway.web.queries import RecentQueries
 from hearthnet.ledger.records import Model
+from hearthnet.models.admission import count_tokens
 from hearthnet.models.request import MAX_REQUEST_BYTES, RequestError
-from hearthnet.models.text import count_tokens
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.node.config import GatewayConfig
 

@@ -40,7 +40,7 @@ class Collector:
     def __init__(self, parsed: ParsedRequest, wake: Callable[[], object]) -> None:
         self._parsed = parsed
         self._wake = wake
-        self._thoughts = Thoughts(expected=not parsed.request.raw)
+        self._thoughts = Thoughts(parsed.request.may_think)
         self._parser = ToolCallParser() if parsed.request.tools else None
         self.thinking, self.saying = TextBuffer(), TextBuffer()
         self.calls: list[ToolCall] = []
@@ -59,13 +59,14 @@ class Collector:
         self._wake()
 
     def on_complete(self, completion: Completion) -> None:
-        cut = completion.finish is Finish.LENGTH or bool(completion.stop)
+        cut = completion.finish is Finish.LENGTH
         self._add(*self._thoughts.flush())
         if self._parser:
             self.saying.add(self._parser.flush(cut))
         self.ending = completion
-        if not cut and (unmet := self._unmet_demand()):
-            message = f"The answer does not follow '{unmet}'. Ask again."
+        if not cut and ((unmet := self._unmet_demand()) or self._thoughts.open):
+            fault = f"does not follow '{unmet}'" if unmet else "ended inside its thought"
+            message = f"The answer {fault}. Ask again."
             self.ending = Failure(503, "invalid_answer", message, unmet, retry_after=0)
         self._wake()
 
@@ -86,7 +87,7 @@ class Collector:
                 self.saying.add(part)
             elif all(tool.name != part.name for tool in self._parsed.request.tools):
                 self.saying.add(format_call(part))
-            elif self._parsed.parallel_calls or not self.calls:
+            elif not (self._parsed.request.one_call and self.calls):
                 self.calls.append(part)
 
     def _unmet_demand(self) -> str | None:

@@ -65,6 +65,7 @@ def read_request(
         presence_penalty=body.number("presence_penalty", -2, 2, default=0.0),
         repetition_penalty=body.number("repetition_penalty", 0.5, 2, default=repetition),
         thinking=thinking,
+        one_call=bool(tools) and (choice.named or not choice.parallel),
     )
     # Penalties count all of the answer's tokens, so a window on them matters only if there is one.
     body.refuse({"repeat_last_n": (-1,) if request.penalised else None})

@@ -14,8 +14,6 @@ from hearthnet.models.request import (
 # The type of a provider's own web search. Agents declare it by default, and the model is not offered it.
 _SEARCH_TOOLS = "web_search"
 
-_NO_ARGUMENTS = '{"type":"object","properties":{}}'
-
 
 @dataclass(frozen=True)
 class ToolChoice:
@@ -23,6 +21,8 @@ class ToolChoice:
     names: list[str] | None = None
     """The tools that may be called. None is all."""
     parallel: bool = True
+    named: bool = False
+    """Whether it forces one function, which OpenAI's APIs then call exactly once."""
 
 
 def read_tool_choice(body: Fields) -> ToolChoice:
@@ -36,8 +36,9 @@ def read_tool_choice(body: Fields) -> ToolChoice:
         mode = allowed.choice("mode", ("auto", "required"))
         names = [tool_name(_function(item)) for item in allowed.children("tools", MAX_TOOLS)]
     else:
-        mode, names = "required", [tool_name(_function(choice))]
-    return ToolChoice(mode == "required", names, body.flag("parallel_tool_calls", default=True))
+        mode, names = "named", [tool_name(_function(choice))]
+    parallel = body.flag("parallel_tool_calls", default=True)
+    return ToolChoice(mode in ("required", "named"), names, parallel, named=mode == "named")
 
 
 def tool_name(function: Fields, namespace: str = "") -> str:
@@ -56,7 +57,7 @@ def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict
             raise function.error("name", "must not be empty, and must differ from the other tools' names.")
         if len(tools) == MAX_TOOLS:
             raise body.error("tools", f"has more than {MAX_TOOLS} functions.", "array_above_max_length")
-        parameters = function.schema("parameters", function.schema("input_schema", _NO_ARGUMENTS))
+        parameters = function.schema("parameters", function.schema("input_schema", ""))
         tools[name] = Tool(name, function.text("description", ""), parameters, function.flag("strict"))
         namespaces[name] = namespace
         function.finish(IN_A_TOOL)

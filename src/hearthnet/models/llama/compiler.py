@@ -20,14 +20,19 @@ from llguidance import LLMatcher, LLParserLimits, LLTokenizer
 # Half of a main thread's on Linux and macOS, so that what fits here fits in the host.
 STACK_BYTES = 4 << 20
 _WATCH_SECONDS = 0.01
+# How much longer than its CPU time a helper is waited for. One that is stopped or starved is then ended.
+GRACE_SECONDS = 5.0
+# What a matcher may keep of the texts that it has tried, at about 600 bytes each.
+MAX_LEXER_STATES = 50_000
 
 
 class TooCostly(Exception):
     """The grammars used up their time, or crashed the compiler. Another machine might manage them."""
 
 
-def matcher(tokenizer: LLTokenizer, rules: str) -> LLMatcher:
-    limits = LLParserLimits(verbose_errors=False)
+def matcher(tokenizer: LLTokenizer, rules: str, written: int = 0) -> LLMatcher:
+    """It has room to be led through `written` bytes, each of which may take a state."""
+    limits = LLParserLimits(max_lexer_states=MAX_LEXER_STATES + written, verbose_errors=False)
     return LLMatcher(tokenizer, LLMatcher.grammar_from_lark(rules), log_level=0, limits=limits)
 
 
@@ -39,6 +44,8 @@ class Trial:
 
     def fault(self, rules: str) -> str:
         """Why the rules can't be enforced, or nothing. Raises TooCostly."""
+        watchdog = threading.Timer(self.seconds + GRACE_SECONDS, lambda: self._helper.kill())
+        watchdog.start()
         try:
             if self._helper.poll() is not None:
                 self.close()
@@ -49,6 +56,8 @@ class Trial:
         except (OSError, ValueError):
             self.close()
             raise TooCostly from None
+        finally:
+            watchdog.cancel()
         return str(fault)
 
     def _start(self) -> None:

@@ -8,12 +8,13 @@ from typing import Protocol, cast
 
 from hearthnet.ledger.records import Model
 from hearthnet.models import backend
+from hearthnet.models.admission import check_request
 from hearthnet.models.call_forms import form_of
 from hearthnet.models.ending import check_room
 from hearthnet.models.engine import Answer, Grade, Token
 from hearthnet.models.llama.compiler import TooCostly
 from hearthnet.models.llama.evidence import Evidence
-from hearthnet.models.llama.grammar import Grammar, Grammars
+from hearthnet.models.llama.grammar import JUROR_PATIENCE, Grammar, Grammars
 from hearthnet.models.llama.loading import Loading
 from hearthnet.models.llama.memory import PoolPlan
 from hearthnet.models.llama.pool import State
@@ -22,7 +23,6 @@ from hearthnet.models.llama.tasks import Audit, Callback, Setting, Task, Writing
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Request, RequestError
 from hearthnet.models.settings import EngineSettings, Lend
-from hearthnet.models.text import check_request
 
 
 class Callbacks(Protocol):
@@ -113,7 +113,9 @@ class Llama:
     ) -> Audit:
         """As `check`, but gives the evidence itself."""
         try:
-            task = Audit(self._setting, request, prompt, self._grammar(request), answer.tokens)
+            task = Audit(
+                self._setting, request, prompt, self._grammar(request, JUROR_PATIENCE), answer.tokens
+            )
         except TooCostly:  # A faster machine may have answered it honestly, so this is no ground for a fail.
             task = Audit(self._setting, request, prompt, None, answer.tokens)
             task.abstain(done)
@@ -127,8 +129,8 @@ class Llama:
     def read(self, task: backend.Task | None) -> None:
         self._batcher.read(cast(Task | None, task))
 
-    def _grammar(self, request: Request) -> Grammar | None:
-        return self._grammars.compile(request, self._prompter.thought(request))
+    def _grammar(self, request: Request, patience: float = 1) -> Grammar | None:
+        return self._grammars.compile(request, self._prompter.thought(request), patience)
 
     def _post(self, callback: Callback) -> None:
         self.runtime.call_from_thread(callback)

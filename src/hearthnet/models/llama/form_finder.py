@@ -18,7 +18,8 @@ from hearthnet.models.tool_calls import ToolCallParser
 _SAID, _RESULT = "One moment.", "At 6:15."
 _TYPES = {"town": "string", "year": "integer", "zones": "array"}
 _SCHEMA = {"type": "object", "properties": {key: {"type": type} for key, type in _TYPES.items()}}
-_REQUEST = Request("", (), 0, tools=(Tool("tide", "Next high tide.", json.dumps(_SCHEMA)),))
+_ASKED = Message("user", "When?")
+_REQUEST = Request("", (_ASKED,), 0, tools=(Tool("tide", "Next high tide.", json.dumps(_SCHEMA)),))
 _PLAIN = ToolCall("tide", '{"town":"Bergen","year":1984}')
 _HARD = ToolCall("tide", r'{"town":"\"Å\" & <b>\n\\ 7","zones":[{"deep":[true,null,"a"]},1.5]}')
 _TRIAL = [_HARD, ToolCall("tide", "{}"), _PLAIN]
@@ -33,7 +34,7 @@ def find_form(vocabulary: Vocabulary) -> CallForm | None:
 
     def written(calls: list[ToolCall]) -> str:
         """What the model would write for these calls, after its text and before its end token."""
-        turns = Message("user", "When?"), Message("assistant", _SAID, tuple(calls)), Message("tool", _RESULT)
+        turns = _ASKED, Message("assistant", _SAID, tuple(calls)), Message("tool", _RESULT)
         before, _, after = prompter.show(replace(_REQUEST, messages=turns)).rpartition(_SAID)
         end = min((after.index(end) for end in ends if end in after), default=0)
         return after[:end].lstrip() if _REQUEST.tools[0].description in before and _RESULT in after else ""

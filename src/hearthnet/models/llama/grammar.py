@@ -1,7 +1,9 @@
 """Which tokens a schema or a list of tools allows next. It depends on the text alone, so jurors agree."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from time import thread_time
+from typing import TypeVar
 
 import numpy as np
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
@@ -9,26 +11,31 @@ from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
 from hearthnet.models.call_forms import Argument, CallForm, Pairs, arguments_of
 from hearthnet.models.llama.compiler import Trial, matcher
 from hearthnet.models.llama.native import Logits
-from hearthnet.models.llama.prompts import Thought, nesting
+from hearthnet.models.llama.prompts import Thought
+from hearthnet.models.llama.schemas import json_rule
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Request, RequestError, Tool
-from hearthnet.models.text import END_THINK, THINK
+from hearthnet.models.text import BEFORE_THOUGHT, END_THINK, THINK
 from hearthnet.models.tool_calls import CLOSE, OPEN
 
-# Free whitespace would let a small model fill its context with it. These override a schema's own.
-_JSON_STYLE = {
-    "whitespace_flexible": False,
-    "item_separator": ", ",
-    "key_separator": ": ",
-    "coerce_one_of": True,
-}
-MAX_NESTING = 100
+# llguidance would otherwise work out, for one mask, all the text that a schema leaves no choice about. A
+# small schema can make that gigabytes. Every token is sampled here, so nothing is gained by knowing it.
+_NO_FORCING = '%llguidance {"no_forcing": true}'
 # The CPU time that a request's schemas may take to compile. Ordinary ones take a tenth of the rate.
 LEAST_SECONDS = 0.1
 SECONDS_A_BYTE = 40e-6
 MOST_SECONDS = 0.9
+# The CPU time that following them may take: a reserve, which each token tops up by its vocabulary's size.
+# Ordinary ones take a thirtieth of the rate. With ambiguous recursion, each token costs more than the last.
+RESERVE_SECONDS = 1.0
+SECONDS_A_TOKEN = 2e-3
+SECONDS_A_CHOICE = 80e-9
+# A juror allows this many times as long, so that it can grade what a faster host has answered.
+JUROR_PATIENCE = 3
 # llguidance's mark for a token that no text can spell.
 _NOT_TEXT = b"\xff"
+
+T = TypeVar("T")
 
 
 class GrammarError(Exception):
@@ -36,20 +43,42 @@ class GrammarError(Exception):
 
 
 class Grammar:
-    """The state of one answer."""
+    """The state of one answer. Its time and memory are bounded by a constant, and a little for each token."""
 
-    def __init__(self, compiled: LLMatcher) -> None:
-        self._matcher = compiled
+    def __init__(self, tokenizer: LLTokenizer, rules: str, patience: float) -> None:
+        self._tokenizer, self._rules = tokenizer, rules
+        self._matcher = matcher(tokenizer, rules)
+        self._ids: list[int] = []
+        self._seconds = self._reserve = patience * RESERVE_SECONDS
+        self._rate = patience * (SECONDS_A_TOKEN + SECONDS_A_CHOICE * tokenizer.vocab_size)
+
+    @property
+    def broken(self) -> bool:
+        return self._seconds < 0 or self._matcher.is_error()
 
     def restrict(self, logits: Logits) -> Logits:
-        allowed = np.frombuffer(self._matcher.compute_logit_bias(), np.uint8)
-        if self._matcher.is_error():
-            raise GrammarError
+        allowed = np.frombuffer(self._step(LLMatcher.compute_logit_bias), np.uint8)
         return np.where(allowed[: len(logits)], logits, np.float32(-np.inf))
 
     def advance(self, id: int) -> None:
-        if not self._matcher.consume_token(id):
+        self._seconds = min(self._seconds + self._rate, self._reserve)
+        if not self._step(lambda current: current.consume_token(id)):
             raise GrammarError
+        self._ids.append(id)
+
+    def _step(self, work: Callable[[LLMatcher], T]) -> T:
+        began = thread_time()
+        result = work(self._matcher)
+        if "too many states" in self._matcher.get_error():
+            # Most are of tokens that were tried and not taken, which a new matcher is rid of.
+            written = len(self._tokenizer.decode_bytes(self._ids))
+            self._matcher = matcher(self._tokenizer, self._rules, written)
+            self._matcher.consume_tokens(self._ids)
+            result = work(self._matcher)
+        self._seconds -= thread_time() - began
+        if self.broken:
+            raise GrammarError
+        return result
 
 
 class Grammars:
@@ -60,14 +89,12 @@ class Grammars:
         self._form = vocabulary.call_form
         self._trial = Trial()
 
-    def compile(self, request: Request, thought: Thought) -> Grammar | None:
+    def compile(self, request: Request, thought: Thought, patience: float = 1) -> Grammar | None:
         """None if any text will do. Raises RequestError, or TooCostly."""
         if not request.schema and not request.tools and thought is not Thought.ALWAYS:
             return None
-        answer = _json(request.schema, "response_format") if request.schema else ""
-        arguments = [
-            _json(tool.parameters or "{}", "tools", tool.strict, type="object") for tool in request.tools
-        ]
+        answer = json_rule(request.schema, "response_format") if request.schema else ""
+        arguments = [json_rule(tool.schema, "tools", tool.strict, type="object") for tool in request.tools]
         form = self._form if self._form and self._form.fits(request) else None
         rules, trial = _rules(request, thought, answer, arguments, form), self._trial
         trial.seconds = min(LEAST_SECONDS + SECONDS_A_BYTE * len(rules), MOST_SECONDS)
@@ -81,9 +108,9 @@ class Grammars:
                         raise RequestError(f"The schema of {tool.name} can't be enforced: {reason}", "tools")
                     arguments[index] = _ANY_OBJECT
             fault = trial.fault(rules := _rules(request, thought, answer, arguments, form))
-        if fault or (compiled := matcher(self._tokenizer, rules)).is_error():
+        if fault or (grammar := Grammar(self._tokenizer, rules, patience)).broken:
             raise RequestError("The schemas are too large to be enforced together.", "tools")
-        return Grammar(compiled)
+        return grammar
 
     def close(self) -> None:
         self._trial.close()
@@ -93,38 +120,54 @@ def _rules(
     request: Request, thought: Thought, answer: str, arguments: list[str], form: CallForm | None
 ) -> str:
     """The grammar, in llguidance's dialect of Lark."""
+    gap = "" if thought is Thought.ALWAYS else f"/{BEFORE_THOUGHT}/"
     rules = [
+        _NO_FORCING,
         r"TEXT: /(.|\n)*/",
-        f'thought: "{THINK}" thinking /\\n{{0,2}}/',
-        f'thinking[lazy]: TEXT "{END_THINK}"',
+        f'THOUGHTFUL: {gap} "{THINK}" TEXT',
+        f'thought[lazy]: THOUGHTFUL "{END_THINK}"',
     ]
     if answer:
         rules.append(f"answer: {answer}")
+    # By each opening of a call, the rules for what may follow it.
+    calls: dict[str, list[str]] = {}
     if request.tools:
         for index, (tool, rule) in enumerate(zip(request.tools, arguments, strict=True)):
             head = json.dumps(f'{{"name": {json.dumps(tool.name)}, "arguments": ')
             rules += [f"arguments{index}: {rule}", f'tool{index}: {head} arguments{index} "}}"']
         tools = " | ".join(f"tool{index}" for index in range(len(arguments)))
         rules += [f'call: "\\n"? ({tools}) "\\n"? "{CLOSE}"', f'opening[lazy]: TEXT "{OPEN}"']
-    at_once, after_text = f'"{OPEN}" call', "(opening call)* TEXT"
+        calls[OPEN] = ["call" if request.one_call or request.structured else "call (opening call)* TEXT"]
     if form:
         # Two lazy rules can't both match, so an opening that begins as the common one shares its rule.
         opening = OPEN if form.opening.startswith(OPEN) else form.opening
-        calls = f"own ({_literal(form.between)} own)* {_literal(form.closing)}"
-        calls = f"{_literal(form.opening.removeprefix(opening))} {calls}"
-        rules += [*_own_rules(request, arguments, form), f"own_opening[lazy]: TEXT {_literal(opening)}"]
-        at_once += f" | {_literal(opening)} {calls}"
-        after_text += f" | {'opening' if opening == OPEN else 'own_opening'} {calls}"
-    if request.must_call:
-        body = at_once
-    elif answer:
-        body = f"answer | {at_once}" if request.tools else "answer"
-    else:
-        # Free text has room for a thought as it is, and needs no rule for its end.
-        body = after_text if request.tools else "TEXT"
-        return "\n".join([*rules, f"start: {_literal(THINK * (thought is Thought.ALWAYS))} ({body})"])
-    opening = {Thought.NEVER: "", Thought.MAYBE: "thought?", Thought.ALWAYS: "thought"}[thought]
-    return "\n".join([*rules, f"start: {opening} ({body})"])
+        more = "" if request.one_call else f"({_literal(form.between)} own)*"
+        rest = _literal(form.opening.removeprefix(opening))
+        calls.setdefault(opening, []).append(f"{rest} own {more} {_literal(form.closing)}")
+        rules += _own_rules(request, arguments, form)
+    follows = {_literal(opening): f"({' | '.join(each)})" for opening, each in calls.items()}
+    if request.structured:
+        options = [f"{opening} {rest}" for opening, rest in follows.items()]
+        options += [] if request.must_call else ["answer"]
+        first = {Thought.NEVER: "", Thought.MAYBE: "closed?", Thought.ALWAYS: "closed"}[thought]
+        return "\n".join([*rules, r"closed: thought /\n{0,2}/", f"start: {first} ({' | '.join(options)})"])
+    rules += _free_text("said", "", follows)
+    if thought is Thought.ALWAYS or not request.may_think:
+        return "\n".join([*rules, "start: thought said" if request.may_think else "start: said"])
+    # Gateways take a thought for one whatever the template, so no opening in it may begin a call.
+    rules += _free_text("unthought", "& ~THOUGHTFUL", follows)
+    return "\n".join([*rules, "start: thought said | unthought"])
+
+
+def _free_text(name: str, condition: str, follows: dict[str, str]) -> Iterator[str]:
+    """The rule `name`, for text that meets the condition up to any call. `follows` is by opening."""
+    yield f"{name.upper()}: TEXT {condition}"
+    options = [name.upper()]
+    for index, (opening, rest) in enumerate(follows.items()):
+        yield f"{name.upper()}{index}: (TEXT {opening}) {condition}"
+        yield f"{name}{index}[lazy]: {name.upper()}{index}"
+        options.append(f"{name}{index} {rest}")
+    yield f"{name}: {' | '.join(options)}"
 
 
 def _own_rules(request: Request, arguments: list[str], form: CallForm) -> Iterator[str]:
@@ -143,7 +186,7 @@ def _pairs(tool: Tool, pairs: Pairs, enforced: bool) -> str:
 
     def pair(key: str, argument: Argument) -> str:
         if not argument.bare:
-            value = _json(json.dumps(argument.schema if enforced else {}), "tools", tool.strict)
+            value = json_rule(json.dumps(argument.schema if enforced else {}), "tools", tool.strict)
             return f"{_literal(key + pairs.before_json)} {value} {_literal(pairs.after_value)}"
         choices = [_literal(choice + pairs.after_value) for choice in argument.schema.get("enum", ())]
         return f"{_literal(key + pairs.before_text)} ({' | '.join(choices) or 'bare'})"
@@ -173,30 +216,5 @@ class _Tokenizer:
         return ids if b"".join(self.tokens[id] for id in ids) == text else self._vocabulary.spell(text)
 
 
-def _json(schema: str, param: str, strict: bool = True, **defaults: str) -> str:
-    """The rule for a schema."""
-
-    def exact(node: dict[str, object]) -> dict[str, object]:
-        if _is_rounded([node.get("const"), node.get("enum")]):
-            raise RequestError(f"A constant in '{param}' is over 2^53. Give it as a string.", param)
-        return node
-
-    # Python's own limit depends on the caller's stack, so a juror could refuse what its host had answered.
-    if nesting(schema) > MAX_NESTING:
-        raise RequestError(f"A schema in '{param}' is nested over {MAX_NESTING} deep.", param)
-    style = {"x-guidance": _JSON_STYLE | {"lenient": not strict}}
-    try:
-        return "%json " + json.dumps(defaults | json.loads(schema, object_hook=exact) | style)
-    except (ValueError, TypeError) as error:
-        raise RequestError(f"A schema in '{param}' is not a JSON object.", param) from error
-
-
-def _is_rounded(value: object) -> bool:
-    """Whether it holds an integer that llguidance, which keeps numbers as floats, would change."""
-    if isinstance(value, list | dict):
-        return any(map(_is_rounded, value.values() if isinstance(value, dict) else value))
-    return isinstance(value, int) and abs(value) > 2**53
-
-
 # For a tool whose schema can't be enforced.
-_ANY_OBJECT = _json("{}", "tools", type="object")
+_ANY_OBJECT = json_rule("{}", "tools", type="object")

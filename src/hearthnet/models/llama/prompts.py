@@ -5,6 +5,8 @@ document or tool result can open a turn, a thought or a call of its own. A raw r
 
 A template whose calls gateways can read is given the tools, calls and results to lay out as its model was
 trained. For any other, this module writes them into plain turns.
+
+A request is given the first form in which the template shows all of it, and is refused if there is none.
 """
 
 import json
@@ -12,7 +14,7 @@ import re
 from collections.abc import Iterator
 from datetime import date
 from enum import Enum, auto
-from itertools import accumulate, groupby
+from itertools import accumulate, groupby, product
 from typing import Any, NoReturn
 
 import msgspec
@@ -20,6 +22,7 @@ from jinja2 import TemplateError
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from hearthnet.models.engine import EngineError
+from hearthnet.models.llama.turns import Labelled, Shape, Turn, arrange, turn
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Message, Request, RequestError, Tool, ToolCall
 from hearthnet.models.text import END_THINK, THINK
@@ -42,8 +45,6 @@ _TRIAL = Request(
     0,
     tools=(Tool("tide", "Next high tide.", '{"type":"object","properties":{"town":{"type":"string"}}}'),),
 )
-
-Turn = dict[str, Any]
 
 
 class Thought(Enum):
@@ -80,10 +81,6 @@ class Prompter:
             self._template = environment.from_string(template)
         except TemplateError as error:
             raise EngineError(f"The model's chat template can't be read: {error}") from error
-        try:
-            self._knows_system = _CUT in self._render([_turn("system", _CUT), _turn("user", "Hello")], None)
-        except RequestError:
-            self._knows_system = False
         self.has_common_form = self._passes_trial()
 
     def encode(self, request: Request) -> list[int]:
@@ -98,18 +95,16 @@ class Prompter:
 
     def show(self, request: Request) -> str:
         """The text of the prompt, with the template's own form of tools. Nothing if it can't show these."""
-        return self._lay_out(request).replace(_BREAK, "")
+        try:
+            return self._write(request, True, Shape.AS_SENT).replace(_BREAK, "")
+        except RequestError:
+            return ""
 
     def _prompt(self, request: Request) -> tuple[str, Thought]:
         if request.raw:  # Its client writes the template, if there is to be one.
             return request.messages[0].content, Thought.NEVER
-        form = self._vocabulary.call_form
-        readable = form.fits(request) if form else self.has_common_form
-        laid_out = self._lay_out(request) if readable and request.tools else ""
-        text, cut, _ = (laid_out or self._render(self._turns(request), request.thinking)).partition(_CUT)
-        if request.continues and not cut:
-            raise RequestError("The model's chat template can't continue an assistant's message.", "messages")
-        thought = Thought.MAYBE if self._thinks and request.thinking is not False else Thought.NEVER
+        text = self._whole_text(request)
+        thought = Thought.MAYBE if self._thinks and request.may_think else Thought.NEVER
         if request.continues or text.rstrip().endswith(END_THINK):
             thought = Thought.NEVER
         elif text.rstrip().endswith(THINK) and request.thinking is False:
@@ -119,36 +114,62 @@ class Prompter:
             text, thought = text.rpartition(THINK)[0], Thought.ALWAYS
         return text, thought
 
+    def _whole_text(self, request: Request) -> str:
+        form = self._vocabulary.call_form
+        readable = bool(request.tools) and (form.fits(request) if form else self.has_common_form)
+        labelled = Labelled(request)
+        for lays_out, shape in product((True, False) if readable else (False,), Shape):
+            try:
+                if labelled.shown_in(self._write(labelled.request, lays_out, shape)):
+                    return self._write(request, lays_out, shape)
+                refusal = RequestError("The model's chat template would leave some of them out.", "messages")
+            except RequestError as error:
+                refusal = error
+        raise refusal
+
+    def _write(self, request: Request, lays_out: bool, shape: Shape) -> str:
+        """The prompt, up to where the answer goes on. `lays_out` leaves tools and calls to the template."""
+        if lays_out:
+            turns, instructions, more = list(map(self._own_turn, request.messages)), [], self._tools(request)
+        else:
+            turns, instructions, more = self._plain_turns(request), list(self._explain_tools(request)), {}
+        if request.schema:
+            instructions.append(f"Answer with JSON that fits this schema:\n{self._text(request.schema)}")
+        turns = arrange(turns, instructions, shape)
+        if request.continues:
+            turns[-1]["content"] += _CUT
+        text, cut, _ = self._render(turns, request.thinking, **more).partition(_CUT)
+        if request.continues and not cut:
+            raise RequestError("The model's chat template can't continue an assistant's message.", "messages")
+        return text
+
     def _passes_trial(self) -> bool:
         """Whether the template shows a tool and its result, and writes a call that gateways can read."""
         text = self.show(_TRIAL)
         calls = ToolCallParser().feed(text[text.rfind(OPEN) :])
         return _TRIAL_CALL in calls and _TRIAL.tools[0].description in text and "At 6:15." in text
 
-    def _lay_out(self, request: Request) -> str:
-        try:
-            tools = [
-                self._function(tool.name, "parameters", tool.parameters or "{}", description=tool.description)
-                for tool in request.tools
-            ]
-            turns = [self._own_turn(message) for message in request.messages]
-            return self._render(self._complete(turns, request, []), request.thinking, tools=tools)
-        except (RequestError, ValueError):
-            return ""
+    def _tools(self, request: Request) -> dict[str, object]:
+        def function(tool: Tool) -> Turn:
+            return self._function(tool.name, "parameters", tool.schema, description=tool.description)
+
+        return {"tools": list(map(function, request.tools))}
 
     def _own_turn(self, message: Message) -> Turn:
         speaker = f"{message.name}: " if message.name and message.role != "tool" else ""
-        turn = _turn(message.role, self._text(speaker + message.content))
+        own = turn(message.role, self._text(speaker + message.content))
         if calls := message.tool_calls:
-            turn["tool_calls"] = [self._function(call.name, "arguments", call.arguments) for call in calls]
-        return turn
+            own["tool_calls"] = [self._function(call.name, "arguments", call.arguments) for call in calls]
+        return own
 
     def _function(self, name: str, key: str, encoded: str, **more: str) -> Turn:
-        """A tool or a call, as templates take them. Raises ValueError."""
+        """A tool or a call, as templates take them."""
         if nesting(encoded) > _MAX_LAID_OUT_NESTING:
-            raise ValueError
-        # Unlike `json`, this decoder makes no lone surrogate of an escape.
-        function = {"name": name, **more, key: msgspec.json.decode(encoded)}
+            raise RequestError("It is too deep to be laid out.", "tools")
+        try:  # Unlike `json`, this decoder makes no lone surrogate of an escape.
+            function = {"name": name, **more, key: msgspec.json.decode(encoded)}
+        except ValueError as error:
+            raise RequestError("It is no JSON.", "tools") from error
         return {"type": "function", "function": {key: self._texts(each) for key, each in function.items()}}
 
     def _texts(self, value: object) -> object:
@@ -166,27 +187,14 @@ class Prompter:
         except (TemplateError, TypeError, ValueError, RecursionError) as error:
             raise RequestError(f"The model's chat template refuses them: {error}", "messages") from error
 
-    def _turns(self, request: Request) -> list[Turn]:
+    def _plain_turns(self, request: Request) -> list[Turn]:
         """Plain turns, which every template knows. Tools are explained in the system turn."""
         turns: list[Turn] = []
         for is_result, messages in groupby(request.messages, lambda message: message.role == "tool"):
             if is_result:
-                turns.append(_turn("user", "\n".join(map(self._content, messages))))
+                turns.append(turn("user", "\n".join(map(self._content, messages))))
             else:
-                turns += [_turn(message.role, self._content(message)) for message in messages]
-        return self._complete(turns, request, list(self._explain_tools(request)))
-
-    def _complete(self, turns: list[Turn], request: Request, instructions: list[str]) -> list[Turn]:
-        """Put the instructions and the schema in the system turn, and mark where an answer goes on."""
-        if request.schema:
-            instructions.append(f"Answer with JSON that fits this schema:\n{self._text(request.schema)}")
-        system = [turns.pop(0)["content"]] if turns[0]["role"] == "system" else []
-        if lines := system + instructions:
-            if not self._knows_system:
-                lines += ["", turns.pop(0)["content"]] if turns and turns[0]["role"] == "user" else [""]
-            turns.insert(0, _turn("system" if self._knows_system else "user", "\n".join(lines)))
-        if request.continues:
-            turns[-1]["content"] += _CUT
+                turns += [turn(message.role, self._content(message)) for message in messages]
         return turns
 
     def _content(self, message: Message) -> str:
@@ -202,7 +210,7 @@ class Prompter:
             for tool in request.tools:
                 about = {"name": tool.name, "description": tool.description}
                 head = json.dumps(about, ensure_ascii=False, separators=(",", ":"))[:-1]
-                yield self._text(f'{head},"parameters":{tool.parameters or "{}"}}}')
+                yield self._text(f'{head},"parameters":{tool.schema}}}')
             yield f'</tools>\nTo call one, write {OPEN}{{"name": NAME, "arguments": OBJECT}}{CLOSE}'
 
     def _text(self, text: str) -> str:
@@ -216,10 +224,6 @@ def nesting(encoded: str) -> int:
     """How deep a JSON text is, found without recursion."""
     steps = ((each in "[{") - (each in "]}") for each in _BRACKET.findall(encoded) if each)
     return max(accumulate(steps), default=0)
-
-
-def _turn(role: str, content: str) -> Turn:
-    return {"role": role, "content": content}
 
 
 def _to_json(value: object, ensure_ascii: bool = False, **options: Any) -> str:

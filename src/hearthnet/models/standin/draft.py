@@ -8,9 +8,10 @@ from hearthnet.ledger.records import Model
 from hearthnet.models.ending import Ending, check_room
 from hearthnet.models.engine import Answer, Token
 from hearthnet.models.prefixes import TOKEN_BYTES
-from hearthnet.models.request import Request, check_features
+from hearthnet.models.request import Request, RequestError, answer_limit, check_features
 from hearthnet.models.standin import sampler
 from hearthnet.models.standin.examples import rehearse, structured
+from hearthnet.models.standin.fitting import check_fit
 from hearthnet.models.standin.sampler import NOISE_POSITIONS
 from hearthnet.models.standin.tokenizer import END, encode_prompt, encode_tokens, tokenize
 from hearthnet.models.standin.weights import CANDIDATES, LOGIT_ROWS, MODULUS, advance, weights_of
@@ -31,18 +32,18 @@ class Draft:
         self._gumbel = sampler.scaled_gumbel(request.temperature)
         self._counts = Counter[int]() if request.penalised else None
         """How often each token is in the answer. It is replaced when it changes, so a draft can be copied."""
-        self._script = b""
+        self.script = b""
         """The whole answer, if it is a tool call or JSON."""
         if request.tools or request.schema:
             words = copy(self)
             text = structured(request, lambda: words.write(1)[0].text.strip(b" .,").decode())
-            self._script = text.encode()
+            self.script = text.encode()
 
     def write(self, count: int) -> list[Token]:
         """The next `count` tokens, which become part of the context. They may run past the answer's end."""
-        if self._script:
+        if self.script:
             tokens = tokenize(
-                self._script[self.position * TOKEN_BYTES : (self.position + count) * TOKEN_BYTES]
+                self.script[self.position * TOKEN_BYTES : (self.position + count) * TOKEN_BYTES]
             )
             tokens += [END] * (count - len(tokens))
             self.read(tokens)
@@ -97,9 +98,23 @@ def read_prompt(model: Model, request: Request) -> bytes:
 
 
 def check_request(model: Model, request: Request) -> None:
-    """Raise the RequestError that a host would."""
-    read_prompt(model, request)
+    """Raise the RequestError that a host would, or one for an answer that the stand-in can't get right."""
+    prompt = read_prompt(model, request)
     rehearse(request)
+    if request.schema or (request.tools and (request.stop or any(tool.strict for tool in request.tools))):
+        _checked_draft(model, request, prompt)
+
+
+def _checked_draft(model: Model, request: Request, prompt: bytes) -> Draft:
+    """An answer is the same in every release. So one that was wrong is refused, and never put right."""
+    draft = Draft(model, request, advance(0, prompt))
+    if draft.script:
+        written = draft.script[: answer_limit(model, request, len(prompt) // TOKEN_BYTES) * TOKEN_BYTES]
+        if any(stop.encode() in written for stop in request.stop):
+            message = "A stop string is in the stand-in's JSON or call. Leave it out, or use a real model."
+            raise RequestError(message, "stop")
+        check_fit(request, draft.script.decode())
+    return draft
 
 
 def reference(model: Model, request: Request) -> Answer:
@@ -107,7 +122,7 @@ def reference(model: Model, request: Request) -> Answer:
     prompt = read_prompt(model, request)
     rehearse(request)
     prompt_tokens = len(prompt) // TOKEN_BYTES
-    draft = Draft(model, request, advance(0, prompt))
+    draft = _checked_draft(model, request, prompt)
     ending = Ending(model, request, prompt_tokens)
     tokens: list[Token] = []
     while not ending.finish:

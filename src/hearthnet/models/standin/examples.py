@@ -9,7 +9,7 @@ Invariants:
 import math
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, NoReturn
 
 import msgspec
 
@@ -25,6 +25,9 @@ MAX_TOOLS_TRIED = 16
 # let a small schema be looked at again and again, so its size is no bound.
 MAX_STEPS = 150_000
 STEPS_A_VALUE = 20
+
+# Python prints no integer of over 4,300 digits.
+_UNPRINTABLE = 10**4300
 
 _UNSUPPORTED = (
     *("pattern", "patternProperties", "propertyNames", "minProperties", "maxProperties", "multipleOf"),
@@ -48,7 +51,7 @@ class Unsupported(Exception):
     """The stand-in can't write a value for this schema."""
 
 
-class _Budget:
+class Budget:
     def __init__(self, request: Request) -> None:
         self._steps = MAX_STEPS
         self._param = "response_format" if request.schema else "tools"
@@ -56,13 +59,16 @@ class _Budget:
     def take(self, steps: int) -> None:
         self._steps -= steps
         if self._steps < 0:
-            message = "The schemas are too intricate for the stand-in. Simplify them, or use a real model."
-            raise RequestError(message, self._param)
+            self.refuse("The schemas are too intricate for the stand-in. Simplify them, or use a real model.")
+
+    def refuse(self, message: str) -> NoReturn:
+        """Unlike `Unsupported`, this leaves no other option or tool to be tried."""
+        raise RequestError(message, self._param)
 
 
 def rehearse(request: Request) -> None:
     """Raise RequestError unless `structured` succeeds, whichever tool it draws."""
-    budget = _Budget(request)
+    budget = Budget(request)
     schemas = [tool.parameters for tool in _candidates(request)]
     for schema in [*schemas, request.schema] if request.schema else schemas:
         with suppress(Unsupported):
@@ -73,7 +79,7 @@ def rehearse(request: Request) -> None:
 
 def structured(request: Request, word: Callable[[], str]) -> str:
     """A tool call or JSON, or nothing if the answer is prose. Its choices come from calls to `word`."""
-    budget = _Budget(request)
+    budget = Budget(request)
     if tools := _candidates(request):
         first = int.from_bytes(word().encode()) % len(tools)
         for tool in tools[first:] + tools[:first]:
@@ -101,7 +107,7 @@ def _any_word() -> str:
     return "word"
 
 
-def _example(schema: str, word: Callable[[], str], budget: _Budget) -> str:
+def _example(schema: str, word: Callable[[], str], budget: Budget) -> str:
     try:
         root = msgspec.json.decode(schema or "{}")
         return msgspec.json.encode(_Writer(root, word, budget).value(root, 0, "object")).decode()
@@ -109,11 +115,21 @@ def _example(schema: str, word: Callable[[], str], budget: _Budget) -> str:
         raise Unsupported("it is not a well-formed JSON schema") from error
 
 
+def resolve(root: Any, reference: str, look: Callable[[int], None]) -> Any:
+    look(len(reference))
+    base, *path = reference.split("/")
+    if base != "#":
+        raise Unsupported("it refers to another document")
+    for name in path:
+        root = root[name.replace("~1", "/").replace("~0", "~")]
+    return root
+
+
 class _Writer:
-    def __init__(self, root: Any, word: Callable[[], str], budget: _Budget) -> None:
+    def __init__(self, root: Any, word: Callable[[], str], budget: Budget) -> None:
         self._root = root
         self._word = word
-        self._look = budget.take
+        self._look, self._refuse = budget.take, budget.refuse
         self._work = 0
 
     def value(self, schema: Any, depth: int, default_type: str = "string") -> Any:
@@ -136,7 +152,7 @@ class _Writer:
         return self._typed(kind[0] if isinstance(kind, list) else kind, schema, depth)
 
     def _combined(self, schema: Any, keyword: str, depth: int) -> Any:
-        options = [self._resolve(schema[keyword])] if keyword == "$ref" else schema[keyword]
+        options = [resolve(self._root, schema[keyword], self._look)] if keyword == "$ref" else schema[keyword]
         if keyword == "allOf" and len(options) > 1:
             raise Unsupported('it uses "allOf" with several schemas')
         self._look(len(options))
@@ -153,16 +169,6 @@ class _Writer:
                     raise
                 failure = error
         raise failure
-
-    def _resolve(self, reference: str) -> Any:
-        self._look(len(reference))
-        base, *path = reference.split("/")
-        if base != "#":
-            raise Unsupported("it refers to another document")
-        target = self._root
-        for name in path:
-            target = target[name.replace("~1", "/").replace("~0", "~")]
-        return target
 
     def _typed(self, kind: str, schema: Any, depth: int) -> Any:
         match kind:
@@ -210,6 +216,8 @@ class _Writer:
         last = math.floor(high) - (math.floor(high) == schema.get("exclusiveMaximum"))
         self._look((abs(first) + abs(last)).bit_length() // 4)
         if first <= last:
+            if max(abs(first), abs(last)) >= _UNPRINTABLE:
+                self._refuse("A bound in a schema has too many digits. Give the number as a string.")
             return int(first + self._number() % (last - first + 1))
         if whole or low > high:
             raise Unsupported("no number lies within its bounds")

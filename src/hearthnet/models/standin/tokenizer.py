@@ -13,6 +13,7 @@ from hearthnet.models.tool_calls import format_call
 
 _PAD = b"\xff"
 _END_BYTES = _PAD * TOKEN_BYTES
+_NO_PARAMETERS = '{"type":"object","properties":{}}'
 END = Token(int.from_bytes(_END_BYTES), b"")
 
 
@@ -24,7 +25,7 @@ def encode_prompt(request: Request) -> bytes:
         parts.extend((_PAD, kind[:3].encode(), data, _PAD * (-len(data) % TOKEN_BYTES), _END_BYTES))
 
     for tool in request.tools:
-        add("function", f"{tool.name}\n{tool.description}\n{tool.parameters}")
+        add("function", f"{tool.name}\n{tool.description}\n{tool.parameters or _NO_PARAMETERS}")
     for message in request.messages:
         if message.name:
             add("name", message.name)

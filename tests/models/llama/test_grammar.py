@@ -1,0 +1,188 @@
+"""What a grammar allows around thoughts and calls, and what following one may cost."""
+
+import calendar
+import json
+from contextlib import closing
+from itertools import count
+
+import numpy as np
+import pytest
+
+from hearthnet.models.call_forms import form_of
+from hearthnet.models.engine import Token
+from hearthnet.models.llama.budget import ThoughtBudget
+from hearthnet.models.llama.grammar import GrammarError, Grammars
+from hearthnet.models.llama.prompts import Thought
+from hearthnet.models.llama.vocabulary import Vocabulary
+from hearthnet.models.request import RequestError, Tool
+from tests.models.llama import tiny
+from tests.models.llama.test_form_finder import OBJECTS, PAIRS, template
+from tests.models.support import TIDE, ask
+
+COMMON_CALL = '<tool_call>{"name": "tide", "arguments": {"town": "Oslo"}}</tool_call>'
+CALLS = {
+    "common": (tiny.TURNS, COMMON_CALL),
+    "objects": (template(OBJECTS), '<s>tide<s>{"town": "Oslo"}'),
+    "pairs": (template(PAIRS), '<tool_call>tide<s>town="Oslo"<|channel></tool_call>'),
+}
+
+
+class Follower:
+    def __init__(self, vocabulary, call=""):
+        self.vocabulary, self.call, self.grammars = vocabulary, call, Grammars(vocabulary)
+        self.close, self.logits = self.grammars.close, np.zeros(len(vocabulary.pieces), np.float32)
+
+    def after(self, request, ids, thought=Thought.NEVER):
+        """The grammar once it has allowed each of these, as it does for a host. Raises GrammarError."""
+        grammar = self.grammars.compile(request, thought)
+        for id in ids:
+            if grammar.restrict(self.logits)[id] < 0:
+                raise GrammarError
+            grammar.advance(id)
+        return grammar
+
+    def allows(self, request, text, thought=Thought.NEVER):
+        try:
+            return bool(self.after(request, [*self.vocabulary.encode(text), self.vocabulary.eos], thought))
+        except GrammarError:
+            return False
+
+
+@pytest.fixture(scope="module", params=CALLS)
+def any_form(request, tmp_path_factory):
+    text, call = CALLS[request.param]
+    model, path = tiny.make(tmp_path_factory.mktemp("tiny"), template=text)
+    with closing(Follower(Vocabulary(path, form_of(model)), call)) as follower:
+        yield follower
+
+
+@pytest.fixture(scope="module")
+def smol(weights):
+    with closing(Follower(Vocabulary(weights))) as follower:
+        yield follower
+
+
+@pytest.mark.parametrize("thought", Thought)
+def test_an_opening_in_a_thought_forces_no_call_and_the_thought_must_close(any_form, thought):
+    request, call = ask(tools=(TIDE,)), any_form.call
+    begun = f"<think>No <tool_call> or {call.partition('tide')[0]} here."
+    assert any_form.allows(request, f"{begun}</think>Good morning!", thought)
+    assert any_form.allows(request, f"{begun}</think>\n\nWait. {call}", thought)
+    assert not any_form.allows(request, f"{begun}</think>{call.replace('tide', 'rm')}", thought)
+    assert not any_form.allows(request, f"<think>{call}", thought)
+    for text in "<thin ice", f"Wait. {call}", f"\n{begun}</think>{call}":
+        assert any_form.allows(request, text, thought) == (thought is not Thought.ALWAYS)
+    assert not any_form.allows(request, f"So {begun}</think>", thought)
+
+
+def test_a_thought_before_required_json_may_follow_a_new_line(any_form):
+    assert any_form.allows(ask(schema="{}"), "\n<think>So.</think>\n7", Thought.MAYBE)
+
+
+def test_a_budget_closes_a_thought_that_has_begun_a_call(any_form):
+    vocabulary, budget = any_form.vocabulary, ThoughtBudget(any_form.vocabulary, 2)
+    ids = vocabulary.encode(f"<think>{any_form.call.partition('tide')[0]}ti")
+    for id in ids:
+        budget.advance(Token(id, vocabulary.pieces[id]))
+    allowed = budget.restrict(
+        any_form.after(ask(tools=(TIDE,)), ids, Thought.ALWAYS).restrict(any_form.logits)
+    )
+    assert np.flatnonzero(allowed == 0).tolist() == vocabulary.encode("</think>")
+
+
+@pytest.mark.parametrize("must_call", [False, True])
+def test_an_answer_ends_with_the_one_call_that_was_asked_for(any_form, must_call):
+    request = ask(tools=(TIDE,), must_call=must_call, one_call=True)
+    assert any_form.allows(request, any_form.call) and not any_form.allows(request, any_form.call * 2)
+    assert any_form.allows(ask(tools=(TIDE,)), any_form.call * 2)
+
+
+@pytest.mark.parametrize("schema", ["{}", '{"type":"object"}', '{"type":"object","properties":{}}'])
+def test_a_tool_that_lists_no_arguments_is_offered_only_in_a_form_that_can_pass_any(any_form, schema):
+    request, call = ask(tools=(Tool("tide", "", schema),)), any_form.call
+    assert any_form.allows(request, COMMON_CALL)
+    assert any_form.allows(request, call) or not any_form.allows(request, "<tool_call>tide</tool_call>")
+
+
+def test_a_tool_without_parameters_takes_no_arguments_and_keeps_the_own_form(any_form):
+    request, form = ask(tools=(Tool("tide", "", ""),)), any_form.vocabulary.call_form
+    assert not any_form.allows(request, COMMON_CALL) and (not form or form.fits(request))
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"type": "object", "required": ["-" * 100], "additionalProperties": {"$ref": "#"}},
+        {"type": "array", "minItems": 10**9, "items": {"const": "-" * 100}},
+    ],
+)
+def test_text_that_a_schema_forces_is_not_worked_out_ahead(smol, schema, monkeypatch):
+    sizes, encode = [0], smol.vocabulary.encode
+    monkeypatch.setattr(smol.vocabulary, "encode", lambda text: sizes.append(len(text)) or encode(text))
+    smol.after(ask(schema=json.dumps(schema)), []).restrict(smol.logits)
+    assert max(sizes) < 100
+
+
+@pytest.mark.parametrize(("seconds", "broken"), [(0.001, False), (0.1, True)])
+def test_a_grammar_whose_tokens_take_too_long_is_given_up(smol, monkeypatch, seconds, broken):
+    monkeypatch.setattr("hearthnet.models.llama.grammar.thread_time", count(0, seconds).__next__)
+    assert smol.allows(ask(schema="{}"), json.dumps("word " * 1000)) != broken
+
+
+def test_a_matcher_keeps_few_states_and_yet_follows_a_long_string_with_a_limit(smol):
+    request, ids = (
+        ask(schema='{"type":"string","minLength":50000}'),
+        smol.vocabulary.encode('"' + "word " * 4000),
+    )
+    grammar = smol.after(request, [])
+    first = grammar._matcher
+    for id in ids:
+        assert grammar.restrict(smol.logits)[id] == 0
+        grammar.advance(id)
+    assert grammar._matcher is not first and grammar.restrict(smol.logits)[smol.vocabulary.eos] < 0
+
+
+def test_options_of_a_strict_one_of_must_exclude_each_other(smol):
+    def kind(name):
+        return {"type": "object", "properties": {"kind": {"const": name}}}
+
+    apart = {"$defs": {"cat": kind("cat")}, "oneOf": [{"$ref": "#/$defs/cat"}, kind("dog"), {"type": "null"}]}
+    assert smol.allows(ask(schema=json.dumps(apart)), '{"kind": "cat"}')
+    assert not smol.allows(ask(schema=json.dumps(apart)), "{}")
+    overlapping = json.dumps({"oneOf": [{"required": ["email"]}, {"required": ["phone"]}]})
+    assert smol.allows(ask(tools=(Tool("note", "", overlapping),)), "Hello.")
+    for fields in {"schema": overlapping}, {"tools": (Tool("note", "", overlapping, strict=True),)}:
+        with pytest.raises(RequestError, match="oneOf"):
+            smol.after(ask(**fields), [])
+
+
+def test_bounds_that_a_float_cannot_hold_are_kept_or_refused(smol):
+    int64 = ask(schema=json.dumps({"type": "integer", "minimum": -(2**63), "maximum": 2**63 - 1}))
+    assert smol.allows(int64, "1234567890123456789") and not smol.allows(int64, str(2**63))
+    assert not smol.allows(
+        ask(schema='{"type":"integer","minimum":1234567890123456789,"maximum":2e18}'), "1234567890123456788"
+    )
+    with pytest.raises(RequestError, match="too close"):
+        smol.after(ask(schema='{"minimum":1234567890123456789,"maximum":1234567890123456794}'), [])
+
+
+def test_with_thinking_off_a_call_after_the_tag_must_fit(any_form):
+    request = ask(tools=(TIDE,), thinking=False)
+    assert any_form.allows(request, f"<think> is a tag. {any_form.call}")
+    assert not any_form.allows(request, f"<think>{any_form.call.replace('tide', 'rm')}</think>")
+
+
+def test_a_long_constant_goes_unenforced_in_a_tool_that_is_not_strict(smol):
+    tool = Tool("post", "", '{"properties":{"to":{"enum":[1234567890123456789]}}}')
+    call = '<tool_call>{"name": "post", "arguments": {"to": 1234567890123456789}}</tool_call>'
+    assert smol.allows(ask(tools=(tool,)), call)
+
+
+@pytest.mark.parametrize(("kind", "time"), [("date", ""), ("date-time", "T06:15:00Z")])
+def test_a_strict_date_exists(smol, kind, time):
+    request = ask(schema=json.dumps({"type": "string", "format": kind}))
+    for year in 1900, 1996, 2000, 2023, 2024, 2100:
+        assert smol.allows(request, f'"{year}-02-29{time}"') == calendar.isleap(year)
+    for day in "01-29", "02-09", "02-19", "02-28", "03-31", "12-29":
+        assert smol.allows(request, f'"2023-{day}{time}"')
+    assert smol.allows(ask(schema=json.dumps({"const": {"format": kind}})), json.dumps({"format": kind}))

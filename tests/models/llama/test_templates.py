@@ -1,0 +1,124 @@
+"""Every message, result and instruction is in the prompt, in its place, or the request is refused.
+
+The real templates are those in llama.cpp's source, which `make test-llama` unpacks into its environment.
+"""
+
+import os
+import re
+import sys
+from copy import copy
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.models.llama.form_finder import find_form
+from hearthnet.models.llama.prompts import Prompter
+from hearthnet.models.llama.vocabulary import Vocabulary
+from hearthnet.models.request import Message, RequestError, Tool, ToolCall
+from tests.models.llama import tiny
+from tests.models.support import ask
+
+REAL = sorted(Path(os.environ.get("CHAT_TEMPLATES", Path(sys.prefix, "templates"))).glob("*.jinja"))
+# These are for speech or translation, or demand fields that no API has. They may refuse, but drop nothing.
+MAY_REFUSE = re.compile("-tts|-ASR|translategemma|firefunction|K2-Horizon")
+# The templates' vocabularies are not at hand, so this guesses their end tokens.
+END = re.compile(
+    r"<\|(im_end|eot_id|end|endoftext|observation|role_end|end_of_text)\|>|</s>|<.end.of.sentence.>|\[e~\["
+)
+
+SHAPES = {
+    "one system message": "{{ messages[0].content if messages[0].role == 'system' }}"
+    + tiny.TURNS.replace("in messages", "in messages if m.role != 'system'"),
+    "system messages first": "{{ messages | selectattr('role', 'eq', 'system') | list | tojson }}"
+    + tiny.TURNS.replace("in messages", "in messages if m.role != 'system'"),
+    "alternating": "{% for m in messages %}"
+    "{{ raise_exception('No.') if m.role != loop.cycle('user', 'assistant') }}{% endfor %}" + tiny.TURNS,
+    "no text beside a call": "{{ tools | tojson if tools }}"
+    + tiny.TURNS.replace(
+        "{{ m.content }}",
+        "{% for c in m.tool_calls %}<tool_call>{{ c.function | tojson }}</tool_call>"
+        "{% else %}{{ m.content }}{% endfor %}",
+    ),
+}
+
+# S is a system message, U a user's, A the assistant's and R a result. C has a call and text, and D two calls.
+CONVERSATIONS = ["U", "S", "SU", "SSUU", "SUAU", "SUAUS", "USAU", "SAU", "UAAU", "SUA", "SSUAUA"]
+CONVERSATIONS += ["SUCR", "SSUUDRR", "UCRU", "SUCRCRAU", "SUDRRSU", "UACR", "UCCRR"]
+ROLES = {"S": "system", "U": "user", "R": "tool"}
+LOOK = Tool("look", "Peers about.", '{"type":"object","properties":{"at":{"type":"string"}}}')
+
+
+def conversation(letters):
+    """The messages, and the words of each."""
+    words = [
+        [f"Word{n}{part}." for part in {"C": "ab", "D": "bc"}.get(x, "a")] for n, x in enumerate(letters)
+    ]
+    messages = tuple(
+        Message(
+            ROLES.get(letter, "assistant"),
+            each[0] * (letter != "D"),
+            tuple(ToolCall("look", f'{{"at":"{word}"}}') for word in each if not word.endswith("a.")),
+        )
+        for letter, each in zip(letters, words, strict=True)
+    )
+    return messages, words
+
+
+@pytest.fixture(scope="module")
+def plain(tmp_path_factory):
+    return Vocabulary(tiny.make(tmp_path_factory.mktemp("tiny"))[1])
+
+
+def prompts_of(plain, template):
+    """A function from a request to its prompt's text."""
+    vocabulary, ends = copy(plain), {found[0] for found in END.finditer(template)}
+    vocabulary.template = template
+    vocabulary.markup = plain.markup | dict(enumerate(sorted(ends), len(plain.pieces)))
+    vocabulary.end_tokens += tuple(vocabulary.markup.keys() - plain.markup.keys())
+    vocabulary.call_form = find_form(vocabulary)
+    prompter = Prompter(vocabulary)
+    return lambda request: prompter._prompt(request)[0].replace("\ud800", "")
+
+
+def faults(prompt_of, may_refuse):
+    for letters in CONVERSATIONS:
+        messages, words = conversation(letters)
+        for fields in {}, {"tools": (LOOK,)}, {"tools": (LOOK,), "schema": '{"title":"Shape"}'}:
+            request = replace(ask(**fields), messages=messages)
+            try:
+                prompt = prompt_of(request)
+            except RequestError as refusal:
+                if refusal.param != "messages" or not may_refuse:
+                    yield letters, str(refusal)
+                continue
+            wanted = [word for each in words for word in each]
+            wanted += [LOOK.description] * bool(request.tools) + ["Shape"] * bool(request.schema)
+            if missing := [word for word in wanted if word not in prompt]:
+                yield letters, missing
+            # A template may put the first system messages where it likes.
+            places = [prompt.rfind(each[0]) for each in words[len(letters) - len(letters.lstrip("S")) :]]
+            if places != sorted(places) or (request.continues and not prompt.endswith(words[-1][0])):
+                yield letters, "out of place"
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_a_template_that_drops_moves_or_refuses_turns_is_given_them_in_a_form_that_it_shows(plain, shape):
+    assert not list(faults(prompts_of(plain, SHAPES[shape]), may_refuse=False))
+
+
+@pytest.mark.parametrize("path", REAL, ids=lambda path: path.stem)
+def test_a_real_template_shows_all_of_every_conversation(plain, path):
+    assert not list(faults(prompts_of(plain, path.read_text()), may_refuse=MAY_REFUSE.search(path.stem)))
+
+
+def test_a_request_that_no_form_shows_whole_is_refused(plain):
+    prompt_of = prompts_of(plain, "{{ messages[-1].content }}")
+    assert prompt_of(ask("Hi")) == "Hi"
+    with pytest.raises(RequestError, match="leave some of them out"):
+        prompt_of(replace(ask(), messages=conversation("UAU")[0]))
+
+
+def test_a_template_that_shows_everything_gets_the_turns_as_they_were_sent(plain):
+    prompt = prompts_of(plain, tiny.TURNS)(replace(ask(), messages=conversation("SSUUAS")[0]))
+    assert re.findall(r"turn\|>(\w)", prompt) == list("ssuuasa")

@@ -1,0 +1,100 @@
+"""Seeded requests with strict schemas, and a check of their answers with a validator that isn't ours."""
+
+import json
+from collections import Counter
+from random import Random
+from typing import Any
+
+import jsonschema
+
+from hearthnet.gateway.api.collector import Collector
+from hearthnet.gateway.api.parameters import ParsedRequest
+from hearthnet.gateway.display import Display
+from hearthnet.gateway.outcome import AuditState, Completion
+from hearthnet.ledger.records import Model
+from hearthnet.models.engine import Answer, Finish
+from hearthnet.models.request import Message, Request, Tool
+
+LARGE = 1234567890123456789
+LEAVES = [
+    {"type": "integer"},
+    {"type": "number"},
+    {"type": "boolean"},
+    {"type": ["null", "integer"], "exclusiveMinimum": 2, "maximum": 9},
+    {"type": "number", "minimum": -0.5, "exclusiveMaximum": 0.25},
+    {"type": "integer", "minimum": 5, "exclusiveMinimum": 5, "maximum": 7},
+    {"type": "integer", "minimum": 0, "maximum": 50, "multipleOf": 7},
+    {"type": "integer", "minimum": LARGE, "maximum": LARGE + 5},
+    {"type": "integer", "minimum": LARGE, "maximum": LARGE + 3000},
+    {"type": "number", "minimum": LARGE, "maximum": LARGE + 3000},
+    {"type": "integer", "minimum": -(2**63), "maximum": 2**63 - 1},
+    {"type": "string", "minLength": 2, "maxLength": 5},
+    {"type": "string", "format": "email", "maxLength": 10},
+    {"type": "string", "pattern": "^[ab]{2}$"},
+    {"type": "string", "enum": ["a,b", 1, None]},
+    {"enum": [1, True, "1", [1]]},
+    {"const": {"a": "}"}},
+]
+
+
+def draw_schema(lot: Random, depth: int = 2) -> dict[str, Any]:
+    def some() -> list[dict[str, Any]]:
+        return [draw_schema(lot, depth - 1) for _ in range(lot.randint(1, 2))]
+
+    match lot.randrange(8) if depth else None:
+        case 0 | 1:
+            return draw_object(lot, depth)
+        case 2:
+            extra = lot.choice([{}, {}, {"uniqueItems": True}])
+            sizes = {"minItems": lot.randint(0, 2), "maxItems": lot.randint(1, 3)}
+            return {"type": "array", "prefixItems": some(), "items": some()[0]} | sizes | extra
+        case 3:
+            return lot.choice([{}, *LEAVES[:3]]) | {lot.choice(["anyOf", "oneOf", "allOf"]): some()}
+        case 4:
+            return {"$ref": "#/$defs/base"} | lot.choice([{}, {"required": ["b"]}, {"type": "integer"}])
+        case 5:
+            return {"oneOf": [{"$ref": "#/$defs/base"}, draw_object(lot, 1)]}
+    return lot.choice(LEAVES)
+
+
+def draw_object(lot: Random, depth: int) -> dict[str, Any]:
+    properties = {name: draw_schema(lot, depth - 1) for name in "ab"}
+    properties["a"] = lot.choice([properties["a"], {"const": "cat"}, {"enum": ["dog"]}])
+    either = {lot.choice(["anyOf", "oneOf"]): [{"required": ["a"]}, {"required": ["b"]}]}
+    shape = {"properties": properties, "required": lot.sample("ab", lot.randint(0, 2))}
+    return {"type": "object", "additionalProperties": False} | shape | lot.choice([{}, {}, {}, either])
+
+
+def draw_request(seed: int, **fields: Any) -> Request:
+    lot = Random(seed)
+    definitions = {"$defs": {"base": draw_object(lot, 1)}}
+    if lot.random() < 0.5:
+        fields["schema"] = json.dumps(draw_schema(lot) | definitions)
+    else:
+        tool = Tool("note", "", json.dumps(draw_object(lot, 2) | definitions), strict=True)
+        fields |= {"tools": (tool,), "must_call": True, "one_call": lot.random() < 0.5}
+    begun = lot.choice(
+        [(), (), (), (Message("assistant", "Let me see."),), (Message("assistant", '{"a": '),)]
+    )
+    stop = tuple(lot.sample([",", "}", '"', "\n", "think", "Observation"], lot.choice([0, 0, 1, 2])))
+    return Request("m", (Message("user", "Write a note."), *begun), seed, stop=stop, **fields)
+
+
+def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -> None:
+    """Assert that what a gateway would show as finished fits the schema, and count what the case had."""
+    if answer.finish is not Finish.STOP:
+        return
+    assert not request.messages[-1].content.startswith("{"), "it began anew"
+    display = Display(model, request, None, None)
+    display.add(list(answer.tokens), 1)
+    display.finish()
+    reply = Collector(ParsedRequest(request, False, False, True, {}), lambda: None)
+    reply.on_text(display.text)
+    reply.on_complete(Completion(answer.finish, (), 1, 0, 1, AuditState.PASSED, display.renderer.stop))
+    assert isinstance(reply.ending, Completion), (display.text, request)
+    texts = [reply.text] if request.schema else [call.arguments for call in reply.calls]
+    assert texts, (display.text, request)
+    for text in texts:
+        jsonschema.validate(json.loads(text), json.loads(request.schema or request.tools[0].parameters))
+    had = {"finished": True, "stops": request.stop, "thoughts": reply.thought, "handed over": answer.start}
+    tally.update(name for name, value in had.items() if value)

@@ -11,7 +11,7 @@ from hearthnet.cli.main import parser_for
 
 ROOT = Path(__file__).parent.parent
 JOURNAL = ROOT / "journal"
-PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *JOURNAL.glob("*.md")])
+PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *JOURNAL.rglob("*.md")])
 MODULES = [path for top in ("src", "tests", "experiments") for path in (ROOT / top).rglob("*.py")]
 
 FENCED = re.compile(r"^```.*?^```", re.MULTILINE | re.DOTALL)
@@ -38,7 +38,7 @@ def code(page: Path) -> list[str]:
     A journal page that names a commit tells of the files and commands of that commit, and not of today's.
     """
     text = page.read_text().replace("\\\n", " ")
-    if page.parent == JOURNAL and COMMIT.search(text):
+    if JOURNAL in page.parents and COMMIT.search(text):
         return []
     prose = FENCED.sub("", text)
     blocks = "\n".join(FENCED.findall(text) + INDENTED.findall(prose))

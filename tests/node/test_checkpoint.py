@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from hearthnet.lab.ledgersim.cluster import Cluster
 from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.ledger.records import Parameters
+from hearthnet.net.sqlite_store import SqliteStore
+from hearthnet.node import joining
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import FRESH_SECONDS, JoinFile, join
@@ -24,8 +26,8 @@ def checkpoint(height: int, age: float = 0) -> bytes:
     return checkpoints.pack(replace(head, height=height, time=int(1000 * (time.time() - age))), roster)
 
 
-def joined(path: Path, given: bytes = b"") -> Folder:
-    join(Folder(path), JoinFile.of(GENESIS, given), "gateway")
+def joined(path: Path, given: bytes = b"", role: str = "gateway") -> Folder:
+    join(Folder(path), JoinFile.of(GENESIS, given), role)
     return Folder(path)
 
 
@@ -74,6 +76,38 @@ def test_a_damaged_checkpoint_is_mended_from_the_store_or_else_refused(tmp_path)
     with pytest.raises(SetupError, match="--join again"):
         start(folder)
     assert start(joined(tmp_path, checkpoint(40))) == (40, False)
+
+
+def relay_with_blocks(path: Path) -> tuple[Folder, int, bytes]:
+    """Its folder, its height, and a checkpoint of its own chain from a few blocks before."""
+    cluster = Cluster(1, 4, 0, Parameters()).start()
+    ledger = cluster.relays[0].ledger
+    cluster.world.run(8)
+    earlier = checkpoints.pack(ledger.head, ledger.roster)
+    cluster.world.run(8)
+    with open_state(folder := joined(path), RUNTIME) as store:
+        store.write(cluster.relays[0].machine.store.items)
+        store.write(
+            {disk.CHECKPOINT: checkpoints.pack(ledger.head, ledger.roster), disk.VERDICTS.key(1): b"v"}
+        )
+    return folder, ledger.height, earlier
+
+
+@pytest.mark.parametrize("keeps_store", [True, False])
+def test_a_lower_link_of_its_own_chain_does_not_lower_a_relays_floor(tmp_path, monkeypatch, keeps_store):
+    monkeypatch.setattr(joining, "FRESH_SECONDS", float("inf"))
+    _, height, earlier = relay_with_blocks(tmp_path)
+    if not keeps_store:
+        shutil.rmtree(tmp_path / "state")
+    assert start(joined(tmp_path, earlier, "relay")) == (height, keeps_store)
+
+
+def test_a_relays_store_of_another_chain_is_set_aside_whole(tmp_path):
+    folder, _, _ = relay_with_blocks(tmp_path)
+    assert start(joined(tmp_path, checkpoint(2), "relay")) == (2, False)
+    aside = SqliteStore(RUNTIME, folder.store_path.with_name("ledger.sqlite.aside"))
+    assert aside.get(disk.VERDICTS.key(1)) == b"v" and aside.get(disk.STEPS.key(2))
+    aside.close()
 
 
 def test_a_damaged_store_is_reported_and_then_repaired_by_a_start(tmp_path):

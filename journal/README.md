@@ -36,6 +36,7 @@ A script is deleted once its result is here. Its page names the commit that has 
 | [The API](what-the-api-accepts.md) | Strict about parameters, lenient about messages |
 | [Writing chunks](writing-chunks.md) | Write from the core's callback, without a queue or a task |
 | [Holding text](holding-active-text.md) | Search for markup that loads, and don't parse it |
+| [Only plain Markdown](only-plain-markdown.md) | Hold from the first thing that may be anything else, in place of a list of spellings |
 | [A query as states](a-query-as-states.md) | Named states, with tables of their moves and endings |
 | [Slow or gone](slow-or-gone.md) | A first token's deadline that its host can't move, and why relays' words stay |
 | [Verdicts in mid-answer](verdicts-in-mid-answer.md) | A lazy gateway applies at once the heads that can't wait |

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from hearthnet.host.core import Host
 from hearthnet.lab.network import Network
 from hearthnet.ledger.records import Parameters
-from hearthnet.ledger.roster import serving
+from hearthnet.ledger.roster import offering
 from hearthnet.models.profiles import MID
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL, StandinEngine
 
@@ -26,6 +26,6 @@ def test_a_host_restarted_with_another_model_serves_it_once_its_old_answers_cann
     chosen[host], left = STANDIN_SMALL, roster.epoch.number
     network.restart(host)
     network.world.run(8)
-    assert (serving(roster.nodes[host]), roster.nodes[host].model) == (False, STANDIN.name)
+    assert (offering(roster.nodes[host]), roster.nodes[host].model) == (False, STANDIN.name)
     assert network.world.run_until(lambda: network.hosts[host].ready, 600)
     assert roster.nodes[host].model == STANDIN_SMALL.name and left not in roster.epochs

@@ -5,7 +5,7 @@ from functools import cache
 
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.ledger.jury import Jury, jury
+from hearthnet.ledger.jury import Jury, admission_case, jury
 from hearthnet.ledger.records import Genesis, Model, Node, Parameters, Standing, Verdict
 from hearthnet.ledger.roster import Judged, Roster
 from hearthnet.ledger.state.book import Book, Plan, genesis_image
@@ -161,6 +161,8 @@ class Rig:
         return [self.name_of[juror.id] for juror in self.jury(host).jurors]
 
     def findings(self, host: str, opinion: Opinion, jurors: Iterable[str], case: bytes = CASE) -> list[bytes]:
+        if opinion is Opinion.ADMIT and self.listed(host):
+            case = admission_case(self.node(host).model)
         finding = Finding(self.roster.epoch.number, key(host).id, case, opinion)
         return [self.signed(juror, finding) for juror in jurors]
 

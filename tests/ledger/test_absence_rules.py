@@ -43,9 +43,10 @@ def come_back(rig, returning):
     rig.block(*map(rig.joining, returning))
 
 
-def grown(**parameters):
-    """Ten founding hosts have just been joined by ninety members."""
+def grown(after=0, **parameters):
+    """Ten founding hosts have just been joined by ninety members, `after` so many epochs alone."""
     rig, newcomers = Rig(hosts=10, founder_quota=90, **parameters), HOSTS[10:]
+    rig.next_epoch(after)
     rig.present += newcomers
     rig.block(*(rig.joining(name, invitation=rig.invitation("h0", name)) for name in newcomers))
     for name in newcomers:
@@ -340,8 +341,7 @@ def test_juries_drop_again_after_a_crowd_has_gone_by_decree_or_in_two_weeks(decr
 
 
 def test_the_few_who_are_left_of_an_earlier_epochs_pool_convict_no_one():
-    rig, ring = grown(), HOSTS[:3]
-    earlier = rig.roster.epoch.number - 1
+    rig, ring, earlier = grown(after=1), HOSTS[:3], 0
     rig.leave(*HOSTS[3:10])
     assert len(jury(rig.roster, earlier, rig.node("h99")).jurors) == len(ring)
     rig.block(*(rig.signed(name, Finding(earlier, key("h99").id, CASE, Opinion.FAIL)) for name in ring))
@@ -376,10 +376,11 @@ def test_suspensions_leave_enough_jurors_to_take_the_suspended_back():
     rig = Rig(hosts=10)
     everyone = names("h", 10)
     rig.block(*(each for host in everyone for each in rig.findings(host, Opinion.SILENT, everyone)))
-    assert rig.roster.present == 6 and refusal(rig.roster, MODEL.name) is None
+    assert rig.roster.present == 6 and closure(rig.roster) is None
+    assert "Too few hosts can check" in refusal(rig.roster, MODEL.name)
     rig.next_epoch(2)
     rig.block(*(each for host in everyone for each in rig.findings(host, Opinion.ADMIT, everyone)))
-    assert rig.roster.present == 10
+    assert rig.roster.present == 10 and refusal(rig.roster, MODEL.name) is None
 
 
 def test_a_silent_seat_lapses_a_day_after_the_suspension():

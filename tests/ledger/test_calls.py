@@ -152,3 +152,24 @@ def test_a_dying_hosts_answer_to_a_liar_does_not_spend_an_honest_doors_call(rig)
     assert not rig.node("h0").called
     rig.block(rig.calling("h0", honest))
     assert rig.node("h0").called
+
+
+@pytest.mark.parametrize("naps", range(4, 10))
+def test_a_host_that_has_often_dropped_out_and_answered_is_found_when_it_dies(rig, naps):
+    def every_door_calls():
+        return rig.block(*(rig.calling("h0", door) for door in rig.doors("h0")))
+
+    for _ in range(naps):
+        every_door_calls()
+        rig.block(rig.answer("h0"))
+        rig.block()
+    every_door_calls()
+    assert blocks_until_withdrawn(rig, "h0") == 3
+
+
+def test_a_minority_of_its_doors_cannot_keep_a_host_answering(rig):
+    for expected in (True, True, False):
+        rig.block(*rig.calls("h0"))
+        assert rig.node("h0").called == expected
+        rig.block(rig.answer("h0"))
+        rig.block()

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from hearthnet.ledger.records import Parameters, Standing
 from hearthnet.ledger.refusals import refusal
-from hearthnet.ledger.roster import Rekeyed, serving
+from hearthnet.ledger.roster import Rekeyed, offering, on_trial, serving
 from hearthnet.ledger.state import membership
 from hearthnet.ledger.state.founding import GenesisError, found
 from hearthnet.ledger.state.transactions import (
@@ -273,12 +273,14 @@ def test_a_decree_needs_over_half_of_the_founding_operators_and_passes_once():
 
 def test_a_retired_models_name_stays_taken_and_its_hosts_may_move():
     rig = Rig(both_models=True)
-    assert not rig.block(rig.joining("h0", model=OTHER_MODEL.name)).used
+    rig.block(rig.joining("h1", model=OTHER_MODEL.name))
+    assert rig.node("h1").model == MODEL.name and not offering(rig.node("h1"))
     rig.decree(RetireModel(MODEL.name), rig.present)
     assert refusal(rig.roster, MODEL.name)
     assert not rig.decree(AddModel(replace(MODEL, digest="22")), rig.present).used
     rig.block(rig.joining("h0", model=OTHER_MODEL.name))
-    assert (rig.node("h0").model, rig.standing("h0")) == (OTHER_MODEL.name, Standing.PENDING)
+    for host in map(rig.node, ("h0", "h1")):
+        assert host.model == OTHER_MODEL.name and on_trial(host) and not offering(host)
 
 
 def test_cofounders_reach_the_same_genesis_in_any_order():

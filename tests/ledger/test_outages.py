@@ -79,7 +79,8 @@ def test_an_idle_host_answers_two_doors_that_call_it_whenever_they_may():
     assert all(each.sealing_key for each in changes if isinstance(each, Rekeyed))
 
 
-def test_findings_that_a_closed_network_refused_count_when_it_reopens():
+@pytest.mark.parametrize("restarted", [0, 3])
+def test_findings_that_a_closed_network_refused_count_when_it_reopens(restarted):
     network = Network(1, hosts=20).start()
     accused, *others = network.hosts
     jurors, away = others[:7], others[7:]
@@ -90,6 +91,9 @@ def test_findings_that_a_closed_network_refused_count_when_it_reopens():
     for juror in jurors:
         network.hosts[juror].juror._clerk.file(Finding(0, accused, bytes(32), Opinion.FAIL))
     network.world.run(150)
+    for juror in jurors[:restarted]:
+        network.restart(juror)
+    network.world.run(10)
     assert closure(ledger.roster) and not ledger.roster.verdict_count
     network.restart(away[0])
     assert network.world.run_until(lambda: ledger.roster.nodes[accused].standing is Standing.SUSPENDED, 25)

@@ -8,8 +8,8 @@ from hearthnet.audit.messages import NO_FINDING, PETITIONS, Challenge
 from hearthnet.audit.prompts import challenge_terms
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.jury import jury
-from hearthnet.ledger.records import Node, Standing
-from hearthnet.ledger.roster import Change
+from hearthnet.ledger.records import Node
+from hearthnet.ledger.roster import Change, on_trial
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import Answer, Busy, Engine, Generation, Token
 from hearthnet.net.runtime import Runtime
@@ -53,7 +53,7 @@ class Admission:
 
     def _pending(self) -> Node | None:
         host = self._ledger.roster.nodes.get(self._key.id)
-        return host if host and host.standing is Standing.PENDING else None
+        return host if host and on_trial(host) and host.model == self._engine.model.name else None
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         if self._round and (not self._pending() or self._is_stale(self._round)):

@@ -1,12 +1,13 @@
 """A juror's dealings with the ledger: it files what counts against a host, and nothing without a limit."""
 
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Sequence
 
 from cachetools import TTLCache
 
 from hearthnet.audit.escalation import contradicts
 from hearthnet.audit.messages import Disagreement, opinion_on
+from hearthnet.crypto.hashing import u64
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.jury import in_session, jury
 from hearthnet.ledger.roster import Change
@@ -21,6 +22,7 @@ from hearthnet.ledger.state.transactions import (
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import Runtime
+from hearthnet.net.store import Store
 from hearthnet.net.wire import encode
 
 # The rate of disputes and of repeated findings, which anyone can ask for by changing the salt. The first
@@ -29,12 +31,14 @@ REPEAT_RATE = 0.5
 REPEAT_BURST = 16
 # Filings to remember: several epochs', since a juror sits on about as many juries as one has seats.
 MAX_FILED = 2048
-# Transactions to send again when a closed network reopens. A relay holds no more of one signer's.
+# Transactions to send again after a restart or a closure. A relay holds no more of one signer's.
 MAX_RESENT = 128
+# In the store, each is under this, its epoch and a serial. A finding holds only a salted digest of its case.
+_SENT = b"clerk/"
 
 
 class Clerk:
-    def __init__(self, runtime: Runtime, ledger: Ledger, key: SigningKey) -> None:
+    def __init__(self, runtime: Runtime, ledger: Ledger, key: SigningKey, store: Store) -> None:
         self._runtime = runtime
         self._ledger = ledger
         self._key = key
@@ -44,10 +48,9 @@ class Clerk:
         )
         self._disputes: TTLCache[bytes, bool] = TTLCache(MAX_FILED, epoch_seconds, runtime.now)
         self._repeats = Bucket(REPEAT_RATE, REPEAT_BURST, runtime.now())
-        self._sent: deque[tuple[int, bytes]] = deque(maxlen=MAX_RESENT)
-        """The last transactions, each with its epoch."""
-        self._closed: set[str] = set()
-        """The models whose juries were not in session."""
+        self._store = store
+        self._in_session: set[str] = set()
+        """The models whose juries were in session when it last looked."""
         ledger.watch(self._on_advance)
 
     def file(self, finding: Finding) -> Transaction:
@@ -84,18 +87,24 @@ class Clerk:
         self._submit(first.epoch, encode_transaction(roster.network, self._key, dispute))
 
     def _submit(self, epoch: int, transaction: bytes) -> None:
-        self._sent.append((epoch, transaction))
+        sent = self._sent()
+        serial = max((int.from_bytes(key[-8:]) + 1 for key, _ in sent), default=0)
+        oldest: dict[bytes, bytes | None] = {key: None for key, _ in sent[: 1 - MAX_RESENT]}
+        self._store.write(oldest | {_SENT + u64(epoch) + u64(serial): transaction})
         self._ledger.submit(transaction)
+
+    def _sent(self, first_epoch: int = 0) -> list[tuple[bytes, bytes]]:
+        return self._store.scan(_SENT + u64(first_epoch), _SENT + b"\xff", MAX_RESENT)
 
     def _on_advance(self, _: Sequence[Change] | None) -> None:
         """Resend the last findings when a jury is back in session. A juror can't see which got in before."""
+        if not self._in_session and not self._ledger.leased():
+            return  # After a start, the roster may be from before the closure.
         roster = self._ledger.roster
-        closed = {model for model in roster.models if not in_session(roster, model)}
-        if self._closed - closed:
-            for epoch, transaction in self._sent:
-                if epoch in roster.epochs:
-                    self._ledger.submit(transaction)
-        self._closed = closed
+        sitting = {model for model in roster.models if in_session(roster, model)}
+        reopened, self._in_session = sitting - self._in_session, sitting
+        for _key, transaction in self._sent(min(roster.epochs)) if reopened else ():
+            self._ledger.submit(transaction)
 
     def _is_first(self, finding: Finding) -> bool:
         kind = (finding.epoch, finding.host, finding.opinion)

@@ -1,7 +1,7 @@
 """The host's side of audits: it rescores other hosts' answers, and probes those that stall.
 
 - It works only on hosts whose jury it is on, and only on transcripts that they signed for their own model.
-- It keeps a hash of what it reads, and the engine's cache if a hearing asks for that. All is in memory.
+- It keeps a hash of what it reads, and the engine's cache if a hearing asks for that, in memory alone.
 """
 
 from collections.abc import Callable, Sequence
@@ -29,14 +29,15 @@ from hearthnet.audit.prompts import challenge_terms
 from hearthnet.audit.scoring import Cancel, Graded, Job, Scoring, nothing
 from hearthnet.crypto import signing
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.ledger.jury import Jury, jury
+from hearthnet.ledger.jury import Jury, admission_case, jury
 from hearthnet.ledger.records import Model, Node, Role, Standing
-from hearthnet.ledger.roster import Change, Watched
+from hearthnet.ledger.roster import Change, Watched, on_trial
 from hearthnet.ledger.state.transactions import Finding, Opinion
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import Engine, Grade
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import PeerError, Runtime, uniform
+from hearthnet.net.store import Store
 from hearthnet.overlay.client.core import Client
 from hearthnet.overlay.wire.transcript import Transcript
 
@@ -64,6 +65,7 @@ class Juror:
         ledger: Ledger,
         client: Client,
         key: SigningKey,
+        store: Store,
         engine_for: Callable[[Model], Engine | None],
     ) -> None:
         self.counters: dict[str, float] = {"audit_declined": 0, "audit_probes": 0}
@@ -73,7 +75,7 @@ class Juror:
         self._client = client
         self._id = key.id
         self._engine_for = engine_for
-        self._clerk = Clerk(runtime, ledger, key)
+        self._clerk = Clerk(runtime, ledger, key, store)
         self._scoring = Scoring(self.counters)
         self._probing: dict[bytes, dict[int, None]] = {}
         """The hosts being probed, each with the epochs whose juries want the result."""
@@ -121,7 +123,7 @@ class Juror:
     def _examine(self, transcript: Transcript, epoch: int, reply: Reply) -> Cancel:
         roster, terms, answer = self._ledger.roster, transcript.terms, transcript.answer
         seat = self._seat(epoch, terms.host)
-        if not seat or seat[0].standing is not Standing.PENDING or seat[0].model not in roster.models:
+        if not seat or not on_trial(seat[0]) or seat[0].model not in roster.models:
             return self._decline(reply)
         # Guard: test_a_newcomer_cant_choose_its_own_challenge
         if terms != challenge_terms(roster, epoch, terms.host, roster.models[seat[0].model]):
@@ -129,9 +131,12 @@ class Juror:
         if answer.start or answer.finish is None:
             raise PeerError("a challenge must be answered whole")
         statement = self._authenticate(transcript)
-        find = partial(
-            self._find, epoch, terms.host, case_digest(terms.attempt, statement), _CHALLENGE, reply
-        )
+
+        def find(grade: Grade | None) -> None:
+            passed = grade is Grade.PASS
+            case = admission_case(terms.request.model) if passed else case_digest(terms.attempt, statement)
+            self._find(epoch, terms.host, case, _CHALLENGE, reply, grade)
+
         # The host will ask again, and the grade is remembered, so this work is never wasted.
         member = seat[0].member
         lane = b"challenge" + terms.host if member else _UNINVITED_LANE

@@ -11,7 +11,7 @@ from functools import partial
 from hearthnet.audit.messages import PING
 from hearthnet.audit.prompts import made_up_request, probe_request
 from hearthnet.ledger.records import Node
-from hearthnet.ledger.roster import serving
+from hearthnet.ledger.roster import offering
 from hearthnet.ledger.state.transactions import Opinion
 from hearthnet.models.engine import Grade, Token
 from hearthnet.models.text import estimate_tokens
@@ -92,7 +92,7 @@ class Probe:
     def _target(self) -> Node | None:
         ledger = self._client.ledger
         host = ledger.roster.nodes.get(self._host) if ledger.leased() else None
-        return host if host and serving(host) and host.model in ledger.roster.models else None
+        return host if host and offering(host) and host.model in ledger.roster.models else None
 
     def _send_ping(self) -> None:
         if host := self._target():

@@ -8,7 +8,7 @@ from hearthnet.gateway import refusals
 from hearthnet.gateway.endings import ENDINGS, Blame
 from hearthnet.gateway.outcome import Failure, Options
 from hearthnet.ledger.records import Node
-from hearthnet.ledger.refusals import closure
+from hearthnet.ledger.refusals import HeardWithin, closure, hindrance, is_stale
 from hearthnet.models.engine import Busy
 from hearthnet.models.request import Request
 from hearthnet.overlay.client.attempt import Attempt, End
@@ -24,13 +24,20 @@ LONGEST_BACKLOG_SECONDS = 0.5
 
 class Search:
     def __init__(
-        self, client: Client, router: Router, auditor: Auditor, request: Request, options: Options
+        self,
+        client: Client,
+        router: Router,
+        auditor: Auditor,
+        request: Request,
+        options: Options,
+        heard_within: HeardWithin,
     ) -> None:
         self.exposure = client.exposure()
         self.needs_jurors = options.audit_always or bool(request.tools)
         self.discredited: set[bytes] = set()
         self.route = Route(router, request, self._usable, options.private_cache)
         self._client = client
+        self._heard_within = heard_within
         self._health = client.health
         self._auditor = auditor
         self.model = client.ledger.roster.models[request.model]
@@ -38,7 +45,7 @@ class Search:
         self._failed: defaultdict[End, list[tuple[bytes, Declined | None]]] = defaultdict(list)
         """The hosts that were asked since the last token, and what they said."""
         self._skipped: set[bytes] = set()
-        self._any_health = False
+        self._any_health = self._stale = False
         self._no_host = refusals.NO_HOST
         """The cause to give if the route finds no host."""
 
@@ -59,6 +66,7 @@ class Search:
     def next(self, any_health: bool) -> Choice | NoRoom | Failure:
         """With `any_health`, a host that has lately failed is better than none."""
         self._any_health, self._no_host = any_health, refusals.NO_HOST
+        self._stale = is_stale(self._client.ledger.roster, self._heard_within)
         if found := self.route.next():
             return found
         # With no third host to ask, two are believed.
@@ -114,6 +122,11 @@ class Search:
         if self._members_only and not host.member:
             return False
         if host.id in self._skipped or host.id in self.discredited or not self.exposure.may_read(host):
+            return False
+        # Guard: test_a_gateway_sends_nothing_to_hosts_that_have_no_jury
+        if hindrance(self._client.ledger.roster, host, self._stale):
+            if self._no_host is refusals.NO_HOST:
+                self._no_host = refusals.NO_JURY
             return False
         # Guard: test_queries_are_refused_while_no_juror_answers_and_served_soon_after
         if not self._auditor.usable(host) or self.lacks_jury(host):

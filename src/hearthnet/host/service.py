@@ -14,7 +14,7 @@ from hearthnet.host.hours import Plug, Rest, reason_to_rest
 from hearthnet.host.totals import Totals
 from hearthnet.ledger.jury import judged_models
 from hearthnet.ledger.records import FULL_REPUTATION, Model, Standing
-from hearthnet.ledger.roster import Change, Judged
+from hearthnet.ledger.roster import Change, Judged, on_trial
 from hearthnet.ledger.state.transactions import Application
 from hearthnet.models import downloads
 from hearthnet.models.catalog import unused_gpu
@@ -206,8 +206,10 @@ class HostService(ListedService):
         node = self._host.ledger.roster.nodes.get(self.id)
         if node is None:
             return "Asking to be listed. Without an invitation, that can wait for a place in a later epoch."
-        if node.standing is Standing.PENDING:
+        if on_trial(node):
             return "Listed. Waiting for the jury to pass this host's answer to its challenge."
+        if node.moving:
+            return f"Judging, until its answers under {node.model} can't be judged any more."
         return "Verified, and linking to its doors."
 
     async def stop(self, leave: bool) -> None:

@@ -122,8 +122,8 @@ class WitnessedHost(Host):
     def make_follower(self, genesis: Genesis, store: Store) -> Follower:
         return hosts_follower(self.runtime, genesis, store)
 
-    def make_juror(self, engine_for: EngineFor) -> Juror:
-        return WitnessedJuror(self.runtime, self.ledger, self.client, self.key, engine_for)
+    def make_juror(self, store: Store, engine_for: EngineFor) -> Juror:
+        return WitnessedJuror(self.runtime, self.ledger, self.client, self.key, store, engine_for)
 
     def generate(self, call: Call, order: Generate) -> Responder:
         if self.juror.witness:

@@ -1,7 +1,7 @@
 """Who judges whom. These are pure functions of the roster, so gateways, jurors and the ledger agree."""
 
 from array import array
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import islice
@@ -42,15 +42,15 @@ class Jury:
         )
 
 
-def jury(roster: Roster, epoch_number: int, host: Node) -> Jury:
-    """The jury for `host`'s answers of one epoch: the first in its draw who are there now.
+def jury(roster: Roster, epoch_number: int, host: Node, gone: Container[int] = ()) -> Jury:
+    """The jury for `host`'s answers of one epoch: the first in its draw who are there now, and not `gone`.
 
     It is empty if that epoch is closed or yet to come.
     """
     epoch, wanted = roster.epochs.get(epoch_number), roster.parameters.jury_size
     pool = epoch.pool(host.model) if epoch else ()
     order = _order(epoch.seed, host.number, len(pool), wanted) if epoch else ()
-    drawn = map(roster.numbered.get, map(pool.__getitem__, order))
+    drawn = (roster.numbered.get(number) for number in map(pool.__getitem__, order) if number not in gone)
     there = (
         each
         for each in drawn
@@ -81,9 +81,14 @@ def jury(roster: Roster, epoch_number: int, host: Node) -> Jury:
 
 def attendance(roster: Roster, model: str) -> tuple[int, int]:
     """A model's share of the usual jurors, by its pool's share of all, and how many are present."""
-    if not (pool := roster.pools.get(model)):
-        return roster.usual, roster.present
-    return roster.usual * len(pool) // len(roster.pooled), roster.on_hand[model]
+    present = roster.on_hand[model] if roster.pools.get(model) else roster.present
+    return share_of(roster, model, roster.usual), present
+
+
+def share_of(roster: Roster, model: str, size: int) -> int:
+    """How many of `size` members fall to a model, by its pool's share of all."""
+    pool = roster.pools.get(model)
+    return size * len(pool) // len(roster.pooled) if pool else size
 
 
 def in_session(roster: Roster, model: str) -> bool:
@@ -98,18 +103,22 @@ def judged_models(roster: Roster, epoch_number: int, node: Node) -> list[str]:
     return [name for name in epoch.jurors if node.number in epoch.pool(name)] if epoch else []
 
 
-def can_convict(roster: Roster, model: str) -> bool:
-    """Whether the jurors on hand who don't abstain are enough, and a quorum. The others keep their seats."""
-    on_hand = roster.on_hand.get(model, 0)
-    return on_hand - roster.abstaining.get(model, 0) >= max(
-        jurors_needed(roster, model), quorum_among(on_hand)
-    )
+def can_convict(roster: Roster, host: Node, gone: frozenset[int] = frozenset()) -> bool:
+    """Whether the voting members of a host's own jury make its quorum, once those numbered `gone` have left.
+
+    The suspended and those who abstain keep their seats, and have no vote.
+    """
+    if (known := roster.convictable.get(key := (host.number, host.model, gone))) is None:
+        drawn = jury(roster, roster.epoch.number, host, gone)
+        voters = sum(serving(juror) and host.model not in juror.abstains for juror in drawn.jurors)
+        known = roster.convictable[key] = voters >= drawn.quorum
+    return known
 
 
 def jurors_needed(roster: Roster, model: str) -> int:
-    """`min_jurors`. A pool that has had that many may lose one, if the rest still make a quorum."""
+    """`min_jurors`. A network that has had that many may lose one, if the rest still make a quorum."""
     least = roster.parameters.min_jurors
-    had = len(roster.pools.get(model, ())) if roster.begun else 0
+    had = max(len(roster.pools.get(model, ())), roster.peak) if roster.begun else 0
     can_spare = had >= least and least - 2 >= quorum_among(max(least - 1, 1))
     return least - 1 if can_spare else least
 
@@ -126,6 +135,11 @@ def audit_rate(roster: Roster, host: Node, time: int) -> float:
 def challenge_seed(roster: Roster, epoch_number: int, host_id: bytes) -> bytes:
     """The randomness of a pending host's challenge. The epoch must be open."""
     return digest(b"challenge", roster.epochs[epoch_number].seed, host_id)
+
+
+def admission_case(model: str) -> bytes:
+    """The case that a juror names when it passes a challenge, so that it counts for no other model."""
+    return digest(b"admission", model.encode())
 
 
 def quorum_among(size: int) -> int:

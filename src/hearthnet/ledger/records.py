@@ -115,6 +115,10 @@ class Node(Record, gc=False):
     """The models that this member says it can't judge, for want of their weights or of memory."""
     quota: int | None = None
     """A member's invitations, for its owner to see. None until they first change."""
+    moving: str = ""
+    """The model that a host will change to, once its answers under `model` can't be judged any more."""
+    untried: bool = False
+    """Whether a host has changed its model, and has yet to pass that model's challenge."""
 
 
 class Seat(Record):

@@ -1,10 +1,21 @@
-"""Why the network can't serve now, in words for a user."""
+"""Why a host can't be judged now, and so may not serve, in words for a user.
+
+`hindrance` owns that rule. Gateways, `leave` and `status` ask it, and the ledger's calls ask its first half.
+Invariants:
+- A host is served only if the voting members of its own jury make that jury's quorum. So a jury exists.
+- Its model's jurors who are present are over two fifths of usual, and of two thirds of the peak of all member
+  hosts. So colluders who were 15% of those, seated or not, are never a quorum of the jurors.
+- Neither closes anything. Findings count and newcomers get seats meanwhile, which is how a shortage ends.
+"""
 
 from collections.abc import Callable
 
-from hearthnet.ledger.jury import attendance, can_convict, in_session, jurors_needed
-from hearthnet.ledger.records import Node, Standing
-from hearthnet.ledger.roster import Roster, judging
+from hearthnet.ledger.jury import attendance, can_convict, jurors_needed, share_of
+from hearthnet.ledger.records import Node, Role, Standing
+from hearthnet.ledger.roster import Roster, judging, needed_of, offering
+
+HeardWithin = Callable[[float], bool]
+"""Whether a follower's roster is at most so many seconds old."""
 
 # The blocks that would close a model may never come, so a roster that awaits them is good for only this part
 # of a lease. A follower asks for news at a half.
@@ -29,30 +40,95 @@ def missing(roster: Roster) -> list[Node]:
     return [node for node in unfit if node.standing is not Standing.DROPPED]
 
 
-def refusal(roster: Roster, model: str, heard_within: Callable[[float], bool] = lambda _: True) -> str | None:
-    """Why queries for this model must be refused now, if they must. `heard_within` is a follower's."""
-    patience = AWAITED_LEASES * roster.parameters.lease_seconds
-    stale = model in roster.awaited.models and not heard_within(patience)
+def shortage(roster: Roster, model: str, fewer: int = 0) -> str | None:
+    """Why no host of this model can be judged, or none could with so many `fewer` of its jurors."""
     if cause := closure(roster):
         return cause
     if model not in roster.models:
         return f"The network has no model named {model}."
+    usual, present = attendance(roster, model)
     # Guard: test_an_outage_of_one_pool_closes_its_model
-    if not in_session(roster, model):
-        usual, present = attendance(roster, model)
+    if (present := present - fewer) < needed_of(usual):
         return (
             f"Only {present} of the usual {usual} member hosts are present to check the answers of {model}."
         )
-    # Guard: test_an_outage_is_refused_within_30_s_whatever_the_ledger_does_meanwhile
-    if model in (roster.awaited.models if stale else roster.awaited.refused):
-        return f"The ledger has been held up, and too few of the hosts that check {model} have answered it."
-    needed = jurors_needed(roster, model)
+    needed, on_hand = jurors_needed(roster, model), roster.on_hand.get(model, 0) - fewer
     # Guard: test_the_smallest_pool_can_lose_one_juror_but_not_two
-    if roster.on_hand.get(model, 0) < needed:
+    if on_hand < needed:
         return f"Fewer than {needed} member hosts are present to check the answers of {model}."
-    if not can_convict(roster, model):
+    # Guard: test_colluders_do_not_serve_alone_while_newcomers_wait_for_seats
+    if is_thin(roster, model, fewer):
+        peak, least = share_of(roster, model, roster.peak), _least_of_peak(roster, model)
         return (
-            f"Too few hosts can check the answers of {model}: {roster.abstaining[model]} of its "
-            f"{roster.on_hand[model]} jurors lack its weights, or the memory for them."
+            f"Only {on_hand} member hosts are present to check the answers of {model}, where there have "
+            f"lately been {peak}. It takes {least}, or the founders' vote for a smaller size."
         )
     return None
+
+
+def is_thin(roster: Roster, model: str, fewer: int = 0) -> bool:
+    """Whether so few of the peak are left that colluders may be a quorum of them."""
+    return roster.on_hand.get(model, 0) - fewer < _least_of_peak(roster, model)
+
+
+def is_stale(roster: Roster, heard_within: HeardWithin) -> bool:
+    """Whether the roster has awaited jurors' answers for too long. Asking may advance it, so ask first."""
+    awaits = bool(roster.awaited.models or roster.awaited.lost)
+    return awaits and not heard_within(AWAITED_LEASES * roster.parameters.lease_seconds)
+
+
+def hindrance(
+    roster: Roster, host: Node, stale: bool = False, leaving: frozenset[int] = frozenset()
+) -> str | None:
+    """Why this host can't be judged now, or couldn't once the members with these numbers had left."""
+    model, awaited = host.model, roster.awaited
+    if cause := shortage(roster, model, _jurors_among(roster, model, leaving)):
+        return cause
+    # Guard: test_a_host_whose_own_jury_cannot_convict_it_is_not_served
+    if not can_convict(roster, host, leaving):
+        return _no_quorum(roster, model)
+    silent = leaving.union(awaited.lost if stale else awaited.late)
+    # Guard: test_an_outage_is_refused_within_30_s_whatever_the_ledger_does_meanwhile
+    if model in (awaited.models if stale else awaited.refused) or not can_convict(roster, host, silent):
+        return f"The ledger has been held up, and too few of the hosts that check {model} have answered it."
+    return None
+
+
+def refusal(
+    roster: Roster,
+    model: str,
+    heard_within: HeardWithin = lambda _: True,
+    leaving: frozenset[int] = frozenset(),
+) -> str | None:
+    """Why queries for this model must be refused now, if they must: no host of it can be judged.
+
+    A model that has no host is refused only if a stranger who came to serve it would be.
+    """
+    stale = is_stale(roster, heard_within)
+    if cause := shortage(roster, model, _jurors_among(roster, model, leaving)):
+        return cause
+    for host in roster.nodes.values():
+        serves = host.model == model and offering(host) and host.number not in leaving
+        if serves and not (cause := hindrance(roster, host, stale, leaving)):
+            return None
+    stranger = Node(b"", 0, Role.HOST, b"", member=False, model=model)
+    return cause or hindrance(roster, stranger, stale, leaving)
+
+
+def _least_of_peak(roster: Roster, model: str) -> int:
+    """Two thirds of the peak count, as for usual. The whole would refuse queries on ordinary nights."""
+    return needed_of(share_of(roster, model, (2 * roster.peak + 1) // 3))
+
+
+def _jurors_among(roster: Roster, model: str, numbers: frozenset[int]) -> int:
+    return sum(
+        judging(roster.numbered.get(number)) for number in numbers if number in roster.pools.get(model, ())
+    )
+
+
+def _no_quorum(roster: Roster, model: str) -> str:
+    if abstaining := roster.abstaining[model]:
+        cause = f"{abstaining} of its {roster.on_hand[model]} jurors lack its weights, or the memory for them"
+    else:
+        cause = "a jury has only other operators' hosts, and too few of those are present and verified"
+    return f"Too few hosts can check the answers of {model}: {cause}."

@@ -97,10 +97,11 @@ class Called(Record, tag=12, gc=False):
 
 
 class Averaged(Record, tag=13):
-    """How many jurors and relays are usual."""
+    """How many jurors and relays are usual, and the most member hosts that have lately been there."""
 
     hosts: int
     relays: int
+    peak: int = 0
 
 
 class Voted(Record, tag=14):
@@ -129,6 +130,9 @@ class Awaited(Record, tag=17):
 
     models: tuple[str, ...] = ()
     refused: tuple[str, ...] = ()
+    lost: tuple[int, ...] = ()
+    late: tuple[int, ...] = ()
+    """The jurors who owe those answers, and those of them who are not counted on meanwhile."""
 
 
 NONE_AWAITED = Awaited()
@@ -171,6 +175,7 @@ class RosterImage(Record):
     ayes: tuple[tuple[bytes, tuple[Aye, ...]], ...] = ()
     bulletin: tuple[Widened, ...] = ()
     awaited: Awaited = NONE_AWAITED
+    peak: int = 0
 
 
 CHANGES: Codec[tuple[Change, ...]] = Codec(tuple[Change, ...])
@@ -205,6 +210,12 @@ class Roster:
         self.invited_only = image.invited_only
         self.usual, self.usual_relays = image.usual, image.usual_relays
         """How many jurors are usually present, and relays listed. Zero until the first block."""
+        self.peak = image.peak
+        """The most verified member hosts that have lately been present at once, with seats or without."""
+        self.members = sum(map(_is_member_here, image.nodes))
+        """How many are now."""
+        self.convictable: dict[tuple[int, str, frozenset[int]], bool] = {}
+        """What `jury.can_convict` has worked out since the last change."""
         self.founders = Founders(self._genesis, image.amendments)
         self.ayes = dict(image.ayes)
         """Each founder's open votes. A draft shares it, so a change makes it anew."""
@@ -241,11 +252,13 @@ class Roster:
             tuple((voter, self.ayes[voter]) for voter in sorted(self.ayes)),
             tuple(self.bulletin[tag] for tag in sorted(self.bulletin)),
             self.awaited,
+            self.peak,
         )
 
     def shrinks_to(self, hosts: int, relays: int) -> bool:
         """Whether accepting these sizes would change anything."""
-        return 0 < hosts < self.usual or 0 < relays < self.usual_relays
+        lowers_peak = hosts > 0 and max(hosts, self.parameters.min_jurors) < self.peak
+        return lowers_peak or 0 < hosts < self.usual or 0 < relays < self.usual_relays
 
     def voters_for(self, order: bytes) -> list[bytes]:
         return [voter for voter, ayes in self.ayes.items() if any(aye.order == order for aye in ayes)]
@@ -261,6 +274,7 @@ class Roster:
 
     def apply(self, changes: Iterable[Change]) -> None:
         for change in changes:
+            self.convictable = {}
             match change:
                 case Rehoused():
                     self._put(replace(self.numbered[change.number], doors=change.doors))
@@ -295,8 +309,8 @@ class Roster:
                     self.turnouts = turnouts
                 case Called(number, called):
                     self._put(replace(self.numbered[number], called=called))
-                case Averaged(hosts, relays):
-                    self.usual, self.usual_relays = hosts, relays
+                case Averaged(hosts, relays, peak):
+                    self.usual, self.usual_relays, self.peak = hosts, relays, peak
                 case Awaited():
                     self.awaited = change
                 case Restricted(invited_only):
@@ -338,6 +352,7 @@ class Roster:
 
     def _recount(self, before: Node | None, after: Node | None) -> None:
         """It makes the counts anew, because a draft shares them with the committed roster."""
+        self.members += _is_member_here(after) - _is_member_here(before)
         if (step := judging(after) - judging(before)) and (node := after or before):
             self.on_hand = {
                 name: n + step * (node.number in self.pools[name]) for name, n in self.on_hand.items()
@@ -369,6 +384,16 @@ def serving(node: Node) -> bool:
     return node.role is Role.HOST and node.standing is Standing.VERIFIED and bool(node.sealing_key)
 
 
+def offering(node: Node) -> bool:
+    """Whether it takes queries. A host that is changing its model only judges."""
+    return serving(node) and not node.moving and not node.untried
+
+
+def on_trial(node: Node) -> bool:
+    """Whether it has a challenge to pass now."""
+    return node.standing is Standing.PENDING or (node.standing is Standing.VERIFIED and node.untried)
+
+
 def seated(node: Node) -> bool:
     """Whether it is neither dropped nor contradicted."""
     return node.reputation > UNSEATED_REPUTATION
@@ -377,3 +402,7 @@ def seated(node: Node) -> bool:
 def judging(node: Node | None) -> bool:
     """Whether a member of a pool is there, and its findings count."""
     return node is not None and serving(node) and seated(node)
+
+
+def _is_member_here(node: Node | None) -> bool:
+    return node is not None and node.member and judging(node)

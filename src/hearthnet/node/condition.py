@@ -19,8 +19,8 @@ import msgspec
 
 from hearthnet.ledger.jury import jurors_needed
 from hearthnet.ledger.records import Standing, Verdict
-from hearthnet.ledger.refusals import closure, refusal
-from hearthnet.ledger.roster import Roster
+from hearthnet.ledger.refusals import closure, hindrance, is_thin, refusal
+from hearthnet.ledger.roster import Roster, offering
 from hearthnet.ledger.view import Ledger
 from hearthnet.node.config import HostConfig
 from hearthnet.node.folder import Folder
@@ -38,6 +38,7 @@ class Cause(StrEnum):
     STOPPING = auto()
     RESTING = auto()
     MODEL_UNLOADED = auto()
+    FORKED = auto()
     CANNOT_VOTE = auto()
     CUT_OFF = auto()
     HALTED = auto()
@@ -226,6 +227,10 @@ def _service(folder: Folder, roster: Roster, spare_seats: int | None) -> Iterato
         yield Problem(Cause.CLOSED, text, *_reopening(folder, roster))
     elif (lack := lack_of_relays(roster.numbered[each] for each in roster.relay_numbers)) or all(refusals):
         text = f"The network lacks {lack}." if lack else " ".join(refusals)
+        thin = not lack and any(is_thin(roster, model) for model in models)
+        remedy = _reopening(folder, roster) if thin else _look(folder, "Members can invite more.")
+        yield Problem(Cause.LACKING, text, *remedy)
+    elif (node := roster.nodes.get(folder.key.id)) and offering(node) and (text := hindrance(roster, node)):
         yield Problem(Cause.LACKING, text, *_look(folder, "Members can invite more."))
     if spare_seats is not None and spare_seats <= 0:
         state = "one loss from halting" if spare_seats == 0 else "about to halt, as too few seats can vote"

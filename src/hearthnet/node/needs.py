@@ -1,13 +1,15 @@
 """What a network has, and what it still lacks before it can serve."""
 
+import copy
 from collections.abc import Iterable
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthnet.ledger.jury import jurors_needed
 from hearthnet.ledger.records import Node, Role, Standing
-from hearthnet.ledger.refusals import refusal
-from hearthnet.ledger.roster import Roster, judging
+from hearthnet.ledger.refusals import hindrance, refusal
+from hearthnet.ledger.roster import Roster, judging, offering
 from hearthnet.overlay.client.entries import KEPT
 
 # The operators of relays that a query needs: two paths of two, since two shares open it.
@@ -51,22 +53,22 @@ def harm_of_leaving(roster: Roster, spare_seats: int | None, node: Node) -> str 
         return "the ledger would halt, since its committee has no seat to spare"
     if roster.present == roster.needed and judging(node) and node.number in roster.pooled:
         return "the network would close, since too many members are missing already"
-    now, then = census(roster).lacks, census(roster, without=node.id).lacks
+    now, then = census(roster).lacks, census(roster, leaving=frozenset({node.number})).lacks
     return f"the network would lack {' and '.join(then)}" if len(then) > len(now) else None
 
 
-def census(roster: Roster, without: bytes = b"") -> Census:
+def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
     """Nodes count by operator, because none may hold two places in a query."""
-    verified = [
-        node for node in roster.nodes.values() if node.standing is Standing.VERIFIED and node.id != without
+    roster = roster if roster.begun else _as_started(roster)
+    present = [
+        node
+        for node in roster.nodes.values()
+        if node.standing is Standing.VERIFIED and node.sealing_key and node.number not in leaving
     ]
-    # In a genesis no node has a sealing key yet, and all count.
-    present = [node for node in verified if node.sealing_key] or verified
     relays = [node for node in present if node.role is Role.RELAY]
-    hosts = [node for node in present if node.role is Role.HOST]
-    serving = {name: sum(host.model == name for host in hosts) for name in roster.models}
+    serving = {name: sum(offering(node) and node.model == name for node in present) for name in roster.models}
     relaying = {relay.operator for relay in relays}
-    members = {host.operator for host in hosts if host.member}
+    members = {node.operator for node in present if judging(node) and node.number in roster.pooled}
     lacks, advice = [], []
     if lack := lack_of_relays(relays):
         lacks.append(lack)
@@ -75,15 +77,19 @@ def census(roster: Roster, without: bytes = b"") -> Census:
     needed = max(
         (jurors_needed(roster, name) for name in roster.models), default=roster.parameters.min_jurors
     )
-    if len(members) < needed:
+    refused = {name: cause for name in roster.models if (cause := refusal(roster, name, leaving=leaving))}
+    if len(members) < needed and len(refused) == len(roster.models):
         lacks.append(f"member hosts as jurors: it has {len(members)} of {needed} different operators")
-    elif short := [name for name in roster.models if roster.begun and refusal(roster, name)]:
-        lacks += [f"jurors who can judge {name}" for name in short if not roster.closed]
+    elif refused and not roster.closed:
+        lacks += [f"jurors who can judge {name}" for name in refused]
+        advice += refused.values()
     elif len(members) - min(len(relaying & members), KEPT) < needed:
         advice.append(
             "Tool calls and audits can be refused, since whoever runs a user's entry relay can't judge that "
             "user's answers. Invite hosts of people who run no relay."
         )
+    if unused := sum(offering(n) and n.model not in refused and _is_unused(roster, n) for n in present):
+        advice.append(f"{unused} verified hosts get no queries, since too few of their own jurors can vote.")
     if not serving:
         lacks.append("a model")
     lacks += [f"a host of {name}" for name, count in serving.items() if not count]
@@ -96,3 +102,14 @@ def census(roster: Roster, without: bytes = b"") -> Census:
             f"Under {roster.needed} the network is closed."
         )
     return Census(len(relays), serving, lacks, advice)
+
+
+def _is_unused(roster: Roster, host: Node) -> bool:
+    return host.model in roster.models and hindrance(roster, host) is not None
+
+
+def _as_started(roster: Roster) -> Roster:
+    """In a genesis no node has a sealing key yet, and all count."""
+    started, image = copy.copy(roster), roster.image()
+    started.restore(replace(image, nodes=tuple(replace(node, sealing_key=b"any") for node in image.nodes)))
+    return started

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from hearthnet.ledger.bulletin import tag_of
 from hearthnet.ledger.records import Node
-from hearthnet.ledger.roster import Change, Departed, Judged, Listed, Rehoused, Rekeyed, serving
+from hearthnet.ledger.roster import Change, Departed, Judged, Listed, Rehoused, Rekeyed, offering
 from hearthnet.ledger.view import Ledger
 
 # A host's share of keys varies by about 1/sqrt(WINDOW), and each ranking costs WINDOW scores.
@@ -127,7 +127,7 @@ class Hosts:
         return self._pools.get(model) or Pool()
 
     def _build(self) -> None:
-        self._listed = {node.number: node for node in self._ledger.roster.nodes.values() if serving(node)}
+        self._listed = {node.number: node for node in self._ledger.roster.nodes.values() if offering(node)}
         by_model: dict[str, list[Node]] = {}
         for host in self._listed.values():
             by_model.setdefault(host.model, []).append(host)
@@ -154,6 +154,6 @@ class Hosts:
         if old := listed.pop(number, None):
             self._pools[old.model].remove(old)
         host = self._ledger.roster.numbered.get(number)
-        if host and serving(host):
+        if host and offering(host):
             listed[number] = host
             self._pools.setdefault(host.model, Pool()).add(host)

@@ -13,7 +13,8 @@ from hearthnet.lab.cheats.engine import CheatingEngine
 from hearthnet.lab.cheats.juror import BiasedJuror
 from hearthnet.lab.cheats.kinds import BOASTED_SPEED, GREEDY, Flaw, looks_made_up
 from hearthnet.lab.witness import EngineFor, WitnessedHost
-from hearthnet.ledger.records import Genesis, Model, Standing
+from hearthnet.ledger.records import Genesis, Model
+from hearthnet.ledger.roster import on_trial
 from hearthnet.ledger.state.transactions import Application
 from hearthnet.models.engine import Engine
 from hearthnet.models.profiles import MID
@@ -70,8 +71,8 @@ class CheatingHost(WitnessedHost):
         if adversary.boasts:
             self.demand = Demand(runtime, lambda key: None)
 
-    def make_juror(self, engine_for: EngineFor) -> Juror:
-        parts = (self.runtime, self.ledger, self.client, self.key, engine_for)
+    def make_juror(self, store: Store, engine_for: EngineFor) -> Juror:
+        parts = (self.runtime, self.ledger, self.client, self.key, store, engine_for)
         return BiasedJuror(self._adversary.bias, self._colluders, *parts)
 
     def counters(self) -> dict[str, float]:
@@ -80,7 +81,7 @@ class CheatingHost(WitnessedHost):
     def _choose(self, request: Request) -> Flaw:
         roster = self.ledger.roster
         node = roster.nodes.get(self.key.id)
-        if node is None or node.standing is Standing.PENDING:
+        if node is None or on_trial(node):
             return Flaw.NONE
         probe, answers = looks_made_up(request), self._answers
         self._answers += 1

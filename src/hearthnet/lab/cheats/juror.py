@@ -13,6 +13,7 @@ from hearthnet.ledger.state.transactions import Opinion
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import Engine, Grade
 from hearthnet.net.runtime import Runtime
+from hearthnet.net.store import Store
 from hearthnet.overlay.client.core import Client
 
 
@@ -25,9 +26,10 @@ class BiasedJuror(WitnessedJuror):
         ledger: Ledger,
         client: Client,
         key: SigningKey,
+        store: Store,
         engine_for: Callable[[Model], Engine | None],
     ) -> None:
-        super().__init__(runtime, ledger, client, key, engine_for)
+        super().__init__(runtime, ledger, client, key, store, engine_for)
         self.bias = bias
         self._colluders = colluders
 

@@ -16,7 +16,7 @@ from hearthnet.crypto.signing import SigningKey
 from hearthnet.lab.absence import COLLUDING, EPOCH_SECONDS, Signed, Town
 from hearthnet.lab.ledgersim.cluster import key_of
 from hearthnet.lab.ledgersim.referee import Violation
-from hearthnet.ledger.jury import jury
+from hearthnet.ledger.jury import admission_case, jury
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.roster import seated, serving
 from hearthnet.ledger.state.book import Book
@@ -272,7 +272,8 @@ class Life(Town):
                 jurors, opinion = honest, Opinion.ADMIT
             else:
                 continue
-            finding = Finding(epoch, host.id, bytes(32), opinion)
+            case = admission_case(host.model) if opinion is Opinion.ADMIT else bytes(32)
+            finding = Finding(epoch, host.id, case, opinion)
             yield from ((self._keys[juror.id], finding) for juror in jurors if juror.id in self.up)
 
     def _check_count(self) -> None:

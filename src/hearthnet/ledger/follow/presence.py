@@ -68,10 +68,6 @@ class Presence:
                 self._insist(Leave(self._ledger.time))
         elif node and node.standing is Standing.DROPPED:
             return
-        elif node and node.model != self._application.model and node.model in self._ledger.roster.models:
-            # Its answers under the old model must be judged first. It joins once it is no longer listed.
-            if node.sealing_key:
-                self._insist(Leave(self._ledger.time))
         elif node and node.sealing_key == self._keys.public:
             self._on_shown(node)
         else:

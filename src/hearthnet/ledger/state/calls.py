@@ -4,8 +4,10 @@ One honest door is enough to find a dead host. Lying ones can't silence a live o
 whom it withdraws, and voters who hold the answer refuse it. Invariants:
 - A call counts only if it was made after the host's last presence, and an answer only if it was made after
   the call. So neither can be kept in stock.
-- A door opens a call of a host once an epoch, and once more each time that the host joins again. It counts
-  once in a call that is still open.
+- A door that has opened a call of a host opens no other until the next epoch, until the host joins again, or
+  until half of the host's doors have opened one since. So a minority of its doors can't keep a host
+  answering, and however often it has dropped out, a majority can still call it.
+- A door counts once in a call that is still open.
 - A dead host may have only dead and lying doors. So for each member that stays silent, the ledger calls a
   few others in turn, and after an outage it has called them all.
 - The time to answer runs with the blocks, so a halted ledger withdraws no one.
@@ -38,10 +40,11 @@ def call(draft: Draft, signer: bytes, body: Call) -> None:
         callers = account.callers if account.called_in == draft.epoch else ()
         doors = pending.doors if pending else ()
         needless = body.time <= account.stamp or len(doors) >= 2 or door.number in doors
-        if door.number in host.doors and door.number not in callers and not needless:
-            # An answer that is older than this door's call may end the open one, so joining that is free.
+        # An answer that is older than this door's call may end the open one, so joining that is free.
+        if door.number in host.doors and (pending or door.number not in callers) and not needless:
             if not pending:
-                draft.amend(host.id, called_in=draft.epoch, callers=(*callers, door.number))
+                spent = (door.number, *callers)[: len(host.doors) // 2]
+                draft.amend(host.id, called_in=draft.epoch, callers=spent)
             open_call(draft, host, doors=(door.number,))
 
 

@@ -13,7 +13,7 @@ Invariants:
 
 from msgspec.structs import replace
 
-from hearthnet.ledger.jury import Jury, in_session
+from hearthnet.ledger.jury import Jury, admission_case, in_session
 from hearthnet.ledger.records import (
     FULL_REPUTATION,
     UNANSWERED_PROBES,
@@ -22,7 +22,7 @@ from hearthnet.ledger.records import (
     Role,
     Standing,
 )
-from hearthnet.ledger.roster import Watched, seated, serving
+from hearthnet.ledger.roster import Watched, on_trial, seated, serving
 from hearthnet.ledger.state import doors, pools
 from hearthnet.ledger.state.draft import Draft, Hosts
 from hearthnet.ledger.state.transactions import Dispute, Finding, Opinion, Transaction
@@ -134,8 +134,17 @@ def close_epoch(draft: Draft, hosts: Hosts, oldest: int) -> None:
 
 def verify(draft: Draft, host: Node, reason: str) -> None:
     draft.amend(host.id, proven=True)
-    draft.relist(host.id, verified_at=draft.time)
+    draft.relist(host.id, verified_at=draft.time, untried=False)
     draft.judge(host.id, Standing.VERIFIED, FULL_REPUTATION if seated(host) else host.reputation, reason)
+
+
+def forget_admission(draft: Draft, host: Node) -> None:
+    """Void the passes of a host's challenges, since it has changed its model."""
+    for key in ((epoch, host.number) for epoch in sorted(draft.roster.epochs)):
+        if key in draft.tallies:
+            tally = _TALLY.decode(draft.tallies[key])
+            marks = {opinion: jurors for opinion, jurors in tally.marks.items() if opinion != Opinion.ADMIT}
+            draft.tallies[key] = encode(replace(tally, marks=marks))
 
 
 def drop(draft: Draft, host: Node, reason: str) -> None:
@@ -164,9 +173,9 @@ def _bears_on_host(draft: Draft, host: Node, finding: Finding) -> bool:
         case Opinion.PASS:
             return False
         case Opinion.ADMIT:
-            return host.standing is Standing.PENDING and current
+            return on_trial(host) and current and finding.case == admission_case(host.model)
         case Opinion.SILENT:
-            return host.standing is Standing.VERIFIED and current
+            return host.standing is Standing.VERIFIED and current and not (host.moving or host.untried)
         case _:
             return host.standing is not Standing.DROPPED
 

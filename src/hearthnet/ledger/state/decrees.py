@@ -105,6 +105,7 @@ def enact(draft: Draft, order: Order) -> None:
             pools.set_pool(draft, model.name, pools.divide(draft, pools.candidates(draft))[model.name])
         case RetireModel(name):
             draft.emit(ModelRetired(name))
+            membership.finish_moves(draft, draft.hosts(), min(draft.roster.epochs))
         case GrantQuota(member, quota):
             draft.amend(member, quota=draft.accounts[member].quota + quota)
         case Shrink(relays, hosts):

@@ -68,7 +68,7 @@ class Account(Record, gc=False):
     may_watch_at: int = 0
     called_in: int = 0
     callers: tuple[int, ...] = ()
-    """The doors that called it in that epoch, since it last joined."""
+    """The last doors that opened a call of it in that epoch, since it last joined."""
     abstained: int = 0
     """The time in its last accepted `Abstain`."""
     widened: int = 0
@@ -76,6 +76,8 @@ class Account(Record, gc=False):
     """The time in its last accepted `Widen`, and when the slots that it has added are paid for."""
     attendance: int = ONE
     """The share of recent epochs for which it was there, as of `seen`. Earlier releases' start in full."""
+    moved: int = 0
+    """While it waits to change its model, the last epoch in which it took queries."""
 
 
 Hosts = list[tuple[Node, Account]]
@@ -123,6 +125,8 @@ class Registers(Record):
     sample: tuple[int, ...] = ()
     sample_weight: int = 0
     """The jurors called after a halt who have yet to answer, and for how many millionths each stands."""
+    peak_members: int = 0
+    """The fading peak of the verified member hosts that are present, seated or not."""
 
 
 class Tables(Record):

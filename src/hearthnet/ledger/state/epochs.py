@@ -4,7 +4,8 @@ Invariants:
 - The candidates for epoch e + 1 are frozen when e begins. Its seed comes from the signatures that e's
   leaders reveal afterwards, so no one can join, or choose a key, to suit it.
 - A reveal is the one valid signature of its key on the epoch number. All a leader can do is withhold it.
-- Where every candidate gets a seat anyway there is no lot to protect, so newcomers need not wait.
+- Where every candidate gets a seat anyway there is no lot to protect, so newcomers need not wait. Nor do they
+  where they outnumber the candidates, who would be too few to serve.
 - The committee is never empty.
 """
 
@@ -53,6 +54,7 @@ def turn(draft: Draft) -> None:
     draw_lots(draft, hosts, seed)
     membership.sweep(draft, hosts, oldest)
     begin(draft, number, seed, oldest)
+    membership.finish_moves(draft, hosts, oldest)
 
 
 def draw_lots(draft: Draft, hosts: Hosts, seed: bytes) -> None:
@@ -69,7 +71,8 @@ def begin(draft: Draft, number: int, seed: bytes, oldest: int) -> None:
     """Draw an epoch's seats, and freeze the candidates for the one after it."""
     frozen, members = draft.registers, pools.candidates(draft)
     by_lot = min(len(members), len(frozen.frozen_members)) > draft.parameters.jury_size + 1
-    jurors = pools.divide(draft, frozen.frozen_members if by_lot and not draft.roster.closed else members)
+    stands = by_lot and not draft.roster.closed and not pools.is_outgrown(draft, frozen.frozen_members)
+    jurors = pools.divide(draft, frozen.frozen_members if stands else members)
     relays = tuple(sorted(frozen.relays))
     committee = _committee(draft, seed, frozen.frozen_relays if number else relays, relays)
     epoch = Epoch(number, draft.time, seed, committee or draft.roster.epoch.committee, jurors)

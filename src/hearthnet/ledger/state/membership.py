@@ -5,6 +5,8 @@ Invariants:
 - The listed relays, from which the committee is drawn, never fall below two thirds of their usual number.
 - A host that goes is unreachable at once, but stays listed while any open epoch can judge it. So leaving
   escapes no verdict.
+- A host that changes its model keeps its standing and its seat. It takes no queries until its old answers
+  can't be judged any more, and it has passed the new model's challenge.
 - An identity keeps its role, operator, standing and reputation through any absence.
 - Members are never forgotten, and there are at most as many as founders plus the quota ever issued.
 - Uninvited newcomers are rationed, and are removed if they don't pass their challenge in time.
@@ -20,7 +22,7 @@ from nacl.exceptions import CryptoError
 from hearthnet.crypto import bls, signing
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.ledger.records import Founder, Node, Role, Standing
-from hearthnet.ledger.roster import Called, Departed, Listed, Rekeyed, judging
+from hearthnet.ledger.roster import Called, Departed, Listed, Rekeyed, judging, on_trial
 from hearthnet.ledger.state import court, doors, pools, usual
 from hearthnet.ledger.state.draft import Account, Draft, Hosts
 from hearthnet.ledger.state.transactions import (
@@ -49,7 +51,7 @@ _ADDRESS = re.compile(r"([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):([1-9][0
 def join(draft: Draft, signer: bytes, body: Join) -> None:
     application = body.application
     known = draft.record(signer)
-    if not _is_news(draft, signer, body) or (known and not _may_restate(draft, known, application)):
+    if not _is_news(draft, signer, body) or (known and not _may_restate(known, application)):
         return
     invitation = _carried_invitation(draft, signer, application.invitation)
     member = invitation is not None or (known is not None and known.member)
@@ -58,7 +60,7 @@ def join(draft: Draft, signer: bytes, body: Join) -> None:
         return
     if not known and application.role is Role.RELAY and application.operator in draft.barred:
         return
-    if application.role is Role.HOST and application.model not in draft.roster.models:
+    if application.role is Role.HOST and not _has_use(draft, known, application.model):
         return
     rationed = not (member or listed or (known and draft.accounts[signer].proven))
     if rationed and draft.registers.uninvited_joins >= ration(draft):
@@ -94,7 +96,7 @@ def renew(draft: Draft, signer: bytes, body: Renew) -> None:
         return
     if draft.roster.invited_only and not node.member:
         return
-    if node.role is Role.RELAY or node.model in draft.roster.models:
+    if node.role is Role.RELAY or _has_use(draft, node, node.moving or node.model):
         _present(draft, signer, body)
 
 
@@ -215,13 +217,20 @@ def unlist_relays(draft: Draft, relays: Collection[Node]) -> None:
         _unlist(draft, relay)
 
 
+def finish_moves(draft: Draft, hosts: Hosts, oldest: int) -> None:
+    """Give their new models to the hosts whose old answers no epoch from `oldest` on can judge."""
+    for listed, _ in hosts:
+        if (host := draft.roster.nodes.get(listed.id)) and host.moving and not _is_bound(draft, host, oldest):
+            draft.emit(Listed(_with_model(draft, host, host.moving)))
+
+
 def sweep(draft: Draft, hosts: Hosts, oldest: int) -> None:
     """At an epoch's end, unlist the hosts that no epoch from `oldest` on can name, and prune accounts.
 
     A closed network keeps its members listed, so that everyone can see whom it waits for.
     """
     for node, account in hosts:
-        gone = account.withdrawn is not None and account.withdrawn + 1 < oldest
+        gone = account.withdrawn is not None and _is_past(account.withdrawn, oldest)
         unproven = not account.proven and not node.member and account.joined < oldest
         if (gone or unproven) and not (node.member and draft.roster.closed):
             _unlist(draft, draft.roster.nodes[node.id])
@@ -278,25 +287,43 @@ def ration(draft: Draft) -> int:
     return -(-cap * (draft.epoch_ms + 3 * elapsed) // (4 * draft.epoch_ms))
 
 
-def _may_restate(draft: Draft, known: Node, application: Application) -> bool:
-    same = (known.role, known.operator, known.voting_key) == (
-        application.role,
-        application.operator,
-        application.voting_key,
-    )
-    # A listed host's model decides the jury of the answers that it has already given.
-    bound = known.id in draft.roster.nodes and known.model in draft.roster.models
-    return (
-        same and known.standing is not Standing.DROPPED and not (bound and known.model != application.model)
-    )
+def _may_restate(known: Node, application: Application) -> bool:
+    stated = application.role, application.operator, application.voting_key
+    return (known.role, known.operator, known.voting_key) == stated and known.standing is not Standing.DROPPED
+
+
+def _has_use(draft: Draft, known: Node | None, model: str) -> bool:
+    """Whether a host of this model may be present. A member whose model is retired is still a juror."""
+    judges = known is not None and known.member and model in (known.model, known.moving or known.model)
+    return judges or model in draft.roster.models
 
 
 def _restated(draft: Draft, known: Node, application: Application) -> Node:
-    node = replace(known, address=application.address, speed=application.speed, model=application.model)
-    if node.model == known.model:
+    node = replace(known, address=application.address, speed=application.speed, moving="")
+    if application.model == known.model:
         return node
-    draft.amend(node.id, since=draft.epoch)
-    return node if node.standing is Standing.SUSPENDED else replace(node, standing=Standing.PENDING)
+    if not known.moving:
+        withdrawn = draft.accounts[known.id].withdrawn
+        draft.amend(known.id, moved=draft.epoch if withdrawn is None else withdrawn)
+    if known.id in draft.roster.nodes and _is_bound(draft, known, min(draft.roster.epochs)):
+        return replace(node, moving=application.model)
+    return _with_model(draft, node, application.model)
+
+
+def _is_bound(draft: Draft, mover: Node, oldest: int) -> bool:
+    """A listed host's model decides the jury of the answers that it has already given."""
+    return mover.model in draft.roster.models and not _is_past(draft.accounts[mover.id].moved, oldest)
+
+
+def _is_past(last_epoch: int, oldest: int) -> bool:
+    """Whether no open epoch can judge a host's answers. Those under way may end an epoch later."""
+    return last_epoch + 1 < oldest
+
+
+def _with_model(draft: Draft, host: Node, model: str) -> Node:
+    draft.amend(host.id, since=draft.epoch)
+    court.forget_admission(draft, host)
+    return replace(host, model=model, moving="", untried=True)
 
 
 def _present(draft: Draft, signer: bytes, body: Join | Renew) -> None:
@@ -321,8 +348,11 @@ def _staff(draft: Draft, host_id: bytes) -> None:
     host, account = draft.roster.nodes[host_id], draft.accounts[host_id]
     if not host.member:
         return
-    unjudgeable = account.proven if draft.roster.closed else pools.is_short(draft, host.model)
-    if host.standing is Standing.PENDING and unjudgeable and not account.suspensions:
+    if draft.roster.closed:
+        unjudgeable = account.proven and host.standing is Standing.PENDING
+    else:
+        unjudgeable = host.model in draft.roster.models and pools.is_short(draft, host.model)
+    if on_trial(host) and unjudgeable and not account.suspensions:
         court.verify(
             draft, host, "Verified as a member, because its model had too few jurors to set a challenge."
         )

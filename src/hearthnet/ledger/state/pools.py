@@ -1,6 +1,6 @@
 """Which members judge which model."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Sized
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.records import Node, Role, Standing
@@ -74,12 +74,28 @@ def is_short(draft: Draft, name: str) -> bool:
 
 
 def enlist(draft: Draft, node: Node) -> None:
-    """Seat a member at once for the models that are short. A new network would otherwise wait an epoch."""
+    """Seat a member at once for the models that are short, and a newcomer for those that have room.
+
+    Until it sits a newcomer raises the peak, and adds nothing to the jurors who are measured against that.
+    """
     roster = draft.roster
     if node.member and serving(node) and not roster.closed:
+        new = not draft.accounts[node.id].lot
         for name in sorted(roster.models):
-            if is_short(draft, name) and node.number not in roster.pools[name]:
+            due = is_short(draft, name) or (new and _has_room(draft, name))
+            if due and node.number not in roster.pools[name]:
                 set_pool(draft, name, (*roster.epoch.jurors[name], node.number))
+
+
+def is_outgrown(draft: Draft, seated: Sized) -> bool:
+    """Whether most of the members who are here would have no seat."""
+    return 2 * len(seated) < draft.roster.members
+
+
+def _has_room(draft: Draft, name: str) -> bool:
+    """A pool that sits whole on every jury has no lot to protect."""
+    roster = draft.roster
+    return len(roster.pools[name]) <= draft.parameters.jury_size or is_outgrown(draft, roster.pooled)
 
 
 def abstain(draft: Draft, signer: bytes, body: Abstain) -> None:

@@ -13,8 +13,8 @@ from collections.abc import Set
 from itertools import islice
 
 from hearthnet.crypto.hashing import digest, shuffled
-from hearthnet.ledger.jury import attendance
-from hearthnet.ledger.roster import Awaited, judging, needed_of
+from hearthnet.ledger.refusals import shortage
+from hearthnet.ledger.roster import Awaited, judging
 from hearthnet.ledger.state import calls
 from hearthnet.ledger.state.draft import ONE, Draft
 
@@ -34,7 +34,7 @@ def call_sample(draft: Draft) -> None:
 
 
 def assess(draft: Draft) -> None:
-    """Publish the models that have too few jurors without those who have yet to answer."""
+    """Publish the jurors who have yet to answer, and the models that have too few without them."""
     roster = draft.roster
     called = {n: call for n, call in draft.calls.flattened().items() if judging(roster.numbered[n])}
     draft.register(sample=tuple(number for number in draft.registers.sample if number in called))
@@ -42,17 +42,23 @@ def assess(draft: Draft) -> None:
     lost = {n for n, call in called.items() if calls.is_credible(call, roster, missing=len(lost))}
     longest = calls.SHORT_MS + 1000 * draft.parameters.block_seconds
     late = {number for number in lost if draft.time - called[number].time >= longest}
-    awaited = Awaited(_short_of(draft, lost), _short_of(draft, late))
+    awaited = Awaited(
+        _short_of(draft, lost), _short_of(draft, late), _jurors(draft, lost), _jurors(draft, late)
+    )
     if awaited != roster.awaited:
         draft.emit(awaited)
 
 
+def _jurors(draft: Draft, silent: Set[int]) -> tuple[int, ...]:
+    """Those whom no single host's jury may count on: these, and the sample."""
+    return tuple(sorted(draft.roster.pooled.intersection(silent).union(draft.registers.sample)))
+
+
 def _short_of(draft: Draft, silent: Set[int]) -> tuple[str, ...]:
-    """The models that these jurors' absence would close, or that of all for whom the sample stands."""
+    """The models that these jurors' absence would leave short, or that of all for whom the sample stands."""
     roster, registers, short = draft.roster, draft.registers, []
     for model, pool in sorted(roster.pools.items()):
         sampled = len(pool.intersection(registers.sample)) * registers.sample_weight // ONE
-        usual, present = attendance(roster, model)
-        if present - max(len(pool & silent), sampled) < needed_of(usual) <= present:
+        if shortage(roster, model, max(len(pool & silent), sampled)) and not shortage(roster, model):
             short.append(model)
     return tuple(short)

@@ -4,9 +4,12 @@ Colluders are always online, so whoever is left after an outage may be all collu
 - Usual is the largest of a day's moving average, a week's, and two thirds of the peak. Averages lag growth,
   but with the peak, colluders who were 15% of it are never a quorum of an open network.
 - The jurors' averages move only with an epoch that ends open, or by a decree. So no wait reopens a network.
+- The peak of all verified members closes nothing, but queries are refused well under it. It stands still
+  meanwhile, so no wait has them served either.
 - Nobody is deducted for being dropped, or colluders could shrink the network by sacrificing their guests.
 """
 
+from hearthnet.ledger.refusals import is_thin
 from hearthnet.ledger.roster import Averaged
 from hearthnet.ledger.state.draft import ONE, Account, Averages, Draft
 
@@ -27,23 +30,33 @@ def follow(draft: Draft, here: int) -> None:
     roster, registers = draft.roster, draft.registers
     # Guard: test_a_closed_network_never_forgets_its_size
     hosts = registers.usual_hosts if roster.closed else _toward(draft, registers.usual_hosts, here)
+    # Guard: test_waiting_does_not_hand_the_queries_to_those_who_are_left
+    if not (roster.closed or all(is_thin(roster, model) for model in roster.models)):
+        peak = registers.peak_members
+        _lower_peak(draft, peak + (here * ONE - peak) // draft.epochs_in(SPANS[-1]))
     publish(draft, hosts, _toward(draft, registers.usual_relays, len(registers.relays)))
 
 
 def raise_peaks(draft: Draft) -> None:
-    now = draft.registers
-    publish(draft, _raised(now.usual_hosts, draft.roster.present), _raised(now.usual_relays, len(now.relays)))
+    now, roster = draft.registers, draft.roster
+    # A ledger of an earlier release has only the peak of those seated. A closed one can seat no newcomer.
+    members = roster.present if roster.closed else roster.members
+    draft.register(peak_members=max(now.peak_members or now.usual_hosts[-1], members * ONE))
+    publish(draft, _raised(now.usual_hosts, roster.present), _raised(now.usual_relays, len(now.relays)))
 
 
 def shrink(draft: Draft, hosts: int = 0, relays: int = 0) -> None:
     """Lower the averages and peaks to these sizes. Zero leaves one as it is."""
     registers = draft.registers
+    if hosts:
+        _lower_peak(draft, hosts * ONE)
     publish(draft, _capped(registers.usual_hosts, hosts), _capped(registers.usual_relays, relays))
 
 
 def publish(draft: Draft, hosts: Averages, relays: Averages) -> None:
     draft.register(usual_hosts=hosts, usual_relays=relays)
-    if (sizes := (_usual(hosts), _usual(relays))) != (draft.roster.usual, draft.roster.usual_relays):
+    roster, peak = draft.roster, (draft.registers.peak_members + ONE // 2) // ONE
+    if (sizes := (_usual(hosts), _usual(relays), peak)) != (roster.usual, roster.usual_relays, roster.peak):
         draft.emit(Averaged(*sizes))
 
 
@@ -51,6 +64,12 @@ def attendance(draft: Draft, account: Account, stayed: bool = False) -> int:
     """A member's weight now. `stayed` adds an epoch."""
     term = draft.epochs_in(HALF_LIFE_SECONDS)
     return (account.attendance >> (draft.epoch // term - account.seen // term)) + stayed * ONE // (2 * term)
+
+
+def _lower_peak(draft: Draft, size: int) -> None:
+    """It stops at `min_jurors`, by which a network remembers that it has had so many."""
+    floor = draft.parameters.min_jurors * ONE
+    draft.register(peak_members=min(draft.registers.peak_members, max(size, floor)))
 
 
 def _usual(averages: Averages) -> int:

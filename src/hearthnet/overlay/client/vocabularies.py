@@ -4,7 +4,7 @@ from functools import partial
 
 from hearthnet.crypto.hashing import shuffled
 from hearthnet.ledger.records import Model, Node
-from hearthnet.ledger.roster import serving
+from hearthnet.ledger.roster import offering
 from hearthnet.models import vocabulary
 from hearthnet.net.wire import encode
 from hearthnet.overlay.client.exposure import Aside, Exposure
@@ -31,7 +31,7 @@ class Vocabularies:
         resting = board.runtime.now() < self._next_try.get(model.digest, 0.0)
         if resting or model.digest in self._pieces or not vocabulary.is_published(model):
             return
-        hosts = [host for host in board.ledger.roster.hosts() if serving(host) and host.model == model.name]
+        hosts = [host for host in board.ledger.roster.hosts() if offering(host) and host.model == model.name]
         aside = Aside(prompt)
         usable = filter(aside.may_read, shuffled(board.runtime.random(16), hosts))
         if host := next(usable, None):

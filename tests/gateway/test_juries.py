@@ -1,0 +1,55 @@
+"""Whole nodes in a simulated world: a gateway serves exactly the hosts that could be convicted."""
+
+import pytest
+
+from hearthnet.gateway.outcome import Completion, Options
+from hearthnet.lab.network import Network
+from tests.audit.support import question
+
+
+class Fleet(Network):
+    """One person runs the first four hosts."""
+
+    def _add_host(self, index, build, operator):
+        first = next(iter(self._operators.values()), None)
+        return super()._add_host(index, build, first if index < 4 else operator)
+
+
+def endings(network, count, options=None):
+    readings = [network.ask(question(number), options) for number in range(count)]
+    network.finish(*readings)
+    return [reading.endings[0] for reading in readings]
+
+
+def test_a_gateway_sends_nothing_to_hosts_that_have_no_jury():
+    network = Fleet(1, relays=6, hosts=9).start()
+    hosts = list(network.hosts.values())
+    for host in hosts[6:]:
+        host.leave()
+    network.world.run(25)
+    assert all(isinstance(ending, Completion) for ending in endings(network, 12))
+    assert not any(host.queries for host in hosts[:4])
+    for host in hosts[4:6]:
+        host.leave()
+    network.world.run(25)
+    assert {ending.code for ending in endings(network, 4)} == {"no_jury"}
+
+
+def test_no_answer_is_completed_once_its_model_has_too_few_jurors():
+    network = Network(1, relays=6, hosts=6).start()
+    reading = network.ask(question(1, max_tokens=1600))
+    assert network.world.run_until(lambda: reading.pieces, 10)
+    for host in [host for host in network.hosts.values() if not host.streams][:3]:
+        host.leave()
+    network.finish(reading)
+    assert not network.gateway.ledger.roster.closed and not isinstance(reading.endings[0], Completion)
+    assert "Fewer than 4 member hosts" in reading.endings[0].message
+
+
+@pytest.mark.parametrize("role", ["relays", "hosts"])
+@pytest.mark.parametrize("index", [0, 3, 5])
+def test_the_founder_guides_twelve_serve_held_answers_with_any_one_node_lost(role, index):
+    network = Network(index, relays=6, hosts=6).start()
+    network.machines[list(getattr(network, role))[index]].crash()
+    network.world.run(30)
+    assert all(isinstance(each, Completion) for each in endings(network, 6, Options(audit_always=True)))

@@ -3,7 +3,7 @@
 import pytest
 
 from hearthnet.gateway import refusals
-from hearthnet.gateway.queue import FIRST_WINDOW, OVERLOAD_WAIT_SECONDS, Queue
+from hearthnet.gateway.queue import FIRST_WINDOW, OVERLOAD_QUERIES, OVERLOAD_WAIT_SECONDS, Queue
 from hearthnet.lab.world import World
 
 ROUND_TRIP = 0.1
@@ -92,6 +92,24 @@ def test_a_batch_job_waits_its_turn_and_loses_nothing():
     assert len(jobs) == 2000 and all(job.waited for job in jobs)
     assert max(job.waited for job in jobs) > 2 * OVERLOAD_WAIT_SECONDS
     assert hosts.searches < 2 * len(jobs)
+
+
+def test_a_batch_job_is_refused_only_briefly_after_a_bump():
+    hosts, jobs = Hosts(), []
+
+    def more():
+        jobs.append(Job(hosts, ended=more))
+
+    for _ in range(120):
+        more()
+    hosts.world.run(15)
+    for _ in range(OVERLOAD_QUERIES + 1):
+        Job(hosts)
+    hosts.world.run(20)
+    assert any(job.failure for job in jobs)
+    jobs.clear()
+    hosts.world.run(60)
+    assert len(jobs) > 500 and not any(job.failure for job in jobs)
 
 
 @pytest.mark.parametrize("times", [1.2, 2, 5])

@@ -5,8 +5,8 @@
   may have some for a short one, so those go on.
 - The next to go is the oldest query of the client that has the fewest under way.
 - A queue that is long but steady is a batch job, whose queries wait for up to half of their time. One that
-  is slow and still growing is an overload. Until it has emptied, queries are refused after a short
-  wait, so that little is left to work off when the overload ends.
+  is slow and still growing is an overload. Until it has emptied, or is steady again, queries are refused
+  after a short wait, so that little is left to work off when the overload ends.
 """
 
 from collections import deque
@@ -29,6 +29,9 @@ HELD_UP_SECONDS = 0.05
 OVERLOAD_WAIT_SECONDS = 5.0
 # A slow queue that has grown by fewer queries than this has met a passing hold-up, and is soon worked off.
 OVERLOAD_QUERIES = 8
+# Refusals keep an overload's queue steady too, and only stopping them tells. If it then grows again, the next
+# try comes twice as late, up to this.
+LONGEST_STEADY_SECONDS = 20.0
 # The official clients ignore a longer Retry-After.
 LONGEST_RETRY_SECONDS = 60.0
 
@@ -63,10 +66,30 @@ class _Flow:
     open: int = 0
     """Its queries, waiting or not."""
     usual: int = 0
-    """How many were open when it was last quick."""
+    """How many were open when it was last quick, or while it is overloaded, at `steady_since`."""
+    steady_since: float = 0.0
+    steady_for: float = OVERLOAD_WAIT_SECONDS
+    """How long it must stay near that to be overloaded no more."""
     overloaded: bool = False
     cause: Failure | None = None
     """What it last had to wait for."""
+
+    def note_arrival(self, now: float) -> None:
+        self.open += 1
+        if not self.waiting:
+            self.overloaded, self.cause, self.steady_for = False, None, OVERLOAD_WAIT_SECONDS
+        moved = abs(self.open - self.usual) >= OVERLOAD_QUERIES
+        if self.overloaded:
+            if moved:
+                self.usual, self.steady_since = self.open, now
+            # Guard: test_a_batch_job_is_refused_only_briefly_after_a_bump
+            if now > self.steady_since + self.steady_for:
+                self.overloaded, self.usual = False, self.open
+                self.steady_for = min(2 * self.steady_for, LONGEST_STEADY_SECONDS)
+        elif not self.waiting or now - self.waiting[0].waiting_since <= OVERLOAD_WAIT_SECONDS:
+            self.usual = self.open
+        elif moved and self.open > self.usual:
+            self.overloaded, self.usual, self.steady_since = True, self.open, now
 
 
 class Queue:
@@ -88,13 +111,7 @@ class Queue:
 
     def add(self, query: Waiter) -> None:
         flow = self._flows.setdefault(query.flow, _Flow())
-        flow.open += 1
-        if not flow.waiting:
-            flow.overloaded, flow.cause = False, None
-        if flow.waiting and self._clock() - flow.waiting[0].waiting_since > OVERLOAD_WAIT_SECONDS:
-            flow.overloaded |= flow.open >= flow.usual + OVERLOAD_QUERIES
-        else:
-            flow.usual = flow.open
+        flow.note_arrival(self._clock())
         flow.waiting.append(query)
         self._wake()
 

@@ -13,7 +13,7 @@ from hearthnet.lab.faults import BUSIEST_HOST, Fault
 from hearthnet.lab.history import History
 from hearthnet.lab.report import report_on
 from hearthnet.lab.scenario import Load, Scenario
-from hearthnet.lab.scenes import audits, quick, with_scenes
+from hearthnet.lab.scenes import Script, audits, quick, with_scenes
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.follow.lease import Lease
 from hearthnet.overlay.client.attempt import Attempt, End
@@ -116,6 +116,18 @@ def test_the_run_notices_an_answer_that_begins_again_on_the_next_host(monkeypatc
 def test_a_scenario_that_no_one_wrote_keeps_every_promise(seed):
     results = judge(History([simulate(search.draw(seed))]))
     assert {name: result.examples for name, result in results.items() if result.violations} == {}
+
+
+def test_a_gateway_that_naps_under_long_answers_and_tools_completes_them_all():
+    script = Script(network := Scenario(seed=5, relays=6, hosts=6, gateways=1))
+    script.seconds = -search.NAP_QUIET_SECONDS
+    loads = tuple(search.naps(script, network))
+    history = History(
+        [simulate(replace(network, loads=loads, faults=tuple(script.faults), seconds=script.seconds))]
+    )
+    results = judge(history)
+    assert {name: result.examples for name, result in results.items() if result.violations} == {}
+    assert len(script.faults) > 1 and results["completions"].figures["pause"]["queries"] > 20
 
 
 def test_moles_and_bad_jurors_harm_no_honest_host_and_cheats_under_new_keys_are_caught():

@@ -27,6 +27,9 @@ SMALL_HOSTS = 13
 SHORT_EPOCH_SECONDS = 30.0
 # What follows the last fault, so that a collapse has time to show.
 LAST_CALM_SECONDS = 50.0
+# How long a gateway naps, and the time without load before that.
+NAP_SECONDS = (2.0, 40.0)
+NAP_QUIET_SECONDS = 60
 
 _ANYONE: tuple[Kind, ...] = (*SILENCING, "mute", "deaf", "empty_disk", "clock_ahead", "clock_behind")
 _HARMS: dict[str, tuple[Kind, ...]] = {
@@ -67,6 +70,10 @@ def draw(seed: int) -> Scenario:
     for cheat in script.cheats():
         _career(script, cheat)
     _garbling(script, scenario)
+    if random.random() < 0.3:
+        loads = [replace(load, end=load.end or round(script.seconds)) for load in loads] + naps(
+            script, scenario
+        )
     return replace(scenario, loads=tuple(loads), faults=tuple(script.faults), seconds=round(script.seconds))
 
 
@@ -222,6 +229,22 @@ def _home_link(script: Script, scenario: Scenario, steady: list[Load]) -> None:
     script.faults.append(Fault("home_link", gateway, start, start + random.uniform(3, 10), rate=rate / 25))
     script.seconds += 10 + RECOVERY_SECONDS
     script.faults.append(Fault("home_link", gateway, 0, script.seconds + LAST_CALM_SECONDS, "minor", rate))
+
+
+def naps(script: Script, scenario: Scenario) -> list[Load]:
+    """At the end a gateway is paused up to three times, under long answers and tool calls with time to spare.
+
+    The pauses are minor faults, so these must all complete.
+    """
+    random, gateway = script.random, ("gateway-0",)
+    # The earlier loads have less time, and have ended by then.
+    script.seconds = start = round(script.seconds) + NAP_QUIET_SECONDS
+    script.seconds += 10
+    for _ in range(random.randint(1, 3)):
+        script.play("minor", round(random.uniform(*NAP_SECONDS), 2), ("pause", list(gateway)))
+    load = Load(name="", rate=0.3, gateways=gateway, start=start, end=script.seconds, deadline=600)
+    tokens = random.randint(1000, 3000)
+    return [replace(load, name="napping", max_tokens=tokens), replace(load, name="napping_agent", tools=True)]
 
 
 def _career(script: Script, cheat: str) -> None:

@@ -127,7 +127,10 @@ def test_text_from_a_dropped_host_is_not_completed():
     reading, _ = under_way(network, request(max_tokens=2000))
     convict(network, host)
     network.world.run(0.1)
-    assert [ending.code for ending in reading.endings] == ["answer_disproved"]
+    assert [(ending.code, ending.cause) for ending in reading.endings] == [
+        ("answer_disproved", "host_banned")
+    ]
+    assert reading.query.trace.parts[0].audit is not AuditState.FAILED  # No juror has seen this answer.
 
 
 def watched_cheat(max_tokens):

@@ -1,12 +1,16 @@
 """A host that is late stays in the race with the next ones, and only the winner's tokens count."""
 
+from dataclasses import replace
+
 import pytest
 
 from hearthnet.gateway.outcome import State
 from hearthnet.gateway.query import LINGER_SECONDS
 from hearthnet.ledger.roster import serving
+from hearthnet.models.profiles import MID
+from hearthnet.models.standin import STANDIN, StandinEngine
 from hearthnet.routing.core import RUNNERS
-from tests.gateway.rig import cheat, completed, request, route_to, town
+from tests.gateway.rig import cheat, completed, request, route_to, town, under_way
 
 DOCUMENT = "word " * 4000
 READING_SECONDS = 2.0
@@ -120,3 +124,15 @@ def test_a_host_that_declines_and_then_stalls_gets_the_query_back_only_once():
     steps = reading.query.trace.steps
     assert [step.cause for step in steps if step.state is State.QUEUED][1:3] == ["busy", "late"]
     assert sum(step.host == haggler for step in steps) == 2
+
+
+def test_a_host_gets_the_time_to_read_the_long_answer_that_it_continues():
+    network = town()
+    reading, first = under_way(network, request(max_tokens=1300))
+    network.world.run(29)
+    for name, host in network.hosts.items():
+        if host is not first:  # It needs a minute for the text so far.
+            host.engine = StandinEngine(network.machines[name], STANDIN, replace(MID, speed=22))
+    network.machines[first.key.id].crash()
+    assert len(completed(network, reading).hosts) == 2
+    assert network.gateway.counters()["attempts_late_total"] == 0

@@ -91,6 +91,17 @@ def test_a_pause_is_not_taken_for_a_long_wait_in_the_queue():
     assert network.gateway.counters()["completed_total"] == 130
 
 
+def test_a_new_query_does_not_wait_behind_all_that_piled_up_during_a_pause():
+    network = town(hosts=5)
+    streams(network, 1, max_tokens=2000)
+    pause(network, 5)
+    for seed in range(400):
+        network.ask(request(seed=seed, max_tokens=200), Options(deadline=100))
+    network.world.run(1)
+    completed(network, reading := network.ask(request(max_tokens=5), Options(deadline=100)))
+    assert reading.ended - reading.asked < 8
+
+
 def test_an_answer_goes_on_and_new_queries_wait_while_open_cases_fill_their_memory(monkeypatch):
     monkeypatch.setattr(auditor, "MAX_OPEN_BYTES", 1000)
     network = town()

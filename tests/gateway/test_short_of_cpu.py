@@ -88,6 +88,32 @@ def test_promise_1_an_answer_whose_last_check_outlasts_its_deadline_is_not_compl
     assert failed(network, network.ask(request(max_tokens=5), Options(deadline=5))).status == 504
 
 
+def test_promise_1_a_starved_gateway_ends_its_queries_early_enough_for_its_clients():
+    """Each turn of its loop takes 0.7 s, and an ending needs three more to reach its client."""
+    network, turn = town(), 0.7
+    machine = network.gateway.runtime
+    readings = [
+        network.ask(request(seed=n, max_tokens=4000), Options(deadline=15 + n / 4)) for n in range(20)
+    ]
+    network.world.run(2)
+    for _ in range(40):
+        machine.pause()
+        network.world.run(turn)
+        machine.resume()
+    for n, reading in enumerate(readings):
+        assert reading.endings[0].status == 504
+        assert 15 + n / 4 - 8 * turn < reading.ended - reading.asked <= 15 + n / 4 - 3 * turn
+
+
+def test_one_pause_ends_no_query_early():
+    network = town()
+    reading, _ = under_way(network, request(max_tokens=360), Options(deadline=11))
+    network.gateway.runtime.pause()
+    network.world.run(5)
+    network.gateway.runtime.resume()
+    completed(network, reading)
+
+
 def test_frames_that_came_during_a_pause_are_not_asked_for_again(monkeypatch):
     network = town()
     readings, machine, rounds = streams(network, 10), network.gateway.runtime, []

@@ -124,6 +124,17 @@ def test_a_held_answer_that_ends_in_a_closed_network_is_refused_within_the_grace
     assert checking.state is State.CHECKING and end.seconds - checking.seconds <= 10.5
 
 
+def test_a_held_answer_that_ends_in_a_halt_is_refused_within_the_grace():
+    network = town()
+    reading = network.ask(request(max_tokens=1400), Options(deadline=600, audit_always=True))
+    network.world.run(2)
+    for relay in network.relays.keys() - set(network.gateway.client.entries.kept):
+        network.relays[relay].ledger.on_message = lambda link, message: None
+    assert failed(network, reading).code == "no_committee_majority"
+    *_, checking, end = reading.query.trace.steps
+    assert checking.state is State.CHECKING and end.seconds - checking.seconds <= 10.5
+
+
 def test_one_lying_juror_among_five_people_draws_in_few_queries_and_costs_no_answer():
     liar = cheat("honest+frame")
     network = Network(

@@ -53,13 +53,6 @@ class Answer:
         self._open_part(transcript.terms.host)
         self._transcripts.append(transcript)
 
-    def fail_parts(self, hosts: set[bytes]) -> bool:
-        """Fail the parts that these hosts gave, and return whether there was any."""
-        parts = [part for part in self.parts if part.host in hosts]
-        for part in parts:
-            part.audit = AuditState.FAILED
-        return bool(parts)
-
     def review(self, cancelled: bool = False) -> None:
         """Enter the newest part in the lottery."""
         self.review_later(cancelled)()

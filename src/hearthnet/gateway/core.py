@@ -8,6 +8,7 @@ from functools import partial
 from hearthnet.audit.auditor import Auditor
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway import refusals
+from hearthnet.gateway.deadlines import Deadlines
 from hearthnet.gateway.endings import ENDINGS
 from hearthnet.gateway.outcome import Failure, Handle, Listener, Options, State, Step, Trace
 from hearthnet.gateway.pacer import Pacer
@@ -68,7 +69,14 @@ class Gateway:
         counters = dict.fromkeys((f"{name}_total" for name in names), 0.0)
         beat = Beat(runtime, genesis.parameters.tick_seconds)
         self._services = Services(
-            self.runtime, self.ledger, self.client, self.router, self.auditor, beat, self._closed, counters
+            Deadlines(self.runtime),
+            self.ledger,
+            self.client,
+            self.router,
+            self.auditor,
+            beat,
+            self._closed,
+            counters,
         )
         stopwatch = self.client.stopwatch
         stopwatch.needs.append(lambda: self._services.open)
@@ -93,6 +101,16 @@ class Gateway:
         names = [model] if model else list(self.ledger.roster.models)
         causes = [self._closed(name) or self._lacks_members(name) for name in names]
         return next(iter(causes), refusals.NO_HOST) if all(causes) else None
+
+    def cut_off(self) -> Failure | None:
+        """Why the roster can't be relied on now, if it can't."""
+        self.ledger.refresh()
+        if not self.client.connected:
+            return refusals.no_relays(self.client.entries.trouble)
+        # Guard: test_without_a_committee_majority_queries_are_refused_with_the_cause
+        if not self.ledger.leased():
+            return refusals.NO_LEASE
+        return None
 
     @property
     def unfinished(self) -> int:
@@ -135,7 +153,9 @@ class Gateway:
         if self._draining:
             return refusals.STOPPING
         if model is None:
-            return refusals.unknown_model(request.model, list(self.ledger.roster.models))
+            # Without a lease the roster may be hours old, and lack a model that has been added since.
+            known = list(self.ledger.roster.models)
+            return self.cut_off() or refusals.unknown_model(request.model, known)
         try:
             check_request(model, request)
         except RequestError as error:
@@ -144,12 +164,8 @@ class Gateway:
 
     def _closed(self, model: str) -> Failure | None:
         """Why no attempt may begin."""
-        self.ledger.refresh()
-        if not self.client.connected:
-            return refusals.no_relays(self.client.entries.trouble)
-        # Guard: test_without_a_committee_majority_queries_are_refused_with_the_cause
-        if not self.ledger.leased():
-            return refusals.NO_LEASE
+        if failure := self.cut_off():
+            return failure
         if not self.router.hosts.pool(model):
             return refusals.NO_HOST
         # Guard: test_a_model_without_a_jury_is_not_served

@@ -33,6 +33,7 @@ RETIME_ROUND_TRIPS = 20
 # is closed by then, so no host is blamed for a stall.
 ECHO_SECONDS = CLOSE_AT_SWEEP * SWEEP_SECONDS
 SLOWEST_BYTES_A_SECOND = 16_000
+STALL_SECONDS = 1.0
 # Up to this much of each hold-up of our own is taken for the link's.
 STOPWATCH_SECONDS = 0.03
 _TIMER_SECONDS = 0.001
@@ -123,6 +124,14 @@ class Uplink:
         stalled = self._stopwatch.now() - max(self._last_left, oldest.started) if oldest else 0.0
         # A few bytes that are slow to be echoed are behind someone else's queue, and fill no link.
         return self.backlog * min((self._busy + stalled) / self._bytes, 1 / SLOWEST_BYTES_A_SECOND)
+
+    @property
+    def stalled(self) -> bool:
+        """Whether nothing has left for longer than the slowest link would need."""
+        if not (oldest := next(iter(self._uploads), None)):
+            return False
+        waited = self._stopwatch.now() - max(self._last_left, oldest.started)
+        return waited > self._timing.echo + STALL_SECONDS + oldest.size / SLOWEST_BYTES_A_SECOND
 
     @property
     def longest_queue(self) -> float:

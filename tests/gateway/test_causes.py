@@ -1,0 +1,53 @@
+"""A refusal names its true cause: an outage is not the user's overload, nor are lost relays lost hosts."""
+
+from hearthnet.gateway.outcome import Options
+from hearthnet.models.request import Message, Request
+from tests.gateway.rig import failed, request, town, under_way
+
+
+def codes(network, rate, deadline, words=50):
+    readings = []
+    for seed in range(15 * rate):
+        readings.append(
+            network.ask(request(f"{seed:03} " * words, seed, max_tokens=10), Options(deadline=deadline))
+        )
+        network.world.run(1 / rate)
+    network.finish(*readings)
+    return {reading.endings[0].code for reading in readings} - {"deadline_exceeded"}
+
+
+def test_a_gateway_that_is_cut_off_under_load_blames_the_relays():
+    network = town()
+    network.world.isolate([network.gateway.runtime])
+    assert codes(network, 20, 5) == {"no_relays"}
+
+
+def test_a_gateway_that_is_cut_off_with_its_entries_does_not_blame_its_user():
+    network = town(relays=22, committee_seats=4)
+    entries = [network.machines[relay] for relay in network.gateway.client.entries.kept]
+    network.world.isolate([network.gateway.runtime, *entries])
+    assert not codes(network, 10, 30) & {"overloaded", "rate_limit_exceeded"}
+
+
+def test_paused_hosts_behind_a_slow_uplink_are_not_called_an_overload():
+    network = town(hosts=12)
+    network.gateway.runtime.uplink.rate = 30_000
+    for host in network.hosts:
+        network.machines[host].pause()
+    assert not codes(network, 2, 8, words=2000) & {"overloaded", "rate_limit_exceeded"}
+
+
+def test_an_answer_that_has_lost_its_relays_does_not_blame_the_hosts():
+    network = town()
+    reading, _ = under_way(network, request(max_tokens=2000))
+    for relay in network.relays.keys() - {network.gateway.client.entries.kept[0]}:
+        network.machines[relay].crash()
+    assert failed(network, reading).code in ("no_relays", "no_committee_majority")
+
+
+def test_a_gateway_without_a_lease_does_not_say_that_a_model_is_unknown():
+    network, asked = town(), Request("added-since", (Message("user", "Hello"),), 1)
+    assert failed(network, network.ask(asked)).status == 404
+    network.world.isolate([network.gateway.runtime])
+    network.restart(next(iter(network.gateways)))
+    assert failed(network, network.ask(asked)).code == "no_relays"

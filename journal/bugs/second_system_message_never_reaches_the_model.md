@@ -16,4 +16,5 @@ which every label appears, in order. Otherwise it is refused.
 74 that can hold a chat, 16 dropped some text before, and 7 refused an ordinary conversation. Now none does either.
 
 **Cost.** Two renderings for each request in place of one, and up to five more of the short labelled kind on strict
-templates. Prompts change on such templates, so hosts and jurors must be of one release.
+templates. For 32,767 messages on Qwen3.5's, encoding takes 2.3 s in place of 1.1 s. A thinking model's prompt used to be
+rendered again to find its thought, and no longer is. Prompts change on such templates, so hosts and jurors must be of one release.

@@ -12,14 +12,13 @@ from collections.abc import Iterable, Iterator
 from hearthnet.models.engine import Token
 from hearthnet.models.outline import BYTES_PER_TOKEN
 from hearthnet.models.request import Request, texts
-from hearthnet.models.tool_calls import COMMON, OPEN, ToolCallParser, partial_match
+from hearthnet.models.tool_calls import CLOSE, COMMON, OPEN, ToolCallParser, partial_match
 
 THINK, END_THINK = "<think>", "</think>"
 # What may stand before a thought, as a pattern. Some templates begin each turn with a new line.
 BEFORE_THOUGHT = r"[ \t\r\n]{0,8}"
 
 _BEFORE_THOUGHT = re.compile(BEFORE_THOUGHT)
-_TO_END_OF_TAG = re.compile("[^>]*>?")
 
 
 class Renderer:
@@ -101,8 +100,9 @@ class _Calls:
                     return
                 yield text[start : found.start()], True
                 start = found.start()
-            piece = next(_TO_END_OF_TAG.finditer(text, start))[0]
-            start += len(piece)
+            mark = CLOSE if start else ">"  # The last text may have ended inside the closing tag.
+            end = place + len(mark) if (place := text.find(mark, start)) >= 0 else len(text)
+            piece, start = text[start:end], end
             self._read(piece)
             yield piece, False
 

@@ -21,12 +21,14 @@ import msgspec
 from jinja2 import TemplateError
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
+from hearthnet.crypto.hashing import digest
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama.turns import Labelled, Shape, Turn, arrange, turn
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Message, Request, RequestError, Tool, ToolCall
 from hearthnet.models.text import END_THINK, THINK
 from hearthnet.models.tool_calls import CLOSE, OPEN, ToolCallParser, format_call
+from hearthnet.net.wire import encode
 
 # No valid text holds a lone surrogate. The first follows each character of a user's that could begin markup.
 _BREAK, _CUT = "\ud800", "\ud801"
@@ -81,16 +83,23 @@ class Prompter:
             self._template = environment.from_string(template)
         except TemplateError as error:
             raise EngineError(f"The model's chat template can't be read: {error}") from error
+        self._latest = b"", Thought.NEVER
+        """The digest and thought of the last request encoded, which saves rendering it again."""
         self.has_common_form = self._passes_trial()
 
     def encode(self, request: Request) -> list[int]:
         vocabulary = self._vocabulary
-        ids = vocabulary.encode(self._prompt(request)[0], _BREAK)
+        text, thought = self._prompt(request)
+        self._latest = digest(b"request", encode(request)), thought
+        ids = vocabulary.encode(text, _BREAK)
         if not ids:
             raise RequestError("The model has no token for any of the prompt.", "messages")
         return [vocabulary.bos, *ids] if vocabulary.adds_bos and ids[:1] != [vocabulary.bos] else ids
 
     def thought(self, request: Request) -> Thought:
+        latest, thought = self._latest
+        if latest == digest(b"request", encode(request)):
+            return thought
         return self._prompt(request)[1] if self._thinks else Thought.NEVER
 
     def show(self, request: Request) -> str:

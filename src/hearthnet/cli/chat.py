@@ -9,6 +9,7 @@ import sys
 from hearthnet.cli.chat_client import Chat, ChatError
 from hearthnet.cli.options import add_dir
 from hearthnet.cli.terminal import note, printable
+from hearthnet.node import system
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 
@@ -27,6 +28,7 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
+    system.forbid_core_dumps()  # A core dump would put the conversation on a disk.
     try:
         chat = Chat(*_find_gateway(args), args.model, args.system, args.audit)
         if args.question or not sys.stdin.isatty():

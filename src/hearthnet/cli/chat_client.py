@@ -33,12 +33,17 @@ class ChatError(Exception):
     """No complete answer came. The message says why."""
 
 
-@dataclass(frozen=True)
+class _NotKeptError(ChatError):
+    """The gateway has forgotten what was asked for."""
+
+
+@dataclass
 class _Turn:
     id: str
     question: str
     answer: str
-    unchecked_hosts: list[str]
+    hosts: list[str]
+    audit: str
 
 
 class Chat:
@@ -104,23 +109,29 @@ class Chat:
             chunks.close()
             if answer:
                 print(flush=True)
-        checked = facts["hearthnet"]["audit"] == "passed"
-        self._turns.append(
-            _Turn(facts["id"], question, answer, [] if checked else facts["hearthnet"]["hosts"])
-        )
+        origin = facts["hearthnet"]
+        self._turns.append(_Turn(facts["id"], question, answer, origin["hosts"], origin["audit"]))
         note(_summary(facts))
 
     def _forget_disproved(self) -> None:
         if not self._turns:
             return
-        queries = self._get("/hearthnet/queries")
-        failed = tuple(query["id"] for query in queries if query.get("audit") == "failed")
-        dropped = set(self._get("/hearthnet/network")["dropped"])
+        network = self._get("/hearthnet/network")
+        banned = {host: ban for ban in ("suspended", "dropped") for host in network.get(ban, ())}
         for turn in list(self._turns):
-            if turn.id.endswith(failed):
-                note(f"Jurors found the answer to {turn.question[:40]!r} wrong, so it is forgotten.")
-            elif dropped.intersection(turn.unchecked_hosts):
-                note(f"The host of the answer to {turn.question[:40]!r} was dropped, so it is forgotten.")
+            name = f"the answer to {turn.question[:40]!r}"
+            try:
+                if turn.audit not in ("passed", "unknown"):
+                    turn.audit = self._get(f"/hearthnet/queries/{turn.id}").get("audit", turn.audit)
+            except _NotKeptError:
+                if turn.audit == "pending":
+                    note(f"The gateway no longer knows how the audit of {name} ended, so it is unchecked.")
+                turn.audit = "unknown"
+            bans = [banned[host] for host in turn.hosts if host in banned]
+            if turn.audit == "failed":
+                note(f"Jurors found {name} wrong, so it is forgotten.")
+            elif bans and turn.audit != "passed":
+                note(f"The host of {name} was {bans[0]}, so it is forgotten.")
             else:
                 continue
             self._turns.remove(turn)
@@ -155,7 +166,8 @@ class Chat:
         try:
             with request(self._url + path, timeout, self._api_key, body, self._headers) as reply:
                 if reply.status != http.client.OK:
-                    raise ChatError(json.load(reply)["error"]["message"])
+                    fault = json.load(reply)["error"]
+                    raise (_NotKeptError if fault.get("code") == "not_kept" else ChatError)(fault["message"])
                 yield reply
         except (ValueError, KeyError) as error:
             raise ChatError(f"what answers at {self._url} is not a Hearthnet gateway") from error

@@ -69,6 +69,8 @@ class ScriptedLedger:
             Genesis(name="t", time=0, parameters=Parameters(), models=(), founders=()), image
         )
         self.saved: list[Verdict] = []
+        self._watchers: list[Callable[[Any], None]] = []
+        self.watch = self._watchers.append
 
     def leased(self) -> bool:
         return True
@@ -76,6 +78,8 @@ class ScriptedLedger:
     def judge(self, verdict: Verdict) -> None:
         self.saved.append(verdict)
         self.roster.apply([Judged(verdict)])
+        for watcher in self._watchers:
+            watcher([Judged(verdict)])
 
 
 class ScriptedGateway:

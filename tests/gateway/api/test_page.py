@@ -6,6 +6,7 @@ import pytest
 from playwright.sync_api import expect
 
 from hearthnet.gateway.outcome import AuditState, Failure
+from hearthnet.gateway.web.queries import MAX_QUERIES
 from hearthnet.ledger.records import Standing, Verdict
 from tests.gateway.api.front import HOST, LOST, RELAY, complete
 
@@ -177,3 +178,25 @@ def test_the_header_gives_the_cause_that_a_query_would_meet_and_notices_a_frozen
     front.soon(lambda: thaw.wait(60))
     expect(page.locator("#state")).to_have_text("Gateway not answering")
     thaw.set()
+
+
+def test_an_answer_is_marked_when_its_audit_fails_after_many_other_queries(page, front):
+    ending = complete(audit=AuditState.PENDING)
+    front.play("Wrong.", ending)
+    visit(page, front)
+    turn = ask(page, "First")
+    expect(turn).to_contain_text("audit pending")
+    front.play("Right.", complete())
+    for _ in range(MAX_QUERIES):
+        front.chat().read()
+    ending.audit = AuditState.FAILED
+    expect(ask(page, "Second")).to_have_class("complete")
+    assert [message.content for message in front.gateway.queries[-1].request.messages] == ["Second"]
+
+
+def test_an_unchecked_answer_is_marked_when_its_host_is_suspended_for_wrong_answers(page, front):
+    visit(page, front)
+    turn = ask(page, "First")
+    expect(turn).to_have_class("complete")
+    front.soon(lambda: front.gateway.ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 1, "Wrong.")))
+    expect(turn).to_have_class("distrusted")

@@ -56,11 +56,27 @@ def saved(tab, front, text, **headers):
     eventually(lambda: text.encode() in front.send(path, **headers).read())
 
 
+def ask_in_a_copy(tab, front):
+    """A window that a page opens gets a copy of its storage, as a duplicated tab does."""
+    (original,) = tab.send("GetWindowHandles")
+    button = "document.body.appendChild(Object.assign(document.createElement('button'), { id: 'copy' }))"
+    tab.run(f"{button}.onclick = () => void open('/')")
+    tab.click("#copy")
+    (copy,) = eventually(lambda: set(tab.send("GetWindowHandles")) - {original})
+    tab.send("SwitchToWindow", handle=copy)
+    tab.wait_for(LAST, "First")
+    ask(tab, "In the copy")
+    saved(tab, front, "In the copy")
+    tab.run("setTimeout(() => close(), 100)")
+    tab.send("SwitchToWindow", handle=original)
+    eventually(lambda: tab.send("GetWindowHandles") == [original])
+
+
 def sent(front):
     return [message.content for message in front.gateway.queries[-1].request.messages]
 
 
-@pytest.mark.parametrize("key", ["", "secret"])
+@pytest.mark.parametrize("key", ["", "secret", "pässwort"])
 def test_a_conversation_goes_on_after_a_reload_and_none_of_it_is_in_the_browser_s_storage(
     tab, open_front, key
 ):
@@ -77,7 +93,7 @@ def test_a_conversation_goes_on_after_a_reload_and_none_of_it_is_in_the_browser_
     tab.click("#system-box summary")
     tab.type("#system", "Be brief.")
     ask(tab, "First")
-    saved(tab, front, '"complete"', Authorization=f"Bearer {key}")
+    saved(tab, front, '"complete"', Authorization=f"Bearer {key}".encode())
     reload(tab)
     ask(tab, "Second")
     assert sent(front) == ["Be brief.", "First", "Hello, world.", "Second"]
@@ -161,20 +177,66 @@ def test_a_duplicated_tab_goes_its_own_way(tab, front):
     visit(tab, front)
     ask(tab, "First")
     saved(tab, front, '"complete"')
-    (original,) = tab.send("GetWindowHandles")
-    # A window that a page opens gets a copy of its storage, as a duplicated tab does.
-    tab.run("document.querySelector('h1').onclick = () => void open(location.href)")
-    tab.click("h1")
-    (copy,) = eventually(lambda: set(tab.send("GetWindowHandles")) - {original})
-    tab.send("SwitchToWindow", handle=copy)
-    tab.wait_for(LAST, "First")
-    ask(tab, "In the copy")
-    saved(tab, front, "In the copy")
-    tab.run("setTimeout(() => close(), 100)")
-    tab.send("SwitchToWindow", handle=original)
-    eventually(lambda: tab.send("GetWindowHandles") == [original])
+    ask_in_a_copy(tab, front)
     reload(tab)
     assert tab.texts(".question, #notice") == ["First"]
+
+
+def test_a_tab_that_was_duplicated_while_away_from_the_chat_goes_its_own_way(tab, front):
+    visit(tab, front)
+    ask(tab, "First")
+    saved(tab, front, '"complete"')
+    tab.send("Navigate", url=f"{front.url}/elsewhere")
+    ask_in_a_copy(tab, front)
+    visit(tab, front)
+    assert tab.texts(".question, #notice") == ["First"]
+
+
+def test_a_new_chat_erases_what_was_kept_before_the_page_was_left(tab, front):
+    visit(tab, front)
+    ask(tab, "First")
+    saved(tab, front, '"complete"')
+    first = tab.run("return sessionStorage.getItem('chat')")
+    tab.send("Navigate", url=f"{front.url}/elsewhere")
+    visit(tab, front)
+    tab.click("#reset")
+    eventually(lambda: front.send(f"/hearthnet/chats/{first}").status == 404)
+
+
+@pytest.mark.parametrize("then", ["regenerate", "ask", "reload"])
+def test_turns_that_a_failed_edit_replaced_can_still_be_brought_back(tab, front, then):
+    visit(tab, front)
+    ask(tab, "First")
+    ask(tab, "Second")
+    front.play(LOST)
+    tab.click("#turns .edit")
+    tab.type(".editor textarea", ", edited" + ENTER)
+    tab.wait_for(f"{LAST}.failed")
+    front.play("At last.", complete())
+    if then == "regenerate":
+        tab.click(f"{LAST} .again")
+        tab.wait_for(f"{LAST}.complete")
+    elif then == "ask":
+        ask(tab, "Third")
+    else:
+        saved(tab, front, '"failed"')
+        reload(tab)
+    assert tab.texts("#notice-text") == ["Replaced 2 turns."]
+    tab.click("#undo")
+    assert tab.texts(".question") == ["First", "Second"]
+
+
+def test_an_answer_that_was_shown_as_complete_is_so_after_a_reload_at_that_moment(tab, front):
+    visit(tab, front)
+    tab.run("""
+        const turns = document.getElementById("turns");
+        const reload = () => turns.querySelector(".complete") && location.reload();
+        new MutationObserver(reload).observe(turns, { subtree: true, attributes: true });
+        window.first = true""")
+    tab.type("#prompt", "First" + ENTER)
+    eventually(lambda: not tab.run("return window.first"))
+    tab.wait_for("#state", "Ready")
+    assert tab.texts(".complete .answer, #notice") == ["Hello, world."]
 
 
 def test_an_oversized_paste_costs_only_itself(tab, front):
@@ -200,6 +262,7 @@ def test_a_reload_in_mid_answer_keeps_the_text_shown(tab, front):
     reload(tab)
     tab.wait_for(f"{LAST}.interrupted .warning", "cut off")
     assert tab.texts(".answer") == ["Half of an"] and front.gateway.queries[0].cancelled.wait(30)
+    assert not tab.texts("#notice")
 
 
 def test_a_failure_is_in_view_though_the_next_message_was_pasted_meanwhile(tab, front):

@@ -1,12 +1,16 @@
 """`hearthnet chat` shows a host's text as text, and never shows a failed answer as complete."""
 
 import io
+import subprocess
+import sys
 
 import pytest
 
 from hearthnet.cli.chat_client import Chat
 from hearthnet.cli.main import main
 from hearthnet.gateway.outcome import AuditState
+from hearthnet.gateway.web import queries
+from hearthnet.ledger.records import UNANSWERED_PROBES, Standing, Verdict
 from tests.gateway.api.front import HOST, LOST, complete
 
 
@@ -72,3 +76,49 @@ def test_failed_and_disproved_answers_leave_the_conversation(front, monkeypatch,
     sent = [[message.content for message in query.request.messages] for query in front.gateway.queries]
     assert sent[3:] == [["Be brief.", "one", "good", "four"], ["Be brief.", "five"]]
     assert "Jurors found the answer to 'two' wrong" in capsys.readouterr().err
+
+
+def history_after(front, ending, meanwhile):
+    """What the second question carries."""
+    chat = Chat(front.url, "", None, None, audit=False)
+    front.play("first", ending)
+    chat.ask("one")
+    front.play("later", complete())
+    meanwhile()
+    chat.ask("two")
+    return [message.content for message in front.gateway.queries[-1].request.messages[:-1]]
+
+
+def test_a_failed_audit_is_noticed_however_many_queries_other_programs_ask(front, capsys, monkeypatch):
+    monkeypatch.setattr(queries, "MAX_DOUBTED", 2, raising=False)
+    doubtful = complete(audit=AuditState.PENDING)
+
+    def meanwhile():
+        doubtful.audit = AuditState.FAILED
+        for _ in range(2 * queries.MAX_QUERIES):
+            front.chat().read()
+
+    assert history_after(front, doubtful, meanwhile) == []
+    assert "Jurors found the answer to 'one' wrong" in capsys.readouterr().err
+
+
+def test_an_audit_that_a_restart_lost_is_said_to_be_unknown(front, capsys):
+    history_after(front, complete(audit=AuditState.PENDING), lambda: (front.stop(), front.start()))
+    assert "no longer knows how the audit of the answer to 'one' ended" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(("reason", "history"), [("Wrong.", []), (UNANSWERED_PROBES, ["one", "first"])])
+def test_only_a_suspension_for_wrong_answers_takes_an_unchecked_one_out(front, reason, history):
+    verdict = Verdict(1, HOST, Standing.SUSPENDED, 0, 1, reason)
+    assert history_after(front, complete(), lambda: front.gateway.ledger.judge(verdict)) == history
+
+
+def test_a_crash_of_the_chat_leaves_no_core_dump(front):
+    program = """
+import resource, sys
+from hearthnet.cli.main import main
+calls = []
+resource.setrlimit = lambda *limit: calls.append(limit)
+main(["chat", "--url", sys.argv[1], "Hi"])
+sys.exit((resource.RLIMIT_CORE, (0, 0)) not in calls)"""
+    assert subprocess.run([sys.executable, "-c", program, front.url], check=False).returncode == 0

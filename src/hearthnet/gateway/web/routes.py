@@ -11,8 +11,8 @@ from msgspec.structs import asdict
 from hearthnet.gateway.api.bodies import refusal
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Failure
-from hearthnet.gateway.web.network import describe_network
-from hearthnet.gateway.web.queries import MAX_QUERIES, RecentQueries, RecentQuery
+from hearthnet.gateway.web.network import NetworkView
+from hearthnet.gateway.web.queries import MAX_QUERIES, RecentQueries
 from hearthnet.node.access import PAGE_HEADERS, PUBLIC
 
 _STATIC = Path(__file__).with_name("static")
@@ -20,22 +20,21 @@ _TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".
 
 
 def add_routes(app: web.Application, gateway: Gateway, recent: RecentQueries) -> None:
+    view = NetworkView(gateway)
+
     async def network(http: web.Request) -> web.Response:
-        return web.json_response(describe_network(gateway), headers=PAGE_HEADERS)
+        return web.json_response(view.describe(), headers=PAGE_HEADERS)
 
     async def queries(http: web.Request) -> web.Response:
         return web.json_response([each.describe() for each in recent.queries], headers=PAGE_HEADERS)
 
-    def named(http: web.Request) -> RecentQuery | None:
-        return next((each for each in recent.queries if http.match_info["id"].endswith(each.id)), None)
-
     async def query(http: web.Request) -> web.Response:
-        if found := named(http):
+        if found := recent.find(http.match_info["id"]):
             return web.json_response(found.describe(), headers=PAGE_HEADERS)
         return refusal(Failure(404, "not_kept", f"Only the last {MAX_QUERIES} queries are kept."))
 
     async def request(http: web.Request) -> web.Response:
-        if (found := named(http)) and found.request:
+        if (found := recent.find(http.match_info["id"])) and found.request:
             return web.json_response(found.request, headers=PAGE_HEADERS, dumps=_with_field_names)
         return refusal(
             Failure(404, "not_kept", "This request is not kept. With --show-requests, the last few are.")

@@ -1,6 +1,6 @@
 // The conversation. Only answers that stand go back to a host.
 
-import { $, call } from "./common.js";
+import { $, call, getJson, unlessKept } from "./common.js";
 import * as keeping from "./keeping.js";
 import { LONGEST_SHOWN, draw, openEditor, sendOnEnter } from "./turn.js";
 
@@ -13,18 +13,26 @@ const KEPT_OF_LONGER = 2000;
 
 // Plain data, as it is kept.
 let turns = [];
-// What the last edit, regeneration or new chat replaced.
+// What Undo brings back: all the `turns`, the `place` of the first that was replaced, and whether a new chat `ended` them.
 let replaced = null;
 let running = null;
 let restored = false;
 let followingEnd = true;
+// Some browsers break off an answer's stream as soon as the page is asked to go.
+let leaving = false;
+addEventListener("beforeunload", () => (leaving = true));
+
+// Whether replaced turns have yet to get an answer in their place. Until then nothing may take their Undo.
+const owed = () => replaced && !turns.slice(replaced.place).some(({ state }) => state === "complete");
 
 const clipped = (text) => (text.length > LONGEST_TEXT ? `${text.slice(0, KEPT_OF_LONGER)}\n[The rest was too long to keep.]` : text);
 
 function describe() {
   const system = $("system").value;
   if (!turns.length && !system) return null;
-  return { system: clipped(system), turns: turns.map((turn) => ({ ...turn, question: clipped(turn.question) })) };
+  const plain = (some) => some.map((turn) => ({ ...turn, question: clipped(turn.question) }));
+  const undoable = owed() && !replaced.ended ? { ...replaced, turns: plain(replaced.turns) } : null;
+  return { system: clipped(system), turns: plain(turns), replaced: undoable };
 }
 
 export const lostTouch = keeping.doubt;
@@ -37,7 +45,8 @@ export async function restore() {
     $("system").value ||= kept?.system ?? "";
     $("system-box").open ||= Boolean($("system").value);
     setTurns([...(kept?.turns ?? []), ...turns]);
-    if (incomplete && kept) tell("The last changes to this conversation never reached the gateway, and are lost.");
+    if (kept?.replaced) offerUndo(kept.replaced);
+    if (incomplete && kept) tell("The last changes to this conversation never reached the gateway, and are lost.", replaced);
     else if (incomplete) tell("This tab's conversation is lost. It was only in the gateway's memory, which a restart clears, as do 12 hours unseen.");
   }, describe);
 }
@@ -47,6 +56,18 @@ function tell(words, undoable = null) {
   $("notice").hidden = !words;
   $("notice-text").textContent = words;
   $("undo").hidden = !undoable;
+}
+
+function offerUndo(undoable) {
+  const count = undoable.turns.length - undoable.place;
+  tell(undoable.ended ? "Began a new chat." : `Replaced ${count === 1 ? "one turn" : `${count} turns`}.`, undoable);
+}
+
+// Call this before the turns from `place` on are replaced.
+function replacing(place, ended = false) {
+  if (owed()) offerUndo({ turns: replaced.turns, place: Math.min(place, replaced.place), ended: ended || replaced.ended });
+  else if (place < turns.length) offerUndo({ turns, place, ended });
+  else tell("");
 }
 
 function setTurns(next) {
@@ -112,6 +133,7 @@ function messagesFor(question) {
 
 async function answer(turn, refresh) {
   setRunning(new AbortController());
+  leaving = false;
   try {
     await refresh(); // An earlier answer may have been disproved a moment ago.
     const reply = await call("v1/chat/completions", {
@@ -132,16 +154,19 @@ async function answer(turn, refresh) {
       keeping.save();
     }
     turn.state = "complete";
+    await keeping.change(); // What is shown as complete is still so after a reload.
   } catch (error) {
     turn.reason = error instanceof TypeError ? "The connection to the gateway was lost." : error.message;
     const disproved = error.code === "answer_disproved" && turn.text;
-    turn.state = running.signal.aborted ? "stopped" : disproved ? "disproved" : "failed";
+    if (running.signal.aborted) turn.state = "stopped";
+    else if (leaving && error instanceof TypeError) turn.state = "interrupted";
+    else turn.state = disproved ? "disproved" : "failed";
     running.abort();
+    keeping.save(); // If this is missed, the answer comes back as cut off, and nothing is lost.
   }
   draw(turn);
   setRunning(null);
   if (["failed", "disproved"].includes(turn.state)) showEnd();
-  keeping.change();
 }
 
 function setRunning(controller) {
@@ -152,10 +177,11 @@ function setRunning(controller) {
 }
 
 // Audits are decided, and hosts dropped, after their answers were shown.
-export function reviewTurns(queries, distrusted) {
+export async function reviewTurns(queries, distrusted) {
   for (const turn of turns.filter(({ state }) => state !== "running")) {
     const before = JSON.stringify([turn.state, turn.audit, turn.hosts]);
-    const query = queries.find(({ id }) => turn.id?.endsWith(id));
+    let query = queries.find(({ id }) => turn.id?.endsWith(id));
+    if (turn.audit === "pending") query ??= await getJson(`hearthnet/queries/${turn.id}`).catch(unlessKept);
     if (query) Object.assign(turn, { audit: query.audit, hosts: query.hosts });
     else if (turn.audit === "pending") turn.audit = "forgotten";
     if (turn.audit === "failed") turn.state = "disproved";
@@ -171,7 +197,7 @@ export function startChat(refresh) {
   function ask(question, place = turns.length) {
     if (running || !question.trim()) return false;
     const count = turns.length - place;
-    tell(count ? `Replaced ${count === 1 ? "one turn" : `${count} turns`}.` : "", count ? turns : null);
+    replacing(place);
     const turn = { question, text: "", thought: "", state: "running", hosts: [] };
     setTurns([...turns.slice(0, place), turn]);
     $("prompt").focus();
@@ -203,14 +229,15 @@ export function startChat(refresh) {
   });
   $("reset").addEventListener("click", () => {
     running?.abort();
-    if (turns.length) tell("Began a new chat.", turns);
+    if (turns.length) replacing(0, true);
     setTurns([]);
     $("prompt").focus();
   });
   $("undo").addEventListener("click", () => {
     running?.abort();
-    setTurns(replaced);
+    const earlier = replaced.turns;
     tell("");
+    setTurns(earlier);
   });
   followEnd();
 }

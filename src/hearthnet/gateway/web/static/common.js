@@ -57,12 +57,16 @@ export const remember = (name, value) => sessionStorage.setItem(name, value);
 
 // Raises an Error with the gateway's own message and code if the reply is a refusal.
 export async function call(path, { headers, ...options } = {}) {
-  const key = recall("key");
+  // A header holds bytes, one for each character, and the gateway reads them as UTF-8.
+  const key = String.fromCharCode(...new TextEncoder().encode(recall("key") ?? ""));
   const reply = await fetch(path, { ...options, headers: { ...headers, ...(key && { Authorization: `Bearer ${key}` }) } });
   if (reply.ok) return reply;
   const error = (await reply.json().catch(() => null))?.error;
   throw Object.assign(new Error(error?.message ?? `The gateway replied ${reply.status}.`), { code: error?.code });
 }
+
+// For a `catch`, where the gateway may have forgotten what was asked for.
+export const unlessKept = (error) => (error.code === "not_kept" ? null : Promise.reject(error));
 
 // A gateway that is frozen takes connections and says nothing.
 const PATIENCE_MS = 4000;

@@ -2,7 +2,7 @@
 // The text goes to the gateway's memory, since a browser writes its own storage to disk. That storage holds
 // only the conversation's random name and a count of its changes, which shows what the gateway has missed.
 
-import { $, call, recall, remember } from "./common.js";
+import { $, call, recall, remember, unlessKept } from "./common.js";
 
 const PATIENCE_MS = 4000;
 // The least time between saves, which bounds the text that a reload in mid-answer can miss.
@@ -11,18 +11,39 @@ const PAUSE_MS = 200;
 const newName = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
 const ask = (name, options) => call(`hearthnet/chats/${name}`, { signal: AbortSignal.timeout(PATIENCE_MS), ...options });
 
-// A duplicated tab gets a copy of this storage, still marked as open. It goes on under a name of its own.
+// A duplicated tab gets a copy of this storage, whether this page is open in it or has been left. So only a
+// reload of a page that was not copied keeps the name, and all others go on under a name of their own.
 const inherited = recall("chat") ?? newName();
-const name = recall("open") === "yes" ? newName() : inherited;
-const markOpen = () => remember("open", "yes");
-markOpen();
-addEventListener("pageshow", markOpen);
+const copied = recall("open") === "yes";
+let name = inherited;
+if (copied) name = newName();
+else if (recall("chat") && performance.getEntriesByType("navigation")[0]?.type !== "reload") rename();
+remember("open", "yes");
 addEventListener("pagehide", () => recall("chat") === name && remember("open", "no"));
+addEventListener("pageshow", ({ persisted }) => {
+  if (!persisted) return;
+  remember("open", "yes");
+  rename();
+  save();
+});
+
+// What an earlier name holds stays for a copy that has yet to return, until the conversation is ended.
+function rename() {
+  remember("earlier", `${recall("earlier") ?? ""} ${name}`);
+  name = newName();
+}
+
+async function erase() {
+  for (const each of [name, ...(recall("earlier")?.match(/\S+/g) ?? [])]) await ask(each, { method: "DELETE" });
+  remember("earlier", "");
+}
 
 let changes = Number(recall("changes"));
 let current = null;
 let unsaved = false;
-let saving = false;
+let saving = null;
+let endPause = () => {};
+let urgent = false;
 
 addEventListener("beforeunload", (event) => {
   if (!$("unkept").hidden) event.preventDefault();
@@ -35,43 +56,47 @@ function setUnkept(cause) {
 
 // Gives `receive` what was kept, or null, and whether changes are missing from it. `describe` gives what to keep.
 export async function load(receive, describe) {
-  const kept = await ask(inherited).then(
-    (reply) => reply.json(),
-    (error) => (error.code === "not_kept" ? null : Promise.reject(error)),
-  );
+  const kept = await ask(inherited).then((reply) => reply.json(), unlessKept);
   if (current) return;
   receive(kept, (kept?.changes ?? 0) < changes);
   current = describe;
   changes = kept?.changes ?? 0;
   remember("changes", changes);
-  remember("chat", name);
   save();
 }
 
 // For a change that must not be lost unnoticed. An empty conversation has nothing to lose.
+// It resolves once the gateway has the change, or the user has been told that it hasn't.
 export function change() {
   if (!current) return;
   changes = current() ? changes + 1 : 0;
   remember("changes", changes);
-  save();
+  urgent = true;
+  endPause();
+  return save();
 }
 
-export async function save() {
+export function save() {
   unsaved = true;
-  if (saving || !current) return;
-  saving = true;
+  if (current) saving ??= send();
+  return saving;
+}
+
+async function send() {
   try {
     while (unsaved) {
-      unsaved = false;
-      const chat = current();
-      await ask(name, chat ? { method: "PUT", body: JSON.stringify({ ...chat, changes }) } : { method: "DELETE" });
+      unsaved = urgent = false;
+      const [chat, under] = [current(), name];
+      await (chat ? ask(under, { method: "PUT", body: JSON.stringify({ ...chat, changes }) }) : erase());
+      remember("chat", under);
       setUnkept("");
-      if (chat?.turns.at(-1)?.state === "running") await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
+      if (urgent || chat?.turns.at(-1)?.state !== "running") continue;
+      await new Promise((resolve) => setTimeout((endPause = resolve), PAUSE_MS));
     }
   } catch (error) {
     doubt(error);
   }
-  saving = false;
+  saving = null;
 }
 
 export function doubt(error) {

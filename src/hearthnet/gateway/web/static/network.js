@@ -8,6 +8,7 @@ const MAX_VERDICTS = 500;
 const TONES = { verified: "good", suspended: "wary", dropped: "bad" };
 
 const dropped = new Set();
+let suspended = [];
 const standingBadge = (standing) => badge(TONES[standing] ?? "", standing);
 const panel = document.querySelector("aside");
 
@@ -35,6 +36,7 @@ export function drawNetwork(network, { problems, ledger_time }) {
   const age = network.height ? ["As of ", clock(ledger_time)] : ["As it was founded"];
   $("as-of").replaceChildren(...age, network.leased ? "" : ". Its present state is unknown.");
   for (const id of network.dropped) dropped.add(id);
+  suspended = network.suspended;
   const hostCount = Object.values(network.standings).reduce((sum, count) => sum + count, 0);
   const figures = { hosts: hostCount, relays: network.relays, epoch: network.epoch, height: network.height };
   show($("figures"), Object.entries(figures).map(([name, value]) => make("div", "", make("dt", "", name), make("dd", "", value))));
@@ -55,7 +57,7 @@ function hostRow(host) {
 }
 
 // Whether an answer went unchecked, and its host was later caught cheating.
-export const distrusted = ({ audit, hosts }) => audit !== "passed" && hosts.some((id) => dropped.has(id));
+export const distrusted = ({ audit, hosts }) => audit !== "passed" && hosts.some((id) => dropped.has(id) || suspended.includes(id));
 
 // The verdicts that are shown have no gap: those after `oldest`, up to `newest`.
 let oldest = null;
@@ -105,7 +107,7 @@ function queryRow(query) {
   const facts = query.hosts.map(nodeName);
   if (query.state === "complete") facts.push(auditBadge(query.audit));
   else facts.push(badge(query.state === "failed" ? "bad" : "", query.code ?? query.state));
-  if (distrusted(query)) facts.push(badge("bad", "host dropped"));
+  if (distrusted(query)) facts.push(badge("bad", query.hosts.some((id) => dropped.has(id)) ? "host dropped" : "host suspended"));
   const button = make("button", "link", "details");
   button.value = query.id;
   button.addEventListener("click", () => showQuery(query.id));

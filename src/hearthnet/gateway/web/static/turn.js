@@ -8,7 +8,7 @@ const WARNINGS = {
   stopped: `This answer was stopped. ${LEFT_OUT}`,
   interrupted: `This answer was cut off when the page was reloaded or copied. ${LEFT_OUT}`,
   disproved: `Jurors found this answer wrong. ${LEFT_OUT}`,
-  distrusted: `This answer's host has since been dropped. ${LEFT_OUT}`,
+  distrusted: `This answer's host has since been dropped or suspended. ${LEFT_OUT}`,
 };
 
 // A browser takes seconds to lay out a megabyte.

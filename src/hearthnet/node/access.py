@@ -11,7 +11,7 @@ import hmac
 import ipaddress
 import re
 from collections.abc import Sequence
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -105,12 +105,13 @@ def _from_another_site(request: web.Request) -> bool:
 
 
 def _has_key(request: web.Request, api_key: str) -> bool:
-    """Anthropic's clients send it as x-api-key.
+    """Anthropic's clients send it as x-api-key, and the gateway's page sends it percent-encoded.
 
     A browser repeats a password unasked, so one opens only the owner's page, which changes nothing.
     """
     scheme, _, credentials = request.headers.get("Authorization", "").partition(" ")
-    offers = [credentials if scheme.lower() == "bearer" else "", request.headers.get("x-api-key", "")]
+    bearer = credentials if scheme.lower() == "bearer" else ""
+    offers = [bearer, unquote(bearer), request.headers.get("x-api-key", "")]
     if scheme.lower() == "basic" and request.match_info.route.name == OWNERS_PAGE:
         with contextlib.suppress(ValueError):
             offers.append(base64.b64decode(credentials).decode().partition(":")[2])

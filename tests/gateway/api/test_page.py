@@ -6,6 +6,7 @@ import pytest
 from playwright.sync_api import expect
 
 from hearthnet.gateway.outcome import AuditState, Failure
+from hearthnet.gateway.refusals import HOST_BANNED
 from hearthnet.gateway.web.queries import MAX_QUERIES
 from hearthnet.ledger.records import Standing, Verdict
 from tests.gateway.api.front import HOST, LOST, RELAY, complete
@@ -70,6 +71,12 @@ def test_a_failed_or_stopped_answer_is_marked(page, front):
     assert front.gateway.queries[1].cancelled.wait(30) and len(front.gateway.queries[1].request.messages) == 1
 
 
+def test_an_answer_whose_host_is_banned_for_another_is_not_said_to_have_failed_its_audit(page, front):
+    front.play("half an ans", HOST_BANNED)
+    visit(page, front)
+    expect(ask(page, "First")).to_contain_text("has just been banned")
+
+
 def test_the_network_view_is_live_and_a_dropped_host_s_answer_is_marked(page, front):
     visit(page, front)
     turn = ask(page, "First")
@@ -130,6 +137,8 @@ def test_a_disproof_in_mid_stream_is_marked_and_in_view_after_a_long_question(pa
     visit(page, front)
     for number in range(5):
         turn = ask(page, f"Question {number}" + "\nmore" * 8)
+        expect(turn).to_have_class("failed")
+        front.gateway.queries[-1].trace.parts[0].audit = AuditState.FAILED
         expect(turn).to_have_class("disproved")
         expect(turn.locator(".warning")).to_be_in_viewport()
     assert len(front.gateway.queries[-1].request.messages) == 1

@@ -157,16 +157,15 @@ async function answer(turn, refresh) {
     await keeping.change(); // What is shown as complete is still so after a reload.
   } catch (error) {
     turn.reason = error instanceof TypeError ? "The connection to the gateway was lost." : error.message;
-    const disproved = error.code === "answer_disproved" && turn.text;
     if (running.signal.aborted) turn.state = "stopped";
     else if (leaving && error instanceof TypeError) turn.state = "interrupted";
-    else turn.state = disproved ? "disproved" : "failed";
+    else turn.state = "failed"; // `reviewTurns` learns whether jurors saw it.
     running.abort();
     keeping.save(); // If this is missed, the answer comes back as cut off, and nothing is lost.
   }
   draw(turn);
   setRunning(null);
-  if (["failed", "disproved"].includes(turn.state)) showEnd();
+  if (turn.state === "failed") showEnd();
 }
 
 function setRunning(controller) {

@@ -57,8 +57,8 @@ export const remember = (name, value) => sessionStorage.setItem(name, value);
 
 // Raises an Error with the gateway's own message and code if the reply is a refusal.
 export async function call(path, { headers, ...options } = {}) {
-  // A header holds bytes, one for each character, and the gateway reads them as UTF-8.
-  const key = String.fromCharCode(...new TextEncoder().encode(recall("key") ?? ""));
+  // Browsers differ in the bytes that they send for a header that is not ASCII.
+  const key = encodeURIComponent(recall("key") ?? "");
   const reply = await fetch(path, { ...options, headers: { ...headers, ...(key && { Authorization: `Bearer ${key}` }) } });
   if (reply.ok) return reply;
   const error = (await reply.json().catch(() => null))?.error;

@@ -21,8 +21,18 @@ FILES = ("config.json", "tokenizer.json", "tokenizer_config.json", "model.safete
 _QUANTIZATION = gguf.GGMLQuantizationType.Q8_0
 
 
+class Damaged(EngineError):
+    """One of a checkpoint's files can't be parsed."""
+
+
 def convert(checkpoint: Path, target: Path) -> None:
-    config, tokenizer, chat = (json.loads((checkpoint / name).read_bytes()) for name in FILES[:3])
+    try:
+        config, tokenizer, chat = (json.loads((checkpoint / name).read_bytes()) for name in FILES[:3])
+        tensors = dict(safetensors.deserialize((checkpoint / FILES[3]).read_bytes()))  # type: ignore[no-untyped-call]
+    except (ValueError, safetensors.SafetensorError) as error:
+        raise Damaged(
+            f"A file in {checkpoint} is damaged ({error}). Delete it, and fetch it again."
+        ) from error
     splitters = [step["type"] for step in (tokenizer["pre_tokenizer"] or {}).get("pretokenizers", ())]
     kind = config["model_type"], config.get("torch_dtype"), config.get("rope_scaling"), splitters
     if kind != ("llama", "bfloat16", None, ["Digits", "ByteLevel"]) or "chat_template" not in chat:
@@ -32,7 +42,6 @@ def convert(checkpoint: Path, target: Path) -> None:
     _add_vocabulary(writer, config, tokenizer)
     writer.add_chat_template(chat["chat_template"])
     names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config["num_hidden_layers"])
-    tensors = dict(safetensors.deserialize((checkpoint / FILES[3]).read_bytes()))  # type: ignore[no-untyped-call]
     for source, tensor in sorted(tensors.items()):
         name = str(names.get_name(source, try_suffixes=(".weight",)))
         # A bfloat16 is the upper half of a float32.

@@ -1,11 +1,13 @@
 """Finds a model's weights on this machine or on the hub, and checks them against the ledger's digest."""
 
 import hashlib
+import os
 import re
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
+from typing import cast
 
 import huggingface_hub as hub
 from filelock import FileLock
@@ -29,23 +31,17 @@ _SOURCE = re.compile(r"hf:([^/]+/[^/@]+)(?:@([^/]+))?(?:/(.+))?")
 _SHARD = re.compile(r"(.*)-(\d{5})-of-(\d{5})\.gguf")
 
 
+def _unheeded(path: Path) -> None:
+    pass
+
+
 @contextmanager
 def checked_weights(model: Model, weights: str) -> Iterator[Path]:
     """The file that `model` names, to be loaded within the block.
 
     `weights` is a file or folder to look in, or empty for the hub.
     """
-    if weights:
-        place = Path(weights).expanduser()
-        files = [file for file in sorted(place.glob("*.gguf")) if shards(file.name)[0] == file.name]
-        candidates = [file for file in files if _is_whole(file)] or files or [resolve(str(place))]
-    elif model.source.startswith(_HUB):
-        candidates = [resolve(model.source, partial(downloads.note, model.digest))]
-    else:
-        raise EngineError(
-            f"{model.name} has no source on the hub. Get its GGUF file, and set 'weights' to its folder."
-        )
-    for path in candidates:
+    for path in _candidates(model, weights):
         before = _stamps(path)
         if file_digest(path) == model.digest:
             yield path
@@ -54,9 +50,27 @@ def checked_weights(model: Model, weights: str) -> Iterator[Path]:
                 raise EngineError(f"{path} changed while it was being loaded. Start again.")
             return
     raise EngineError(
-        f"{weights or candidates[0]} does not hold the weights of {model.name}, whose SHA-256 is "
+        f"{weights or path} does not hold the weights of {model.name}, whose SHA-256 is "
         f"{model.digest}. It is another model or quantization, or damaged. Set 'weights' to a true copy."
     )
+
+
+def _candidates(model: Model, weights: str) -> Iterator[Path]:
+    """The last is asked for only if the others prove wrong. What was fetched or made is mended for it."""
+    source, made = model.source, cast(Made, partial(downloads.note, model.digest))
+    if weights:
+        place = Path(weights).expanduser()
+        if files := [file for file in sorted(place.glob("*.gguf")) if shards(file.name)[0] == file.name]:
+            yield from [file for file in files if _is_whole(file)] or files
+            return
+        source, made = str(place), _unheeded
+    elif not source.startswith(_HUB):
+        raise EngineError(
+            f"{model.name} has no source on the hub. Get its GGUF file, and set 'weights' to its folder."
+        )
+    with suppress(convert.Damaged):
+        yield resolve(source, made)
+    yield resolve(source, made, model.digest)
 
 
 def find_weights(model: Model, weights: str = "") -> Path:
@@ -78,14 +92,17 @@ def bytes_to_fetch(model: Model, weights: str) -> int:
     return size if names != convert.FILES else round(size * convert.SHRINKAGE)
 
 
-def resolve(source: str, made: Made = lambda path: None) -> Path:
-    """`source` is a GGUF file or a checkpoint: a path, or "hf:OWNER/REPO[@REVISION][/FILE.gguf]"."""
+def resolve(source: str, made: Made = _unheeded, digest: str = "") -> Path:
+    """`source` is a GGUF file or a checkpoint: a path, or "hf:OWNER/REPO[@REVISION][/FILE.gguf]".
+
+    Given the `digest` that it should have, it fetches damaged files again, and converts them anew.
+    """
     try:
-        path = _download(source, made) if source.startswith(_HUB) else Path(source).expanduser()
+        path = _download(source, made, bool(digest)) if source.startswith(_HUB) else Path(source).expanduser()
         if not path.is_dir():
             return path.with_name(shards(path.name)[0])
         return derived_file(
-            [path / name for name in convert.FILES], "q8_0", partial(convert.convert, path), made
+            [path / name for name in convert.FILES], "q8_0", partial(convert.convert, path), made, digest
         )
     except OSError as error:
         raise EngineError(f"No weights can be read from {source}: {error}") from error
@@ -149,17 +166,32 @@ def _parse(source: str) -> tuple[str, str | None, tuple[str, ...]]:
     return repository, revision or _REVISIONS.get(repository), tuple(shards(file)) if file else convert.FILES
 
 
-def _download(source: str, made: Made = lambda path: None) -> Path:
+def _download(source: str, made: Made = _unheeded, mend: bool = False) -> Path:
     """The hub's client shows progress and keeps each file. Once it is here, the hub is not asked again."""
     repository, revision, names = _parse(source)
     paths = []
     for name in names:
         with _asking_the_hub(source):
             kept = _kept(repository, name, revision)
+            if kept and mend and not _is_intact(kept):
+                hub.hf_hub_download(repository, name, revision=revision, force_download=True)
             paths.append(kept or Path(hub.hf_hub_download(repository, name, revision=revision)))
         if not kept:
             made(paths[-1])
     return paths[0].parent if names == convert.FILES else paths[0]
+
+
+def _is_intact(kept: Path) -> bool:
+    """The client links to a file that is named by its SHA-256, or by its id in git. A copy can't be told."""
+    if not kept.is_symlink():
+        return True
+    header = b"blob %d\0" % kept.stat().st_size
+    states = hashlib.sha256(), hashlib.sha1(header), hashlib.sha256(header)
+    with kept.open("rb") as file:
+        while chunk := file.read(1 << 20):
+            for state in states:
+                state.update(chunk)
+    return kept.readlink().name in [state.hexdigest() for state in states]
 
 
 def _kept(repository: str, name: str, revision: str | None) -> Path | None:
@@ -185,14 +217,20 @@ def cache_folder() -> Path:
 
 
 def derived_file(
-    sources: Sequence[Path], label: str, make: Callable[[Path], object], made: Made = lambda path: None
+    sources: Sequence[Path],
+    label: str,
+    make: Callable[[Path], object],
+    made: Made = _unheeded,
+    digest: str = "",
 ) -> Path:
-    """A file made from `sources` once, even by hosts that start together."""
+    """A file made from `sources` once, even by hosts that start together, or again if it lacks `digest`."""
     stamps = [(str(source.resolve()), source.stat().st_mtime_ns) for source in sources]
     target = cache_folder() / f"{hashlib.sha256(repr(stamps).encode()).hexdigest()[:16]}-{label}.gguf"
     with FileLock(target.with_suffix(".lock")):
-        if not target.exists():
-            make(target.with_suffix(".part"))
-            target.with_suffix(".part").replace(target)
+        if not target.exists() or (digest and file_digest(target) != digest):
+            make(draft := target.with_suffix(".part"))
+            with draft.open("rb") as file:
+                os.fsync(file.fileno())
+            draft.replace(target)
             made(target)
     return target

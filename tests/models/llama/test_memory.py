@@ -13,6 +13,7 @@ from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.engine import EngineError, Grade
 from hearthnet.models.llama import files, memory, self_test
 from hearthnet.models.llama.memory import Planner
+from hearthnet.models.llama.native import Network
 from hearthnet.models.loader import Loader
 from hearthnet.models.settings import EngineSettings
 from tests.models.llama import tiny
@@ -50,6 +51,13 @@ def test_main_memory_caches_what_a_gpu_has_no_room_for_within_the_cap(plan, monk
     free, capped = plan(), plan(memory_gb=0.035)
     assert free.cells < 12_000 and abs(free.cache_tokens - 8 * 4096) < 64
     assert capped.spill_bytes and capped.size <= 35e6 and capped.cache_tokens < free.cache_tokens
+
+
+def test_with_half_the_layers_offloaded_one_less_has_its_state_on_the_gpu(weights, monkeypatch):
+    """The output's layer goes first. Counting it made plans 4% short of main memory."""
+    monkeypatch.setattr("hearthnet.models.llama.native.has_gpu", lambda: True)
+    with closing(Network(weights, 15, dry=True)) as network:
+        assert network.gpu_state_share == 14 / 30
 
 
 GROWTH = """

@@ -3,6 +3,7 @@
 import re
 from contextlib import ExitStack, closing
 from random import Random
+from time import sleep
 
 import llama_cpp
 import pytest
@@ -158,13 +159,14 @@ def test_streams_step_and_a_short_prompt_goes_ahead_while_a_long_one_is_read(dri
         puller.generation.cancel()
 
 
-def test_a_slow_cpu_reads_a_long_prompt_within_its_announced_wait(driver, start, monkeypatch):
-    """The clock is that of one core on SmolLM2-135M, where passes of under a block cost far more."""
+@pytest.mark.parametrize("slower", [1, 4, 6, 12])
+def test_a_slow_cpu_reads_a_long_prompt_within_its_announced_wait(driver, start, monkeypatch, slower):
+    """The clock is that of one core on SmolLM2-135M, or slower. Passes of under a block cost far more."""
 
     def read(context, runs):
         for run in runs:
             each = 0.0044 + 2.8e-6 * run.position * (3 if len(run.ids) < BLOCK_TOKENS else 1)
-            seconds.append(0.02 + each * len(run.ids))
+            seconds.append(slower * (0.02 + each * len(run.ids)))
         return real(context, runs)
 
     seconds, real = [], Context.read
@@ -220,6 +222,35 @@ def test_streams_that_fill_the_pool_make_way_for_an_audit(driver, start, monkeyp
     driver.run_until(lambda: grades)
     assert grades == [Grade.PASS] and max(len(puller.generation._task.tokens) for puller in streams) < 400
     assert [puller.generation.broken for puller in streams] == [False, False, True]
+
+
+@pytest.mark.parametrize(
+    "cache_tokens",
+    [
+        2500,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pool this small")
+        ),
+    ],
+)
+def test_an_audit_ends_no_ones_stream(driver, start, monkeypatch, cache_tokens):
+    def read(context, runs):
+        sleep(0.02 * (len(runs[0].ids) == 1))  # Or the answers would outgrow the pool at once.
+        return real(context, runs)
+
+    real = Context.read
+    monkeypatch.setattr(Context, "read", read)
+    monkeypatch.setattr(batcher, "ROOM_SECONDS", 0)
+    (host, _), request, grades = start(streams=3, cache_tokens=cache_tokens), chat(words(9, 3800)), []
+    [heard] = finish(driver, host, [request], [b""])
+    streams = [Puller(host, chat(words(user, 1750), max_tokens=2000)) for user in range(3)]
+    driver.run_until(lambda: streams[1].tokens)
+    # The third begins too, unless it is made to wait.
+    driver.call_later(1, lambda: grades.append(None))
+    driver.run_until(lambda: streams[2].tokens or grades)
+    host.score(request, heard.answer(), grades.append)
+    driver.run_until(lambda: any(grades))
+    assert not any(puller.generation.broken for puller in streams)
 
 
 @pytest.fixture

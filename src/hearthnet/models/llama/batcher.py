@@ -4,12 +4,14 @@ Invariants:
 - However long a prompt is, streams get a token in `TOKEN_SECONDS` on average while it is read.
 - A task is read only while it fits beside the streams. If streams outgrow the pool, the newest breaks off.
   The pool holds a full context, so one task can always go on.
+- In a pool of two contexts or more, no prompt is read into the last one, which is kept for audits.
 - An audit waits `ROOM_SECONDS` at most. Then the newest streams make way, and no prompt takes its room.
 - A slice has a pass of its own. In a shared one, llama.cpp would have it attend to every stream's cells.
 """
 
 import logging
 from collections.abc import Iterable
+from itertools import pairwise
 from math import ceil
 from threading import Event, Thread
 from time import monotonic, process_time
@@ -27,7 +29,8 @@ log = logging.getLogger(__name__)
 SLICE_SECONDS, LONG_SLICE_SECONDS = 0.1, 0.6
 # A step of a few streams can cost as much as one of many, so this many times as long is read between two.
 READING_PER_STEP = 6
-# Under a block, attention on a CPU takes a path that is up to three times as slow, which no plan foresees.
+# Under a block, attention on a CPU takes a path that is up to this many times as slow.
+SLOW_ATTENTION = 3
 # So a block is split only past this, which is half the pause that gateways allow a stream.
 MAX_SLICE_SECONDS = 4.0
 MIN_SLICE_TOKENS = 8
@@ -39,6 +42,8 @@ ANSWER_CELLS = 256
 ROOM_SECONDS = 1.5
 # What the scheduler's cache has forgotten leaves the pool within this long.
 TIDY_SECONDS = 5.0
+# A long prompt's time is summed over this many stretches, since its slices shrink as it is read.
+QUOTED_STRETCHES = 8
 # A first guess at what a pass itself costs, in tokens. Long slices hide it, so it is learnt only slowly.
 CPU_PASS_TOKENS, GPU_PASS_TOKENS = 4, 64
 
@@ -48,9 +53,11 @@ class Batcher:
 
     context: Context
 
-    def __init__(self, depth: float, streams: int, on_gpu: bool) -> None:
+    def __init__(self, depth: float, streams: int, on_gpu: bool, longest_context: int) -> None:
         self.counters = new_counters()
         self._most_streams = streams
+        self._longest_context = longest_context
+        self._slow_attention = 1 if on_gpu else SLOW_ATTENTION
         self._seats: dict[Task, Holder] = {}
         self._streams: list[Task] = []
         self._held = 0
@@ -96,7 +103,7 @@ class Batcher:
         length = sum(len(task.ids) for task in self._streams) / max(1, running)
         first, each = self._step_cost.seconds(1, 0, 0), self._step_cost.seconds(0, 1, length)
         timely = (MAX_STEP_SECONDS - first) / each if each else self._most_streams
-        fitting = self.context.cells / (self._held / max(1, running) + ANSWER_CELLS)
+        fitting = self._prompt_cells / (self._held / max(1, running) + ANSWER_CELLS)
         return max(1, int(min(self._most_streams, timely, fitting)))
 
     @property
@@ -108,11 +115,28 @@ class Batcher:
         if end <= start:
             return 0.0
         beside = bool(self._streams) and not alone
-        slices = ceil((end - start) / self._slice_tokens((start + end) // 2, beside))
-        seconds = self._slice_cost.seconds(slices, end - start, (end - start) * (start + end) / 2, 1)
+        stride = max(BATCH_TOKENS, ceil((end - start) / QUOTED_STRETCHES))
+        passes = attention = 0.0
+        for first, last in pairwise([*range(start, end, stride), end]):
+            count = self._slice_tokens((first + last) // 2, beside)
+            passes += (last - first) / count
+            attention += self._attention(first, last, min(count, end - start))
+        slices = ceil(passes)
+        seconds = self._slice_cost.seconds(slices, end - start, attention, 1)
         # The streams step between its slices.
         between_steps = min(max(seconds / slices, self._stretch), self._allowance)
         return seconds + beside * self.step_seconds * ((seconds - seconds / slices) // between_steps)
+
+    def _attention(self, start: int, end: int, slice_tokens: int) -> float:
+        """The pairs of tokens, weighed by the path that slices of this length take."""
+        slow = self._slow_attention if slice_tokens < BLOCK_TOKENS else 1
+        return slow * (end - start) * (start + end) / 2
+
+    @property
+    def _prompt_cells(self) -> int:
+        """What streams may fill. The rest is for audits, and holds the cache meanwhile."""
+        rest = self.context.cells - self._longest_context
+        return rest if rest >= self._longest_context else self.context.cells
 
     @property
     def _allowance(self) -> float:
@@ -196,7 +220,7 @@ class Batcher:
         checkpoints = task.checkpoints if self.context.network.window else ()
         end = min([end, *(place for place in checkpoints if place > start)])
         run = self._run(task, end - start)
-        sizes = 1, end - start, (end - start) * (start + end) / 2, run.outputs
+        sizes = 1, end - start, self._attention(start, end, end - start), run.outputs
         self._free_at = monotonic() + self._slice_cost.seconds(*sizes) + bool(streams) * self.step_seconds
         # The slice counts as read from now on, since `busy_seconds` has its time.
         task.reached = end
@@ -217,7 +241,8 @@ class Batcher:
     def _fits(self, task: Task) -> bool:
         pressing = [each for each in self._seats if each.cramped and task.kind != "audit"]
         cells = self._cells([*self._streams, *pressing, task])
-        return cells + ANSWER_CELLS * len(self._streams) <= self.context.cells
+        room = self.context.cells if task.kind == "audit" else self._prompt_cells
+        return cells + ANSWER_CELLS * len(self._streams) <= room
 
     def _press(self, task: Task) -> bool:
         """Whether a stream has made way for it."""

@@ -154,7 +154,9 @@ class PrefixCache:
 
         source = max(matches(self._root), key=lambda node: (len(node.held()), node.end))
         # Guard: test_guesses_that_wait_in_the_cache_do_not_show_which_one_a_user_has_sent
-        return Visit(prompt, placement, outline, source, source if placement.drawn else self._root)
+        if not placement.drawn:
+            return Visit(prompt, placement, outline, source, self._root)
+        return Visit(prompt, placement, outline, source, source)
 
     def share(self, visit: Visit, blocks: Callable[[Mark], int]) -> None:
         """Add a drawn prompt's shared parts, with nothing in them yet. `blocks` says where one ends."""

@@ -162,7 +162,9 @@ class Pool:
         self._context.share(source.number, target.number)
         target.cells = source.cells[: len(states)]
         # Guard: test_an_undrawn_prompt_neither_keeps_nor_revives_the_guess_that_it_hit
-        if source in self._shelves and not states[-1].lender:
+        if states[-1].lender:
+            return
+        if source in self._shelves:
             self._shelves[source] = self._shelves.pop(source)
 
     def _spill(self, shelf: Holder) -> None:

@@ -52,8 +52,9 @@ MAX_PROBES = 64
 # The time over which a jury spreads the probes that the ledger asks for, so that they don't make a host busy.
 PROBE_SPREAD_SECONDS = 3.0
 
-_HEARING = {Grade.PASS: Opinion.PASS, Grade.DOUBT: Opinion.DOUBT, Grade.FAIL: Opinion.FAIL}
-_CHALLENGE = _HEARING | {Grade.PASS: Opinion.ADMIT}
+# Anyone may have chosen the request of a hearing, and no one that of a challenge.
+_HEARING = dict.fromkeys(Grade, Opinion.DOUBT) | {Grade.PASS: Opinion.PASS, Grade.FAIL: Opinion.FAIL}
+_CHALLENGE = _HEARING | {Grade.PASS: Opinion.ADMIT, Grade.SLIP: Opinion.FAIL}
 # The one lane of all uninvited hosts that are not yet verified, since identities are free.
 _UNINVITED_LANE = b"uninvited"
 
@@ -190,6 +191,9 @@ class Juror:
         if grade is None:
             self._decline(reply)
             return
+        # Guard: test_a_host_that_drifts_for_users_is_suspended_though_it_spares_probes
+        if grade is Grade.DRIFT:
+            self._report(epoch, host, Opinion.PROBE_DOUBT)
         self.counters[_counter(opinions[grade])] += 1
         reply(REPLIES.encode(SignedFinding(self._clerk.file(Finding(epoch, host, case, opinions[grade])))))
 
@@ -236,7 +240,7 @@ class Juror:
 
     def _report(self, epoch: int, host: bytes, opinion: Opinion) -> None:
         self.counters[_counter(opinion)] += 1
-        # No other juror sees this probe, so its case needs no name that they could agree on.
+        # No other juror can contradict it, so its case needs no name that they could agree on.
         self._clerk.file(Finding(epoch, host, self._runtime.random(32), opinion))
 
 

@@ -36,7 +36,12 @@ PING_GAP_SECONDS = 0.5
 # The longest round trip of a ping that still shows the host's link to be well.
 QUICK_PING_SECONDS = 1.2
 
-_OPINIONS: dict[Grade | None, Opinion] = {Grade.FAIL: Opinion.FAIL, Grade.DOUBT: Opinion.PROBE_DOUBT}
+_OPINIONS: dict[Grade | None, Opinion] = {
+    Grade.FAIL: Opinion.FAIL,
+    Grade.SLIP: Opinion.FAIL,
+    Grade.DOUBT: Opinion.PROBE_DOUBT,
+    Grade.DRIFT: Opinion.PROBE_DOUBT,
+}
 _STALLS = (End.LATE, End.STALLED, End.INVALID)
 
 

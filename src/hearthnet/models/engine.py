@@ -48,6 +48,11 @@ class Grade(IntEnum):
     DOUBT = 2
     """Outside the model's tolerance, but not so far that noise is ruled out."""
     FAIL = 3
+    """An error that no request can draw from an honest host."""
+    SLIP = 4
+    """A gross error, but one that a crafted request can cause. It is proof only on a juror's own."""
+    DRIFT = 5
+    """A mild error all through a long, varied answer. It counts as a doubt on a probe does."""
 
 
 class Busy(Exception):

@@ -8,15 +8,21 @@ from hearthnet.lab.cheats.llama import TRICKS
 from hearthnet.models.engine import Grade
 from hearthnet.models.request import Message, Request
 
-# Their logits are near the true ones, as a faulty honest machine's could be.
-NEAR = "4bit", "pruned", "nosystem"
+# A slip drops a host once it shows on probes. The near ones have logits like a faulty honest machine's.
+GROSS, NEAR = {Grade.FAIL, Grade.SLIP}, {Grade.FAIL, Grade.DRIFT}
+GRADES = {"swap": {Grade.FAIL}, "4bit": {Grade.DRIFT}, "pruned": NEAR, "nosystem": NEAR}
 MESSAGES = Message("system", "You are a pirate."), Message("user", "Write a long story about a river.")
 
 
-@pytest.mark.parametrize("trick", sorted(TRICKS.keys() - {"fixup"}))
+UNSEEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it stays within honest machines' noise"
+)
+
+
+@pytest.mark.parametrize("trick", [*sorted(TRICKS.keys() - {"fixup"}), pytest.param("fixup", marks=UNSEEN)])
 def test_a_cheat_does_not_pass(driver, llama, trick):
     request = Request(llama.model.name, MESSAGES, seed=1, max_tokens=40)
     with closing(TRICKS[trick](llama)) as cheat:
         [answer] = driver.answer(cheat, [request])
     grade = driver.weigh(llama, request, answer).grade(llama.model.tolerances)
-    assert grade == Grade.FAIL or (grade == Grade.DOUBT and trick in NEAR)
+    assert grade in GRADES.get(trick, GROSS)

@@ -80,11 +80,13 @@ def test_a_false_text_length_ending_or_fingerprint_fails(finish, grade):
     for wrong in (
         replace(answer, tokens=(*most, replace(last, text=b"rm -rf"))),
         replace(answer, tokens=(*most, replace(last, fingerprint=b""))),
-        replace(answer, tokens=tuple(replace(token, fingerprint=bytes(16)) for token in answer.tokens)),
         replace(answer, prompt_tokens=answer.prompt_tokens - 1),
         replace(answer, tokens=tuple(most)),
     ):
         assert grade(STORY, wrong) == Grade.FAIL
+    long = replace(STORY, max_tokens=56)
+    blank = tuple(replace(token, fingerprint=bytes(16)) for token in finish(long).tokens)
+    assert grade(long, replace(answer, tokens=blank)) == Grade.FAIL
     assert grade(STORY, replace(answer, tokens=tuple(most), finish=None)) == Grade.PASS
 
 

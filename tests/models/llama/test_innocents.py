@@ -32,8 +32,10 @@ def test_noise_is_never_proof(model, margins, spreads):
 
 
 @pytest.mark.parametrize(("margins", "spreads"), [([0] * 8, [2.3] * 8), ([0, 4], [0.1, 0.1])])
-def test_unrelated_logits_and_a_token_against_its_own_fingerprint_are_proof(model, margins, spreads):
-    assert Evidence(margins, spreads).grade(model.tolerances) is Grade.FAIL
+def test_unrelated_logits_and_a_token_against_its_own_fingerprint_are_proof_on_a_probe(
+    model, margins, spreads
+):
+    assert Evidence(margins, spreads).grade(model.tolerances) is Grade.SLIP
 
 
 @pytest.mark.parametrize("spoilt", [slice(None), slice(70, 71)])

@@ -152,9 +152,9 @@ class Opinion(IntEnum):
     FAIL = 2
     """A gross error. A quorum convicts."""
     DOUBT = 3
-    """A mild error on a prompt that someone else chose. It makes a suspect, and never convicts."""
+    """An error that someone else's prompt may have caused. It makes a suspect, and never convicts."""
     PROBE_DOUBT = 4
-    """A mild error on the juror's own probe. A quorum of these and fails suspends."""
+    """A mild error on the juror's own probe, or throughout an answer. With fails, a quorum suspends."""
     SILENT = 5
     """The host was present but did not answer the juror's own probe. A quorum suspends."""
     ADMIT = 6

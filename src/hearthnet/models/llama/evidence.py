@@ -3,14 +3,18 @@
 Honest machines disagree a little, so nothing is compared exactly. Evidence is counted by answer:
 errors within one answer are correlated, and adding them up token by token convicts honest hosts.
 
-An answer beyond a tolerance is only in doubt, because a crafted request or another backend can put an
-honest one there. Proof is kept for errors that rounding doesn't make.
+An answer beyond a tolerance is only in doubt, because another backend can put an honest one there. And a
+requester who searches can make a model magnify rounding without limit: at a few tokens, in a run of one
+token, or all through the answer to a prompt with markup of its own. So only an exact error counts whatever
+was asked. Any other must show in several of the tokens that no requester could steer.
 """
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from math import inf, sqrt
+from statistics import median
 from struct import Struct
+from typing import NamedTuple
 
 import numpy as np
 
@@ -31,6 +35,12 @@ _SPREAD_ALLOWANCE = 9.0
 _PROOF_FACTOR = 3.0
 # A likely token's logit can be this many times as far off as those of the fingerprint.
 _MARGIN_PER_SPREAD = 8.0
+# A median of this many different tokens is moved by neither a few tipped ones nor a search for a seed.
+VARIED_TOKENS = 24
+# Fingerprints that are this many times the mean spread's tolerance apart are of other weights.
+_DRIFT_FACTOR = 2.0
+# A searched seed can make one tipped token's fingerprint look right, but not this many tokens'.
+FORGED_TOKENS = 3
 
 
 def fingerprint(logits: Logits, request: Request, position: int) -> bytes:
@@ -50,12 +60,20 @@ def spread(own: bytes, token: Token) -> float:
     return sqrt(np.square(steps, dtype=np.float32).mean()) / _STEPS_PER_NAT
 
 
+class Sample(NamedTuple):
+    id: int
+    margin: float
+    spread: float
+
+
 @dataclass
 class Evidence:
     """One margin and one spread for each token. An impossible token has an endless margin."""
 
     margins: list[float] = field(default_factory=list)
     spreads: list[float] = field(default_factory=list)
+    unsteered: list[Sample] = field(default_factory=list)
+    """The tokens that the model chose freely, after varied text."""
 
     @classmethod
     def impossible(cls) -> "Evidence":
@@ -79,20 +97,44 @@ class Evidence:
         return max(value / tolerances[name] for name, value in self.measures().items())
 
     def proof(self, tolerances: Mapping[str, float]) -> float:
-        """The share that is reached of either kind of proof: unrelated logits, or a token that is far from
-        what the host's own fingerprint shows that it computed.
+        """The share that is reached of what is proof, if no one crafted the request: unrelated logits, or a
+        token that is far from what the host's own fingerprint shows that it computed.
         """
-        if inf in self.margins or inf in self.spreads:
+        if self._impossible:
             return inf
-        limit = max(UNRELATED_SPREAD, _PROOF_FACTOR * tolerances["mean_spread"])
-        unrelated = sum(self.spreads) / (limit * len(self.spreads) + _SPREAD_ALLOWANCE)
-        contradicted = (
-            margin / (_PROOF_FACTOR * tolerances["margin"] + _MARGIN_PER_SPREAD * spread)
-            for margin, spread in zip(self.margins, self.spreads, strict=True)
-        )
-        return max([unrelated, *contradicted])
+        unrelated = sum(self.spreads) / (_unrelated(tolerances) * len(self.spreads) + _SPREAD_ALLOWANCE)
+        pairs = zip(self.margins, self.spreads, strict=True)
+        return max([unrelated, *(_contradiction(margin, spread, tolerances) for margin, spread in pairs)])
 
     def grade(self, tolerances: Mapping[str, float]) -> Grade:
-        if self.proof(tolerances) > 1:
+        drift = _DRIFT_FACTOR * tolerances["mean_spread"]
+        forged = {
+            id
+            for id, margin, spread in self.unsteered
+            if spread <= drift and _contradiction(margin, spread, tolerances) > 1
+        }
+        if self._impossible or len(forged) >= FORGED_TOKENS:
             return Grade.FAIL
+        # Each token counts once, or a cycle would repeat one error.
+        if len(varied := {each.id: each for each in self.unsteered}.values()) >= VARIED_TOKENS:
+            margin, spread = median(each.margin for each in varied), median(each.spread for each in varied)
+            if spread > _unrelated(tolerances) or margin > _PROOF_FACTOR * tolerances["margin"]:
+                return Grade.FAIL
+            if spread > drift or margin > tolerances["margin"]:
+                return Grade.DRIFT
+        if self.proof(tolerances) > 1:
+            return Grade.SLIP
         return Grade.PASS if self.excess(tolerances) <= 1 else Grade.DOUBT
+
+    @property
+    def _impossible(self) -> bool:
+        return inf in self.margins or inf in self.spreads
+
+
+def _unrelated(tolerances: Mapping[str, float]) -> float:
+    return max(UNRELATED_SPREAD, _PROOF_FACTOR * tolerances["mean_spread"])
+
+
+def _contradiction(margin: float, spread: float, tolerances: Mapping[str, float]) -> float:
+    """A token's margin, as a multiple of the most that its spread could explain."""
+    return margin / (_PROOF_FACTOR * tolerances["margin"] + _MARGIN_PER_SPREAD * spread)

@@ -13,10 +13,10 @@ from typing import cast
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.ending import Ending, ending_is_valid
-from hearthnet.models.engine import Answer, Finish, Grade, Token
+from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.llama import sampler
 from hearthnet.models.llama.budget import ThoughtBudget
-from hearthnet.models.llama.evidence import Evidence, fingerprint, spread
+from hearthnet.models.llama.evidence import Evidence, Sample, fingerprint, spread
 from hearthnet.models.llama.grammar import Grammar, GrammarError
 from hearthnet.models.llama.native import Logits
 from hearthnet.models.llama.pool import State, longest
@@ -28,6 +28,8 @@ Callback = Callable[[], object]
 
 # The end of a prompt, which opens the answer, may read otherwise once that answer is history.
 _UNSETTLED_TOKENS = 8
+# A token follows a run or a short cycle unless over half of this many before it differ.
+_RECENT_TOKENS = 8
 
 
 @dataclass
@@ -50,6 +52,8 @@ class Task:
     streaming = False
     cramped = 0.0
     """When an audit first found no room beside the streams."""
+    _free_markup = False
+    """Whether the requester could put markup where no template does."""
 
     def __init__(
         self,
@@ -166,12 +170,22 @@ class Task:
         self._said[token.id] += 1
         self.position += 1
 
+    def _is_steered(self, logits: Logits, allowed: Logits) -> bool:
+        """Whether the requester may have chosen the next token, or a context that magnifies rounding."""
+        forced = allowed[logits.argmax()] == -inf
+        recent = set(self.ids[max(0, self.wanted + 1 - _RECENT_TOKENS) : self.wanted + 1])
+        return self._free_markup or forced or 2 * len(recent) <= _RECENT_TOKENS
+
     def _weigh(self, logits: Logits) -> bool:
         """Add the next token to the evidence. False once there is no more to weigh."""
         token, request, position = self.tokens[self.position], self.request, self.position
-        margin = sampler.margin(self._allowed(logits), request, position, token.id)
+        allowed = self._allowed(logits)
+        margin = sampler.margin(allowed, request, position, token.id)
+        distance = spread(fingerprint(logits, request, position), token)
         self.evidence.margins.append(margin)
-        self.evidence.spreads.append(spread(fingerprint(logits, request, position), token))
+        self.evidence.spreads.append(distance)
+        if not self._is_steered(logits, allowed):
+            self.evidence.unsteered.append(Sample(token.id, margin, distance))
         if margin < inf:
             self._advance()
         return margin < inf and self.position < len(self.tokens)
@@ -182,6 +196,8 @@ class Audit(Task):
 
     def begin(self, answer: Answer, done: Callable[[Evidence | None], object]) -> None:
         self._done, self._start = done, answer.start
+        given = self.tokens[: answer.start]  # A control token has no text.
+        self._free_markup = self.request.raw or not all(token.text for token in given)
         if not (
             answer.prompt_tokens == self.prompt_tokens
             and answer.start <= len(self.tokens)
@@ -252,7 +268,7 @@ class Writing(Task):
             if self._weigh(logits):
                 return
             # Guard: test_a_real_answer_continues_after_right_tokens_and_never_after_wrong_ones
-            if self.evidence.grade(self.setting.model.tolerances) is Grade.FAIL:
+            if self.evidence.proof(self.setting.model.tolerances) > 1:
                 self._reject()
                 return
             if not self._ending.finish:

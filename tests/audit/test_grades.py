@@ -1,0 +1,44 @@
+"""What a juror makes of a real model's finer grades, on a user's answer and on its own probe."""
+
+from hearthnet.audit.prompts import TASKS
+from hearthnet.ledger.records import Standing
+from hearthnet.models.engine import Grade
+from tests.audit.support import Town
+
+
+def town_that_grades(users, probes):
+    """Every juror gives these grades to the first host, which is returned too."""
+    town = Town(audit_rate=1.0)
+    accused = next(iter(town.hosts))
+
+    def rig(scoring):
+        def score(engine, job, done):
+            if job.transcript.terms.host != accused:
+                return true(engine, job, done)
+            probe = job.transcript.terms.request.messages[-1].content.startswith(TASKS)
+            return true(engine, job, lambda grade: done(grade and (probes if probe else users)))
+
+        true, scoring.score = scoring.score, score
+
+    for host in town.hosts.values():
+        rig(host.juror._scoring)
+    return town, accused
+
+
+def test_slips_on_users_requests_cost_a_host_nothing():
+    town, accused = town_that_grades(users=Grade.SLIP, probes=Grade.PASS)
+    assert not town.load(60, lambda: town.is_out(accused))
+    assert town.total("audit_found_doubt") > 10
+
+
+def test_slips_on_probes_too_drop_it():
+    town, accused = town_that_grades(users=Grade.SLIP, probes=Grade.SLIP)
+    assert town.load(60, lambda: town.is_out(accused))
+    assert town.node(accused).standing is Standing.DROPPED
+
+
+def test_a_host_that_drifts_for_users_is_suspended_though_it_spares_probes():
+    town, accused = town_that_grades(users=Grade.DRIFT, probes=Grade.PASS)
+    assert town.load(60, lambda: town.is_out(accused))
+    assert town.node(accused).standing is Standing.SUSPENDED
+    assert all(town.node(host).standing is Standing.VERIFIED for host in town.hosts if host != accused)

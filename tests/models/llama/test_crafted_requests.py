@@ -1,0 +1,96 @@
+"""What counts against a host when someone else chose the request, and what never does."""
+
+import json
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.models.engine import Grade, Token
+from hearthnet.models.llama.evidence import FORGED_TOKENS, VARIED_TOKENS, Evidence, Sample
+from hearthnet.models.request import Message, Request
+
+HARMLESS = Grade.PASS, Grade.DOUBT, Grade.SLIP
+STORY = Request("smollm2-135m", (Message("user", "Write a long story about a river."),), 1, max_tokens=56)
+RAW = replace(STORY, messages=(Message("assistant", "The river"),))
+WORDS = " ".join(f"{a}{b}" for a in ("ox ", "Zinc ", "plum ", "Oslo ") for b in ("jazz", "7", "Q", "hymn"))
+
+
+def hear(driver, llama, request, answer):
+    driver.forget()
+    return driver.weigh(llama, request, answer)
+
+
+@pytest.mark.parametrize(("word", "count", "seed"), [(" j", 15, 387), (" n", 57, 3246), (" ill", 31, 1397)])
+def test_prompts_that_tip_the_model_do_not_count_against_an_honest_host(driver, llama, word, count, seed):
+    """These were searched for on one CPU, where the host's first token and the juror's are far apart."""
+    prompt = (Message("assistant", word + "<|endoftext|>" * count),)
+    request = replace(RAW, messages=prompt, seed=seed, temperature=2, max_tokens=80)
+    driver.forget()
+    [answer] = driver.answer(llama, [request])
+    assert hear(driver, llama, request, answer).grade(llama.model.tolerances) in HARMLESS
+
+
+def tipped(answer):
+    """As if rounding had made all its logits unrelated to the juror's."""
+    noise = Random(1)
+    return replace(answer, tokens=tuple(replace(t, fingerprint=noise.randbytes(16)) for t in answer.tokens))
+
+
+CRAFTED = {
+    "a raw prompt": RAW,
+    "forced words": replace(STORY, schema=json.dumps({"const": WORDS}), max_tokens=200),
+    "a forced cycle": replace(STORY, schema=json.dumps({"const": "red fox, old hen; " * 20}), max_tokens=200),
+    "a run": replace(STORY, frequency_penalty=-2, temperature=0, max_tokens=100),
+    "a short answer": replace(STORY, max_tokens=VARIED_TOKENS - 1),
+}
+
+
+@pytest.mark.parametrize("craft", [*CRAFTED, None])
+def test_logits_that_a_requester_could_have_tipped_do_not_count_and_others_do(driver, llama, craft):
+    request = CRAFTED.get(craft, STORY)
+    [answer] = driver.answer(llama, [request])
+    grade = hear(driver, llama, request, tipped(answer)).grade(llama.model.tolerances)
+    assert grade is (Grade.SLIP if craft else Grade.FAIL)
+
+
+def test_a_control_token_among_the_given_ones_is_the_requesters_doing(driver, llama):
+    [answer] = driver.answer(llama, [STORY])
+    control = Token(llama.vocabulary.bos, b"", bytes(16))
+    steered = replace(answer, tokens=(control, *answer.tokens[1:]), start=1)
+    assert hear(driver, llama, STORY, tipped(steered)).grade(llama.model.tolerances) is Grade.SLIP
+
+
+def test_no_token_counts_that_follows_a_run(driver, llama):
+    run = (*STORY.messages, Message("assistant", "The" + " a" * 20))
+    request = replace(STORY, messages=run, max_tokens=4)
+    [answer] = driver.answer(llama, [request])
+    assert hear(driver, llama, request, answer).unsteered == []
+
+
+def free(pairs):
+    samples = [Sample(id, *pair) for id, pair in enumerate(pairs)]
+    return Evidence([each.margin for each in samples], [each.spread for each in samples], samples)
+
+
+RIGHT, FORGED, BLURRED = (0, 0.1), (5, 0.1), (20, 3)
+
+
+@pytest.mark.parametrize(
+    ("pairs", "grade"),
+    [
+        ([RIGHT] * 40 + [FORGED] * (FORGED_TOKENS - 1), Grade.SLIP),
+        ([RIGHT] * 40 + [FORGED] * FORGED_TOKENS, Grade.FAIL),
+        ([(0, 0.5)] * 40, Grade.DRIFT),
+        pytest.param([(0, 0.5)] * 40 + [(30, 0.5)], Grade.DRIFT, id="a slip hides no drift"),
+        pytest.param([(5, 0.9)] * 40, Grade.FAIL, id="a blurred fingerprint hides no junk"),
+        pytest.param([(2, 0.3)] * 40, Grade.DRIFT, id="nor near misses"),
+    ],
+)
+def test_an_error_counts_once_it_shows_in_enough_free_tokens(model, pairs, grade):
+    assert free(pairs).grade(model.tolerances) is grade
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tipped honest model can look the same")
+def test_one_forged_token_in_five_counts_though_its_fingerprint_is_spoilt(model):
+    assert free([*[RIGHT] * 4, BLURRED] * 20).grade(model.tolerances) not in HARMLESS

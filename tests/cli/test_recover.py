@@ -1,7 +1,9 @@
 """`hearthnet recover`, on a real network that loses every relay but one, which has missed a verdict."""
 
 import shutil
+import sqlite3
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 from hearthnet.lab.devnet import Devnet, wait_for
@@ -43,6 +45,10 @@ def test_a_recovery_refuses_to_lose_a_verdict_that_the_signers_node_has_seen(tmp
         signers = [last, stopped, *hosts]
         each(lambda node: recover(node, "sign", copy_for(node), "--forfeit", 1), signers)
         net.kill(last)
-        recover(last, "apply", *(tmp_path / Path(node.dir).name for node in signers))
+        copies = [tmp_path / Path(node.dir).name for node in signers]
+        with closing(sqlite3.connect(Path(last.dir, "state", "ledger.sqlite"))) as writer:
+            writer.execute("BEGIN IMMEDIATE")  # The store takes no write, as on a full disk.
+            assert "apply it again" in recover(last, "apply", *copies, status=1)
+        recover(last, "apply", *copies)
         last = net.restart(last)
         wait_for(lambda: last.status()["leased"], 60, "the recovery")

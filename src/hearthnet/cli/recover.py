@@ -27,6 +27,7 @@ from hearthnet.node.errors import SetupError
 from hearthnet.node.files import read_bytes, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.seen import seen_by
+from hearthnet.node.service import wait_until
 from hearthnet.node.state import open_state
 from hearthnet.node.visit import CATCH_UP_BLOCKS, Visit, visit
 from hearthnet.relay.checkup import answers
@@ -37,6 +38,7 @@ _LAST_LOOK_BLOCKS = 1
 _CLOCK_SECONDS = 600
 # A year of hand-overs takes a few minutes to fetch.
 _LEAP_SECONDS = 900.0
+_SAVE_SECONDS = 10.0
 
 
 class _Halt(NamedTuple):
@@ -136,7 +138,10 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
         halt = shown if shown and shown.height > own.head.height else _Halt(own.head.height, own.roster)
         _check_current(visitor, halt, whole)
         _check_losses(args, folder, halt, whole.forfeits)
-        recovery.install(folder.genesis, store, whole)
+        saved = asyncio.Event()
+        recovery.install(folder.genesis, store, whole, saved.set)
+        if not await wait_until(saved.is_set, _SAVE_SECONDS):
+            raise SetupError(f"can't write {folder.store_path}; free some disk space, and apply it again")
     print("Start this relay again. The surviving relays commit the recovery, and the other nodes follow.")
 
 

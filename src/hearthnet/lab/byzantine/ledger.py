@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from hearthnet.lab.byzantine.moods import Moods
 from hearthnet.ledger.consensus.member import Member
+from hearthnet.ledger.consensus.offers import Offers
 from hearthnet.ledger.consensus.replica import Replica
 from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS, Block, Body, Kind, changes_digest
 from hearthnet.ledger.follow.messages import MESSAGES, Certified, Follow, Heads, Proposal, Submit, Vote
@@ -146,10 +147,20 @@ class UsurpingMember(Member):
         return replace(body, transactions=kept, gone=living)
 
 
+class UsurpingOffers(Offers):
+    def forget(self) -> None:
+        super().forget()
+        self._leaders = len(self._chain.seats)  # Its own renewals must reach whoever of the ring leads.
+
+    def _offer_answers(self) -> None:
+        """It passes on no host's answer."""
+
+
 class UsurpingReplica(Replica):
     """It votes only for its ring's blocks, which leave out other relays' presences and expire them."""
 
     member_type = UsurpingMember
+    offers_type = UsurpingOffers
     vetoes = True
 
     def __init__(self, *arguments: Any, ring: Container[bytes]) -> None:
@@ -161,10 +172,3 @@ class UsurpingReplica(Replica):
         body, known = transaction.body, self.roster.nodes.get(transaction.signer)
         role = body.application.role if isinstance(body, Join) else known and known.role
         return isinstance(body, Join | Renew) and role is Role.RELAY and transaction.signer not in self.ring
-
-    def _offer_answers(self) -> None:
-        """It passes on no host's answer."""
-
-    def _begin_height(self) -> None:
-        self._offered_to = len(self.chain.seats)  # Its own renewals must reach whoever of the ring leads.
-        super()._begin_height()

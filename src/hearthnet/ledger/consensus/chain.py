@@ -34,7 +34,7 @@ from hearthnet.ledger.follow.blocks import (
 from hearthnet.ledger.follow.committee import Committee, Scheme, committee_of, seating
 from hearthnet.ledger.follow.merkle import Tree
 from hearthnet.ledger.follow.messages import MAX_CHANGES_BYTES, PART_BYTES
-from hearthnet.ledger.records import Genesis
+from hearthnet.ledger.records import Genesis, Role
 from hearthnet.ledger.roster import CHANGES, Amended, Change, EpochSet
 from hearthnet.ledger.state.book import Book, Plan
 from hearthnet.ledger.state.draft import Writes
@@ -115,6 +115,14 @@ class Chain:
         self._recovery = recovery
         self._move_to(self.head, reseats=True)
         return True
+
+    @property
+    def relay_count(self) -> int:
+        return max(1, len(self.roster.relay_numbers))
+
+    def is_relay(self, node_id: bytes) -> bool:
+        node = self.roster.nodes.get(node_id)
+        return node_id in self.seat_of or (node is not None and node.role is Role.RELAY)
 
     def leaders(self) -> Iterator[int]:
         """The seats that lead the next height's views, each once. Further views go round again."""

@@ -73,8 +73,9 @@ class Floor:
         if not recovery or self.reached or recovery.time <= self.head.date:
             return
         # Guard: test_a_recovery_takes_no_floor_down_past_a_verdict_unless_it_forfeits_it
-        if self.block.verdicts <= chain.roster.verdict_count + recovery.forfeits:
-            self._move(with_checkpoint=True)
+        if self.block.verdicts > chain.roster.verdict_count + recovery.forfeits:
+            return
+        self._move(with_checkpoint=True)
 
     def trusts(self, relay: bytes) -> bool:
         return self.reached or relay in self._addresses or self._runtime.now() >= self._strangers_from

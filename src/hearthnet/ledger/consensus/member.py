@@ -205,7 +205,6 @@ class Member:
 
     def _may_vote(self) -> bool:
         voter = self._voter
-        # Guard: test_relays_that_wake_after_a_recovery_follow_it
         wary = self._runtime.now() < voter.wary_until
         return (voter.resumed or not voter.rejoining) and not (wary or voter.pulse.disk_stuck)
 

@@ -9,7 +9,7 @@ The two can't both commit while colluders hold under r + q - n seats, where r ca
 the n seats are the quorums. Once two thirds of the seats are gone, only the founders' care prevents that.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
@@ -77,8 +77,10 @@ def signed(genesis: Genesis, recovery: Recovery, key: SigningKey) -> Recovery:
     return replace(recovery, signatures=tuple(signatures.items()))
 
 
-def install(genesis: Genesis, store: Store, recovery: Recovery) -> None:
+def install(
+    genesis: Genesis, store: Store, recovery: Recovery, durable: Callable[[], object] | None = None
+) -> None:
     """Leave a fully signed recovery for a stopped relay, which passes it to the caretakers when it starts."""
     if count := signatures_lacking(genesis, recovery):
         raise RecoveryError(f"{count} more founders must sign this recovery first")
-    store.write({disk.RECOVERY: encode(recovery)})
+    store.write({disk.RECOVERY: encode(recovery)}, durable)

@@ -5,7 +5,7 @@ effects, and draws another when that one is late.
 """
 
 import logging
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import chain, islice
@@ -21,11 +21,10 @@ from hearthnet.ledger.consensus.chain import Chain, Outcome
 from hearthnet.ledger.consensus.feed import Feed
 from hearthnet.ledger.consensus.floor import Floor
 from hearthnet.ledger.consensus.member import Member, Voter
-from hearthnet.ledger.consensus.mempool import Inbox, Outbox
+from hearthnet.ledger.consensus.mempool import Inbox
+from hearthnet.ledger.consensus.offers import Offers
 from hearthnet.ledger.consensus.pulse import Pulse
-from hearthnet.ledger.consensus.stamps import NonceDesk
 from hearthnet.ledger.follow import disk
-from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import Certificate, Commit, Head, Manifest, Proof, Recovery
 from hearthnet.ledger.follow.committee import Committee, check_proof
 from hearthnet.ledger.follow.lease import Lease
@@ -60,7 +59,7 @@ from hearthnet.ledger.follow.messages import (
     WantVerdicts,
 )
 from hearthnet.ledger.follow.tracker import Tracker
-from hearthnet.ledger.records import Genesis, Role
+from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.roster import EpochSet
 from hearthnet.ledger.state.transactions import decode_transaction
 from hearthnet.net.runtime import Link, PeerError, Runtime, uniform
@@ -70,12 +69,6 @@ from hearthnet.net.wire import encode
 
 log = logging.getLogger(__name__)
 
-# What arrives within this long is offered together. Seven such offers fit between two blocks.
-OFFER_SECONDS = 0.25
-# A larger network waits longer, so that a leader gets no more offers than this in a second.
-OFFERS_A_SECOND = 4000
-# Later leaders have the offers too, so silent ones delay nothing but their own views.
-LEADERS_OFFERED = 3
 # A relay that has had no block since it started, or for this long, asks several at once, since its roster
 # may be days old.
 LOST_SECONDS = 30.0
@@ -91,6 +84,7 @@ WARY_SECONDS = 10.0
 class Replica(Tracker):
     whole = True
     member_type = Member
+    offers_type = Offers
 
     def __init__(
         self,
@@ -111,19 +105,14 @@ class Replica(Tracker):
         self.head, self.committee = self.chain.head, self.chain.committee
         self._send = send
         self._feed = Feed(runtime, self.chain, self._history, self.spare_seats)
-        self._outbox = Outbox(self.chain.book.priority, self._relay_count)
+        self._offers = self.offers_type(runtime, self.chain, self._answers, key.id, self.send)
         self._inbox, self._next_inbox = Inbox(), Inbox()
-        self._desk = NonceDesk()
         self._early: dict[tuple[bytes, type], Consensus] = {}
         """Members' newest message of each kind for the height after next."""
         self._source: bytes | None = None
         self._lost_at = self._last_heard = runtime.now()
-        self._offers: list[bytes] = []
-        """What we have offered for the next height, and `_offered_to` how many of its leaders."""
-        self._offered_to = LEADERS_OFFERED
         self._floor = Floor(runtime, store, self.chain)
         self._next_stranger = 0.0
-        self._next_offer = Alarm(runtime, self._offer)
         self._review_rival(BRANCH.decode(rival) if (rival := store.get(disk.RIVAL)) else None)
         runtime.call_later(0, self._start)
 
@@ -132,8 +121,8 @@ class Replica(Tracker):
             case Follow() | Doubt() | WantHandovers() | WantParts() | WantVerdicts():
                 self._feed.on_request(link, decoded)
             case Nonce(nonce):
-                self._desk.add(link, nonce)
-                self._offer_soon()
+                self._offers.desk.add(link, nonce)
+                self._offers.make_soon()
             case Submit(transaction):
                 self._on_submit(link, transaction)
             case Branch():
@@ -145,7 +134,7 @@ class Replica(Tracker):
 
     def link_down(self, link: Link) -> None:
         self._feed.link_down(link)
-        self._desk.link_down(link)
+        self._offers.desk.link_down(link)
         if link.peer and link.peer in self.chain.seat_of:
             self.voter.absent.add(link.peer)
             self._pulse.lose(link.peer)
@@ -178,8 +167,8 @@ class Replica(Tracker):
         """A replica always takes every block as it comes."""
 
     def submit(self, transaction: bytes) -> None:
-        self._outbox.add(None, transaction, self.height)
-        self._offer_soon()
+        self._offers.outbox.add(None, transaction, self.height)
+        self._offers.make_soon()
 
     def send(self, relay: bytes, message: bytes) -> None:
         if relay == self.voter.id:
@@ -252,9 +241,8 @@ class Replica(Tracker):
         """Both blocks, so that it stops a node on either branch. Below its floor a relay vouches for none."""
         if not (self._rival and self._floor.reached):
             return []
-        return list(
-            map(MESSAGES.encode, (self._rival, *branches.evidence(self.chain, self._rival.head.height)))
-        )
+        ours = branches.evidence(self.chain, self._rival.head.height)
+        return [MESSAGES.encode(branch) for branch in (self._rival, *ours)]
 
     def _on_heartbeat(self, relay: bytes, beat: Heartbeat, link: Link, listed: bool) -> None:
         if listed:
@@ -270,13 +258,14 @@ class Replica(Tracker):
         self._pulse.hear(relay)
         now, voter = self._runtime.now(), self.voter
         silence, self._last_heard = now - self._last_heard, now
+        # Guard: test_relays_that_wake_after_a_recovery_follow_it
         if silence > self.roster.parameters.lease_seconds and self.member and self.member.core.voting:
             voter.wary_until = now + WARY_SECONDS
             self._seat_member()
 
     def _from_relay(self, relay: bytes, message: Message, link: Link | None) -> None:
         seat = self.chain.seat_of.get(relay)
-        if (listed := self._is_relay(relay)) and link:
+        if (listed := self.chain.is_relay(relay)) and link:
             self._hear(relay)
         match message:
             case Heartbeat() if link:
@@ -292,7 +281,7 @@ class Replica(Tracker):
             case Offer(height) if listed and self.height < height <= self.height + 2:
                 (self._inbox if height == self.height + 1 else self._next_inbox).add(relay, message)
                 if self._answers.hear(chain(*message.transactions)):
-                    self._offer_soon()
+                    self._offers.make_soon()
             case RollCall() if link and self._feed.afford(link):
                 self._answer_roll(link, message)
             case Present(height=height) if height > self.height + 1:
@@ -324,12 +313,8 @@ class Replica(Tracker):
             if not self.member:
                 return
             evidence = self.member.core.evidence(call.view)
-        rejoining, loss = self.voter.rejoining, self._floor.loss
-        link.send(
-            MESSAGES.encode(
-                Present(call.nonce, height, rejoining, evidence.certificates, evidence.more, loss)
-            )
-        )
+        page, more = evidence.certificates, evidence.more
+        link.send(MESSAGES.encode(Present(call.nonce, height, self.voter.rejoining, page, more, self.loss())))
 
     def _on_consensus(self, relay: bytes, message: Consensus, link: Link | None) -> None:
         seat = self.chain.seat_of.get(relay)
@@ -338,7 +323,7 @@ class Replica(Tracker):
             if link and isinstance(message, Vote) and message.again:
                 self._help(link, message.height)
         elif message.height > self.height + 1:
-            if self._is_relay(relay):
+            if self.chain.is_relay(relay):
                 self._learn_from(relay)
             if seat is not None and message.height == self.height + 2:
                 self._early[relay, type(message)] = message
@@ -400,9 +385,9 @@ class Replica(Tracker):
         self._record(changes)  # First, so that no power cut leaves a block without its verdicts.
         self.chain.commit(commit, outcome)
         self._inbox, self._next_inbox = self._next_inbox, Inbox()
-        self._outbox.on_block(head.height, self.chain.capacity.roomy, self._relay_count)
+        self._offers.outbox.on_block(head.height, self.chain.capacity.roomy, self.chain.relay_count)
         self._moved()
-        for sender, stamp in self._desk.on_block(head, outcome.effects):
+        for sender, stamp in self._offers.desk.on_block(head, outcome.effects):
             if sender:
                 sender.send(MESSAGES.encode(stamp))
             elif self._lease.on_stamp(stamp.nonce, stamp.path, head):
@@ -439,7 +424,7 @@ class Replica(Tracker):
             self.voter.absent.clear()
             self._source = None
         self.head, self.committee = self.chain.head, self.chain.committee
-        self._offers, self._offered_to = [], LEADERS_OFFERED
+        self._offers.forget()
         self._advanced()
         self._review_rival(self._rival)
         self._lease.on_head(self.head, self._runtime.now())
@@ -449,8 +434,8 @@ class Replica(Tracker):
         self._feed.on_advance()
         self._answers.on_block()
         if self._lease.wants_anchor():
-            self._desk.add(None, self._lease.draw_nonce())
-        self._offer()
+            self._offers.desk.add(None, self._lease.draw_nonce())
+        self._offers.make()
         self._seat_member()
 
     def _unseat_member(self) -> None:
@@ -465,8 +450,10 @@ class Replica(Tracker):
         floor.give_way(recovery)
         # The floor's own height may be voted on again, since a power cut can have left its block with no one.
         # Guard: test_founders_who_lose_their_stores_start_no_second_ledger
-        below = self.height + 1 < floor.head.height or (recovery and not (floor.reached or floor.block.proof))
-        if below or (self._rival and not recovery) or self.voter.id not in self.chain.seat_of:
+        if self.height + 1 < floor.head.height or (recovery and not (floor.reached or floor.block.proof)):
+            self._poll()
+            return
+        if self.voter.id not in self.chain.seat_of or (self._rival and not recovery):
             self._poll()
             return
         self._next_poll.set(self._until_next_block() + PATIENCE_SECONDS)
@@ -482,7 +469,7 @@ class Replica(Tracker):
 
     def _follow(self) -> None:
         if self._misses > 1:
-            self._offer_to_next_leader()
+            self._offers.widen()
         request = Follow(self.height, whole=True, wait=self._misses == 1)
         if self._source and self._misses == 1:
             self.send(self._source, MESSAGES.encode(request))
@@ -504,58 +491,12 @@ class Replica(Tracker):
         if others:
             self.send(others[int(uniform(self._runtime) * len(others))], MESSAGES.encode(request))
 
-    @property
-    def _relay_count(self) -> int:
-        return max(1, len(self.roster.relay_numbers))
-
-    def _is_relay(self, node_id: bytes) -> bool:
-        node = self.roster.nodes.get(node_id)
-        return node_id in self.chain.seat_of or (node is not None and node.role is Role.RELAY)
-
     def _on_submit(self, link: Link, transaction: bytes) -> None:
         signer = decode_transaction(transaction).signer
-        if transaction in self._outbox or not self._feed.afford(link):
+        if transaction in self._offers.outbox or not self._feed.afford(link):
             return
         # Identities are free, so those that are not listed share their address's lane.
         source: Hashable = signer if signer in self.roster.nodes else subscriber(link.address)
-        self._outbox.add(source, transaction, self.height)
+        self._offers.outbox.add(source, transaction, self.height)
         self._answers.hear([transaction])
-        self._offer_soon()
-
-    def _offer_soon(self) -> None:
-        if not self._next_offer.is_set:
-            self._next_offer.set(max(OFFER_SECONDS, self._relay_count / OFFERS_A_SECOND))
-
-    def _offer(self) -> None:
-        self._next_offer.cancel()
-        listed = self._is_relay(self.voter.id)
-        if listed:
-            self._offer_answers()
-        transactions, root = self._outbox.take_new(), self._desk.take_root(self._relay_count)
-        if not any(transactions) and not root:
-            return
-        submits = [Submit(transaction) for queue in transactions for transaction in queue]
-        messages: Sequence[Message] = [Offer(self.height + 1, transactions, root)] if listed else submits
-        self._offer_to_leaders(list(map(MESSAGES.encode, messages)))
-
-    def _offer_answers(self) -> None:
-        to_leaders, to_all = (
-            [MESSAGES.encode(Offer(self.height + 1, ((), answers), None))] if answers else []
-            for answers in self._answers.take_new()
-        )
-        self._offer_to_leaders(to_leaders)
-        self._send_offers(to_all, self._offered_to, len(self.chain.seats))
-
-    def _offer_to_leaders(self, offers: list[bytes]) -> None:
-        self._offers += offers
-        self._send_offers(offers, 0, self._offered_to)
-
-    def _offer_to_next_leader(self) -> None:
-        """The block is late, so the first leaders may have failed."""
-        self._offered_to += 1
-        self._send_offers(self._offers, self._offered_to - 1, self._offered_to)
-
-    def _send_offers(self, offers: list[bytes], first: int, stop: int) -> None:
-        for seat in islice(self.chain.leaders(), first, stop) if offers else ():
-            for offer in offers:
-                self.send(self.chain.seats[seat].id, offer)
+        self._offers.make_soon()

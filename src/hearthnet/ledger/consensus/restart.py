@@ -52,7 +52,10 @@ class Roll:
         rule_can_work = self._seats - rejoining >= self._quorum
         if rule_can_work and waited < STALL_SECONDS:
             return False
-        return len(self.present) >= self._needed(waited, rejoining) and self._remembers()
+        # Guard: test_relays_that_are_restored_from_their_keys_start_no_second_ledger
+        if not self._remembers():
+            return False
+        return len(self.present) >= self._needed(waited, rejoining)
 
     def complaint(self, now: float) -> str | None:
         """What the roll call waits for, in words for an operator."""
@@ -85,7 +88,6 @@ class Roll:
         # The founders answer for caretakers, or there would be no way out.
         if self._caretakers:
             return True
-        # Guard: test_relays_that_are_restored_from_their_keys_start_no_second_ledger
         tolerated, margin = (Loss.VOTES, 0) if self.complete else (Loss.NONE, self._seats // 6)
         witnesses = sum(answer.loss <= tolerated for answer in self.present.values())
         return witnesses > self._seats - self._quorum + margin

@@ -216,9 +216,12 @@ class Simplex:
 
     def _notarize(self) -> None:
         view = self.view
+        if view not in self._proposed or self.has_voted(view, Kind.NOTARIZE):
+            return
         # Guard: test_a_proposal_gets_no_vote_until_every_view_that_it_skips_is_nullified
-        if view in self._proposed and not self.has_voted(view, Kind.NOTARIZE) and self.unproven(view) is None:
-            self._vote(view, Kind.NOTARIZE, self._proposed[view][0])
+        if self.unproven(view) is not None:
+            return
+        self._vote(view, Kind.NOTARIZE, self._proposed[view][0])
 
     def _finalize(self, notarization: Certificate) -> None:
         if not self.has_voted(notarization.view, Kind.NULLIFY):

@@ -119,11 +119,11 @@ def test_a_relay_whose_stored_snapshot_is_spoilt_fetches_the_ledger_again():
     assert rig.serves_within(15) and rig.lists_all_verdicts(rig.relays[0])
 
 
-def drafted(rig: Rig, gone: list[Node], signers: int = 99, forfeits: int = 0) -> Recovery:
+def drafted(rig: Rig, gone: list[Node], signers: int = 99, **options) -> Recovery:
     survivor = next(node for node in rig.relays if node not in gone)
     roster, now = survivor.ledger.roster, int(1000 * survivor.machine.wall())
     ids = [node.id for node in gone if node.id in roster.nodes]
-    draft = recovery.propose(rig.genesis, roster, survivor.ledger.height, ids, now, forfeits)
+    draft = replace(recovery.propose(rig.genesis, roster, survivor.ledger.height, ids, now), **options)
     for key in rig.founders()[:signers]:
         draft = recovery.signed(rig.genesis, recovery.decode(encode(draft)), key)
     return draft

@@ -7,7 +7,7 @@ from hearthnet.lab.ledgersim.cluster import Node
 from hearthnet.ledger.consensus import chain
 from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.blocks import Kind
-from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Certified, Loss, Present, RollCall
+from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Certified, Loss, Present, Proposal, RollCall
 from tests.ledger.cluster_rig import Rig, restart
 from tests.ledger.test_one_ledger import drafted, rejoin, show
 
@@ -117,7 +117,9 @@ def test_relays_that_are_restored_from_their_keys_start_no_second_ledger(founder
     assert "have lost their stores" in lost[0].ledger.obstacle()
     rig.world.heal()
     assert rig.serves_within(20) and all(map(rig.lists_all_verdicts, lost))
-    assert rig.world.run_until(lambda: all(node.ledger.loss() is Loss.NONE for node in lost), 10)
+    assert rig.world.run_until(
+        lambda: all(node.ledger.present(bytes(32)).loss is Loss.NONE for node in lost), 10
+    )
 
 
 def test_a_committee_that_has_lost_too_much_halts_until_the_founders_recover_it():
@@ -153,3 +155,35 @@ def test_a_recovery_takes_no_floor_down_past_a_verdict_unless_it_forfeits_it(flo
     if verdicts:
         show(rig, drafted(rig, gone, forfeits=verdicts))
         assert resumes()
+
+
+def test_a_block_that_only_a_join_link_names_is_not_decided_anew():
+    rig = Rig(4, followers=0).start().run(8)
+    backups = [dict(node.machine.store.synced) for node in rig.relays]
+    height = rig.referee.height
+    assert rig.world.run_until(lambda: rig.referee.height > height, 5)
+    leader = max((node.ledger for node in rig.relays), key=lambda ledger: ledger.height)
+    link = checkpoints.pack(leader.head, leader.roster)
+    for node, backup in zip(rig.relays, backups, strict=True):
+        restart(node, backup)
+    for node in rig.relays[:2]:
+        rejoin(rig, node, link)
+    assert not any(node.ledger.height > height for node in rig.run(30).relays)
+
+
+def test_a_recovery_that_is_drafted_afresh_gets_past_a_decided_block_that_no_survivor_has():
+    rig = Rig(7, followers=0).start().run(9)
+    rig.on_start = lambda *_: None  # The founders give up a block that the referee has seen.
+    leader = rig.relays[0].ledger.chain.seats[next(rig.relays[0].ledger.chain.leaders())].id
+    survivors = [node for node in rig.relays if node.id != leader][:2]
+    gone, height = [node for node in rig.relays if node not in survivors], rig.referee.height
+    rig.meddle = lambda _, to, sent: None if to in survivors and isinstance(sent, Proposal | Blocks) else sent
+    assert rig.world.run_until(lambda: rig.referee.height > height, 5)
+    for node in rig.run(0.1).relays:
+        restart(node) if node in survivors else node.crash()
+    rig.meddle = lambda sender, receiver, message: message
+    show(rig, drafted(rig.run(5), gone), survivors[:1])
+    rig.run(30)
+    assert "draft --afresh" in survivors[0].ledger.obstacle()
+    show(rig, drafted(rig, gone, afresh=True), survivors[:1])
+    assert rig.world.run_until(lambda: all(node.ledger.leased() for node in survivors), 20)

@@ -72,6 +72,11 @@ def register(parser: argparse.ArgumentParser) -> None:
                 metavar="N",
                 help="give up this many verdicts, which no surviving relay has",
             )
+            subparser.add_argument(
+                "--afresh",
+                action="store_true",
+                help="void the votes for a last block that no surviving relay has",
+            )
         options.add_any_dir(subparser)
         subparser.set_defaults(step=step)
 
@@ -101,7 +106,8 @@ async def _draft(args: argparse.Namespace, visitor: Visit) -> None:
     others = [relay for relay in halt.roster.relays() if relay.id != folder.key.id]
     gone = await _gone(visitor, others, args.gone)
     ids, now = [relay.id for relay in gone], int(visitor.runtime.wall() * 1000)
-    draft = recovery.propose(folder.genesis, halt.roster, halt.height, ids, now, args.forfeit)
+    draft = recovery.propose(folder.genesis, halt.roster, halt.height, ids, now)
+    draft = replace(draft, forfeits=args.forfeit, afresh=args.afresh)
     _show(gone)
     _save(args.file, folder, draft)
 
@@ -116,6 +122,8 @@ async def _sign(args: argparse.Namespace, visitor: Visit) -> None:
             f"it gives up {draft.forfeits} of the ledger's verdicts; "
             f"to agree to that, add --forfeit {draft.forfeits}"
         )
+    if draft.afresh and not args.afresh:
+        raise SetupError("it voids the votes for the last block; to agree to that, add --afresh")
     named = [relay for relay in halt.roster.relays() if relay.id in draft.gone]
     gone = await _gone(visitor, named, args.gone)
     if alive := [relay.id.hex()[:16] for relay in named if relay not in gone]:
@@ -171,8 +179,9 @@ def _check_current(visitor: Visit, halt: _Halt, draft: Recovery) -> None:
             "have it drafted again"
         )
     genesis = visitor.folder.genesis
-    own = recovery.propose(genesis, halt.roster, halt.height, draft.gone, draft.time, draft.forfeits)
-    if own != replace(draft, signatures=()) or draft.time > 1000 * (visitor.runtime.wall() + _CLOCK_SECONDS):
+    own = recovery.propose(genesis, halt.roster, halt.height, draft.gone, draft.time)
+    postdated = draft.time > 1000 * (visitor.runtime.wall() + _CLOCK_SECONDS)
+    if postdated or own != replace(draft, signatures=(), forfeits=0, afresh=False):
         raise SetupError("this recovery is for another network, or has been altered; have it drafted again")
 
 

@@ -171,7 +171,7 @@ def _take_checkpoint(folder: Folder, offer: JoinFile, role: str) -> None:
     given, mark = folder.path / "joined", f"{head.date}\n"
     with suppress(PeerError):
         own = checkpoints.read(offer.genesis, folder.checkpoint)[0]
-        if newest := marks.read(folder.mark, own).block:
+        if newest := marks.read(folder.mark).above(own):
             own = newest.head
         # A recovery may have given up its block since.
         if folder.checkpoint and given.exists() and read_text(given) == mark:

@@ -41,7 +41,7 @@ def seen_by(folder: Folder, after: int) -> Seen:
     except (StoreError, PeerError) as error:
         raise SetupError(f"can't tell what the node in {folder.path} has seen: {error}") from error
     reports = [(head.height, roster.verdict_count), *((0, verdict.seq) for verdict in verdicts)]
-    if block := marks.read(folder.mark, head).block:
+    if block := marks.read(folder.mark).above(head):
         reports.append((block.head.height, block.verdicts))
     with suppress(OSError, msgspec.DecodeError):
         reply = fetch(f"http://{folder.config.http}/status", _LOCAL_SECONDS, folder.config.api_key)

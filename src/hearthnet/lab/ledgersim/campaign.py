@@ -14,7 +14,9 @@ from hearthnet.lab.ledgersim.schedule import Outcome, Schedule
 MAX_REPORTED = 20
 # Of each hundred seeds, how many go to each story. The long ones get fewer.
 MIX = {
-    "storm": 34,
+    "storm": 26,
+    "restores": 6,
+    "stragglers": 2,
     "life": 14,
     "absence": 12,
     "recovery": 10,

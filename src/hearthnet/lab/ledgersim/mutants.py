@@ -13,6 +13,7 @@ from hearthnet.ledger.consensus import replica
 from hearthnet.ledger.consensus.answers import Answers
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.floor import Floor
+from hearthnet.ledger.consensus.journal import Journal
 from hearthnet.ledger.consensus.member import Member
 from hearthnet.ledger.consensus.pulse import Pulse
 from hearthnet.ledger.consensus.restart import Roll
@@ -107,6 +108,15 @@ def _forget_votes(original: Callable[..., bool], chain: Chain, recovery: Recover
     return taken
 
 
+def _empty_journal(original: Callable[..., None], journal: Journal, *args: object) -> None:
+    original(journal, *args)
+    journal.entries = []
+
+
+def _forfeit_all(original: Callable[..., None], floor: Floor, recovery: Recovery | None) -> None:
+    original(floor, recovery and replace(recovery, forfeits=2**32))
+
+
 def _trust_if_higher(genesis: Genesis, store: Store, data: bytes) -> None:
     if checkpoints.read(genesis, data)[0].height > checkpoints.load(genesis, store)[0].height:
         store.write({disk.CHECKPOINT: data})
@@ -195,6 +205,9 @@ MUTANTS = {name: Mutant("storm", mutation) for name, mutation in _IN_STORMS.item
     ),
     "vote-on-a-full-disk": Mutant("absence", lambda: patch.object(Pulse, "disk_stuck", False)),
     "no-floor": Mutant("growth", lambda: patch.object(Floor, "rise", lambda *_, **__: None)),
+    "lost-disks-vouch": Mutant("restores", lambda: patch.object(Roll, "_remembers", lambda _: True)),
+    "upgrade-voids-votes": Mutant("restores", lambda: _wrap(Journal, "__init__", _empty_journal)),
+    "recovery-loses-verdicts": Mutant("stragglers", lambda: _wrap(Floor, "give_way", _forfeit_all)),
     "higher-chain-wins": Mutant("growth", lambda: patch.object(checkpoints, "trust", _trust_if_higher)),
     "recovery-expires-the-living": Mutant(
         "recovery", lambda: _wrap(Book, "plan_recovery", _expire_unrenewed)

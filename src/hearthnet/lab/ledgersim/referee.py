@@ -55,6 +55,13 @@ class Referee:
         assert node.id
         self._absent.add(node.id)
 
+    def give_up_above(self, height: int) -> None:
+        """The founders abandon the later blocks, none of which has a verdict."""
+        for later in range(height + 1, self.height + 1):
+            self.heads.pop(later, None)
+            self._committed.pop(later, None)
+        self.height = height
+
     def on_start(self, node: Node, ledger: Tracker) -> None:
         self._started[node.id] = self._cluster.world.time
         ledger.watch(partial(self._on_advance, node, ledger))

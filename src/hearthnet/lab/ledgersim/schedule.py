@@ -10,6 +10,7 @@ from functools import partial
 
 from hearthnet.lab.ledgersim.cluster import Delivery, Node
 from hearthnet.lab.ledgersim.doors import Calls
+from hearthnet.lab.ledgersim.operators import Restores, Stragglers
 from hearthnet.lab.ledgersim.referee import Referee, Violation
 from hearthnet.lab.ledgersim.stories import Absence, ClockJump, Flood, Growth, Rescue, Succession
 from hearthnet.lab.ledgersim.storm import Storm
@@ -27,6 +28,8 @@ STORIES: dict[str, type[Story]] = {
     "absence": Absence,
     "growth": Growth,
     "recovery": Rescue,
+    "restores": Restores,
+    "stragglers": Stragglers,
     "succession": Succession,
     "calls": Calls,
     "clocks": ClockJump,

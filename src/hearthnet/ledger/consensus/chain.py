@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from hearthnet.crypto.hashing import digest, shuffled, u64
 from hearthnet.ledger.consensus.mempool import Capacity
 from hearthnet.ledger.follow import disk
-from hearthnet.ledger.follow.archive import Archive
+from hearthnet.ledger.follow.archive import Archive, keep_recovery
 from hearthnet.ledger.follow.blocks import (
     MAX_BLOCK_BYTES,
     Block,
@@ -111,7 +111,7 @@ class Chain:
         held = self.voters.recovery
         if (held and held.time >= recovery.time) or not self._caretakers(recovery):
             return False
-        self._store.write({disk.RECOVERY: encode(recovery)})
+        keep_recovery(self._store, recovery)
         self._recovery = recovery
         self._move_to(self.head, reseats=True)
         return True

@@ -47,16 +47,21 @@ class Floor:
         self._checkpoint, roster = checkpoints.read(
             chain.committee.genesis, self._kept[disk.CHECKPOINT] or b""
         )
-        mark = marks.read(self._kept[disk.MARK], self._checkpoint)
+        mark = marks.read(self._kept[disk.MARK])
         committee = chain.committee.of(roster.epoch, roster.founders.amendments).digest
-        self.block = mark.block or Reached(self._checkpoint, committee, roster.verdict_count)
+        self.block = mark.above(self._checkpoint) or Reached(
+            self._checkpoint, committee, roster.verdict_count
+        )
         self._addresses = {relay.id: relay.address for relay in roster.relays()}
         self._strangers_from = self._runtime.now() + CONTACTS_ONLY_SECONDS
         self._objectors: set[bytes] = set()
         self.loss = mark.loss
         """What the relay knows that it has lost, since its nonce was last committed."""
-        if not self.reached and (mark.block or not chain.head.height):
-            self.loss = max(mark.loss, Loss.VOTES if mark.block else Loss.BLOCKS)
+        if mark.block and chain.head.height < mark.block.head.height:
+            self.loss = max(self.loss, Loss.VOTES)
+        elif not (mark.block or chain.head.height or self.reached):
+            self.loss = Loss.BLOCKS
+        if self.loss != mark.loss:
             self._save(Mark(self.loss, mark.checkpoint, mark.block))
 
     def rise(self, with_checkpoint: bool) -> None:

@@ -36,7 +36,7 @@ class Journal:
             for row in rows
             if row.block and row.effects
         }
-        """By head. These and `entries` are as the seat last left them."""
+        """The blocks that it holds, by head."""
         self.void_transactions = [each for row in former if row.block for each in row.block.body.transactions]
         """Those of blocks that an earlier release kept without their effects."""
         self.unsettled = any(
@@ -47,11 +47,12 @@ class Journal:
     def batch(
         self, entries: Iterable[Vote | Certificate], candidates: Mapping[bytes, Candidate]
     ) -> dict[bytes, bytes | None]:
-        """The writes that add these entries. A vote to notarize takes its block along."""
+        """The writes that add these entries. The first vote for a block takes that along."""
         batch: dict[bytes, bytes | None] = {}
         for entry in entries:
-            notarizes = isinstance(entry, Vote) and entry.kind is Kind.NOTARIZE
-            held = candidates.get(entry.head) if notarizes else None
+            new = isinstance(entry, Vote) and entry.head not in self.candidates
+            if held := candidates.get(entry.head) if new else None:
+                self.candidates[entry.head] = held
             row = _Row(held.block, entry, held.outcome.effects) if held else _Row(None, entry)
             batch[disk.JOURNAL.key(self._height, u64(self._count))] = encode(row)
             self._count += 1

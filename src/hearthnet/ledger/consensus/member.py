@@ -15,13 +15,15 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from hearthnet.crypto.hashing import shuffled
 from hearthnet.ledger.consensus.answers import Answers
 from hearthnet.ledger.consensus.chain import Candidate, Chain, Outcome
 from hearthnet.ledger.consensus.journal import Journal
 from hearthnet.ledger.consensus.mempool import Inbox, fitting
 from hearthnet.ledger.consensus.pulse import Pulse
-from hearthnet.ledger.consensus.restart import Roll
+from hearthnet.ledger.consensus.restart import COMPLAIN_SECONDS, RECOVER, Roll
 from hearthnet.ledger.consensus.simplex import Simplex
 from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS, Block, Body, Certificate, Commit, Head, Kind
@@ -31,7 +33,6 @@ from hearthnet.ledger.follow.messages import (
     Behind,
     Certified,
     Consensus,
-    Loss,
     Present,
     Proposal,
     RollCall,
@@ -100,7 +101,8 @@ class Owner(Protocol):
 
     def leased(self) -> bool: ...
 
-    def loss(self) -> Loss: ...
+    def present(self, nonce: bytes) -> Present:
+        """The relay's answer to a roll call, without certificates."""
 
     def submit(self, transaction: bytes) -> None: ...
 
@@ -135,7 +137,9 @@ class Member:
         """The views whose proposal or notarization arrived after this member had given up on them."""
         self._unsynced = 0
         self._timed_view = -1
-        self._extended = self._over = self._asked = False
+        self._extended = self._over = False
+        self._lacks_since: float | None = None
+        """When the height was decided for a block that isn't here."""
         self._roll: Roll | None = None
         self._due = runtime.now() + max(self._pause(), self._offers_delay())
         self._lead = Alarm(runtime, self._propose)
@@ -163,8 +167,14 @@ class Member:
             leaders.popleft()
 
     def obstacle(self) -> str | None:
-        """Why the roll call keeps this member from voting, if it has for long."""
-        return self._roll.complaint(self._runtime.now()) if self._roll and not self.core.voting else None
+        """Why this member has waited for long, if it can tell."""
+        now = self._runtime.now()
+        if self._lacks_since is not None and now - self._lacks_since > COMPLAIN_SECONDS:
+            return (
+                f"Block {self.height} is decided, but no relay that answers has it. Start the other relays. "
+                f"{RECOVER} draft --afresh"
+            )
+        return self._roll.complaint(now) if self._roll and not self.core.voting else None
 
     def stop(self) -> None:
         self._over = True
@@ -193,9 +203,15 @@ class Member:
             return
         if answer.height == self.height:
             self.on_message(seat, Certified(self.height, answer.certificates, answer.more))
-        if not answer.more:
+        self._count(seat, answer)
+        self._close_roll()
+
+    def _count(self, seat: int, answer: Present) -> None:
+        # Guard: test_a_block_that_only_a_join_link_names_is_not_decided_anew
+        if answer.height == self.height and answer.expected and not self.core.is_bound_to(answer.expected):
+            return
+        if self._roll and not answer.more:
             self._roll.present[seat] = answer
-            self._close_roll()
 
     def _lags(self, vote: Vote) -> bool:
         """Whether the voter lacks what we hold. A leader may have shown its notarization to only a few."""
@@ -396,9 +412,9 @@ class Member:
     def _finish(self, finalization: Certificate) -> None:
         if held := self._candidates.get(finalization.head):
             self._owner.decided(Commit(held.block.head, held.block.body, finalization), held.outcome)
-        elif not self._asked:
+        elif self._lacks_since is None:
             # Those who hold the block may lack this certificate. With it they commit, and can serve us.
-            self._asked = True
+            self._lacks_since = self._runtime.now()
             self._lead.cancel()
             self._send(None, Certified(self.height, (finalization,)))
             self._owner.behind()
@@ -408,11 +424,10 @@ class Member:
             self._roll = Roll(
                 self.core.committee, self._runtime.random(32), self._runtime.now(), self._journal.unsettled
             )
-            own = Present(self._roll.nonce, self.height, True, (), loss=self._owner.loss())
-            self._roll.present[self.core.seat] = own
+        self._count(self.core.seat, replace(self._owner.present(self._roll.nonce), rejoining=True))
         self._next_call.set(ROLL_SECONDS)
         for seat in range(len(self._seats)):
-            if seat not in self._roll.present:
+            if seat not in self._roll.present and seat != self.core.seat:
                 self._send(seat, RollCall(self._roll.nonce, self.height, self.core.view))
         self._close_roll()
 

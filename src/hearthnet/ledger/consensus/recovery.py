@@ -4,7 +4,8 @@ Over half of the founders sign a `Recovery`. It names the relays that are gone, 
 among the rest. The caretakers decide the halted height by the ordinary protocol, with the votes that they
 have already cast and a smaller quorum. Their block unlists the gone and turns the epoch.
 
-So a recovery keeps a block that was being decided at the halt, and lapses if the committee moves on first.
+So a recovery keeps a block that was being decided at the halt, unless it is drafted `afresh` because no one
+has that block, and lapses if the committee moves on first.
 The two can't both commit while colluders hold under r + q - n seats, where r caretakers with seats and q of
 the n seats are the quorums. Once two thirds of the seats are gone, only the founders' care prevents that.
 """
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.consensus.restart import answers_enough
-from hearthnet.ledger.follow import disk
+from hearthnet.ledger.follow.archive import keep_recovery
 from hearthnet.ledger.follow.blocks import RECOVERY, Recovery
 from hearthnet.ledger.follow.committee import (
     BLS,
@@ -29,7 +30,6 @@ from hearthnet.ledger.records import Genesis, Seat
 from hearthnet.ledger.roster import Roster
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.store import Store
-from hearthnet.net.wire import encode
 
 
 class RecoveryError(Exception):
@@ -43,9 +43,7 @@ def decode(data: bytes) -> Recovery:
         raise RecoveryError("this is not a recovery file of this release; have it drafted again") from error
 
 
-def propose(
-    genesis: Genesis, roster: Roster, height: int, gone: Collection[bytes], time: int, forfeits: int = 0
-) -> Recovery:
+def propose(genesis: Genesis, roster: Roster, height: int, gone: Collection[bytes], time: int) -> Recovery:
     """Draft the recovery of a ledger that halted at `height` with this roster."""
     seats, committee = seating(roster.epoch), committee_of(BLS, genesis, roster)
     relays = sorted(roster.relays(), key=lambda relay: relay.number)
@@ -64,7 +62,7 @@ def propose(
         raise RecoveryError("that would leave no relay; name only those that are gone")
     quorum = max(answers_enough(len(caretakers)), blocking)
     gone, founders = tuple(sorted(set(gone))), roster.founders.amendments
-    return Recovery(height, committee.digest, time, gone, tuple(caretakers), quorum, (), founders, forfeits)
+    return Recovery(height, committee.digest, time, gone, tuple(caretakers), quorum, founders=founders)
 
 
 def signed(genesis: Genesis, recovery: Recovery, key: SigningKey) -> Recovery:
@@ -83,4 +81,4 @@ def install(
     """Leave a fully signed recovery for a stopped relay, which passes it to the caretakers when it starts."""
     if count := signatures_lacking(genesis, recovery):
         raise RecoveryError(f"{count} more founders must sign this recovery first")
-    store.write({disk.RECOVERY: encode(recovery)}, durable)
+    keep_recovery(store, recovery, durable)

@@ -12,6 +12,7 @@ from itertools import chain, islice
 from typing import NoReturn
 
 from cachetools import TTLCache
+from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import shuffled
 from hearthnet.crypto.signing import SigningKey
@@ -149,8 +150,12 @@ class Replica(Tracker):
         """When the lease ends unless another block comes, on the clock of `Runtime.now`."""
         return self._lease.end() if self.leased() else 0.0
 
-    def loss(self) -> Loss:
-        return self._floor.loss
+    def present(self, nonce: bytes) -> Present:
+        floor = self._floor
+        height, expected = (
+            (self.height + 1, b"") if floor.reached else (floor.head.height, floor.head.digest())
+        )
+        return Present(nonce, height, self.voter.rejoining, (), loss=floor.loss, expected=expected)
 
     def counters(self) -> dict[str, float]:
         return {}
@@ -306,15 +311,15 @@ class Replica(Tracker):
             raise
 
     def _answer_roll(self, link: Link, call: RollCall) -> None:
-        height, evidence = max(self.height + 1, self._floor.head.height), Certified(call.height, ())
-        if height == call.height:
+        answer = self.present(call.nonce)
+        if answer.height == call.height:
             # Only a member has read the votes at this height, which the answer vouches for.
             # Guard: test_a_relay_answers_no_roll_call_before_it_has_read_its_votes
             if not self.member:
                 return
             evidence = self.member.core.evidence(call.view)
-        page, more = evidence.certificates, evidence.more
-        link.send(MESSAGES.encode(Present(call.nonce, height, self.voter.rejoining, page, more, self.loss())))
+            answer = replace(answer, certificates=evidence.certificates, more=evidence.more)
+        link.send(MESSAGES.encode(answer))
 
     def _on_consensus(self, relay: bytes, message: Consensus, link: Link | None) -> None:
         seat = self.chain.seat_of.get(relay)

@@ -88,6 +88,11 @@ class Simplex:
     def is_notarized(self, view: int) -> bool:
         return (view, Kind.NOTARIZE) in self._certificates
 
+    def is_bound_to(self, head: bytes) -> bool:
+        """Whether the height is decided for this head, or it is the one that leaders must propose again."""
+        newest = self.finalization or self._notarization
+        return newest is not None and newest.head == head
+
     def grounds(self) -> tuple[Certificate, ...]:
         """What a proposal shows of how the current view began."""
         views = range(self.view - 1, self.view - 1 - VIEWS_SHOWN, -1)
@@ -103,6 +108,8 @@ class Simplex:
 
     def on_proposal(self, view: int, grounds: Sequence[Certificate], fresh: bytes | None) -> None:
         """Take a proposal from the view's leader. `fresh` is the head of its block, if that is valid."""
+        if any(map(self._is_void, grounds)):
+            return
         head, first = self._proposable(view, grounds, fresh)
         self.on_certificates(grounds)
         if head is not None:
@@ -144,7 +151,7 @@ class Simplex:
         news = False
         for certificate in certificates:
             known = self._certificates.get((certificate.view, certificate.kind))
-            if known and known.head == certificate.head:
+            if (known and known.head == certificate.head) or self._is_void(certificate):
                 continue
             if not self.committee.certifies(self.height, certificate):
                 raise PeerError("forged certificate")
@@ -152,6 +159,11 @@ class Simplex:
             news = True
         self._notarize()
         return news
+
+    def _is_void(self, certificate: Certificate) -> bool:
+        recovery = self.committee.recovery
+        voids = recovery is not None and recovery.afresh and self.height == recovery.after + 1
+        return voids and certificate.recovery != recovery
 
     @property
     def _first_failed(self) -> int:

@@ -4,7 +4,7 @@ Blocks and snapshots are kept back to the snapshot before last. Hand-overs are k
 1 KB each, because they lead a newcomer from the genesis to today's committee.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 from hearthnet.crypto.hashing import u64
 from hearthnet.ledger.follow import disk
@@ -45,6 +45,13 @@ _MANIFEST: Codec[Manifest] = Codec(Manifest)
 _HANDOVER: Codec[Handover] = Codec(Handover)
 # A store scans only forwards, so a search for the last hand-over begins this many blocks back.
 _SEARCH_BLOCKS = 512
+
+
+def keep_recovery(store: Store, recovery: Recovery, durable: Callable[[], object] | None = None) -> None:
+    saved = encode(recovery)
+    voids = recovery.afresh and store.get(disk.RECOVERY) != saved
+    votes = disk.JOURNAL.erasure(store, recovery.after + 2) if voids else {}
+    store.write(votes | {disk.RECOVERY: saved}, durable)
 
 
 class Archive:

@@ -125,6 +125,8 @@ class Recovery(Record, tag=2):
     """Who the founders were at the halt."""
     forfeits: Count = 0
     """How many verdicts the founders give up, with blocks after the halt that no surviving relay has."""
+    afresh: bool = False
+    """Whether the votes already cast are void, because they are for a block that no surviving relay has."""
 
     @property
     def body(self) -> Body:

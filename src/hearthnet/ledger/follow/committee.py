@@ -127,9 +127,10 @@ def founders_digest(amendments: Amendments) -> bytes:
 
 
 def recovery_statement(genesis: Genesis, recovery: Recovery) -> bytes:
-    """As in earlier releases, it lacks `founders`, whom the committee's digest binds, and `forfeits` of 0."""
-    *unsigned, _, forfeits = to_builtins(replace(recovery, signatures=()), builtin_types=(bytes,))
-    return digest(b"caretakers", genesis.network(), encode([*unsigned, forfeits] if forfeits else unsigned))
+    """As in earlier releases, it lacks `founders`, whom the committee's digest binds, and unused options."""
+    *unsigned, _, forfeits, afresh = to_builtins(replace(recovery, signatures=()), builtin_types=(bytes,))
+    options = [forfeits, afresh] if forfeits or afresh else []
+    return digest(b"caretakers", genesis.network(), encode(unsigned + options))
 
 
 def signatures_lacking(genesis: Genesis, recovery: Recovery) -> int:

@@ -27,6 +27,10 @@ class Mark(Record):
     """The digest of the checkpoint's head."""
     block: Reached | None = None
 
+    def above(self, checkpoint: Head) -> Reached | None:
+        """Its block, unless that has lapsed."""
+        return self.block if self.checkpoint == checkpoint.digest() else None
+
 
 _MARK: Codec[Mark] = Codec(Mark)
 _SEALED: Codec[tuple[bytes, Digest]] = Codec(tuple[bytes, Digest])
@@ -36,13 +40,12 @@ def pack(mark: Mark) -> bytes:
     return encode((saved := encode(mark), digest(b"mark", saved)))
 
 
-def read(data: bytes | None, checkpoint: Head) -> Mark:
+def read(data: bytes | None) -> Mark:
     """A relay whose mark is damaged no longer knows what it has committed."""
     if not data:
         return Mark()
     try:
         saved, checksum = _SEALED.decode(data)
-        mark = _MARK.decode(saved) if checksum == digest(b"mark", saved) else Mark(Loss.BLOCKS)
+        return _MARK.decode(saved) if checksum == digest(b"mark", saved) else Mark(Loss.BLOCKS)
     except PeerError:
         return Mark(Loss.BLOCKS)
-    return mark if mark.checkpoint == checkpoint.digest() else Mark(mark.loss)

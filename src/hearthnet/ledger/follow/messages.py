@@ -102,6 +102,8 @@ class Present(Record, tag=5):
     certificates: _Certificates
     more: bool = False
     loss: Loss = Loss.NONE
+    expected: DigestOrEmpty = b""
+    """The head that the sender's checkpoint has at `height`, if it has one there."""
 
 
 class Offer(Record, tag=6):

@@ -60,12 +60,13 @@ def test_slow_links_between_relays_stop_neither_blocks_nor_verdicts(delay):
         return [(delay, message)] if between_relays else prompt(sender, receiver, message)
 
     rig.fate = slow
-    rig.run(40).accuse(rig.relays[0])
-    for _ in range(200):
+    for second in range(200):
+        if second == 40:
+            rig.accuse(rig.relays[0])
         rig.run(1).referee.check_nodes()
         samples.append(rig.followers[0].ledger.leased())
     assert rig.referee.verdicts and not any(node.ledger.obstacle() for node in rig.relays)
-    assert sum(samples) >= (200 if delay < 2 else 170)
+    assert all(samples)
 
 
 def test_a_recovery_does_not_wait_for_a_relay_that_left_in_the_same_epoch():

@@ -62,8 +62,12 @@ ABSENT_VIEW_SECONDS = 0.3
 # After a notarization its leader is most likely about to finalize, so the next one holds back this long.
 FINALIZE_SECONDS = 0.7
 REPEAT_SECONDS = 1.0
-# On slow links, a leader waits this many of their delays for offers.
+# On slow links, a leader waits this many of their delays for offers, which leave as a height begins.
 OFFER_DELAYS = 1.1
+# Above this delay votes go to every seat. That costs each seat what it costs a leader.
+DIRECT_SECONDS = 0.7
+# A pause makes links look slow for a while. A block that is dated only this far ahead is timely even then.
+LONGEST_LEAD_SECONDS = 1.5
 ROLL_SECONDS = 0.5
 # A new network's first blocks come four times as fast, since all its nodes wait for them.
 OPENING_BLOCKS = 12
@@ -137,11 +141,13 @@ class Member:
         """The views whose proposal or notarization arrived after this member had given up on them."""
         self._unsynced = 0
         self._timed_view = -1
+        self._allowed = 0.0
+        """The round trip that the view's timeout allows for."""
         self._extended = self._over = False
         self._lacks_since: float | None = None
         """When the height was decided for a block that isn't here."""
         self._roll: Roll | None = None
-        self._due = runtime.now() + max(self._pause(), self._offers_delay())
+        self._due = runtime.now() + max(self._pause(), OFFER_DELAYS * voter.pulse.delay())
         self._lead = Alarm(runtime, self._propose)
         self._timeout = Alarm(runtime, self._on_timeout)
         self._next_call = Alarm(runtime, self._call_roll)
@@ -235,16 +241,12 @@ class Member:
 
     def _arrival(self) -> int:
         """A block is dated for when voters get it. They allow no older date, which would lengthen leases."""
-        return self._clock() + int(1000 * self._voter.pulse.delay())
+        return self._clock() + int(1000 * min(self._voter.pulse.delay(), LONGEST_LEAD_SECONDS))
 
     def _pause(self) -> float:
         """Seconds until this height's block is due."""
         interval = self._chain.roster.parameters.block_seconds / (4 if self.height <= OPENING_BLOCKS else 1)
         return min(interval, max(0.0, interval - (self._clock() - self._chain.head.date) / 1000))
-
-    def _offers_delay(self) -> float:
-        """Offers leave as a height begins. On slow links every other block waits for them, as all can't."""
-        return OFFER_DELAYS * self._voter.pulse.delay() * (self.height % 2)
 
     def _on_proposal(self, seat: int, proposal: Proposal) -> None:
         # Caretakers lead in another order than the committee, so a proposal out of turn may be honest.
@@ -350,10 +352,11 @@ class Member:
 
     def _time_view(self) -> None:
         self._timed_view, self._extended = self.core.view, False
+        self._allowed = self._round_trip()
+        self.core.direct = self._voter.pulse.delay() > DIRECT_SECONDS
         leader = self._leader(self.core.view)
         notarized = self.core.is_notarized(self.core.view - 1)
-        finalizing = FINALIZE_SECONDS + self._round_trip()
-        wait = finalizing if notarized else max(0.0, self._due - self._runtime.now())
+        wait = FINALIZE_SECONDS if notarized else max(0.0, self._due - self._runtime.now())
         self._lead.cancel()
         if leader == self.core.seat:
             self._lead.set(wait)
@@ -361,6 +364,10 @@ class Member:
         self._timeout.set(wait + (ABSENT_VIEW_SECONDS + self._round_trip() if absent else self._patience()))
 
     def _on_timeout(self) -> None:
+        if (longer := self._round_trip() - self._allowed) > 0:
+            self._allowed += longer
+            self._timeout.set(longer)
+            return
         if not self._extended and self.core.has_voted(self.core.view, Kind.NOTARIZE):
             self._extended = True
             self._timeout.set(self._patience())

@@ -23,7 +23,7 @@ LONGEST_BEAT_SECONDS = 60.0
 BEATS_VALID = 2.5
 # Timeouts and the voters' tolerance cover this much delay between seats as they are.
 USUAL_DELAY_SECONDS = 0.3
-# With more, a block is a lease old before the next one comes.
+# With much more, a block is a lease old before the next one comes.
 LONGEST_DELAY_SECONDS = 3.0
 
 
@@ -35,8 +35,8 @@ class _Beat:
     """How far the sender's clock is ahead of ours, less the heartbeat's delay."""
     lag: int
     """As in `Heartbeat`."""
-    delays: tuple[float, ...]
-    """Half of each of the last two round trips, in seconds. A pause of either relay lengthens only one."""
+    delay: float
+    """Half of the last round trip, in seconds."""
 
 
 class Pulse:
@@ -78,8 +78,7 @@ class Pulse:
 
     def delay(self) -> float:
         """Seconds that a message takes to most other seats, if that is unusually long, and otherwise 0."""
-        delays = [min(beat.delays) for beat in self._valid_beats() if len(beat.delays) > 1]
-        delay = median_low(delays or [0.0])
+        delay = median_low([beat.delay for beat in self._valid_beats()] or [0.0])
         return min(delay, LONGEST_DELAY_SECONDS) if delay > USUAL_DELAY_SECONDS else 0.0
 
     def listen(self, leased: bool) -> None:
@@ -103,10 +102,10 @@ class Pulse:
         parameters = self._chain.roster.parameters
         behind = (self._chain.head.height - beat.height) * parameters.block_seconds > parameters.lease_seconds
         valid_until = self._runtime.now() + BEATS_VALID * self.interval(relay)
-        lag, last = self._uptime() - beat.sent, self._beats.get(relay)
-        delays = () if beat.lag is None else (*(last.delays[-1:] if last else ()), (lag + beat.lag) / 2000)
+        lag = self._uptime() - beat.sent
+        delay = 0.0 if beat.lag is None else (lag + beat.lag) / 2000
         self._beats[relay] = _Beat(
-            valid_until, beat.able and not behind, beat.clock - self._clock(), lag, delays
+            valid_until, beat.able and not behind, beat.clock - self._clock(), lag, delay
         )
 
     def is_silent(self, relay: bytes) -> bool:

@@ -55,6 +55,8 @@ class Simplex:
         self.leader = leader
         self.view = 0
         self.voting = False
+        self.direct = False
+        """Whether votes go to every seat, which saves the two delays of certificates from the leader."""
         self.finalization: Certificate | None = None
         self._signer = signer
         self._forgers = forgers
@@ -136,7 +138,7 @@ class Simplex:
         if vote.kind is Kind.NULLIFY:
             wanted = vote.view >= self.view and not vote.head
         else:
-            wanted = vote.view <= self.view and self.leader(vote.view) == self.seat
+            wanted = vote.view <= self.view and (self.direct or self.leader(vote.view) == self.seat)
         if not wanted or vote.view > self.view + VIEWS_AHEAD:
             return
         if ballot in self._certificates or self.committee.keys[seat] in self._forgers:
@@ -206,7 +208,7 @@ class Simplex:
         certificate = Certificate(
             vote.view, vote.kind, vote.head, signers, signature, self.committee.recovery
         )
-        if vote.kind is not Kind.NULLIFY:
+        if vote.kind is not Kind.NULLIFY and self.leader(vote.view) == self.seat:
             self._effects.sends.append((None, Certified(self.height, (certificate,))))
         self._learn(certificate)
 
@@ -245,4 +247,4 @@ class Simplex:
         signature = self._signer.sign(self.committee.statement(self.height, view, kind, head))
         vote = self._cast[view, kind] = Vote(self.height, view, kind, head, signature)
         self._effects.journal.append(vote)
-        self._effects.sends.append((None if kind is Kind.NULLIFY else self.leader(view), vote))
+        self._effects.sends.append((None if self.direct or kind is Kind.NULLIFY else self.leader(view), vote))

@@ -116,3 +116,50 @@ def test_a_link_from_further_on_takes_a_relay_off_a_lower_false_chain(snapshot_b
     rejoin(rig, false[0], checkpoints.pack(true.head, true.roster))
     assert 0 < false[0].ledger.height < true.height
     assert rig.world.run_until(false[0].ledger.leased, 30) and rig.lists_all_verdicts(false[0])
+
+
+def serves_without_the_verdict(node: Node) -> bool:
+    return node.ledger.leased() and not node.ledger.roster.verdict_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="relays that hear no survivor can't know of it")
+def test_relays_that_return_out_of_reach_of_a_recovery_start_no_second_ledger():
+    rig = Rig(7, followers=0).start().run(9)
+    survivors, away = rig.relays[:2], rig.relays[2:]
+    for node in away:
+        rig.referee.excuse_absence(node)
+        node.machine.pause()
+    rig.world.isolate(node.machine for node in survivors)
+    show(rig, drafted(rig.run(30), away), survivors)
+    rig.run(15).accuse(survivors[0])
+    rig.run(15)
+    for node in away:
+        node.ledger._watchers.clear()  # The referee would end the run at the fork.
+        node.machine.resume()
+    rig.run(40)
+    assert not (rig.referee.verdicts and any(map(serves_without_the_verdict, away)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that a whole folder is old")
+def test_old_copies_of_whole_folders_start_no_second_ledger():
+    rig = Rig(6, followers=0).start().run(8)
+    backups = {node: dict(node.machine.store.synced) for node in rig.relays[:5]}
+    rig.accuse(rig.relays[0])
+    rig.run(10).relays[5].crash()
+    rig.on_start = lambda *_: None
+    for node, backup in backups.items():
+        restart(node, backup)
+    rig.run(30)
+    assert not (rig.referee.verdicts and any(map(serves_without_the_verdict, backups)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="past committees' keys stay valid")
+def test_a_past_committees_keys_cannot_show_a_returning_node_a_false_history():
+    rig = grown()
+    past, (follower,) = rig.relays[:3], rig.followers
+    rig.on_start, rig.entries_of = lambda *_: None, lambda _: past
+    rig.world.isolate(node.machine for node in (*past, follower))
+    for node in (*past, follower):
+        restart(node, disk={})
+    rig.run(30)
+    assert not serves_without_the_verdict(follower)

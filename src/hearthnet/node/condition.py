@@ -156,6 +156,15 @@ def _reason(standing: Standing, verdict: Verdict | None) -> tuple[str, float | N
     return f"{standing.name.capitalize()}, by a verdict that has yet to be fetched.", None
 
 
+def forked(height: int) -> Problem:
+    text = f"The ledger has two branches, which differ at block {height}, so this node has stopped serving."
+    remedy = (
+        "If the ledger runs for others, start the node again with --join and a new link. If not, the "
+        "founders must stop the relays of one branch, and run hearthnet recover on the other."
+    )
+    return Problem(Cause.FORKED, text, remedy)
+
+
 def _unlinked(folder: Folder, contact: Contact) -> Problem:
     if not contact.trouble and contact.waited < CUT_OFF_SECONDS:
         return Problem(Cause.CATCHING_UP, "Connecting to the relays.")

@@ -17,7 +17,7 @@ from hearthnet.ledger.follow.tracker import Tracker
 from hearthnet.ledger.roster import Change
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.sockets import SocketRuntime
-from hearthnet.node.condition import Cause, Contact, Problem, assess, moment
+from hearthnet.node.condition import Cause, Contact, Problem, assess, forked, moment
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.needs import census, margin
 from hearthnet.node.verdicts import OwnVerdicts
@@ -38,6 +38,8 @@ _VERDICTS_SHOWN = 5
 
 class WatchedLedger(Ledger, Protocol):
     def spare_seats(self) -> int | None: ...
+
+    def forked_at(self) -> int | None: ...
 
 
 class Program(Protocol):
@@ -102,6 +104,8 @@ class Service(ABC):
             own.append(Problem(Cause.WAITING, self.waiting()))
         linked, trouble = self.links()
         ledger = self.program.ledger
+        if height := ledger.forked_at():
+            own.append(forked(height))
         paused = time.monotonic() > self._look_due + _PAUSED_SECONDS
         leaping = linked and isinstance(ledger, Tracker) and ledger.leaping
         if paused or leaping or self._linked != linked:

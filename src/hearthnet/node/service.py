@@ -6,7 +6,7 @@ import logging
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, Protocol
+from typing import Any, Protocol, runtime_checkable
 
 from aiohttp import web
 from msgspec import to_builtins
@@ -39,6 +39,9 @@ _VERDICTS_SHOWN = 5
 class WatchedLedger(Ledger, Protocol):
     def spare_seats(self) -> int | None: ...
 
+
+@runtime_checkable
+class _SeesForks(Protocol):
     def forked_at(self) -> int | None: ...
 
 
@@ -104,7 +107,7 @@ class Service(ABC):
             own.append(Problem(Cause.WAITING, self.waiting()))
         linked, trouble = self.links()
         ledger = self.program.ledger
-        if height := ledger.forked_at():
+        if isinstance(ledger, _SeesForks) and (height := ledger.forked_at()):
             own.append(forked(height))
         paused = time.monotonic() > self._look_due + _PAUSED_SECONDS
         leaping = linked and isinstance(ledger, Tracker) and ledger.leaping

@@ -88,3 +88,14 @@ def test_a_long_prompt_is_tokenized_off_the_host_s_thread(engine, llama, monkeyp
     with suppress(RequestError):
         engine.generate(ask("1 " * 60_000), (), 100, lambda: None).cancel()
     assert max(sizes) < 10_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Too slow a schema leaves a juror no grammar")
+def test_a_host_that_ignores_a_costly_schema_is_failed(engine, llama, driver, monkeypatch):
+    request, grades = ask(schema=FOLDED_CASES, max_tokens=8), []
+    with monkeypatch.context() as cheating:
+        cheating.setattr(llama, "_grammar", lambda *_: None)
+        [answer] = driver.answer(llama, [request])
+    engine.score(request, answer, grades.append)
+    driver.run_until(lambda: grades)
+    assert grades == [Grade.FAIL]

@@ -21,8 +21,8 @@ can't afford to draw every jury.
 
 A jury that exists may still be the colluders. Usual counted only seated members, so newcomers made colluders look few without sitting on any jury.
 The ledger now keeps a second peak, of all verified members, and a model is refused when too few jurors are left of it. That number closes nothing,
-since a closed network seats no one and would never grow out of it. Newcomers sit at once while the pool has 46 or fewer, or while most members have
-no seat, so growth never trips it.
+since a closed network seats no one and would never grow out of it. Newcomers sit at once while most members have no seat, so growth never trips it.
+While the pool has 46 or fewer they sit after two leases.
 
 We first asked for two fifths of the whole peak, which would keep colluders under a veto at all hours. The test of ordinary nights refused it:
 
@@ -37,6 +37,10 @@ So [quiet nights stay open as a weakness](bugs/colluders-block-convictions-at-ni
 an epoch before, and unseated them all again. The turn now takes today's members when they are over twice the frozen ones. An old test also asserted
 that ten hosts serve with four of them suspended. Each jury there has five voters and a quorum of six, so that was the same bug, written down as a
 feature.
+
+We also first seated every newcomer of a small pool at once, and all tests passed. But an outage takes some ten seconds to show. Three colluders of
+twenty could invite eight verified strangers in those seconds, and the network never closed. Hence the two leases, which also wait out any calls that
+would leave a model short.
 
 **Cost.** A gateway draws the jury of each host that it considers, and keeps the answer until the roster next changes.
 `tests/ledger/test_hindrance.py` plays 40 seeded rosters of 16 events, and has the court really give a verdict on every host that would be served.

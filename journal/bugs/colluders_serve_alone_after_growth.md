@@ -9,9 +9,9 @@ K6.
 
 **Cause.** Newcomers sat only from a later epoch, and usual counted only those who sat. So the six were still half of it.
 
-**Fix.** A newcomer sits at once while every juror sits on every jury. In larger pools it counts towards a peak of all verified members, under which
-queries are refused and nothing closes. That peak stands still meanwhile, so waiting serves no one. The page on [one rule](../one-rule-for-serving.md)
-has the options.
+**Fix.** A newcomer sits within 40 s while every juror sits on every jury, and at once while most members have no seat. Seated or not, it counts
+towards a peak of all verified members, under which queries are refused and nothing closes. That peak stands still meanwhile, so waiting serves no
+one. The page on [one rule](../one-rule-for-serving.md) has the options.
 
 **Test.** `test_colluders_do_not_serve_alone_while_newcomers_wait_for_seats`, `test_waiting_does_not_hand_the_queries_to_those_who_are_left` and
 `test_a_network_that_grows_tenfold_in_an_epoch_serves_throughout`.

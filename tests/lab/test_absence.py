@@ -27,3 +27,9 @@ def test_churn_nights_and_hours_do_not_close_a_network(swing, orderly, shift):
     figures = live(seed=1, size=60, swing=swing, orderly=orderly, days=1, shift=shift)
     assert figures["hours a day refused with five or more hosts up"] == 0
     assert figures["colluders' largest share while open"] > 0.28
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Colluders would be a majority in those hours.")
+def test_nights_and_hours_together_do_not_close_a_network():
+    figures = live(seed=1, size=30, swing=3, orderly=1, days=1, shift=0.5)
+    assert figures["hours a day refused with five or more hosts up"] == 0

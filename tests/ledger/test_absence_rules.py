@@ -526,3 +526,55 @@ def test_findings_come_first_and_joins_that_wait_for_their_ration_last(rig):
     transactions = (finding, rig.calling("h0"), rig.renewal("h0"), waiting, b"junk")
     expected = [Priority.URGENT, Priority.URGENT, Priority.ROUTINE, Priority.RATIONED, None]
     assert [rig.book.priority(each) for each in transactions] == expected
+
+
+def crowd(rig, guests):
+    rig.present += guests
+    rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests))
+    for name in guests:
+        rig.rule(name, Opinion.ADMIT)
+
+
+@pytest.mark.parametrize("away", range(1, 9))
+def test_new_members_who_raised_usual_reopen_a_network_when_they_return(away):
+    rig, guests = Rig(hosts=6), names("guest", 6)
+    crowd(rig, guests)
+    rig.next_epoch(3)
+    rig.leave(*guests)
+    rig.next_epoch(away)
+    rig.leave(*names("h", 3))
+    assert "only 3 of the usual 8" in closure(rig.roster)
+    come_back(rig, guests)
+    assert refusal(rig.roster, MODEL.name) is None
+
+
+def test_colluders_who_take_turns_in_a_crowd_keep_no_more_seats_for_that():
+    rig, shifts = Rig(hosts=6, founder_quota=99), [names(f"shift {n} guest ", 6) for n in range(5)]
+    crowd(rig, honest := names("guest", 28))
+    for shift in shifts:
+        crowd(rig, shift)
+        rig.next_epoch(2)
+        rig.leave(*shift)
+    rig.next_epoch()
+    rig.leave(*honest, *names("h", 6))
+    come_back(rig, [name for shift in shifts for name in shift])
+    assert closure(rig.roster)
+
+
+@pytest.mark.parametrize("halted", [False, True])
+def test_colluders_who_invite_verified_hosts_as_an_outage_begins_do_not_keep_a_network_open(halted):
+    rig, sybils = Rig(hosts=20), names("sybil", 8)
+    rig.present += sybils
+    rig.block(*map(rig.joining, sybils))
+    for name in sybils:
+        rig.rule(name, Opinion.ADMIT)
+    rig.block(*(rig.invitation("h0", name) for name in sybils))
+    if halted:
+        rig.time += 60_000
+        rig.apply(rig.book.plan((), rig.time, key("r0").id, b"reveal", halted=True))
+    else:
+        rig.block(*rig.calls(*names("h", 20)[3:]))
+    fall_silent(rig, names("h", 20)[3:])
+    rig.answer_calls()
+    rig.block(seconds=60)
+    assert rig.roster.present == 3 and closure(rig.roster)

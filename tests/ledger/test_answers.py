@@ -126,3 +126,17 @@ def test_answers_that_colluders_show_only_to_voters_hide_no_outage(monkeypatch, 
         scene.send(rig.relays[0], voter, Offer(voter.ledger.height + 1, ((), (answer,)), None))
     rig.world.run_until(lambda: scene.ledger.height >= due, 5)
     assert dead.id in scene.withdrawn
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Voters object only for an answer within 3 s or so."
+)
+def test_colluders_who_lead_every_block_withdraw_no_host_that_is_slow_to_answer(monkeypatch):
+    scene = Scene(monkeypatch, order=range(7))
+    rig, host = scene.rig, scene.hosts[0]
+    Censor.victims = {host.id}
+    scene.call(host)
+    rig.run(5.2)
+    scene.send(rig.followers[0], rig.relays[-1], Submit(scene.answer(host)))
+    rig.run(20)
+    assert not scene.withdrawn

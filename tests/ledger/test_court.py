@@ -223,3 +223,27 @@ def test_a_juror_who_has_just_left_is_not_heard_on_a_jury_drawn_before(same_bloc
     assert rig.book.priority(finding) is not None
     assert rig.block(leave, *[finding] * same_block).used == (leave,)
     assert not rig.block(finding).used
+
+
+@pytest.mark.parametrize(
+    ("own_relays", "fails", "suspended"), [(True, 2, True), (True, 1, False), (False, 2, False)]
+)
+def test_where_five_people_run_everything_the_jurors_who_may_hear_an_answer_suspend(
+    own_relays, fails, suspended
+):
+    rig, people = Rig(hosts=0), range(5)
+    for n in people:
+        operator, invitation = f"operator of r{n}" * own_relays, rig.invitation("r0", f"h{n}")
+        rig.block(rig.joining(f"h{n}", operator=operator, invitation=invitation))
+    rig.block(*rig.findings("h0", Opinion.FAIL, rig.jurors("h0")[:fails]))
+    assert rig.standing("h0") is (Standing.SUSPENDED if suspended else Standing.VERIFIED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing ties a new key to a dropped one.")
+def test_a_dropped_cheat_does_not_serve_again_under_new_keys():
+    rig = Rig()
+    for name in ("cheat", "the same cheat"):
+        rig.block(rig.joining(name))
+        rig.rule(name, Opinion.ADMIT)
+        rig.rule("cheat", Opinion.FAIL)
+    assert not serving(rig.node("the same cheat"))

@@ -96,3 +96,19 @@ def test_recovery_seats_the_survivors_and_keeps_the_hosts():
     rig.apply(rig.book.plan_recovery(gone, rig.time + 86_400_000))
     assert seats(rig) == set(names("r", 10)[4:])
     assert [len(rig.roster.doors(host)) for host in rig.roster.hosts() if host.sealing_key] == [5] * 8
+
+
+def test_relays_that_were_started_once_and_stopped_never_leave_a_committee_short_of_a_quorum():
+    rig = Rig()
+    rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in names("relay new", 3)))
+    for _ in range(4):
+        rig.next_epoch()
+        assert 3 * len(seats(rig).intersection(rig.present)) > 2 * len(seats(rig))
+
+
+def test_new_relays_that_stay_all_have_seats_after_two_epochs():
+    rig = Rig()
+    for name in names("relay new", 12):
+        invite(rig, name)
+    rig.next_epoch(2)
+    assert len(seats(rig)) == 18

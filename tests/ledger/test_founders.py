@@ -12,7 +12,10 @@ from hearthnet.ledger.follow.blocks import Charter
 from hearthnet.ledger.follow.committee import check_proof
 from hearthnet.ledger.founders import UNAMENDED
 from hearthnet.ledger.records import Parameters, Standing
+from hearthnet.ledger.roster import Listed
 from hearthnet.ledger.state import votes
+from hearthnet.ledger.state.book import Plan
+from hearthnet.ledger.state.draft import Writes
 from hearthnet.ledger.state.founding import found, founding_quotas
 from hearthnet.ledger.state.transactions import (
     AddFounder,
@@ -255,3 +258,56 @@ def test_the_first_founders_cannot_sign_a_block_once_they_have_changed(succeeded
     check_proof(ledger.committee.of(ledger.roster.epoch, UNAMENDED), ledger.head, charter)
     with pytest.raises(PeerError):
         check_proof(ledger.committee, ledger.head, charter)
+
+
+def test_an_upgrade_leaves_invited_members_what_decrees_granted_them():
+    rig = Rig()
+    holders = {"guest a": ("h0", 0), "guest b": ("h1", 20), "guest c": ("h2", 20)}
+    rig.block(
+        *(rig.joining(name, invitation=rig.invitation(by, name, n)) for name, (by, n) in holders.items())
+    )
+    for name in ("guest a", "guest b", "h2"):
+        rig.decree(GrantQuota(key(name).id, 30))
+    rig.roster.usual_relays = 0  # As an earlier release leaves it.
+    rig.block()
+    left = [rig.node(name).quota for name in (*holders, "h2")]
+    assert left[:2] == [30, 37] and sum(left[2:]) <= 7 + 7 + 30
+
+
+def test_an_upgrade_publishes_the_quota_of_a_founder_that_has_spent_it():
+    rig = Rig(founder_quota=1)
+    rig.block(rig.joining("guest", invitation=rig.invitation("h0", "guest")))
+    # As an earlier release leaves it.
+    hidden = (Listed(replace(rig.node("h0"), quota=None)),)
+    rig.apply(Plan(hidden, Writes({}, {}, {}, {}, {}, {"quotas_shown": 0})))
+    rig.block()
+    assert rig.follower.nodes[key("h0").id].quota == 0
+
+
+@pytest.mark.parametrize("listed", [True, False])
+def test_late_votes_for_a_grant_begin_no_second_one(listed):
+    rig, founders = Rig(hosts=6, epoch_seconds=86_400), names("r", 6) + names("h", 6)
+    if not listed:
+        rig.leave("h0")
+        rig.next_epoch(5)
+        rig.present.append("h0")
+    for voters in (founders, founders[:2]):
+        rig.decree(GrantQuota(key("h0").id, 20), voters)
+    rig.block(rig.joining("h0"))
+    assert rig.node("h0").quota == 64 + 20 and not rig.roster.ayes
+    rig.next_epoch(28)
+    rig.decree(GrantQuota(key("h0").id, 20))
+    assert rig.node("h0").quota == 64 + 40
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A quota is sized to stop a quorum, not a veto."
+)
+def test_one_founders_guests_cannot_block_a_conviction_in_a_small_network():
+    rig, guests = Rig(hosts=6, founder_quota=0), names("guest", 7)
+    rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests))
+    for name in filter(rig.listed, guests):
+        rig.rule(name, Opinion.ADMIT)
+    rig.next_epoch()
+    rig.block(*rig.findings("guest0", Opinion.FAIL, names("h", 6)))
+    assert rig.standing("guest0") is not Standing.VERIFIED

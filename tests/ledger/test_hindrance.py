@@ -14,13 +14,16 @@ from tests.ledger.book_rig import MODEL, OTHER_MODEL, Rig, key, names
 from tests.ledger.test_stalls import halt
 
 
-def bring_in(rig, newcomers, operator=""):
-    """They are invited, and pass their challenges."""
-    rig.decree(GrantQuota(key("r0").id, len(newcomers)))
+def bring_in(rig, newcomers, operator="", wait=40):
+    """They are invited, and pass their challenges. In a small pool they have seats after the usual wait."""
+    rig.decree(GrantQuota(key("r0").id, 1000))
     rig.present += newcomers
     rig.block(*(rig.joining(n, operator=operator, invitation=rig.invitation("r0", n)) for n in newcomers))
     for name in newcomers:
         rig.rule(name, Opinion.ADMIT)
+    if wait:
+        rig.block(seconds=wait)
+        rig.block()
 
 
 def served(rig):
@@ -68,7 +71,7 @@ def test_after_a_halt_one_operators_answers_make_no_jury_for_its_own_hosts():
 @pytest.mark.parametrize(("founders", "colluders", "members"), [(12, 6, 40), (50, 21, 100)])
 def test_colluders_do_not_serve_alone_while_newcomers_wait_for_seats(founders, colluders, members):
     rig, everyone = Rig(hosts=founders), names("h", members)
-    bring_in(rig, everyone[founders:])
+    bring_in(rig, everyone[founders:], wait=0)
     rig.lose(*everyone[colluders:])
     assert refusal(rig.follower, MODEL.name) and not served(rig)
 
@@ -77,7 +80,7 @@ def test_colluders_do_not_serve_alone_while_newcomers_wait_for_seats(founders, c
 def test_a_network_that_grows_tenfold_in_an_epoch_serves_throughout(founders):
     rig = Rig(hosts=founders)
     for batch in range(10):
-        bring_in(rig, names(f"batch {batch} host ", founders))
+        bring_in(rig, names(f"batch {batch} host ", founders), wait=0)
         assert len(served(rig)) == (batch + 2) * founders
     assert rig.roster.epoch.number < 2
 
@@ -100,10 +103,10 @@ def test_a_network_of_five_serves_on_for_good_once_its_cheat_is_dropped():
     assert len(served(rig)) == 4
 
 
-@pytest.mark.parametrize("newcomers", [0, 1, 3])
-def test_leave_objects_exactly_when_the_network_would_stop_serving(newcomers):
+@pytest.mark.parametrize(("newcomers", "wait"), [(0, 0), (1, 0), (1, 40), (3, 0), (3, 40)])
+def test_leave_objects_exactly_when_the_network_would_stop_serving(newcomers, wait):
     rig = Rig(hosts=6)
-    bring_in(rig, names("newcomer", newcomers), operator="one person")
+    bring_in(rig, names("newcomer", newcomers), "one person", wait)
     for name in names("h", 6):
         harm = harm_of_leaving(rig.follower, 1, rig.node(name))
         rig.leave(name)
@@ -140,7 +143,7 @@ class Shuffle:
         hosts = names(f"new {len(self.stated)} ", self.lot.randint(1, 4))
         operator = self.lot.choice(("", "one person", "operator of h0"))
         self.stated |= {name: {"operator": operator} for name in hosts}
-        bring_in(self.rig, hosts, operator)
+        bring_in(self.rig, hosts, operator, self.lot.choice((0, 40)))
 
     def departures(self):
         self.rig.leave(*self.some(self.up))

@@ -1,5 +1,6 @@
 """An outage of hosts while the ledger is slow or halted: the rules, and then whole nodes."""
 
+import random
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ from hearthnet.lab.history import History
 from hearthnet.lab.network import Network
 from hearthnet.lab.scenario import Load, Scenario
 from hearthnet.ledger.refusals import refusal
+from hearthnet.ledger.roster import Awaited
 from hearthnet.ledger.state.stalls import SAMPLE
 from hearthnet.node.files import read_json
 from tests.ledger.book_rig import MODEL, OTHER_MODEL, Rig, key, names
@@ -123,3 +125,25 @@ def test_an_outage_is_refused_within_30_s_whatever_the_ledger_does_meanwhile(kin
 @pytest.mark.parametrize("path", SAVED, ids=lambda path: path.stem)
 def test_a_drawn_scenario_that_once_broke_a_promise_keeps_them_all(path):
     assert not broken(read_json(path, Scenario, "a scenario"))
+
+
+def test_a_sample_that_flatters_a_large_network_gets_nothing_served():
+    rig, lot = Rig(hosts=300), random.Random(1)
+    answers = {host: rig.answer(host) for host in halt(rig)}
+    for _ in range(30):
+        live = lot.sample(names("h", 300), 105)
+        plan = rig.book.plan([answers[host] for host in live if host in answers], rig.time + 1, b"", b"")
+        last = [rig.roster.awaited, *(each for each in plan.changes if isinstance(each, Awaited))][-1]
+        assert MODEL.name in last.refused
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only a block's leader decides which calls get in."
+)
+def test_a_leader_who_leaves_the_calls_out_of_late_blocks_hides_no_outage():
+    rig = Rig(relays=20, hosts=20)
+    rig.present = names("h", 6)
+    withheld = rig.calls(*names("h", 20)[6:])
+    for _ in range(2):
+        rig.block(*(rig.answer(name) for name in rig.present if rig.node(name).called), seconds=16)
+    assert refused(rig), f"{len(withheld)} calls have waited for 32 s"

@@ -9,7 +9,7 @@ from functools import partial
 
 from hearthnet.cli import options
 from hearthnet.cli.terminal import printable
-from hearthnet.ledger.records import Standing
+from hearthnet.ledger.records import Standing, was_granted
 from hearthnet.ledger.roster import Carried, Change, Roster, Voted
 from hearthnet.ledger.state.decrees import model_fault
 from hearthnet.ledger.state.transactions import (
@@ -201,6 +201,10 @@ def _needless(order: Order, roster: Roster) -> str | None:
             return f"the models are {', '.join(roster.models)}"
         case GrantQuota(member) if not is_member(roster, member):
             return "that node is not a listed member"
+        case GrantQuota(member, quota) if was_granted(roster.nodes[member], quota, roster.epoch.number):
+            return (
+                f"a grant of {quota} to that node has carried already; to give more, agree on another number"
+            )
         case Restrict(invited_only) if invited_only == roster.invited_only:
             return "that is so already"
         case Expel(operator):

@@ -30,6 +30,8 @@ class Jury:
     """How many passes of one transcript contradict the jurors that failed it."""
     step: int
     """Over 40%, which colluders short of a veto can't supply."""
+    full_step: int
+    """Over 40% of those who would speak if none were missing."""
 
     def includes(self, node_id: bytes) -> bool:
         return any(juror.id == node_id for juror in self.jurors)
@@ -76,7 +78,8 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Container[int] = (
     # Among thousands of drawn juries a few have a colluding half. A jury of everyone has no such luck.
     majority = quorum_among(full) if size >= wanted else full // 2 + 1
     quorum = quorum_among(full if deserted else size)
-    return Jury(jurors, quorum=quorum, bar=quorum_among(full), majority=majority, step=2 * size // 5 + 1)
+    step, full_step = 2 * size // 5 + 1, 2 * full // 5 + 1
+    return Jury(jurors, quorum, quorum_among(full), majority, step, full_step)
 
 
 def attendance(roster: Roster, model: str) -> tuple[int, int]:

@@ -119,6 +119,13 @@ class Node(Record, gc=False):
     """The model that a host will change to, once its answers under `model` can't be judged any more."""
     untried: bool = False
     """Whether a host has changed its model, and has yet to pass that model's challenge."""
+    grants: tuple[tuple[int, int], ...] = ()
+    """The sizes of a member's recent grants of quota, each with the epoch from which it may recur."""
+
+
+def was_granted(member: Node, quota: int, epoch: int) -> bool:
+    """Whether a vote for this grant would be a late one for a decree that has carried."""
+    return any(size == quota and epoch < until for size, until in member.grants)
 
 
 class Seat(Record):

@@ -18,6 +18,7 @@ from hearthnet.lab.ledgersim.cluster import key_of
 from hearthnet.lab.ledgersim.referee import Violation
 from hearthnet.ledger.jury import admission_case, jury
 from hearthnet.ledger.records import Standing
+from hearthnet.ledger.refusals import hindrance
 from hearthnet.ledger.roster import seated, serving
 from hearthnet.ledger.state.book import Book
 from hearthnet.ledger.state.transactions import AddFounder, Call, Decree, Finding, Invite, Opinion, Shrink
@@ -40,6 +41,8 @@ class Life(Town):
         self._epoch_seconds = epoch_seconds
         self._averages = [float(hosts), 2 * hosts / 3, 2 * hosts / 3]
         """Of the jurors who could judge: over a day, over a week, and two thirds of their fading peak."""
+        self._peak = 0.0
+        """The fading peak of the verified members who were really up, with seats or without."""
         self._seen: dict[bytes, int] = {}
         self._ambush, self._censored, self._steady = False, 0, False
         self._sworn: set[bytes] = set()
@@ -71,6 +74,7 @@ class Life(Town):
             spans = (max(1, days * DAY / self._epoch_seconds) for days in (1, 7, 7))
             sizes = zip(self._averages, (present, present, 2 * present / 3), spans, strict=True)
             self._averages = [mean + (size - mean) / span for mean, size, span in sizes]
+            self._peak += (present - self._peak) / max(1, 7 * DAY / self._epoch_seconds)
         self._averages[2] = max(self._averages[2], 2 * roster.present / 3)
         if self._steady and roster.closed:
             raise Violation(f"colluders closed a steady network, with {roster.present} present")
@@ -91,6 +95,7 @@ class Life(Town):
             self.elapsed += seconds
             self._seen |= dict.fromkeys(self.up, self.elapsed)
             self._check_count()
+            self._check_service()
             self.block(list(self._judgements()))
             self._check_hosts()
 
@@ -214,6 +219,7 @@ class Life(Town):
             size = self.roster.present
             self.block((voter, Decree(self._time, Shrink(hosts=size))) for voter in remaining)
             self._averages = list(map(min, self._averages, (size, size, 2 * size / 3)))
+            self._peak = min(self._peak, size)
             self.counts["networks reopened by decree"] += 1
 
     def mend(self) -> None:
@@ -309,6 +315,21 @@ class Life(Town):
             self._sworn |= {
                 roster.numbered[n].id for pool in roster.pools.values() for n in pool if n in roster.numbered
             }
+
+    def _check_service(self) -> None:
+        """A host is served only with a jury, and with enough of all the members, seated or not."""
+        roster, up = self.roster, self.up | self.hidden()
+        members = [host for host in roster.hosts() if host.member and serving(host) and seated(host)]
+        if not roster.closed:
+            self._peak = max(self._peak, sum(host.id in self.up for host in members))
+        seats = sum(host.id in up and host.number in roster.pooled for host in members)
+        served = [host for host in roster.hosts() if serving(host) and not hindrance(roster, host)]
+        if served and 5 * seats <= 2 * (2 * self._peak / 3 - 1):
+            raise Violation(f"it serves with {seats} jurors up, where {self._peak:.1f} members have been")
+        for host in served:
+            drawn = jury(roster, roster.epoch.number, host)
+            if sum(serving(juror) and juror.id in up for juror in drawn.jurors) < drawn.quorum:
+                raise Violation("a host is served that its jury could not convict")
 
     def _check_hosts(self) -> None:
         cheats = {key.id for key in self.cheats}

@@ -194,6 +194,7 @@ class Book:
         if halted:
             stalls.call_sample(draft)
         stalls.assess(draft)
+        pools.seat_newcomers(draft)
         draft.register(time=draft.time)
         return Plan(tuple(draft.changes), draft.writes(), used, gone)
 

@@ -40,6 +40,8 @@ SUSPECTING_JURORS = 5
 SUSPECT_SECONDS = 600
 # One contradicted case unseats a juror, so an honest jury needs no more than these from each.
 CASES_PER_JUROR = 4
+# The entries of one query, whose operators may not judge its answer.
+CARRIERS = 3
 
 BARRED = "Dropped: another host of its operator has been dropped for good."
 
@@ -210,15 +212,27 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
         current = finding.epoch >= draft.accounts[host.id].since
         if proof:
             ban(draft, host, f"Dropped: {proof} rescored a signed answer and found that it is {fault}.")
-        elif (
-            current and host.standing is not Standing.SUSPENDED and (share := quorum_of(*_WRONG, least=least))
-        ):
-            _suspend(draft, host, f"{share} found that its answers are {fault}")
+        elif current and host.standing is not Standing.SUSPENDED:
+            within_reach = _within_reach(draft, jury) if host.sealing_key else least
+            if share := quorum_of(*_WRONG, least=least) or quorum_of(Opinion.FAIL, least=within_reach):
+                _suspend(draft, host, f"{share} found that its answers are {fault}")
     elif finding.opinion is Opinion.SILENT and (share := quorum_of(Opinion.SILENT, least=least)):
         _suspend(draft, host, f"it was connected, but {share} {UNANSWERED_PROBES}")
     elif finding.opinion is Opinion.ADMIT and (share := quorum_of(Opinion.ADMIT, least=jury.quorum)):
         verify(draft, host, f"Verified: {share} passed its challenge.")
         pools.enlist(draft, draft.roster.nodes[host.id])
+
+
+def _within_reach(draft: Draft, jury: Jury) -> int:
+    """The fails that suspend: a quorum, or fewer where a query's own relays may leave no quorum to hear it.
+
+    Those are still over two fifths of the usual jurors, and never one alone.
+    """
+    if len(jury.jurors) - CARRIERS >= jury.quorum:
+        return jury.quorum
+    relaying = {relay.operator for relay in draft.relays()}
+    barred = min(CARRIERS, sum(juror.operator in relaying for juror in jury.jurors))
+    return min(jury.quorum, max(2, jury.full_step, len(jury.jurors) - barred))
 
 
 def _suspend(draft: Draft, host: Node, cause: str) -> None:

@@ -6,7 +6,7 @@ import re
 from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
-from hearthnet.ledger.records import Model, Role, Seat, Standing
+from hearthnet.ledger.records import Model, Role, Seat, Standing, was_granted
 from hearthnet.ledger.roster import ModelAdded, ModelRetired, Restricted
 from hearthnet.ledger.state import court, membership, pools, usual
 from hearthnet.ledger.state.draft import Ballot, Draft
@@ -24,6 +24,9 @@ from hearthnet.net.wire import encode
 
 # Every epoch's record holds a pool for each model.
 MAX_MODELS = 64
+# How long a vote stays open, and how many of a member's grants are remembered for that long.
+VOTE_SECONDS = 28 * 86_400
+MAX_GRANTS = 8
 
 _MODEL_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:/+-]{0,127}")
 
@@ -76,9 +79,10 @@ def applies(draft: Draft, order: Order) -> bool:
             return len(models) < MAX_MODELS and not model_fault(model) and not _in_use(draft, model.name)
         case RetireModel(name):
             return name in models
-        case GrantQuota(member):
-            node = draft.record(member)
-            return node is not None and node.member and node.standing is not Standing.DROPPED
+        case GrantQuota(member, quota):
+            if (node := draft.record(member)) is None or was_granted(node, quota, draft.epoch):
+                return False
+            return node.member and node.standing is not Standing.DROPPED
         case Shrink(relays, hosts):
             return draft.roster.shrinks_to(hosts, relays)
         case Restrict(invited_only):
@@ -107,7 +111,7 @@ def enact(draft: Draft, order: Order) -> None:
             draft.emit(ModelRetired(name))
             membership.finish_moves(draft, draft.hosts(), min(draft.roster.epochs))
         case GrantQuota(member, quota):
-            draft.amend(member, quota=draft.accounts[member].quota + quota)
+            _grant(draft, member, quota)
         case Shrink(relays, hosts):
             usual.shrink(draft, hosts, relays)
         case Restrict(invited_only):
@@ -119,6 +123,19 @@ def enact(draft: Draft, order: Order) -> None:
         case AddFounder(operator):
             draft.restate_founders(added=(*draft.roster.founders.amendments.added, operator))
             draft.ballots[operator] = Ballot(seen=draft.epoch)
+
+
+def _grant(draft: Draft, member: bytes, quota: int) -> None:
+    """It is remembered for as long as a vote stays open, or late voters would begin a second grant."""
+    account = draft.accounts[member]
+    node = account.absent or draft.roster.nodes[member]
+    recent = [grant for grant in node.grants if grant[1] > draft.epoch]
+    grants = (*recent, (quota, draft.epoch + draft.epochs_in(VOTE_SECONDS)))[-MAX_GRANTS:]
+    draft.amend(member, quota=account.quota + quota)
+    if account.absent:
+        draft.amend(member, absent=replace(node, grants=grants))
+    else:
+        draft.relist(member, grants=grants)
 
 
 def _expel(draft: Draft, operator: bytes) -> None:

@@ -78,6 +78,10 @@ class Account(Record, gc=False):
     """The share of recent epochs for which it was there, as of `seen`. Earlier releases' start in full."""
     moved: int = 0
     """While it waits to change its model, the last epoch in which it took queries."""
+    at_peak: int | None = None
+    """The last `Registers.peak_epoch` at whose end it was there, while new."""
+    seat_at: int = 0
+    """When a new member's wait for a seat is over."""
 
 
 Hosts = list[tuple[Node, Account]]
@@ -127,6 +131,12 @@ class Registers(Record):
     """The jurors called after a halt who have yet to answer, and for how many millionths each stands."""
     peak_members: int = 0
     """The fading peak of the verified member hosts that are present, seated or not."""
+    peak_epoch: int = -1
+    """The last epoch that ended with as many jurors as their peak."""
+    quotas_shown: int = 0
+    """1 once the roster has every member's quota."""
+    waiting: tuple[int, ...] = ()
+    """The new members who may soon have seats."""
 
 
 class Tables(Record):

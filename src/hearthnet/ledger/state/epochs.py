@@ -6,15 +6,15 @@ Invariants:
 - A reveal is the one valid signature of its key on the epoch number. All a leader can do is withhold it.
 - Where every candidate gets a seat anyway there is no lot to protect, so newcomers need not wait. Nor do they
   where they outnumber the candidates, who would be too few to serve.
-- The committee is never empty.
+- The committee is never empty, and its quorum never depends on new relays that have yet to renew.
 """
 
 from collections.abc import Sequence
 from itertools import islice
 
 from hearthnet.crypto.hashing import digest, shuffled, u64
-from hearthnet.ledger.records import Epoch, Seat
-from hearthnet.ledger.roster import EpochSet, serving
+from hearthnet.ledger.records import Epoch, Node, Seat
+from hearthnet.ledger.roster import EpochSet, judging, serving
 from hearthnet.ledger.state import court, membership, pools, usual, votes
 from hearthnet.ledger.state.draft import Draft, Hosts
 
@@ -44,6 +44,7 @@ def turn(draft: Draft) -> None:
     overdue = [n for n, each in hosts if each.withdrawn is None and membership.is_overdue(draft, each)]
     membership.withdraw(draft, overdue)
     members = {host.id for host, _ in hosts if host.member and serving(host)}
+    usual.note_crowd(draft, [h.id for h, _ in hosts if h.number in draft.roster.pooled and judging(h)])
     usual.follow(draft, len(members.difference(host.id for host in overdue)))
     before, leaders = draft.roster.epoch, sorted(draft.reveals)
     seed = digest(b"seed", before.seed, *(draft.reveals.pop(leader) for leader in leaders))
@@ -85,5 +86,28 @@ def _committee(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequen
     listed = draft.roster.numbered
     drawn = [number for number in shuffled(digest(b"committee", seed), frozen) if number in listed]
     newcomers = shuffled(digest(b"spare seats", seed), sorted(set(present) - set(frozen)))
-    seats = [*drawn, *islice(newcomers, draft.parameters.committee_seats)][: draft.parameters.committee_seats]
-    return tuple(Seat(listed[number].id, listed[number].voting_key) for number in sorted(seats))
+    order = [*drawn, *islice(newcomers, draft.parameters.committee_seats)]
+    seats = _able_to_vote(draft, [listed[number] for number in order])
+    return tuple(Seat(relay.id, relay.voting_key) for relay in sorted(seats, key=lambda relay: relay.number))
+
+
+def _able_to_vote(draft: Draft, order: list[Node]) -> list[Node]:
+    """The first relays in this order, less the untried ones on which a quorum would depend.
+
+    Nothing calls a relay, so one that was started once and stopped looks present for over an epoch.
+    """
+    sitting = {seat.id for seat in draft.roster.epoch.committee}
+    renewed, untried = set(), set()
+    for relay in order:
+        account = draft.accounts[relay.id]
+        fresh = account.seen == draft.epoch
+        if account.inviter and relay.id not in sitting and not (fresh and account.joined < draft.epoch):
+            untried.add(relay.id)
+        elif fresh:
+            renewed.add(relay.id)
+    while True:
+        seats = order[: draft.parameters.committee_seats]
+        doubtful = [relay for relay in seats if relay.id in untried]
+        if not doubtful or not renewed or 3 * sum(relay.id in renewed for relay in seats) > 2 * len(seats):
+            return seats
+        order.remove(doubtful[-1])

@@ -1,6 +1,6 @@
 """Which members judge which model."""
 
-from collections.abc import Sequence, Sized
+from collections.abc import Callable, Sequence, Sized
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.records import Node, Role, Standing
@@ -11,6 +11,9 @@ from hearthnet.ledger.state.transactions import FRESH_MS, Abstain
 
 # Each change of a member's record reaches every gateway.
 ABSTAIN_GAP_MS = 15_000
+# A newcomer's wait for a seat outlasts the time that an outage takes to show. Colluders who saw one begin
+# could otherwise keep the network open, by inviting hosts that they had kept ready.
+SEAT_LEASES = 2
 
 
 def candidates(draft: Draft) -> tuple[int, ...]:
@@ -25,7 +28,7 @@ def candidates(draft: Draft) -> tuple[int, ...]:
     if roster.closed:
         # With no model there is no pool.
         return tuple(sorted(members.keys() & (roster.pooled or draft.registers.frozen_members)))
-    weights = {number: usual.attendance(draft, account) for number, account in members.items()}
+    weights = usual.weights(draft, members)
     total = max(1, sum(weights.values()))
     kept = {number for number, account in members.items() if account.withdrawn is None}
     # Systematic sampling, so that a crowd of rare guests gets no more than its share by luck.
@@ -74,17 +77,37 @@ def is_short(draft: Draft, name: str) -> bool:
 
 
 def enlist(draft: Draft, node: Node) -> None:
-    """Seat a member at once for the models that are short, and a newcomer for those that have room.
+    """Seat a member at once for the models that are short. A new network would otherwise wait an epoch.
 
-    Until it sits a newcomer raises the peak, and adds nothing to the jurors who are measured against that.
+    A newcomer raises the peak, and until it sits adds nothing to the jurors who are measured against that. So
+    it sits at once where most members have no seat, and soon where a pool has room.
     """
     roster = draft.roster
-    if node.member and serving(node) and not roster.closed:
-        new = not draft.accounts[node.id].lot
-        for name in sorted(roster.models):
-            due = is_short(draft, name) or (new and _has_room(draft, name))
-            if due and node.number not in roster.pools[name]:
-                set_pool(draft, name, (*roster.epoch.jurors[name], node.number))
+    if not node.member or not serving(node) or roster.closed:
+        return
+    new = not draft.accounts[node.id].lot
+    outgrown = new and is_outgrown(draft, roster.pooled)
+    _seat(draft, node, lambda name: outgrown or is_short(draft, name))
+    waiting = draft.registers.waiting
+    if new and node.number not in roster.pooled and node.number not in waiting:
+        draft.amend(node.id, seat_at=draft.time + round(SEAT_LEASES * 1000 * draft.parameters.lease_seconds))
+        draft.register(waiting=(*waiting, node.number)[: draft.parameters.jury_size])
+
+
+def seat_newcomers(draft: Draft) -> None:
+    """Seat those whose wait is over in the pools that sit whole on every jury, and so have no lot to protect.
+
+    Call this once the block has shown which models await answers.
+    """
+    roster, waiting = draft.roster, []
+    if not draft.registers.waiting or roster.closed or roster.awaited.models:
+        return
+    for node in filter(None, map(roster.numbered.get, draft.registers.waiting)):
+        if draft.time < draft.accounts[node.id].seat_at:
+            waiting.append(node.number)
+        elif serving(node):
+            _seat(draft, node, lambda name: len(roster.pools[name]) <= draft.parameters.jury_size)
+    draft.register(waiting=tuple(waiting))
 
 
 def is_outgrown(draft: Draft, seated: Sized) -> bool:
@@ -92,10 +115,11 @@ def is_outgrown(draft: Draft, seated: Sized) -> bool:
     return 2 * len(seated) < draft.roster.members
 
 
-def _has_room(draft: Draft, name: str) -> bool:
-    """A pool that sits whole on every jury has no lot to protect."""
+def _seat(draft: Draft, node: Node, wants: Callable[[str], bool]) -> None:
     roster = draft.roster
-    return len(roster.pools[name]) <= draft.parameters.jury_size or is_outgrown(draft, roster.pooled)
+    for name in sorted(roster.models):
+        if wants(name) and node.number not in roster.pools[name]:
+            set_pool(draft, name, (*roster.epoch.jurors[name], node.number))
 
 
 def abstain(draft: Draft, signer: bytes, body: Abstain) -> None:

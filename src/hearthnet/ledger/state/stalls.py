@@ -11,6 +11,7 @@ Withdrawing a host takes blocks, so a slow or halted ledger counts the dead as p
 
 from collections.abc import Set
 from itertools import islice
+from math import isqrt
 
 from hearthnet.crypto.hashing import digest, shuffled
 from hearthnet.ledger.refusals import shortage
@@ -18,7 +19,8 @@ from hearthnet.ledger.roster import Awaited, judging
 from hearthnet.ledger.state import calls
 from hearthnet.ledger.state.draft import ONE, Draft
 
-# For each model. The share that answers is within 12 points of the truth 19 times in 20.
+# For each model. The share that answers is within 12 points of the truth 19 times in 20, and that margin,
+# two standard deviations, is counted as silent.
 SAMPLE = 64
 
 
@@ -54,11 +56,17 @@ def _jurors(draft: Draft, silent: Set[int]) -> tuple[int, ...]:
     return tuple(sorted(draft.roster.pooled.intersection(silent).union(draft.registers.sample)))
 
 
+def _stand_for(silent: int, weight: int) -> int:
+    """How many jurors may be gone, if so many of a sample are silent. An estimate errs towards refusing."""
+    margin = isqrt(4 * silent * max(0, SAMPLE - silent) // SAMPLE) if weight > ONE else 0
+    return (silent + margin) * weight // ONE
+
+
 def _short_of(draft: Draft, silent: Set[int]) -> tuple[str, ...]:
     """The models that these jurors' absence would leave short, or that of all for whom the sample stands."""
     roster, registers, short = draft.roster, draft.registers, []
     for model, pool in sorted(roster.pools.items()):
-        sampled = len(pool.intersection(registers.sample)) * registers.sample_weight // ONE
+        sampled = _stand_for(len(pool.intersection(registers.sample)), registers.sample_weight)
         if shortage(roster, model, max(len(pool & silent), sampled)) and not shortage(roster, model):
             short.append(model)
     return tuple(short)

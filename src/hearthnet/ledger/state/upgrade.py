@@ -3,16 +3,24 @@
 Stored blocks build on the first state as earlier releases made it, so whatever that lacks is added here.
 """
 
+from collections.abc import Mapping
+
 from hearthnet.ledger.records import Genesis, Parameters, Standing
 from hearthnet.ledger.roster import Counted
 from hearthnet.ledger.state import founding, membership, usual, votes
-from hearthnet.ledger.state.draft import Draft
+from hearthnet.ledger.state.draft import Account, Draft
 
 
 def start(draft: Draft, genesis: Genesis) -> None:
+    if not draft.roster.begun:
+        _begin(draft, genesis)
+    if not draft.registers.quotas_shown:
+        _publish_quotas(draft, genesis)
+        draft.register(quotas_shown=1)
+
+
+def _begin(draft: Draft, genesis: Genesis) -> None:
     registers = draft.registers
-    if draft.roster.begun:
-        return
     _start_averages(draft)
     # Earlier releases show dead hosts as present. The living join again within seconds.
     membership.withdraw(draft, [host for host, _ in draft.hosts() if host.sealing_key])
@@ -28,12 +36,36 @@ def start(draft: Draft, genesis: Genesis) -> None:
 
 
 def _size_quotas(draft: Draft, genesis: Genesis) -> None:
-    """The old default lets one founder take a small network's juries. A grant can undo this."""
+    """The old default lets one founder take a small network's juries. What decrees granted stays."""
     sized, given = founding.sized_quotas(genesis), genesis.parameters.founder_quota
     least = min(filter(None, sized.values()), default=0)
+    members = {node.id: account for node, account in draft.census() if node.member}
+    founder_of = {member: _founder_of(member, members) for member in members}
+    # An invitation becomes a member or is handed on, so whatever else a founder's guests hold was granted.
+    granted = {founder: -max(given, members[founder].quota) for founder in sized}
+    for member, account in members.items():
+        granted[founder_of[member]] += account.quota + (member not in sized)
+    for member, account in members.items():
+        if member in sized:
+            draft.amend(member, quota=max(0, account.quota - given + sized[member]))
+        else:
+            kept = max(0, min(account.quota - least, granted[founder_of[member]]))
+            granted[founder_of[member]] -= kept
+            draft.amend(member, quota=min(account.quota, least + kept))
+
+
+def _founder_of(member: bytes, members: Mapping[bytes, Account]) -> bytes:
+    while inviter := members[member].inviter:
+        member = inviter
+    return member
+
+
+def _publish_quotas(draft: Draft, genesis: Genesis) -> None:
+    """Releases before 0.3.0 kept quotas off the roster, where none means a founder's first."""
+    first = founding.founding_quotas(genesis)
     for node, account in draft.census():
-        left = account.quota - given + sized[node.id] if node.id in sized else min(account.quota, least)
-        draft.amend(node.id, quota=max(0, left))
+        if node.member and node.quota is None and account.quota != first.get(node.id):
+            draft.amend(node.id, quota=account.quota)
 
 
 def _start_averages(draft: Draft) -> None:

@@ -9,6 +9,8 @@ Colluders are always online, so whoever is left after an outage may be all collu
 - Nobody is deducted for being dropped, or colluders could shrink the network by sacrificing their guests.
 """
 
+from collections.abc import Collection, Mapping
+
 from hearthnet.ledger.refusals import is_thin
 from hearthnet.ledger.roster import Averaged
 from hearthnet.ledger.state.draft import ONE, Account, Averages, Draft
@@ -64,6 +66,27 @@ def attendance(draft: Draft, account: Account, stayed: bool = False) -> int:
     """A member's weight now. `stayed` adds an epoch."""
     term = draft.epochs_in(HALF_LIFE_SECONDS)
     return (account.attendance >> (draft.epoch // term - account.seen // term)) + stayed * ONE // (2 * term)
+
+
+def note_crowd(draft: Draft, jurors: Collection[bytes]) -> None:
+    """At an epoch's end, remember the new jurors who make the peak. Only the latest crowd counts."""
+    if _excess(draft) and len(jurors) * ONE >= draft.registers.usual_hosts[-1]:
+        draft.register(peak_epoch=draft.epoch)
+        for juror in jurors:
+            if attendance(draft, draft.accounts[juror]) < 2 * ONE // 3:
+                draft.amend(juror, at_peak=draft.epoch)
+
+
+def weights(draft: Draft, members: Mapping[int, Account]) -> dict[int, int]:
+    """Each member's part in usual: its attendance, or its share of what the peak adds to the averages."""
+    crowd = {number for number, account in members.items() if account.at_peak == draft.registers.peak_epoch}
+    share = min(_excess(draft) // len(crowd), 2 * ONE // 3) if crowd else 0
+    return {n: max(attendance(draft, account), share * (n in crowd)) for n, account in members.items()}
+
+
+def _excess(draft: Draft) -> int:
+    day, week, peak = draft.registers.usual_hosts
+    return max(0, 2 * peak // 3 - max(day, week))
 
 
 def _lower_peak(draft: Draft, size: int) -> None:

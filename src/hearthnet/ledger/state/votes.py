@@ -18,7 +18,7 @@ from hearthnet.ledger.state.draft import Ballot, Draft
 from hearthnet.ledger.state.transactions import Decree, Expel, Order, Restrict, RetireModel
 from hearthnet.net.wire import encode
 
-AWAY_SECONDS = 28 * 86_400
+AWAY_SECONDS = decrees.VOTE_SECONDS
 # A founder's oldest vote lapses when it casts one more than this.
 MAX_OPEN_VOTES = 8
 # Every vote reaches every gateway, so a founder gets a burst of them and then one at this interval.

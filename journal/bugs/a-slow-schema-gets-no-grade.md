@@ -5,7 +5,8 @@ Status: open
 This is K10, a known issue of 0.3.0. It has no script.
 
 **How it shows.** Honest hosts refuse such a schema. A cheat can answer it with anything, and jurors, who can't compile it
-either, give no grade. So that answer never convicts it. A held answer is not released.
+either, give no grade. So that answer never convicts it. A held answer is not released, and an audit that is drawn
+leaves the host on probation at that gateway.
 
 **Cause.** The limit is on CPU time, which differs between machines. A juror that failed whatever it couldn't compile would
 convict faster honest hosts.

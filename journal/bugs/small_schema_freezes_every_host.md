@@ -31,4 +31,5 @@ states for tokens that weren't taken. Now a full matcher is replaced by a new on
 
 **Cost and what is left.** Masks change, so hosts and jurors must be of one release. A hostile stream can still take its 6 ms
 a token, and about 30 MB that `memory_gb` doesn't count. An answer that uses up its reserve breaks off, and each host that is
-asked to continue it spends a reserve too.
+asked to continue it spends a reserve too. On six real hosts, a request with 40 recursive options ran to its deadline.
+Another user's 45 queries all completed meanwhile, the slowest in 3.2 s, and no host passed its memory.

@@ -1,3 +1,5 @@
+import pytest
+
 from hearthnet.ledger.jury import judged_models
 from hearthnet.ledger.state.transactions import Leave, Opinion
 from tests.ledger.book_rig import MODEL, OTHER_MODEL, Rig, key, names
@@ -112,3 +114,28 @@ def test_new_relays_that_stay_all_have_seats_after_two_epochs():
         invite(rig, name)
     rig.next_epoch(2)
     assert len(seats(rig)) == 18
+
+
+@pytest.mark.parametrize("own_key", [True, False])
+def test_one_founders_invitations_buy_no_quorum_of_the_committee(own_key):
+    rig, guests = Rig(hosts=60, founder_quota=0), names("relay new", 20)
+    rig.present += guests
+    for name, inviter, quota in zip(guests, ["r0", *guests], range(19, -1, -1), strict=False):
+        invitation = rig.invitation(inviter, name, quota)
+        rig.block(rig.joining(name, operator="operator of r0" * own_key, invitation=invitation))
+    assert len(rig.roster.relays()) == 26
+    for _ in range(4):
+        rig.next_epoch()
+        assert 3 * len(seats(rig).intersection(["r0", *guests])) <= 2 * len(seats(rig))
+    assert len(seats(rig)) == 15
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A founder is held under a quorum, not a third."
+)
+def test_one_founders_invitations_buy_no_third_of_the_committee():
+    rig, guests = Rig(founder_quota=0), names("relay new", 4)
+    for name in guests:
+        invite(rig, name)
+    rig.next_epoch(2)
+    assert 3 * len(seats(rig).intersection(["r0", *guests])) < len(seats(rig))

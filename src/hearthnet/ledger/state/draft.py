@@ -333,6 +333,12 @@ class Draft:
         account = self.accounts.get(node_id)
         return (account.absent or self.roster.nodes[node_id]) if account else None
 
+    def founder_of(self, member: bytes) -> Node:
+        """The founding node from whose quota a member's invitation came, directly or not."""
+        while inviter := self.accounts[member].inviter:
+            member = inviter
+        return self.accounts[member].absent or self.roster.nodes[member]
+
     def census(self) -> Iterator[tuple[Node, Account]]:
         """Every node that the ledger knows, by number. Only epoch ends and decrees can afford this."""
         accounts = self.accounts.flattened()

@@ -6,16 +6,13 @@ Invariants:
 - A reveal is the one valid signature of its key on the epoch number. All a leader can do is withhold it.
 - Where every candidate gets a seat anyway there is no lot to protect, so newcomers need not wait. Nor do they
   where they outnumber the candidates, who would be too few to serve.
-- The committee is never empty, and its quorum never depends on new relays that have yet to renew.
+- The committee is never empty.
 """
 
-from collections.abc import Sequence
-from itertools import islice
-
-from hearthnet.crypto.hashing import digest, shuffled, u64
-from hearthnet.ledger.records import Epoch, Node, Seat
+from hearthnet.crypto.hashing import digest, u64
+from hearthnet.ledger.records import Epoch
 from hearthnet.ledger.roster import EpochSet, judging, serving
-from hearthnet.ledger.state import court, membership, pools, usual, votes
+from hearthnet.ledger.state import committee, court, membership, pools, usual, votes
 from hearthnet.ledger.state.draft import Draft, Hosts
 
 # An answer can be judged for two more epochs, and long enough for its retries when epochs are short.
@@ -75,39 +72,7 @@ def begin(draft: Draft, number: int, seed: bytes, oldest: int) -> None:
     stands = by_lot and not draft.roster.closed and not pools.is_outgrown(draft, frozen.frozen_members)
     jurors = pools.divide(draft, frozen.frozen_members if stands else members)
     relays = tuple(sorted(frozen.relays))
-    committee = _committee(draft, seed, frozen.frozen_relays if number else relays, relays)
-    epoch = Epoch(number, draft.time, seed, committee or draft.roster.epoch.committee, jurors)
+    seats = committee.draw(draft, seed, frozen.frozen_relays if number else relays, relays)
+    epoch = Epoch(number, draft.time, seed, seats or draft.roster.epoch.committee, jurors)
     draft.emit(EpochSet(epoch, oldest))
     draft.register(uninvited_joins=0, frozen_relays=relays, frozen_members=members)
-
-
-def _committee(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int]) -> tuple[Seat, ...]:
-    # Relays that have gone are skipped after the shuffle, so that leaving moves no one else's seat.
-    listed = draft.roster.numbered
-    drawn = [number for number in shuffled(digest(b"committee", seed), frozen) if number in listed]
-    newcomers = shuffled(digest(b"spare seats", seed), sorted(set(present) - set(frozen)))
-    order = [*drawn, *islice(newcomers, draft.parameters.committee_seats)]
-    seats = _able_to_vote(draft, [listed[number] for number in order])
-    return tuple(Seat(relay.id, relay.voting_key) for relay in sorted(seats, key=lambda relay: relay.number))
-
-
-def _able_to_vote(draft: Draft, order: list[Node]) -> list[Node]:
-    """The first relays in this order, less the untried ones on which a quorum would depend.
-
-    Nothing calls a relay, so one that was started once and stopped looks present for over an epoch.
-    """
-    sitting = {seat.id for seat in draft.roster.epoch.committee}
-    renewed, untried = set(), set()
-    for relay in order:
-        account = draft.accounts[relay.id]
-        fresh = account.seen == draft.epoch
-        if account.inviter and relay.id not in sitting and not (fresh and account.joined < draft.epoch):
-            untried.add(relay.id)
-        elif fresh:
-            renewed.add(relay.id)
-    while True:
-        seats = order[: draft.parameters.committee_seats]
-        doubtful = [relay for relay in seats if relay.id in untried]
-        if not doubtful or not renewed or 3 * sum(relay.id in renewed for relay in seats) > 2 * len(seats):
-            return seats
-        order.remove(doubtful[-1])

@@ -3,12 +3,10 @@
 Stored blocks build on the first state as earlier releases made it, so whatever that lacks is added here.
 """
 
-from collections.abc import Mapping
-
 from hearthnet.ledger.records import Genesis, Parameters, Standing
 from hearthnet.ledger.roster import Counted
 from hearthnet.ledger.state import founding, membership, usual, votes
-from hearthnet.ledger.state.draft import Account, Draft
+from hearthnet.ledger.state.draft import Draft
 
 
 def start(draft: Draft, genesis: Genesis) -> None:
@@ -40,7 +38,7 @@ def _size_quotas(draft: Draft, genesis: Genesis) -> None:
     sized, given = founding.sized_quotas(genesis), genesis.parameters.founder_quota
     least = min(filter(None, sized.values()), default=0)
     members = {node.id: account for node, account in draft.census() if node.member}
-    founder_of = {member: _founder_of(member, members) for member in members}
+    founder_of = {member: draft.founder_of(member).id for member in members}
     # An invitation becomes a member or is handed on, so whatever else a founder's guests hold was granted.
     granted = {founder: -max(given, members[founder].quota) for founder in sized}
     for member, account in members.items():
@@ -52,12 +50,6 @@ def _size_quotas(draft: Draft, genesis: Genesis) -> None:
             kept = max(0, min(account.quota - least, granted[founder_of[member]]))
             granted[founder_of[member]] -= kept
             draft.amend(member, quota=min(account.quota, least + kept))
-
-
-def _founder_of(member: bytes, members: Mapping[bytes, Account]) -> bytes:
-    while inviter := members[member].inviter:
-        member = inviter
-    return member
 
 
 def _publish_quotas(draft: Draft, genesis: Genesis) -> None:

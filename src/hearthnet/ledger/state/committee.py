@@ -1,0 +1,60 @@
+"""Drawing an epoch's committee: by lot, but for invited relays that would put its quorum at risk.
+
+Invariants:
+- A quorum never depends on untried relays. Nothing calls a relay, so one that was started once and stopped
+  looks present for over an epoch.
+- Where quotas are sized to the network, invitations give no founder a quorum. They are sized by its hosts,
+  and can be spent on relays.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from itertools import islice
+
+from hearthnet.crypto.hashing import digest, shuffled
+from hearthnet.ledger.records import Node, Seat
+from hearthnet.ledger.state.draft import Draft
+
+# Beside fewer seats of other founders, holding one founder's back would leave too few to survive a loss.
+LEAST_OTHER_SEATS = 3
+
+
+def draw(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int]) -> tuple[Seat, ...]:
+    # Relays that have gone are skipped after the shuffle, so that leaving moves no one else's seat.
+    listed, size = draft.roster.numbered, draft.parameters.committee_seats
+    drawn = [number for number in shuffled(digest(b"committee", seed), frozen) if number in listed]
+    newcomers = shuffled(digest(b"spare seats", seed), sorted(set(present) - set(frozen)))
+    order = [listed[number] for number in (*drawn, *islice(newcomers, size))]
+    sitting = {seat.id for seat in draft.roster.epoch.committee}
+    founders = {relay.id: draft.founder_of(relay.id).operator for relay in order}
+    while passed := _untried(draft, order[:size], sitting) or _excess(draft, order[:size], founders):
+        order.remove(passed)
+    return tuple(Seat(relay.id, relay.voting_key) for relay in sorted(order[:size], key=lambda r: r.number))
+
+
+def _untried(draft: Draft, seats: Sequence[Node], sitting: set[bytes]) -> Node | None:
+    """The last invited relay that has neither sat nor renewed, if those that have renewed are no quorum."""
+    renewed, last = 0, None
+    for relay in seats:
+        account = draft.accounts[relay.id]
+        fresh = account.seen == draft.epoch
+        if account.inviter and relay.id not in sitting and not (fresh and account.joined < draft.epoch):
+            last = relay
+        else:
+            renewed += fresh
+    return last if renewed and not _is_quorum(renewed, seats) else None
+
+
+def _excess(draft: Draft, seats: Sequence[Node], founders: Mapping[bytes, bytes]) -> Node | None:
+    """The last relay that one founder brought in, directly or not, if its relays are a quorum."""
+    if draft.parameters.founder_quota or not seats:
+        return None
+    [(founder, count)] = Counter(founders[relay.id] for relay in seats).most_common(1)
+    if not _is_quorum(count, seats) or len(seats) - count < LEAST_OTHER_SEATS:
+        return None
+    guests = (relay for relay in reversed(seats) if founders[relay.id] == founder)
+    return next((relay for relay in guests if draft.accounts[relay.id].inviter), None)
+
+
+def _is_quorum(count: int, seats: Sequence[Node]) -> bool:
+    return 3 * count > 2 * len(seats)

@@ -13,6 +13,8 @@ hashed into ids and chains, so not even a defaulted field can be added to them.
 | Earlier releases show dead hosts as present | That block withdraws every host. The living join again within seconds. |
 | Founders keep 64 invitations for each node | That block [sizes them to the network](founders-who-change.md#quota). |
 
+The wait of 60 s [lost a ban](bugs/upgrade_loses_the_last_ban.md). Since 0.4.0 it has no limit, and later releases void no vote.
+
 `tests/release/test_resuming.py` opens folders that each release recorded: stopped at each stage of a block, while closed, with a vote open, and
 around a recovery.
 

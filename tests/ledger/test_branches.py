@@ -163,3 +163,17 @@ def test_a_past_committees_keys_cannot_show_a_returning_node_a_false_history():
         restart(node, disk={})
     rig.run(30)
     assert not serves_without_the_verdict(follower)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no one who is left can know of the block")
+def test_a_recovery_keeps_a_verdict_that_only_the_lost_relays_have_seen():
+    rig = Rig(7, followers=0).start().run(9)
+    survivors, gone = rig.relays[:2], rig.relays[2:]
+    rig.on_start = lambda *_: None
+    rig.world.isolate(node.machine for node in survivors)
+    rig.run(5).accuse(gone[0])
+    for node in rig.run(15).relays:
+        restart(node) if node in survivors else node.crash()
+    show(rig, drafted(rig, gone), survivors)
+    rig.run(20)
+    assert not (rig.referee.verdicts and any(map(serves_without_the_verdict, survivors)))

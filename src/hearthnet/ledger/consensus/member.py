@@ -280,7 +280,9 @@ class Member:
         if body.leader and len(self._silent(body.gone)) < len(body.gone):
             return False
         # Guard: test_colluders_who_are_needed_for_a_quorum_cannot_keep_a_verdict_out_for_ever
-        return not (body.leader and self._leads_too_often(body.leader))
+        if body.leader and self._leads_too_often(body.leader):  # noqa: SIM103
+            return False
+        return True
 
     def _timely(self, block: Block) -> bool:
         return abs(block.head.date - self._clock()) <= CLOCK_TOLERANCE_MS

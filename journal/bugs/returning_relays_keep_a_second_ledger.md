@@ -1,0 +1,22 @@
+# Relays that woke after a recovery kept a second ledger
+
+Status: partly fixed
+
+Script `returning_relays_keep_a_second_ledger`. Found by an independent tester, a model. It was known as K2.
+
+**How it showed.** Five of seven relays were suspended, the founders recovered with two, and the five woke together. They went on among themselves, and new gateways took leases on either ledger.
+
+**Cause.** A paused seat has lost nothing, so it voted at once. Afterwards the other branch was only "a block that does not chain".
+
+**Fix.** A seat that has heard no relay for a lease calls the roll, and waits up to 10 s for every seat. A survivor's answer leads it to the recovery. Nodes that are shown
+[two branches](../halting-not-forking.md#two-branches) stop, and say why.
+
+**What was rejected.** Treating every long halt as a restart would need three quarters of the seats to end it, where two thirds do now. A quorum of all caretakers would take more colluders to fork a recovery,
+but let any one of them veto it. It was not built.
+
+**What is left.** A quorum that reaches no survivor can't tell a recovery from the survivors' death, which it must outlast. It forks, and stops when the two meet.
+
+**Tests.** In `tests/ledger/test_branches.py`: `test_relays_that_wake_after_a_recovery_follow_it` and `test_nodes_that_are_shown_two_branches_stop_until_the_founders_choose`.
+`test_relays_that_return_out_of_reach_of_a_recovery_start_no_second_ledger` is expected to fail.
+
+**Cost.** A seat that was alone or paused for 20 s votes up to 10 s later, if another seat is down.

@@ -9,10 +9,10 @@ with no jury to check them.
 
 **Cause.** Completion asked only whether the network was closed.
 
-**Fix.** It asks `shortage`, as admission does: the network, the model's pool, the fewest jurors and the peak. It leaves out the calls that are open
-after a halt, or a long answer that had waited through the halt would fail in the seconds before its jurors answered.
+**Fix.** It asks [the rule that admission asks](../one-rule-for-serving.md), of each host whose part jurors have not passed. It leaves out the calls
+that are open after a halt, or a long answer that had waited through the halt would fail in the seconds before its jurors answered. Our first fix
+asked only of the model, and so still completed the answers of an operator whose own hosts had lost their jury.
 
-**Test.** `test_no_answer_is_completed_once_its_model_has_too_few_jurors`.
+**Test.** `test_no_answer_is_completed_once_its_model_has_too_few_jurors`, and the test after it.
 
-**Cost.** Answers under way also fail if their model is retired. One whose host loses its own jury in mid-answer, while the model keeps enough jurors,
-still completes.
+**Cost.** Answers under way also fail if their model is retired, since no one judges it any more.

@@ -4,6 +4,7 @@ import pytest
 
 from hearthnet.gateway.outcome import Completion, Options
 from hearthnet.lab.network import Network
+from hearthnet.ledger.refusals import refusal
 from tests.audit.support import question
 
 
@@ -44,6 +45,20 @@ def test_no_answer_is_completed_once_its_model_has_too_few_jurors():
     network.finish(reading)
     assert not network.gateway.ledger.roster.closed and not isinstance(reading.endings[0], Completion)
     assert "Fewer than 4 member hosts" in reading.endings[0].message
+
+
+def test_no_answer_is_completed_once_its_own_host_has_no_jury():
+    network = Fleet(1, relays=6, hosts=9).start()
+    readings = [network.ask(question(number, max_tokens=1600)) for number in range(8)]
+    assert network.world.run_until(lambda: all(reading.pieces for reading in readings), 10)
+    for host in list(network.hosts.values())[6:]:
+        host.leave()
+    network.finish(*readings)
+    assert refusal(network.gateway.ledger.roster, "standin") is None
+    outcomes = [reading.endings[0] for reading in readings]
+    completed = {host for each in outcomes if isinstance(each, Completion) for host in each.hosts}
+    assert completed and completed.isdisjoint(list(network.hosts)[:4])
+    assert {each.code for each in outcomes if not isinstance(each, Completion)} == {"no_jury"}
 
 
 @pytest.mark.parametrize("role", ["relays", "hosts"])

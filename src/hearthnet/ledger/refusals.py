@@ -1,6 +1,6 @@
 """Why a host can't be judged now, and so may not serve, in words for a user.
 
-`hindrance` owns that rule. Gateways, `leave` and `status` ask it, and the ledger's calls ask its first half.
+`hindrance` owns that rule. Gateways, `leave` and `status` ask it, and the ledger's calls ask a part of it.
 Invariants:
 - A host is served only if the voting members of its own jury make that jury's quorum. So a jury exists.
 - Its model's jurors who are present are over two fifths of usual, and of two thirds of the peak of all member
@@ -8,7 +8,7 @@ Invariants:
 - Neither closes anything. Findings count and newcomers get seats meanwhile, which is how a shortage ends.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from hearthnet.ledger.jury import attendance, can_convict, jurors_needed, share_of
 from hearthnet.ledger.records import Node, Role, Standing
@@ -77,16 +77,28 @@ def is_stale(roster: Roster, heard_within: HeardWithin) -> bool:
     return awaits and not heard_within(AWAITED_LEASES * roster.parameters.lease_seconds)
 
 
+def lack_of_jury(
+    roster: Roster, model: str, hosts: Iterable[Node], leaving: frozenset[int] = frozenset()
+) -> str | None:
+    """Why one of these hosts of a model can't be judged, even if all open calls are answered.
+
+    An answer that is under way needs only this, since it may have waited through a halt.
+    """
+    if cause := shortage(roster, model, _jurors_among(roster, model, leaving)):
+        return cause
+    # Guard: test_a_host_whose_own_jury_cannot_convict_it_is_not_served
+    if not all(can_convict(roster, host, leaving) for host in hosts):
+        return _no_quorum(roster, model)
+    return None
+
+
 def hindrance(
     roster: Roster, host: Node, stale: bool = False, leaving: frozenset[int] = frozenset()
 ) -> str | None:
     """Why this host can't be judged now, or couldn't once the members with these numbers had left."""
     model, awaited = host.model, roster.awaited
-    if cause := shortage(roster, model, _jurors_among(roster, model, leaving)):
+    if cause := lack_of_jury(roster, model, [host], leaving):
         return cause
-    # Guard: test_a_host_whose_own_jury_cannot_convict_it_is_not_served
-    if not can_convict(roster, host, leaving):
-        return _no_quorum(roster, model)
     silent = leaving.union(awaited.lost if stale else awaited.late)
     # Guard: test_an_outage_is_refused_within_30_s_whatever_the_ledger_does_meanwhile
     if model in (awaited.models if stale else awaited.refused) or not can_convict(roster, host, silent):

@@ -28,6 +28,7 @@ from hearthnet.ledger.follow.messages import (
     Proposal,
     Vote,
 )
+from hearthnet.ledger.state.transactions import Finding, decode_transaction
 from tests.ledger.cluster_rig import Rig, restart
 
 
@@ -273,6 +274,17 @@ def test_colluders_who_are_needed_for_a_quorum_cannot_keep_a_verdict_out_for_eve
     assert not rig.referee.verdicts and rig.referee.height <= height + 7 + member.EXTRA_TURNS + 1
     rig.relays[0].ledger.vetoes = False
     assert rig.world.run_until(lambda: rig.referee.verdicts, 30)
+
+
+def test_seats_stop_voting_for_a_needed_colluder_that_censors_nothing_but_findings(monkeypatch):
+    monkeypatch.setattr(
+        CheapUsurper, "censors", lambda _, data: isinstance(decode_transaction(data).body, Finding)
+    )
+    rig = usurped(epoch_seconds=600)
+    rig.accuse(rig.relays[-1])
+    height = rig.referee.height
+    rig.run(400)
+    assert not rig.referee.verdicts and rig.referee.height <= height + 7 + member.EXTRA_TURNS + 1
 
 
 def usurped(epoch_seconds: float = 6) -> Rig:

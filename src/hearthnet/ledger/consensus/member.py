@@ -279,7 +279,7 @@ class Member:
         # Guard: test_colluders_who_are_needed_for_a_quorum_cannot_expire_the_living
         if body.leader and len(self._silent(body.gone)) < len(body.gone):
             return False
-        # Guard: test_colluders_who_are_needed_for_a_quorum_cannot_keep_a_verdict_out_for_ever
+        # Guard: test_seats_stop_voting_for_a_needed_colluder_that_censors_nothing_but_findings
         if body.leader and self._leads_too_often(body.leader):  # noqa: SIM103
             return False
         return True

@@ -1,13 +1,17 @@
 """`hearthnet recover`, on a real network that loses every relay but one, which has missed a verdict."""
 
+import asyncio
 import shutil
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 
+from hearthnet.cli import recover as command
 from hearthnet.lab.devnet import Devnet, wait_for
 from hearthnet.node.client import read_verdicts
+from hearthnet.node.visit import RELAYS_ASKED
 from tests.cli.person import Person
 
 
@@ -52,3 +56,16 @@ def test_a_recovery_refuses_to_lose_a_verdict_that_the_signers_node_has_seen(tmp
         recover(last, "apply", *copies)
         last = net.restart(last)
         wait_for(lambda: last.status()["leased"], 60, "the recovery")
+
+
+def test_a_recovery_finds_the_few_survivors_of_many_relays(monkeypatch):
+    addresses = {bytes([number]) * 32: f"relay{number}" for number in range(200)}
+    drawn = dict(list(addresses.items())[:RELAYS_ASKED])
+
+    async def answers(runtime, address, relay):
+        return address == "relay199"
+
+    monkeypatch.setattr(command, "answers", answers)
+    ledger = SimpleNamespace(addresses=lambda: addresses)
+    visitor = SimpleNamespace(some_relays=lambda: drawn, ledger=ledger, runtime=None)
+    assert list(asyncio.run(command._some_survivors(visitor)).values()) == ["relay199"]

@@ -6,9 +6,10 @@ Each also looks at what the nodes on this machine have seen, and loses no verdic
 
 import argparse
 import asyncio
-import contextlib
 from collections.abc import Sequence
+from contextlib import closing
 from functools import partial
+from itertools import compress, islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -29,7 +30,7 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.seen import seen_by
 from hearthnet.node.service import wait_until
 from hearthnet.node.state import open_state
-from hearthnet.node.visit import CATCH_UP_BLOCKS, Visit, visit
+from hearthnet.node.visit import CATCH_UP_BLOCKS, RELAYS_ASKED, Visit, visit
 from hearthnet.relay.checkup import answers
 
 # Blocks to wait for in the last step. The founders have each made sure of the halt, and relays check again.
@@ -162,14 +163,25 @@ async def _find_halt(visitor: Visit, blocks: int = CATCH_UP_BLOCKS) -> _Halt:
 async def _look(visitor: Visit, blocks: int) -> _Halt | None:
     """None if no relay answers. Those that do may be below our checkpoint, so the genesis is tried too."""
     print("Making sure that the ledger has halted.", flush=True)
-    ledger, checkpoint = visitor.ledger, visitor.ledger.height
-    with contextlib.closing(Visit(visitor.folder, visitor.folder.genesis, visitor.some_relays())) as afresh:
-        if any(await asyncio.gather(visitor.follow(blocks), afresh.follow(blocks))):
+    folder, relays = visitor.folder, await _some_survivors(visitor)
+    with closing(Visit(folder, None, relays)) as own, closing(Visit(folder, folder.genesis, relays)) as early:
+        ledger, checkpoint = own.ledger, own.ledger.height
+        if any(await asyncio.gather(own.follow(blocks), early.follow(blocks))):
             raise SetupError("the ledger is advancing, so it needs no recovery")
-        if ledger.height == checkpoint and afresh.linked:
-            await afresh.wait(lambda: not afresh.ledger.leaping, _LEAP_SECONDS)
-            ledger = afresh.ledger
-        return _Halt(ledger.height, ledger.roster) if visitor.linked or afresh.linked else None
+        if ledger.height == checkpoint and early.linked:
+            await early.wait(lambda: not early.ledger.leaping, _LEAP_SECONDS)
+            ledger = early.ledger
+        return _Halt(ledger.height, ledger.roster) if own.linked or early.linked else None
+
+
+async def _some_survivors(visitor: Visit) -> dict[bytes, str]:
+    """Ids and addresses. Of many relays, all that are drawn at random may be gone."""
+    drawn = visitor.some_relays()
+    if len(drawn) < RELAYS_ASKED:
+        return drawn
+    known = visitor.ledger.addresses() | drawn
+    up = await asyncio.gather(*(answers(visitor.runtime, address, relay) for relay, address in known.items()))
+    return dict(islice(compress(known.items(), up), RELAYS_ASKED)) or drawn
 
 
 def _check_current(visitor: Visit, halt: _Halt, draft: Recovery) -> None:

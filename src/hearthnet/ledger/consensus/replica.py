@@ -162,7 +162,7 @@ class Replica(Tracker):
 
     def obstacle(self) -> str | None:
         roll = self.member.obstacle() if self.member else None
-        return self._pulse.obstacle() or self._floor.obstacle() or roll
+        return self._pulse.obstacle() or (None if self.leaping else self._floor.obstacle()) or roll
 
     def spare_seats(self) -> int | None:
         able = self._pulse.able_seats()

@@ -13,12 +13,14 @@ from hearthnet.lab.launch.plan import Plan
 from hearthnet.ledger.records import Standing, Verdict
 from hearthnet.ledger.roster import Amended, Averaged, Departed, Judged, Rekeyed, Roster
 from hearthnet.ledger.state.book import genesis_image
+from hearthnet.net.link import OTHER_VERSION
 from hearthnet.node import service
 from hearthnet.node.condition import Cause, Contact, Problem, assess
 from hearthnet.node.files import write_json
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import ListedService
 from hearthnet.node.verdicts import OwnVerdicts
+from hearthnet.node.visit import Visit
 
 PLAN = Plan(seed="condition", sizes={"relay": 5, "host": 12, "gateway": 1}, first_port=2000)
 LINKED = Contact(linked=True)
@@ -38,7 +40,9 @@ def ledger(folders):
     genesis = folders["host"].genesis
     roster = Roster(genesis, genesis_image(genesis))
     roster.apply([Averaged(12, 5), *(Rekeyed(number, b"key") for number in list(roster.numbered))])
-    return SimpleNamespace(roster=roster, height=9, time=5000, leased=lambda: True, watch=lambda _: None)
+    return SimpleNamespace(
+        roster=roster, height=9, time=5000, leaping=False, leased=lambda: True, watch=lambda _: None
+    )
 
 
 def causes(*arguments, **more):
@@ -110,7 +114,7 @@ def test_time_that_a_node_spent_paused_is_no_sign_of_a_halt(folders, ledger, mon
     clock = SimpleNamespace(monotonic=lambda: 0, time=time.time)
     monkeypatch.setattr(service, "time", clock)
     ledger.spare_seats = lambda: 1
-    node = Linked(folders["host"], SimpleNamespace(ledger=ledger, ready=True), holds=bool)
+    node = Linked(folders["host"], SimpleNamespace(ledger=ledger, ready=True), holds=bool, presence=None)
 
     async def scene():
         looking = asyncio.create_task(node.report_progress())
@@ -126,7 +130,7 @@ def test_time_that_a_node_spent_paused_is_no_sign_of_a_halt(folders, ledger, mon
 @pytest.mark.parametrize("ready", [True, False])
 def test_a_warning_in_the_log_says_whether_the_node_does_its_part(folders, ledger, caplog, ready):
     ledger.spare_seats = lambda: 0
-    node = Linked(folders["host"], SimpleNamespace(ledger=ledger, ready=ready), holds=bool)
+    node = Linked(folders["host"], SimpleNamespace(ledger=ledger, ready=ready), holds=bool, presence=None)
     node.waiting, node._logged = lambda: "Waiting.", set()
     with caplog.at_level("INFO", service.log.name):
         node.report()
@@ -139,3 +143,43 @@ def test_problems_come_worst_first(folders, ledger):
     own = [Problem(Cause.CANNOT_JUDGE, ""), Problem(Cause.WAITING, ""), Problem(Cause.COPIED, "")]
     found = causes(folders["host"], ledger, LINKED, spare_seats=0, own=own)
     assert found == [Cause.COPIED, Cause.CLOSED, Cause.CANNOT_JUDGE, Cause.NEAR_HALT]
+
+
+def test_a_node_with_another_operator_key_than_the_ledger_s_says_so(folders, ledger):
+    host = folders["host"]
+    host.operator = folders["relay"].operator
+    (problem,) = assess(host, ledger, LINKED, own=[Problem(Cause.WAITING, "Linking to its doors.")])
+    assert "wrong operator key" in problem.text and "--operator" in problem.command
+
+
+def test_a_relay_that_gets_blocks_and_is_not_listed_names_its_invitation(folders, ledger):
+    relay, ledger.leased = folders["relay"], lambda: False
+    relay.key = folders["gateway"].key
+    (problem,) = assess(relay, ledger, Contact(linked=True, waited=1))
+    assert "quota" in problem.text and problem.command.endswith(relay.key.id.hex())
+
+
+def test_a_node_whose_relays_run_another_release_is_not_sent_to_its_connection(folders, ledger):
+    (problem,) = assess(folders["relay"], ledger, Contact(False, OTHER_VERSION))
+    assert "release" in problem.text and "connection" not in problem.text + problem.remedy
+
+
+def test_a_relay_that_is_fetching_a_snapshot_tells_of_no_halt(folders, ledger, monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: 0, time=time.time)
+    monkeypatch.setattr(service, "time", clock)
+    ledger.leased, ledger.leaping = lambda: False, True
+    node = Linked(folders["relay"], SimpleNamespace(ledger=ledger, ready=False), holds=bool, presence=None)
+    node.waiting = lambda: "Waiting."
+    node.problems()
+    clock.monotonic = lambda: 60
+    assert [problem.cause for problem in node.problems()] == [Cause.CATCHING_UP]
+    clock.monotonic, ledger.leaping = lambda: 120, False
+    assert [problem.cause for problem in node.problems()] == [Cause.HALTED]
+
+
+def test_a_command_that_is_fetching_a_snapshot_tells_of_no_halt(folders, ledger):
+    ledger.leased, ledger.leaping = lambda: False, True
+    visitor = SimpleNamespace(
+        ledger=ledger, linked=True, some_relays=lambda: True, _relay_links=SimpleNamespace(trouble="")
+    )
+    assert causes(folders["host"], ledger, Visit.contact(visitor)) == [Cause.CATCHING_UP]

@@ -8,10 +8,13 @@ from hearthnet.ledger.records import Standing
 from hearthnet.ledger.state.transactions import Leave
 from hearthnet.node.condition import Cause, command
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import write_file
-from hearthnet.node.listed import LEAVE_SECONDS, has_left
+from hearthnet.node.files import write_file, writing
+from hearthnet.node.folder import Folder
+from hearthnet.node.listed import LEAVE_SECONDS, UNLESS_NEEDED, has_left
 from hearthnet.node.needs import harm_of_leaving
 from hearthnet.node.visit import Visit, visit
+
+_OR_FORCE = "Tell the founders, or leave anyway with --force"
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -26,15 +29,30 @@ def run(args: argparse.Namespace) -> int:
     if (role := folder.config.role) == "gateway":
         raise SetupError("a gateway is on no roster, so just stop it")
     if not args.force and (harm := visit(folder, _harm)):
-        raise SetupError(f"without this {role}, {harm}. Tell the founders, or leave anyway with --force")
+        raise SetupError(f"without this {role}, {harm}. {_OR_FORCE}")
     if pid := folder.lock.holder():
         print(f"Waiting for the {role} to finish its work.", flush=True)
-        write_file(folder.leave_path, b"", durable=False)
-        while folder.lock.holder() == pid:
-            time.sleep(0.1)
+        if not _ask(folder, pid, b"" if args.force else UNLESS_NEEDED):
+            raise SetupError(
+                f"others have just gone, so the network needs this {role}, and it stays. {_OR_FORCE}"
+            )
     way_back = f" To come back with the same record: {command(folder, role)}"
     print(f"The {role} has left.{way_back if visit(folder, _confirm) else ''}")
     return 0
+
+
+def _ask(folder: Folder, pid: int, request: bytes) -> bool:
+    """Whether the running node has stopped. One that is starting deletes any request as stale."""
+    with writing(folder.stay_path):
+        folder.stay_path.unlink(missing_ok=True)
+    write_file(folder.leave_path, request, durable=False)
+    while folder.lock.holder() == pid:
+        if not folder.leave_path.exists():
+            if folder.stay_path.exists():
+                return False
+            write_file(folder.leave_path, request, durable=False)
+        time.sleep(0.1)
+    return True
 
 
 async def _harm(visitor: Visit) -> str | None:

@@ -108,6 +108,10 @@ async def _invitation(body: Invite, visitor: Visit) -> JoinFile | None:
     offer, roster, key = await _join_file(visitor), visitor.ledger.roster, visitor.folder.key
     if not is_member(roster, key.id):
         raise SetupError(f"only a listed member can invite, and the node in {visitor.folder.path} is not one")
+    if is_member(roster, body.invitee):
+        _check_handed_on(body, 0)
+        _tell("That node is a member already, so no invitation was spent.")
+        return None
     if (quota := roster.nodes[key.id].quota) is None:
         quota = founding_quotas(visitor.folder.genesis).get(key.id)
     if quota is not None and quota <= body.quota:
@@ -124,8 +128,18 @@ async def _invitation(body: Invite, visitor: Visit) -> JoinFile | None:
         raise SetupError(
             "the ledger did not take the invitation: your quota is too small, or the host is dropped"
         )
+    _check_handed_on(body, roster.nodes[body.invitee].quota or 0)
     _tell("That node is a member now.")
     return None
+
+
+def _check_handed_on(body: Invite, given: int) -> None:
+    """Only a node's first invitation counts, and that may be someone else's."""
+    if given < body.quota:
+        raise SetupError(
+            "that node is a member already, by another invitation, so this one hands nothing on; "
+            f"founders grant more with: hearthnet network grant-quota {body.invitee.hex()} {body.quota}"
+        )
 
 
 def _deliver(offer: JoinFile, out: Path | None, sender: Folder | None = None) -> None:

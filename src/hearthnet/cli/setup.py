@@ -147,13 +147,22 @@ def _default_operator() -> Path:
 
 def _adopt_operator(folder: Folder, chosen: Path | None) -> None:
     if not folder.operator_path.exists():
+        if exists(folder.key_path) and not (chosen or _default_operator().exists()):
+            raise SetupError(
+                f"{folder.path} has a node's key but no operator.key, and the network knows that node only "
+                "under its own operator; give that key with --operator, from a backup or another of your "
+                f"nodes. If it is lost, delete {folder.key_path} to begin as a new node"
+            )
         if sys.stderr.isatty() and not (chosen or _default_operator().exists()):
             print(_NEW_OPERATOR.format(folder=folder.path, key=_default_operator()), file=sys.stderr)
         write_key(folder.operator_path, read_key(chosen) if chosen else ensure_key(_default_operator()))
     elif chosen and read_key(chosen).id != folder.operator.id:
-        raise SetupError(f"the node in {folder.path} keeps its operator for good; use another --dir")
+        raise SetupError(
+            f"the node in {folder.path} has another operator, and a node that has joined keeps its first for "
+            f"good. If {chosen} is that one, move {folder.operator_path} away and try again. "
+            "For a new node, use another --dir"
+        )
     # The machine's next node is the same person's. One elsewhere may be another's, unless its key was given.
     if (chosen or folder.path.parent == options.home()) and not _default_operator().exists():
         with contextlib.suppress(SetupError):
-            make_folder(options.home())
-            write_key(_default_operator(), folder.operator)
+            ensure_key(_default_operator(), folder.operator)

@@ -105,11 +105,15 @@ class Gateway:
     def cut_off(self) -> Failure | None:
         """Why the roster can't be relied on now, if it can't."""
         self.ledger.refresh()
-        if not self.client.connected:
+        if not self.ledger.linked:
             return refusals.no_relays(self.client.entries.trouble)
         # Guard: test_without_a_committee_majority_queries_are_refused_with_the_cause
         if not self.ledger.leased():
             return refusals.NO_LEASE
+        if not self.client.connected:
+            return refusals.no_relays(
+                self.client.entries.trouble or "Other relays answer; try again shortly."
+            )
         return None
 
     @property

@@ -86,7 +86,7 @@ class HostService(ListedService):
         )
         self._host.ledger.watch(self._on_advance)
         Abstention(self._host.ledger, folder.key, self._engines.lacking)
-        super().__init__(folder, self._host, self._host.keys.holds)
+        super().__init__(folder, self._host, self._host.keys.holds, self._host.presence)
         self.verdicts = OwnVerdicts(self._host.ledger, self.id)
 
     def _drawn(self) -> list[Model]:
@@ -185,8 +185,7 @@ class HostService(ListedService):
         return [f"Answers under way: {self._host.streams}.", *self._totals.lines(), *super().details()]
 
     def links(self) -> tuple[bool, str]:
-        relay_links = self._host.doors.relay_links
-        return bool(relay_links.open), relay_links.trouble
+        return self._host.ledger.linked, self._host.doors.relay_links.trouble
 
     def own_problems(self) -> Iterator[Problem]:
         yield from super().own_problems()

@@ -43,6 +43,10 @@ class Ledger(Protocol):
 class RelayLedger(Ledger, Protocol):
     """A replica, in this process or in another."""
 
+    @property
+    def leaping(self) -> bool:
+        """Whether a snapshot is coming in."""
+
     def on_message(self, link: Link, message: bytes) -> None: ...
 
     def link_down(self, link: Link) -> None: ...

@@ -26,6 +26,8 @@ class Mesh:
         self._links: dict[bytes, Link] = {}
         self._dialling: set[Link] = set()
         self._down: dict[bytes, float] = {}
+        self.trouble = ""
+        """The cause that a failed dial has shown since a link last opened, as a sentence for the user."""
 
     def __len__(self) -> int:
         return len(self._links)
@@ -59,6 +61,7 @@ class Mesh:
         self._dialling.discard(link)
         self._down.pop(link.peer, None)
         self._links[link.peer] = link
+        self.trouble = ""
 
     def closed(self, link: Link) -> None:
         failed = link in self._dialling
@@ -66,6 +69,7 @@ class Mesh:
         if link.peer and self._links.get(link.peer) is link:
             del self._links[link.peer]
             if failed:
+                self.trouble = link.trouble or self.trouble
                 self._down[link.peer] = self._runtime.now() + REDIAL_SECONDS
 
     def forget_departed(self) -> None:

@@ -18,10 +18,11 @@ from typing import NamedTuple
 import msgspec
 
 from hearthnet.ledger.jury import jurors_needed
-from hearthnet.ledger.records import Standing, Verdict
+from hearthnet.ledger.records import Node, Standing, Verdict
 from hearthnet.ledger.refusals import closure, hindrance, is_thin, refusal
 from hearthnet.ledger.roster import Roster, offering
 from hearthnet.ledger.view import Ledger
+from hearthnet.net.link import HUNG_UP, OTHER_VERSION
 from hearthnet.node.config import HostConfig
 from hearthnet.node.folder import Folder
 from hearthnet.node.needs import lack_of_relays
@@ -35,6 +36,7 @@ LOOK_AROUND = "To ask each relay, and see who is missing:"
 class Cause(StrEnum):
     DROPPED = auto()
     COPIED = auto()
+    WRONG_OPERATOR = auto()
     STOPPING = auto()
     RESTING = auto()
     MODEL_UNLOADED = auto()
@@ -107,6 +109,8 @@ def assess(
         remedy = f"That is for good, and holds for every {role} of its operator. To stop it:"
         found.append(Problem(Cause.DROPPED, text, remedy, command(folder, "leave"), since))
     else:
+        if role != "gateway":
+            found += _other_operator(folder, node if leased else None)
         if leased:
             found += _place(folder, roster, verdict)
         if not any(each.cause in _UNLINKED_BY_CHOICE for each in found):
@@ -168,14 +172,26 @@ def forked(height: int) -> Problem:
 def _unlinked(folder: Folder, contact: Contact) -> Problem:
     if not contact.trouble and contact.waited < CUT_OFF_SECONDS:
         return Problem(Cause.CATCHING_UP, "Connecting to the relays.")
-    cause = contact.trouble or "Either this machine's connection is down, or every relay that it knows is."
+    cause = (
+        contact.trouble or "Either this machine's connection is down, or the relays that it has tried are."
+    )
     text = f"Cut off: it reaches no relay, so the network's state is unknown. {cause}"
-    advice = "Check the connection. After weeks away, --join with a newer link."
-    return Problem(Cause.CUT_OFF, text, *_look(folder, advice))
+    advice = "If this lasts, check the connection. After weeks away, --join with a newer link."
+    answered = contact.trouble in (HUNG_UP, OTHER_VERSION)
+    return Problem(Cause.CUT_OFF, text, *_look(folder, "" if answered else advice))
 
 
 def _unleased(folder: Folder, ledger: Ledger, contact: Contact) -> Problem:
     if contact.waited < ledger.roster.parameters.lease_seconds / 2:
+        # Only a listed relay gets a lease, so one that the ledger won't list would catch up for ever.
+        if folder.config.role == "relay" and not (folder.key.id in ledger.roster.nodes or _founded(folder)):
+            return Problem(
+                Cause.CATCHING_UP,
+                "Catching up with the ledger, and asking to be listed. That fails if it has no invitation, "
+                "its inviter has no quota left, or its operator was expelled.",
+                "If this lasts, have a member who has quota run this, and give the link after --join:",
+                _invite(folder),
+            )
         return Problem(Cause.CATCHING_UP, "Catching up with the ledger.")
     text = "The ledger has halted: relays answer, but have no new block, so queries are refused."
     advice = (
@@ -198,7 +214,7 @@ def _place(folder: Folder, roster: Roster, verdict: Verdict | None) -> Iterator[
             Cause.UNINVITED,
             f"It needs an invitation, if it has had none: this network takes only invited {config.role}s.",
             "Have a member run this. If it prints a link, start the node again with that after --join:",
-            f"hearthnet network invite {folder.key.id.hex()}",
+            _invite(folder),
         )
     if not (isinstance(config, HostConfig) and config.model):
         return
@@ -211,6 +227,22 @@ def _place(folder: Folder, roster: Roster, verdict: Verdict | None) -> Iterator[
             "when its last answers can't be judged any more."
         )
         yield Problem(Cause.WRONG_MODEL, f"Still listed for {node.model}.", remedy)
+
+
+def _invite(folder: Folder) -> str:
+    return f"hearthnet network invite {folder.key.id.hex()}"
+
+
+def _other_operator(folder: Folder, listed: Node | None) -> Iterator[Problem]:
+    """The ledger ignores a node that names another operator than its first."""
+    known = listed or next((each for each in folder.genesis.founders if each.id == folder.key.id), None)
+    if known and known.operator != folder.operator.id:
+        yield Problem(
+            Cause.WRONG_OPERATOR,
+            f"It has the wrong operator key: the network knows it under operator {known.operator.hex()[:8]}.",
+            f"Stop it, move {folder.operator_path} away, and start it with that operator's key:",
+            command(folder, folder.config.role, "--operator", "operator.key"),
+        )
 
 
 def _founded(folder: Folder) -> bool:

@@ -78,8 +78,13 @@ def write_json(path: Path, value: Any, durable: bool = True) -> None:
     write_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n", durable=durable)
 
 
-def write_file(path: Path, data: bytes, *, secret: bool = False, durable: bool = True) -> None:
-    """Replace `path`, or what it links to, atomically. Others can't read a secret, even for a moment."""
+def write_file(
+    path: Path, data: bytes, *, secret: bool = False, durable: bool = True, replace: bool = True
+) -> None:
+    """Replace `path`, or what it links to, atomically. Others can't read a secret, even for a moment.
+
+    Without `replace`, a file that is there stays, also one that another process has just made.
+    """
     if exists(path):
         path = path.resolve()
     with writing(path):
@@ -91,12 +96,22 @@ def write_file(path: Path, data: bytes, *, secret: bool = False, durable: bool =
                 file.flush()
                 if durable:
                     sync_file(descriptor)
-            os.replace(draft, path)
+            (os.replace if replace else _place_first)(draft, path)
         except OSError:
             os.unlink(draft)
             raise
         if durable:
             sync_folder(path.parent)
+
+
+def _place_first(draft: str, path: Path) -> None:
+    try:
+        os.link(draft, path)
+    except OSError:
+        if not path.exists():  # Some file systems have no hard links.
+            os.replace(draft, path)
+            return
+    os.unlink(draft)
 
 
 def make_folder(path: Path) -> None:
@@ -110,8 +125,10 @@ def make_folder(path: Path) -> None:
         raise SetupError(f"can't make the folder {path}: {error.strerror}; choose another") from error
 
 
-def write_key(path: Path, key: SigningKey, durable: bool = True) -> None:
-    write_file(path, f"{_KEY_LABEL}{key.seed.hex()}\n".encode(), secret=True, durable=durable)
+def write_key(path: Path, key: SigningKey, durable: bool = True, replace: bool = True) -> None:
+    write_file(
+        path, f"{_KEY_LABEL}{key.seed.hex()}\n".encode(), secret=True, durable=durable, replace=replace
+    )
 
 
 def read_key(path: Path) -> SigningKey:
@@ -129,9 +146,9 @@ def read_key(path: Path) -> SigningKey:
     return SigningKey(seed)
 
 
-def ensure_key(path: Path) -> SigningKey:
-    """The key in `path`, which is made first if there is none."""
+def ensure_key(path: Path, offer: SigningKey | None = None) -> SigningKey:
+    """The key in `path`. If there is none, the first process to come puts its `offer` there, or a new key."""
     if not exists(path):
         make_folder(path.parent)
-        write_key(path, SigningKey(os.urandom(32)))
+        write_key(path, offer or SigningKey(os.urandom(32)), replace=False)
     return read_key(path)

@@ -10,6 +10,7 @@
     invitation     makes a relay or host a member
     lock           held while the node runs
     leave          asks the running node to come off the roster
+    stay           what `leave` is renamed to if the network needs the node
     state/         all that the node has learned or promised, which it can do without
 
 `config.toml` is written last, so a folder that has it is whole.
@@ -71,6 +72,7 @@ class Folder:
         self.invitation_path = path / "invitation"
         self.store_path = path / "state" / "ledger.sqlite"
         self.leave_path = path / "leave"
+        self.stay_path = path / "stay"
         self.lock = Lock(path)
         self._unsaved: dict[str, Any] = {}
 

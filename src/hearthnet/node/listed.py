@@ -1,16 +1,24 @@
 """What hosts and relays, the nodes that the roster lists, have in common for their owners."""
 
+import logging
 import time
 from collections.abc import Callable, Iterator, Sequence
 
 from aiohttp import web
 
+from hearthnet.ledger.follow.presence import Presence
 from hearthnet.ledger.roster import Change, Roster
 from hearthnet.node import page
 from hearthnet.node.access import OWNERS_PAGE
 from hearthnet.node.condition import Cause, Problem
 from hearthnet.node.folder import Folder
+from hearthnet.node.needs import census, harm_of_leaving
 from hearthnet.node.service import Program, Service, wait_until
+
+log = logging.getLogger(__name__)
+
+UNLESS_NEEDED = b"unless needed\n"
+"""In a folder's `leave` file. With anything else, the node leaves whatever comes of it."""
 
 # The wait for a leave to be committed: several blocks. Failing that, the node's presence expires by itself.
 LEAVE_SECONDS = 20.0
@@ -31,14 +39,43 @@ def is_member(roster: Roster, node_id: bytes) -> bool:
     return node_id in roster.nodes and roster.nodes[node_id].member
 
 
+def _harm_done(roster: Roster, node_id: bytes, lacked: int) -> str | None:
+    """What the network, which `lacked` so many things before, has come to now that this node has left."""
+    seats = [seat.id for seat in roster.epoch.committee]
+    if node_id in seats and 3 * sum(has_left(roster, seat) for seat in seats) >= len(seats):
+        return "the ledger would halt"
+    lacks = census(roster).lacks
+    return f"the network would lack {' and '.join(lacks)}" if len(lacks) > lacked else None
+
+
 class ListedService(Service):
-    def __init__(self, folder: Folder, program: Program, holds: Callable[[bytes], bool]) -> None:
+    def __init__(
+        self, folder: Folder, program: Program, holds: Callable[[bytes], bool], presence: Presence
+    ) -> None:
         """`holds` tells whether a sealing key is this process's."""
         super().__init__(folder, program)
         self._holds = holds
+        self._presence = presence
         self._shown_as_ours = False
         self._copy_shown_until = 0.0
         program.ledger.watch(self._look_for_copy)
+
+    async def withdraw_unless_needed(self) -> bool:
+        """Whether it may go. Others may be leaving too, so it looks again once the roster shows it gone."""
+        ledger = self.program.ledger
+        await wait_until(ledger.leased, LEAVE_SECONDS)
+        roster = ledger.roster
+        if has_left(roster, self.id):
+            return True
+        lacked = len(census(roster).lacks)
+        if not (harm := harm_of_leaving(roster, self._spare_seats(), roster.nodes[self.id])):
+            self._presence.leave()
+            await self.until_left()
+            if not (harm := _harm_done(ledger.roster, self.id, lacked)):
+                return True
+            self._presence.stay()
+        log.warning("Not leaving: without this node, %s.", harm)
+        return False
 
     async def until_left(self) -> None:
         await wait_until(lambda: has_left(self.program.ledger.roster, self.id), LEAVE_SECONDS)

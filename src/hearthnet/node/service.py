@@ -13,7 +13,6 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from hearthnet import RELEASE
-from hearthnet.ledger.follow.tracker import Tracker
 from hearthnet.ledger.roster import Change
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.sockets import SocketRuntime
@@ -37,6 +36,9 @@ _VERDICTS_SHOWN = 5
 
 
 class WatchedLedger(Ledger, Protocol):
+    @property
+    def leaping(self) -> bool: ...
+
     def spare_seats(self) -> int | None: ...
 
 
@@ -110,7 +112,7 @@ class Service(ABC):
         if isinstance(ledger, _SeesForks) and (height := ledger.forked_at()):
             own.append(forked(height))
         paused = time.monotonic() > self._look_due + _PAUSED_SECONDS
-        leaping = linked and isinstance(ledger, Tracker) and ledger.leaping
+        leaping = linked and ledger.leaping
         if paused or leaping or self._linked != linked:
             self._linked = linked
             self.wait_anew()

@@ -104,7 +104,8 @@ class Visit:
         unlisted = (
             "" if self.some_relays() else "None of the relays in the setting `entries` is on its roster."
         )
-        return Contact(self.linked, unlisted or self._relay_links.trouble)
+        contact = Contact(self.linked, unlisted or self._relay_links.trouble)
+        return contact._replace(waited=0.0) if self.linked and self.ledger.leaping else contact
 
     async def wait(self, condition: Callable[[], bool], seconds: float) -> bool:
         def met() -> bool:

@@ -51,6 +51,8 @@ class Scouts:
         self._waited = 0.0
         self._round_ends = 0.0
         self._lost_rounds = 0
+        self._witness: list[bytes] = []
+        """A relay kept from an earlier round, since its link shows that the fault is not this machine's."""
         runtime.call_later(_CHECK_SECONDS, self._check)
 
     def _check(self) -> None:
@@ -67,12 +69,16 @@ class Scouts:
 
     def _begin_round(self) -> None:
         count, seconds = SCOUTS, ROUND_SECONDS
-        if not (self._linked() or self._relay_links.open):
+        answering = [relay for relay in self._relay_links.open if relay not in self._witness]
+        if not (self._linked() or answering):
             count, seconds = UNLINKED_SCOUTS, UNLINKED_ROUNDS[self._lost_rounds]
             self._lost_rounds = min(self._lost_rounds + 1, len(UNLINKED_ROUNDS) - 1)
         self._round_ends = self._waited + seconds
         known = list(self._follower.addresses().items())
         relays = dict(islice(shuffled(self._runtime.random(32), known), count))
+        self._witness = [] if self._linked() else [*answering, *self._relay_links.open][:1]
+        self._witness = [relay for relay in self._witness if relay not in relays]
+        relays |= dict.fromkeys(self._witness, "")
         self._relay_links.want(relays)
         # Without its address, none is dialled a second time.
         self._relay_links.want(dict.fromkeys(relays, ""))

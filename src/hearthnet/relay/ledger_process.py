@@ -100,6 +100,10 @@ class LedgerProcess:
     def time(self) -> int:
         return self._status.time
 
+    @property
+    def leaping(self) -> bool:
+        return self._status.leaping
+
     def counters(self) -> dict[str, float]:
         return {
             "child_cpu_seconds_total": self._former_cpu_seconds + self._status.cpu_seconds,

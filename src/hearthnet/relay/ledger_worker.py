@@ -52,6 +52,7 @@ class Status(Record):
     contacts: dict[bytes, str] = {}  # noqa: RUF012 (msgspec copies an empty default)
     cpu_seconds: float = 0.0
     forked_at: int | None = None
+    leaping: bool = False
 
 
 @dataclass(order=True)
@@ -233,6 +234,7 @@ class Worker:
                 replica.contacts(),
                 time.process_time(),
                 replica.forked_at(),
+                replica.leaping,
             )
         )
 

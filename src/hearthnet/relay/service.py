@@ -35,7 +35,7 @@ class RelayService(ListedService):
         except OSError as error:
             raise bind_error(config.bind, "listen", error) from error
         self._ledger = cast(LedgerProcess, self._relay.ledger)
-        super().__init__(folder, self._relay, self._relay.keys.holds)
+        super().__init__(folder, self._relay, self._relay.keys.holds, self._relay.presence)
 
     def close(self) -> None:
         self._ledger.close()
@@ -43,7 +43,7 @@ class RelayService(ListedService):
     def links(self) -> tuple[bool, str]:
         """A relay that has the only seat needs no link for its blocks."""
         alone = all(seat.id == self.id for seat in self._ledger.roster.epoch.committee)
-        return self._relay.mesh.any_open() or alone, ""
+        return self._relay.mesh.any_open() or alone, self._relay.mesh.trouble
 
     def own_problems(self) -> Iterator[Problem]:
         yield from super().own_problems()

@@ -97,6 +97,11 @@ class Follower(Tracker):
         self._next_news = Alarm(runtime, self._tell)
         self._next_nonce = Alarm(runtime, self._seek_anchor)
 
+    @property
+    def linked(self) -> bool:
+        """Whether any relay answers, be it an entry, a door or one that was asked only for the ledger."""
+        return bool(self._courier.links)
+
     def link_up(self, link: Link) -> None:
         if not self._courier.link_up(link):
             return

@@ -54,7 +54,14 @@ class Presence:
         runtime.call_later(0, partial(self._on_advance, ()))
 
     def leave(self) -> None:
-        self._leaving = True
+        self._turn(leaving=True)
+
+    def stay(self) -> None:
+        """Take back `leave`."""
+        self._turn(leaving=False)
+
+    def _turn(self, leaving: bool) -> None:
+        self._leaving = leaving
         self._retry_at, self._tries = 0.0, 0
         self._ledger.hurry()
         self._on_advance(())

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.records import Model, Role, Seat, Standing, was_granted
 from hearthnet.ledger.roster import ModelAdded, ModelRetired, Restricted
-from hearthnet.ledger.state import court, membership, pools, usual
+from hearthnet.ledger.state import court, membership, moves, pools, usual
 from hearthnet.ledger.state.draft import Ballot, Draft
 from hearthnet.ledger.state.transactions import (
     AddFounder,
@@ -109,7 +109,7 @@ def enact(draft: Draft, order: Order) -> None:
             pools.set_pool(draft, model.name, pools.divide(draft, pools.candidates(draft))[model.name])
         case RetireModel(name):
             draft.emit(ModelRetired(name))
-            membership.finish_moves(draft, draft.hosts(), min(draft.roster.epochs))
+            moves.finish(draft, draft.hosts(), min(draft.roster.epochs))
         case GrantQuota(member, quota):
             _grant(draft, member, quota)
         case Shrink(relays, hosts):

@@ -12,7 +12,7 @@ Invariants:
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.ledger.records import Epoch
 from hearthnet.ledger.roster import EpochSet, judging, serving
-from hearthnet.ledger.state import committee, court, membership, pools, usual, votes
+from hearthnet.ledger.state import committee, court, membership, moves, pools, usual, votes
 from hearthnet.ledger.state.draft import Draft, Hosts
 
 # An answer can be judged for two more epochs, and long enough for its retries when epochs are short.
@@ -52,7 +52,7 @@ def turn(draft: Draft) -> None:
     draw_lots(draft, hosts, seed)
     membership.sweep(draft, hosts, oldest)
     begin(draft, number, seed, oldest)
-    membership.finish_moves(draft, hosts, oldest)
+    moves.finish(draft, hosts, oldest)
 
 
 def draw_lots(draft: Draft, hosts: Hosts, seed: bytes) -> None:

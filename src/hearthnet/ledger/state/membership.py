@@ -5,8 +5,6 @@ Invariants:
 - The listed relays, from which the committee is drawn, never fall below two thirds of their usual number.
 - A host that goes is unreachable at once, but stays listed while any open epoch can judge it. So leaving
   escapes no verdict.
-- A host that changes its model keeps its standing and its seat. It takes no queries until its old answers
-  can't be judged any more, and it has passed the new model's challenge.
 - An identity keeps its role, operator, standing and reputation through any absence.
 - Members are never forgotten, and there are at most as many as founders plus the quota ever issued.
 - Uninvited newcomers are rationed, and are removed if they don't pass their challenge in time.
@@ -23,7 +21,7 @@ from hearthnet.crypto import bls, signing
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.ledger.records import Founder, Node, Role, Standing
 from hearthnet.ledger.roster import Called, Departed, Listed, Rekeyed, judging, on_trial
-from hearthnet.ledger.state import court, doors, pools, usual
+from hearthnet.ledger.state import court, doors, moves, pools, usual
 from hearthnet.ledger.state.draft import Account, Draft, Hosts
 from hearthnet.ledger.state.transactions import (
     FRESH_MS,
@@ -60,7 +58,7 @@ def join(draft: Draft, signer: bytes, body: Join) -> None:
         return
     if not known and application.role is Role.RELAY and application.operator in draft.barred:
         return
-    if application.role is Role.HOST and not _has_use(draft, known, application.model):
+    if application.role is Role.HOST and not moves.has_use(draft, known, application.model):
         return
     rationed = not (member or listed or (known and draft.accounts[signer].proven))
     if rationed and draft.registers.uninvited_joins >= ration(draft):
@@ -69,7 +67,7 @@ def join(draft: Draft, signer: bytes, body: Join) -> None:
         return
     if rationed:
         draft.register(uninvited_joins=draft.registers.uninvited_joins + 1)
-    node = _restated(draft, known, application) if known else enrol(draft, signer, application)
+    node = moves.restated(draft, known, application) if known else enrol(draft, signer, application)
     if not listed:
         if known and known.member:
             node = replace(node, quota=draft.accounts[signer].quota)
@@ -96,7 +94,7 @@ def renew(draft: Draft, signer: bytes, body: Renew) -> None:
         return
     if draft.roster.invited_only and not node.member:
         return
-    if node.role is Role.RELAY or _has_use(draft, node, node.moving or node.model):
+    if node.role is Role.RELAY or moves.has_use(draft, node, node.moving or node.model):
         _present(draft, signer, body)
 
 
@@ -217,20 +215,13 @@ def unlist_relays(draft: Draft, relays: Collection[Node]) -> None:
         _unlist(draft, relay)
 
 
-def finish_moves(draft: Draft, hosts: Hosts, oldest: int) -> None:
-    """Give their new models to the hosts whose old answers no epoch from `oldest` on can judge."""
-    for listed, _ in hosts:
-        if (host := draft.roster.nodes.get(listed.id)) and host.moving and not _is_bound(draft, host, oldest):
-            draft.emit(Listed(_with_model(draft, host, host.moving)))
-
-
 def sweep(draft: Draft, hosts: Hosts, oldest: int) -> None:
     """At an epoch's end, unlist the hosts that no epoch from `oldest` on can name, and prune accounts.
 
     A closed network keeps its members listed, so that everyone can see whom it waits for.
     """
     for node, account in hosts:
-        gone = account.withdrawn is not None and _is_past(account.withdrawn, oldest)
+        gone = account.withdrawn is not None and moves.is_past(account.withdrawn, oldest)
         unproven = not account.proven and not node.member and account.joined < oldest
         if (gone or unproven) and not (node.member and draft.roster.closed):
             _unlist(draft, draft.roster.nodes[node.id])
@@ -290,40 +281,6 @@ def ration(draft: Draft) -> int:
 def _may_restate(known: Node, application: Application) -> bool:
     stated = application.role, application.operator, application.voting_key
     return (known.role, known.operator, known.voting_key) == stated and known.standing is not Standing.DROPPED
-
-
-def _has_use(draft: Draft, known: Node | None, model: str) -> bool:
-    """Whether a host of this model may be present. A member whose model is retired is still a juror."""
-    judges = known is not None and known.member and model in (known.model, known.moving or known.model)
-    return judges or model in draft.roster.models
-
-
-def _restated(draft: Draft, known: Node, application: Application) -> Node:
-    node = replace(known, address=application.address, speed=application.speed, moving="")
-    if application.model == known.model:
-        return node
-    if not known.moving:
-        withdrawn = draft.accounts[known.id].withdrawn
-        draft.amend(known.id, moved=draft.epoch if withdrawn is None else withdrawn)
-    if known.id in draft.roster.nodes and _is_bound(draft, known, min(draft.roster.epochs)):
-        return replace(node, moving=application.model)
-    return _with_model(draft, node, application.model)
-
-
-def _is_bound(draft: Draft, mover: Node, oldest: int) -> bool:
-    """A listed host's model decides the jury of the answers that it has already given."""
-    return mover.model in draft.roster.models and not _is_past(draft.accounts[mover.id].moved, oldest)
-
-
-def _is_past(last_epoch: int, oldest: int) -> bool:
-    """Whether no open epoch can judge a host's answers. Those under way may end an epoch later."""
-    return last_epoch + 1 < oldest
-
-
-def _with_model(draft: Draft, host: Node, model: str) -> Node:
-    draft.amend(host.id, since=draft.epoch)
-    court.forget_admission(draft, host)
-    return replace(host, model=model, moving="", untried=True)
 
 
 def _present(draft: Draft, signer: bytes, body: Join | Renew) -> None:

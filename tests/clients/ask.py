@@ -42,6 +42,25 @@ def anthropic_messages():
         yield from stream.text_stream
 
 
+def anthropic_tool_loop(stream=False):
+    """Gives the reason why each turn stopped."""
+    from anthropic import Anthropic, beta_tool
+
+    @beta_tool
+    def length(river: str) -> str:
+        """Gives a river's length."""
+        return "6,650 km"
+
+    client = Anthropic(base_url=URL.removesuffix("/v1"), api_key="any", default_headers=HEADERS)
+    asked = {"model": MODEL, "messages": MESSAGES, "max_tokens": 60, "tools": [length], "stream": stream}
+    for turn in client.beta.messages.tool_runner(**asked, max_iterations=5):
+        yield f"{(turn.get_final_message() if stream else turn).stop_reason} "
+
+
+def anthropic_streamed_tool_loop():
+    return anthropic_tool_loop(stream=True)
+
+
 def langchain_chat(responses=False):
     from langchain_openai import ChatOpenAI
 

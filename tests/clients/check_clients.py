@@ -83,3 +83,10 @@ def test_the_client_sees_a_failure_in_mid_stream_as_an_error(ask, client, right_
     shown = result.stdout.strip()
     assert shown and shown != right_answer.strip() and right_answer.strip().startswith(shown), result.stderr
     assert result.returncode != 0 and "deadline" in result.stderr.lower(), result.stderr
+
+
+@pytest.mark.parametrize("client", ["anthropic_tool_loop", "anthropic_streamed_tool_loop"])
+def test_the_tool_loop_calls_its_tool_and_then_gets_an_answer(ask, client):
+    result = ask(client, {})
+    assert result.returncode == 0, result.stderr
+    assert result.stdout.split() == ["tool_use", "max_tokens"]  # The stand-in's prose runs to its limit.

@@ -22,7 +22,10 @@ class ExpiringCache(MutableMapping[K, V]):
         capacity: float,
         seconds: float,
         size: Callable[[V], int] = lambda value: 1,
+        dropped: Callable[[V], object] = lambda value: None,
     ) -> None:
+        """`dropped` is called with each value that leaves."""
+        self._dropped = dropped
         self._runtime = runtime
         self._capacity = capacity
         self._seconds = seconds
@@ -33,7 +36,7 @@ class ExpiringCache(MutableMapping[K, V]):
         self._armed = False
 
     def __getitem__(self, key: K) -> V:
-        self._trim()
+        self.trim()
         return self._items[key][0]
 
     def __setitem__(self, key: K, value: V) -> None:
@@ -42,20 +45,30 @@ class ExpiringCache(MutableMapping[K, V]):
         if (size := self._size(value)) <= self._capacity:
             self._items[key] = (value, size, self._runtime.now() + self._seconds)
             self._total += size
-            self._trim()
+            self.trim()
 
     def __delitem__(self, key: K) -> None:
-        self._total -= self._items.pop(key)[1]
+        value, size, _ = self._items.pop(key)
+        self._total -= size
+        self._dropped(value)
 
     def __iter__(self) -> Iterator[K]:
-        self._trim()
+        self.trim()
         return iter(list(self._items))
 
     def __len__(self) -> int:
-        self._trim()
+        self.trim()
         return len(self._items)
 
-    def _trim(self) -> None:
+    def prolong(self, key: K) -> None:
+        """Count the item's time from now, if it is still there."""
+        if item := self._items.pop(key, None):
+            self._items[key] = (*item[:2], self._runtime.now() + self._seconds)
+
+    def drop_oldest(self) -> None:
+        del self[next(iter(self._items))]
+
+    def trim(self) -> None:
         """Every read calls this too, because timers stand still while a machine sleeps."""
         now = self._runtime.now()
         while self._items:
@@ -69,4 +82,4 @@ class ExpiringCache(MutableMapping[K, V]):
 
     def _on_timer(self) -> None:
         self._armed = False
-        self._trim()
+        self.trim()

@@ -117,10 +117,10 @@ def test_a_request_over_the_limit_is_refused_before_it_is_spelled_out():
 def test_kept_responses_count_the_ids_of_their_calls():
     memory = ResponseCache(World(1).machine("10.0.0.1"))
     for number in range(20):
-        call = {"type": "function_call", "call_id": "c" * (MAX_KEPT_BYTES // 5), "name": "f"}
-        _, conversation, _ = parse_responses(json.dumps({"model": "m", "input": [call]}), memory)
-        memory.keep(conversation, str(number), [])
-    assert len(memory.responses) == 4
+        call = {"type": "function_call", "call_id": str(number).ljust(MAX_KEPT_BYTES // 5), "name": "f"}
+        asked = parse_responses(json.dumps({"model": "m", "input": [call]}), memory)
+        memory.keep(str(number), asked.steps, {}, ())
+    assert sum(bool(memory.response(str(number))) for number in range(20)) == 4
 
 
 def odd_schema(lot, depth=3):

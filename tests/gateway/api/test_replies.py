@@ -451,7 +451,7 @@ def test_a_response_that_is_unstored_or_crowded_out_is_refused_by_name(open_fron
     monkeypatch.setattr(responses_memory, "MAX_KEPT_BYTES", 50_000)
     front = open_front()
     create = functools.partial(front.client().responses.create, model=MODEL, input="x" * 20_000)
-    ids = [create().id, create().id, create().id, create(store=False).id]
+    ids = [*(create(input=letter * 20_000).id for letter in "abc"), create(store=False).id]
     create(previous_response_id=ids[1], store=False)
     for forgotten in (ids[0], ids[3]):
         with pytest.raises(openai.BadRequestError) as caught:

@@ -35,7 +35,7 @@ def chat(**fields) -> Request:
 
 
 def read_responses(text):
-    return parse_responses(text, ResponseCache(World(1).machine("10.0.0.1")))[0]
+    return parse_responses(text, ResponseCache(World(1).machine("10.0.0.1"))).parsed
 
 
 def responses(**fields) -> Request:

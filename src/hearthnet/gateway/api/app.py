@@ -3,8 +3,11 @@
 import asyncio
 import math
 import re
+import time
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
+from typing import TypeVar
 
 from aiohttp import web
 
@@ -16,13 +19,14 @@ from hearthnet.gateway.api.completions import CompletionReply, parse_completion
 from hearthnet.gateway.api.exchange import HttpExchange
 from hearthnet.gateway.api.messages_reply import MessagesReply
 from hearthnet.gateway.api.messages_request import parse_messages
+from hearthnet.gateway.api.reading import Reader
 from hearthnet.gateway.api.reply import Json, Reply
 from hearthnet.gateway.api.responses_memory import ResponseCache
 from hearthnet.gateway.api.responses_reply import ResponsesReply
 from hearthnet.gateway.api.responses_request import parse_responses
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Failure, Options
-from hearthnet.gateway.refusals import invalid
+from hearthnet.gateway.refusals import DEADLINE, invalid
 from hearthnet.gateway.web import chats
 from hearthnet.gateway.web import routes as page
 from hearthnet.gateway.web.queries import RecentQueries
@@ -32,12 +36,14 @@ from hearthnet.models.request import MAX_REQUEST_BYTES, RequestError
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.node.config import GatewayConfig
 
+T = TypeVar("T")
+
 # The largest body. JSON's \u escapes make text up to three times as long, and clients add fields.
 MAX_BODY_BYTES = 4 * MAX_REQUEST_BYTES
 
 MAX_DEADLINE_SECONDS = 86_400
 
-_UNREADABLE = (RequestError, web.HTTPRequestEntityTooLarge)
+_UNREADABLE = (RequestError, web.HTTPRequestEntityTooLarge, TimeoutError)
 
 _OFFER = (
     "Hearthnet offers GET /v1/models, and POST /v1/chat/completions, /v1/completions, /v1/responses, "
@@ -57,16 +63,22 @@ def add_routes(app: web.Application, gateway: Gateway, settings: GatewayConfig, 
     """The app's runner must set `handler_cancellation`, or a query would outlive its client."""
     recent = RecentQueries(keep_requests=show_requests)
     timers = SocketRuntime(asyncio.get_running_loop())
-    api, cache = _Api(gateway, settings, recent), ResponseCache(timers)
+    cache = ResponseCache(timers)
+    api = _Api(gateway, settings, recent, cache)
 
-    def offer(path: str, form: type[Reply], read: Callable[[bytes], Reply]) -> None:
+    def offer(path: str, form: type[Reply], parse: Callable[[bytes], T], begin: Callable[[T], Reply]) -> None:
         # A base URL that ends in a slash doubles it.
-        app.router.add_post(f"/v1{{_:/+}}{path}", partial(api.answer, form, read))
+        app.router.add_post(f"/v1{{_:/+}}{path}", partial(api.answer, form, parse, begin))
 
-    offer("chat/completions", ChatReply, lambda body: ChatReply(parse_chat(body)))
-    offer("completions", CompletionReply, lambda body: CompletionReply(*parse_completion(body)))
-    offer("responses", ResponsesReply, lambda body: ResponsesReply(*parse_responses(body, cache), cache))
-    offer("messages", MessagesReply, lambda body: MessagesReply(parse_messages(body)))
+    offer("chat/completions", ChatReply, parse_chat, ChatReply)
+    offer("completions", CompletionReply, parse_completion, lambda parsed: CompletionReply(*parsed))
+    offer(
+        "responses",
+        ResponsesReply,
+        partial(parse_responses, cache=cache),
+        partial(ResponsesReply, cache=cache),
+    )
+    offer("messages", MessagesReply, parse_messages, MessagesReply)
     app.router.add_post("/v1{_:/+}messages/count_tokens", api.count_tokens)
     app.router.add_get("/v1{_:/+}models", api.models)
     app.router.add_get("/v1{_:/+}models/{name:.+}", api.model)
@@ -76,10 +88,14 @@ def add_routes(app: web.Application, gateway: Gateway, settings: GatewayConfig, 
 
 
 class _Api:
-    def __init__(self, gateway: Gateway, settings: GatewayConfig, recent: RecentQueries) -> None:
+    def __init__(
+        self, gateway: Gateway, settings: GatewayConfig, recent: RecentQueries, cache: ResponseCache
+    ) -> None:
         self._gateway = gateway
         self._settings = settings
         self._recent = recent
+        self._cache = cache
+        self._reader = Reader()
 
     async def models(self, http: web.Request) -> web.Response:
         models = [_describe(model) for model in self._gateway.ledger.roster.models.values()]
@@ -92,7 +108,7 @@ class _Api:
     async def count_tokens(self, http: web.Request) -> web.Response:
         """Nothing leaves the machine."""
         try:
-            request = parse_messages(await read_body(http, MAX_BODY_BYTES)).request
+            request = (await self._reader.read(parse_messages, await read_body(http, MAX_BODY_BYTES))).request
         except _UNREADABLE as error:
             return refusal(_fault(error), MessagesReply)
         if not (model := self._gateway.ledger.roster.models.get(request.model)):
@@ -100,39 +116,46 @@ class _Api:
         return json_reply({"input_tokens": count_tokens(model, request)})
 
     async def answer(
-        self, form: type[Reply], read: Callable[[bytes], Reply], http: web.Request
+        self, form: type[Reply], parse: Callable[[bytes], T], begin: Callable[[T], Reply], http: web.Request
     ) -> web.StreamResponse:
         try:
-            reply = read(await read_body(http, MAX_BODY_BYTES))
-            options = self._read_options(http, reply.parsed.stream)
+            body = await read_body(http, MAX_BODY_BYTES)
+            options, read_at = self._read_options(http), time.monotonic()
+            self._cache.expire()
+            async with asyncio.timeout(options.deadline and options.deadline - options.waited):
+                reply = begin(await self._reader.read(parse, body))
         except _UNREADABLE as error:
             return refusal(_fault(error), form)
+        waited = options.waited + time.monotonic() - read_at
+        options = replace(options, whole=options.whole or not reply.parsed.stream, waited=waited)
         exchange = HttpExchange(http, reply)
         query = self._gateway.ask(reply.parsed.request, options, exchange.answer)
         record = self._recent.begin(reply.id, reply.created, reply.parsed.request, query.trace)
         try:
             return await exchange.serve(options.whole)
         finally:
-            record.end(exchange.answer.ending)
+            record.end(exchange.ending)
             if exchange.answer.ending is None:
                 query.cancel()
 
-    def _read_options(self, http: web.Request, stream: bool) -> Options:
+    def _read_options(self, http: web.Request) -> Options:
         settings, headers = self._settings, http.headers
         return Options(
             deadline=_read_deadline(http),
             audit_always=_has_header(http, "Hearthnet-Audit", "always") or settings.audit_always,
             private_cache=_has_header(http, "Hearthnet-Cache", "private") or settings.private_cache,
             members_only=settings.members_only,
-            whole=_has_header(http, "Hearthnet-Whole", "always") or settings.whole_answers or not stream,
+            whole=_has_header(http, "Hearthnet-Whole", "always") or settings.whole_answers,
             waited=seconds_waited(http.get_extra_info("socket")),
-            client=f"{http.remote} {headers.get('Authorization')} {headers.get('User-Agent')}",
+            client=str([http.remote, *map(headers.get, ("Authorization", "X-Api-Key", "User-Agent"))]),
         )
 
 
 def _fault(error: Exception) -> Failure:
     if isinstance(error, RequestError):
         return invalid(error)
+    if isinstance(error, TimeoutError):
+        return DEADLINE
     message = f"The prompt is too long: the request is over {MAX_BODY_BYTES} bytes."
     return Failure(413, "context_length_exceeded", message)
 

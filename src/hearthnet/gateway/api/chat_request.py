@@ -10,8 +10,9 @@ from hearthnet.gateway.api.parameters import (
     read_limit,
     read_request,
 )
+from hearthnet.gateway.api.released import needs_real_model
 from hearthnet.gateway.api.tools import read_tool_choice
-from hearthnet.gateway.api.unused import IN_A_BODY
+from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_CALL, IN_A_MESSAGE, IN_A_RESULT
 from hearthnet.models.request import Message
 
 _ROLES = (*SPEAKERS, "tool")
@@ -34,7 +35,7 @@ def parse_chat(text: bytes | str) -> ParsedRequest:
         body,
         _read_messages(body),
         max_tokens=read_limit(body, "max_completion_tokens", "max_tokens"),
-        schema=read_format(body.child("response_format")),
+        schema=read_format(body, body.child("response_format")),
         thinking=thinking,
         choice=read_tool_choice(body),
     )
@@ -53,12 +54,17 @@ def _read_messages(body: Fields) -> tuple[Message, ...]:
         if role == "tool":
             conversation.result(item, "tool_call_id", read_content(item, default=""))
         elif role == "assistant":
-            content = read_content(item, default="") or item.text("refusal", "")
+            content, refusal = read_content(item, default=""), item.text("refusal", "")
+            if content and refusal:
+                needs_real_model(body, item, "refusal")
+            content = "\n".join(filter(None, (content, refusal)))
             conversation.say(Message("assistant", content, name=item.text("name", "")))
             for call in item.children("tool_calls", MAX_ITEMS):
                 call.choice("type", ("function",), default="function")
                 conversation.call(call.text("id"), read_call(call.child("function")))
+                call.finish(IN_A_CALL)
         else:
             item.refuse({"tool_calls": ()}, "Only an assistant's message can call tools.")
             conversation.say(Message(SPEAKERS[role], read_content(item), name=item.text("name", "")))
+        item.finish(IN_A_RESULT if role == "tool" else IN_A_MESSAGE)
     return conversation.complete(body, "messages")

@@ -2,7 +2,6 @@
 
 Call ids stay on this machine, and a model can tell whose a result is only by its place. So results leave in
 the order of their calls, and one that would be read as another call's is refused.
-Unknown keys on a message are a client's own notes, and are dropped.
 """
 
 from typing import Literal, NamedTuple
@@ -10,15 +9,14 @@ from typing import Literal, NamedTuple
 from msgspec.structs import replace
 
 from hearthnet.gateway.api.fields import Fields, checked_text, compact, load, wrong_type
+from hearthnet.gateway.api.released import asks_standin
 from hearthnet.gateway.api.tools import tool_name
+from hearthnet.gateway.api.unused import IN_A_CALL, IN_A_PART
 from hearthnet.models.request import MAX_MESSAGES, Message, RequestError, ToolCall
-from hearthnet.models.standin import STANDIN, STANDIN_SMALL
-from hearthnet.net.wire import encode
+from hearthnet.net.wire import Record
 
 # The most messages in a request, and the most parts and calls in a message.
 MAX_ITEMS = MAX_MESSAGES
-
-_OBJECT_BYTES = 128
 
 SPEAKERS: dict[str, Literal["system", "user", "assistant"]] = {
     "system": "system",
@@ -34,17 +32,26 @@ def read_content(item: Fields, name: str = "content", default: str | None = None
     """A string, or an array of text parts, which become lines."""
     value = item.peek(name)
     if isinstance(value, list):
-        parts = item.children(name, MAX_ITEMS)
-        return "\n".join(part.text(_TEXT_OF_PART[part.choice("type", _TEXT_OF_PART)]) for part in parts)
+        return "\n".join(map(read_part, item.children(name, MAX_ITEMS)))
     if value is not None and not isinstance(value, str):
         raise wrong_type(item.param(name), "a string or an array of text parts")
     return item.text(name, default)
 
 
+def read_part(part: Fields) -> str:
+    text = part.text(_TEXT_OF_PART[part.choice("type", _TEXT_OF_PART)])
+    part.finish(IN_A_PART)
+    return text
+
+
 def read_call(function: Fields, field: str = "arguments") -> ToolCall:
-    """A past call is only text to the model, so arguments that are no JSON are passed on as they are."""
+    """A past call is only text to the model, so arguments that are no JSON are passed on as they are.
+
+    All other fields of `function` must have been read.
+    """
     name, param = tool_name(function), function.param(field)
     arguments = function.take(field) or {}
+    function.finish(IN_A_CALL)
     if not isinstance(arguments, str):
         return ToolCall(name, compact(arguments, param))
     try:
@@ -53,8 +60,31 @@ def read_call(function: Fields, field: str = "arguments") -> ToolCall:
         return ToolCall(name, checked_text(arguments, param))
 
 
-class _Call(NamedTuple):
+class Said(Record, tag=0):
+    message: Message
+
+
+class Continued(Record, tag=1):
+    """More of the assistant's text. It begins a message only where no such text comes before it."""
+
+    text: str
+
+
+class Called(Record, tag=2):
     id: str
+    call: ToolCall
+
+
+class Answered(Record, tag=3):
+    id: str
+    content: str
+
+
+Step = Said | Continued | Called | Answered
+"""What a conversation is made of. A step never changes, although a later one may add to its message."""
+
+
+class _Call(NamedTuple):
     name: str
     turn: int
     """The place of its message."""
@@ -71,6 +101,7 @@ class _Result(NamedTuple):
 
 class Conversation:
     def __init__(self) -> None:
+        self.steps: list[Step] = []
         self._messages: list[Message] = []
         self._calls: list[_Call] = []
         """The latest calls that have no result between them. Only these can get one."""
@@ -78,29 +109,39 @@ class Conversation:
         """Where each id is in `_calls`. Some servers give every call the same."""
         self._answered = 0
         """The place in `_calls` that follows the last one with a result."""
+        self._new_texts: list[str] = []
         self._new_calls: list[ToolCall] = []
         self._new_results: dict[str, list[_Result]] = {}
         self._told_by_order: _Result | None = None
         """A result whose id alone would have given it to another tool, or another place."""
 
     def say(self, message: Message) -> None:
-        self._settle()
-        self._messages.append(message)
+        self.add(Said(message))
 
     def call(self, call_id: str, call: ToolCall) -> None:
         """Add a call to the assistant's current turn."""
-        if self._new_results or not self._messages or self._messages[-1].role != "assistant":
-            self.say(Message("assistant", ""))
-        if self._answered:
-            self._calls, self._places, self._answered = [], {}, 0
-        self._new_calls.append(call)
-        self._places.setdefault(call_id, []).append(len(self._calls))
-        self._calls.append(_Call(call_id, call.name, len(self._messages) - 1))
+        self.add(Called(call_id, call))
 
     def result(self, item: Fields, id_name: str, content: str) -> None:
-        if (call_id := item.text(id_name)) not in self._places:
-            raise item.error(id_name, "matches none of the latest tool calls. Send it right after its call.")
-        self._new_results.setdefault(call_id, []).append(_Result(content, item.param(id_name)))
+        self.add(Answered(item.text(id_name), content), item.param(id_name))
+
+    def add(self, step: Step, param: str = "") -> None:
+        """`param` is the field to blame for a result that has no place."""
+        self.steps.append(step)
+        match step:
+            case Said(message):
+                self._begin(message)
+            case Continued(text):
+                if not self._assistant_speaks() or self._new_calls or self._messages[-1].tool_calls:
+                    self._begin(Message("assistant", ""))
+                self._new_texts.append(text)
+            case Called(call_id, call):
+                self._add_call(call_id, call)
+            case Answered(call_id, content):
+                result = _Result(content, param)
+                if call_id not in self._places:
+                    raise result.error("matches none of the latest tool calls. Send it right after its call.")
+                self._new_results.setdefault(call_id, []).append(result)
 
     def messages(self) -> tuple[Message, ...]:
         self._settle()
@@ -111,30 +152,33 @@ class Conversation:
         messages = (Message("system", instructions),) * bool(instructions) + self.messages()
         if not messages:
             raise body.error(field, "must hold at least one message.", "missing_required_parameter")
-        # The stand-in's answers never change, and its released ones went by the id.
-        if self._told_by_order and body.peek("model") in (STANDIN.name, STANDIN_SMALL.name):
+        # The stand-in's released answers went by the id.
+        if self._told_by_order and asks_standin(body):
             raise self._told_by_order.error("is the id of several calls. The stand-in needs one for each.")
         return messages
 
-    def size(self) -> int:
-        """Roughly the bytes that it takes in memory."""
-        messages = self.messages()
-        objects = len(messages) + sum(len(message.tool_calls) for message in messages) + 2 * len(self._calls)
-        ids = sum(len(call.id.encode()) for call in self._calls)
-        return len(encode(messages)) + _OBJECT_BYTES * objects + ids
+    def _assistant_speaks(self) -> bool:
+        return not self._new_results and bool(self._messages) and self._messages[-1].role == "assistant"
 
-    def copy(self) -> "Conversation":
-        other = Conversation()
-        other._messages = list(self.messages())
-        other._calls, other._answered = list(self._calls), self._answered
-        other._places = {call_id: list(places) for call_id, places in self._places.items()}
-        return other
+    def _begin(self, message: Message) -> None:
+        self._settle()
+        self._messages.append(message)
+
+    def _add_call(self, call_id: str, call: ToolCall) -> None:
+        if not self._assistant_speaks():
+            self._begin(Message("assistant", ""))
+        if self._answered:
+            self._calls, self._places, self._answered = [], {}, 0
+        self._new_calls.append(call)
+        self._places.setdefault(call_id, []).append(len(self._calls))
+        self._calls.append(_Call(call.name, len(self._messages) - 1))
 
     def _settle(self) -> None:
-        if self._new_calls:
+        if self._new_texts or self._new_calls:
             turn = self._messages[-1]
-            self._messages[-1] = replace(turn, tool_calls=(*turn.tool_calls, *self._new_calls))
-            self._new_calls.clear()
+            content, calls = "".join([turn.content, *self._new_texts]), (*turn.tool_calls, *self._new_calls)
+            self._messages[-1] = replace(turn, content=content, tool_calls=calls)
+            self._new_texts, self._new_calls = [], []
         if self._new_results:
             self._add_results()
 

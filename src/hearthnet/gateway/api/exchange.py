@@ -6,28 +6,36 @@ Invariants:
   connection. Some clients ignore the event, and some accept a stream that merely ends.
 - While a client reads slowly, text waits without envelopes, so it costs only its answer's size
   and the transport's 64 KiB.
+- A client that stops reading loses nothing before its deadline. After it, the error event waits for it.
 """
 
 import asyncio
+import socket
+import struct
+from contextlib import suppress
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
+from aiohttp.http import StreamWriter
 
 from hearthnet.gateway.api.bodies import json_reply, refusal
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.reply import Reply
 from hearthnet.gateway.outcome import Completion, Failure
 
-# The silence after which a stream gets a keep-alive comment. Proxies give up at 60 s, and nearly all
+# The silence after which a stream gets a ping. Proxies give up at 60 s, and nearly all
 # refusals come sooner than this.
 PING_SECONDS = 45.0
 
-# How long a write waits for a client that has stopped reading.
-STALLED_SECONDS = 300.0
+# How often a stream whose client has stopped reading looks whether it has failed meanwhile.
+LOOK_SECONDS = 1.0
+
+# How long the end of a reply waits for a client that has stopped reading, or until the deadline if later.
+STALLED_SECONDS = 3600.0
 
 # The most text in one event, so that a backlog is not copied into the transport all at once.
 MAX_DELTA_CHARACTERS = 8192
 
-# The time that a page gets to read an error. A browser throws away what is unread when the connection drops.
+# The time to read an error, where what is unread is lost with the connection: in a browser, or by a reset.
 LINGER_SECONDS = 1.0
 
 _STREAM_HEADERS = {
@@ -43,7 +51,14 @@ class HttpExchange:
         self._reply = reply
         self._woken = asyncio.Event()
         self.answer = Collector(reply.parsed, self._woken.set)
+        self._ending_sent = False
         self._postpone_ping()
+
+    @property
+    def ending(self) -> Completion | Failure | None:
+        """As the client has it. None if it left before that."""
+        ending = self.answer.ending
+        return ending if self._ending_sent or isinstance(ending, Failure) else None
 
     async def serve(self, whole: bool) -> web.StreamResponse:
         answer, reply = self.answer, self._reply
@@ -63,50 +78,94 @@ class HttpExchange:
         try:
             await response.prepare(self._http)
             if not isinstance(response, web.Response):
-                await self._stream(response)
-            async with asyncio.timeout(STALLED_SECONDS):
-                await response.write_eof()
+                await self._stream()
+            await self._finish(response)
         except ConnectionError:  # The connection was dropped, at either end.
             pass
-        except TimeoutError:
-            if self._http.transport:
-                self._http.transport.abort()
         return response
 
-    async def _stream(self, response: web.StreamResponse) -> None:
+    async def _finish(self, response: web.StreamResponse) -> None:
+        self._ending_sent = True
+        self._watch()
+        try:
+            await response.write_eof()
+        finally:
+            self._watchdog.cancel()
+
+    def _watch(self) -> None:
+        self._watchdog = asyncio.get_running_loop().call_later(STALLED_SECONDS, self._on_stalled)
+
+    def _on_stalled(self) -> None:
+        if not self._failed():
+            self._watch()
+        elif self._http.transport:
+            self._http.transport.abort()
+
+    async def _stream(self) -> None:
         answer, reply = self.answer, self._reply
-
-        async def write(events: bytes) -> None:
-            if not events:  # Some forms keep thoughts back, and the client has then heard nothing.
-                return
-            self._postpone_ping()
-            async with asyncio.timeout(STALLED_SECONDS):
-                await response.write(events)
-                await self._http.writer.drain()  # By itself, aiohttp looks only after each 64 KiB.
-
-        await write(reply.opening())
-        while True:
+        self._reset_on_close(True)
+        await self._write(reply.opening())
+        while await self._drained():
             if thought := answer.thinking.take(MAX_DELTA_CHARACTERS):
-                await write(reply.thought(thought))
+                await self._write(reply.thought(thought))
             elif text := answer.saying.take(MAX_DELTA_CHARACTERS):
-                await write(reply.delta(text))
+                await self._write(reply.delta(text))
             elif answer.ending:
                 break
             elif not await self._sleep():
-                await write(b": ping\n\n")
+                await self._write(reply.ping())
         answer.expire()
+        assert answer.ending
         if isinstance(answer.ending, Completion):
-            await write(reply.closing(answer, answer.ending))
+            await self._write(reply.closing(answer, answer.ending))
+            self._reset_on_close(False)
             return
-        await write(reply.broken(answer.ending))
-        # Only a page's request has an Origin. A page that hangs up cancels this handler.
-        if "Origin" in self._http.headers:
+        await self._write(reply.broken(answer.ending))
+        # Only a page's request has an Origin. A client that hangs up cancels this handler.
+        if "Origin" in self._http.headers or self._http.version < HttpVersion11:
             await asyncio.sleep(LINGER_SECONDS)
         # Guard: test_a_failure_in_mid_stream_is_one_error_event_and_a_dropped_connection
         if transport := self._http.transport:
             transport.close()  # It sends what is buffered first, and refuses the final chunk.
             if transport.get_write_buffer_size():
                 asyncio.get_running_loop().call_later(STALLED_SECONDS, transport.abort)
+
+    async def _write(self, events: bytes) -> None:
+        """It never waits for the client."""
+        if events:  # Some forms keep thoughts back, and the client has then heard nothing.
+            self._postpone_ping()
+            writer = self._http.writer
+            assert isinstance(writer, StreamWriter)
+            await writer.write(events, drain=False)
+
+    async def _drained(self) -> bool:
+        """Wait until the client has room for more. False if the answer fails first."""
+        if not self._http.transport or not self._http.transport.get_write_buffer_size():
+            return True
+        # One wait throughout, since aiohttp can't wait again after a wait was cancelled.
+        draining = asyncio.ensure_future(self._http.writer.drain())
+        try:
+            while not draining.done():
+                await asyncio.wait([draining], timeout=LOOK_SECONDS)
+                if not draining.done() and self._failed():
+                    return False
+            draining.result()
+            return True
+        finally:
+            draining.cancel()
+
+    def _failed(self) -> bool:
+        self.answer.expire()
+        return isinstance(self.answer.ending, Failure)
+
+    def _reset_on_close(self, reset: bool) -> None:
+        """HTTP/1.0 has no final chunk, so only a reset tells a broken stream from a whole one.
+
+        The kernel does it, and so also when the gateway is killed.
+        """
+        if self._http.version < HttpVersion11 and (link := self._http.get_extra_info("socket")):
+            with suppress(OSError):  # The client has left.
+                link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
 
     def _postpone_ping(self) -> None:
         self._ping_at = asyncio.get_running_loop().time() + PING_SECONDS

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from hearthnet.gateway.api.collector import Collector
+from hearthnet.gateway.api.messages_request import NO_THREADS
 from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.api.reply import Json, Reply, named_event, new_id, provenance
 from hearthnet.gateway.outcome import Completion, Failure
@@ -29,6 +30,8 @@ class MessagesReply(Reply):
     def error(cls, failure: Failure) -> Json:
         kind = _ERROR_TYPES.get(failure.status, "invalid_request_error")
         error = super().error(failure)["error"] | {"type": kind}
+        if failure.code == NO_THREADS:
+            error["details"] = {"error_code": failure.code}
         return {"type": "error", "error": error, "request_id": None}
 
     def whole(self, answer: Collector, completion: Completion) -> Json:
@@ -46,6 +49,9 @@ class MessagesReply(Reply):
 
     def delta(self, text: str) -> bytes:
         return self._say("text", text)
+
+    def ping(self) -> bytes:
+        return super().ping() + named_event("ping")
 
     def closing(self, answer: Collector, completion: Completion) -> bytes:
         events = b"".join(

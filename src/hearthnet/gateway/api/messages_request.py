@@ -7,8 +7,9 @@ from msgspec import structs
 from hearthnet.gateway.api.conversation import MAX_ITEMS, SPEAKERS, Conversation, read_call, read_content
 from hearthnet.gateway.api.fields import Fields, harmless
 from hearthnet.gateway.api.parameters import ParsedRequest, read_fields, read_format, read_limit, read_request
+from hearthnet.gateway.api.released import needs_real_model
 from hearthnet.gateway.api.tools import ToolChoice
-from hearthnet.gateway.api.unused import IN_A_BODY
+from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_MESSAGE, IN_A_PART, IN_A_RESULT
 from hearthnet.models.request import MAX_ANSWER_TOKENS, Message
 
 # Earlier thinking is left out, as chat templates leave it out.
@@ -17,19 +18,29 @@ _BLOCKS = ("text", "tool_use", "tool_result", "thinking", "redacted_thinking")
 # An open model has only its whole thoughts to show.
 _DISPLAYS = ("summarized", "updates", "titles", "omitted")
 
+# Given this code, the official clients' tool loop goes on without a thread, and sends whole conversations.
+NO_THREADS = "thread_unsupported_request"
+
 
 def parse_messages(text: bytes | str) -> ParsedRequest:
     """Raises RequestError."""
     body = read_fields(text)
     body.refuse({"container": (), "mcp_servers": ()})
+    if body.take("thread"):
+        raise body.error("thread", "is not supported. Send the whole conversation.", NO_THREADS)
     conversation = Conversation()
     if system := read_content(body, "system", default=""):
         conversation.say(Message("system", system))
-    for item in body.children("messages", MAX_ITEMS):
-        _read_message(item, conversation)
+    items = list(body.children("messages", MAX_ITEMS))
+    last_user = max((place for place, item in enumerate(items) if item.peek("role") == "user"), default=-1)
+    for place, item in enumerate(items):
+        if _for_one_turn(item) and place < last_user:
+            needs_real_model(body, item, "clear_at")
+        else:
+            _read_message(body, item, conversation)
 
     output = body.child("output_config")
-    schema = read_format(output.child("format")) or read_format(body.child("output_format"))
+    schema = read_format(body, output.child("format")) or read_format(body, body.child("output_format"))
     output.finish(harmless("effort"))
     messages = conversation.complete(body, "messages")
     thinking = body.child("thinking")
@@ -45,9 +56,11 @@ def parse_messages(text: bytes | str) -> ParsedRequest:
         stop_field="stop_sequences",
     )
     # An edit that clears earlier thinking asks for nothing.
-    for edit in body.child("context_management").children("edits", MAX_ITEMS):
+    management = body.child("context_management")
+    for edit in management.children("edits", MAX_ITEMS):
         if not edit.text("type").startswith("clear_thinking"):
             raise edit.error("type", "is not supported. Shorten the messages yourself.", "unsupported_value")
+    management.finish()
     body.finish(IN_A_BODY)
     # No answer is long enough to use up a larger budget.
     limited = parsed.request.thinking and budget is not None and 0 <= budget < MAX_ANSWER_TOKENS
@@ -62,25 +75,51 @@ def _read_thinking(thinking: Fields, last: Message) -> bool | None:
     return wanted
 
 
-def _read_message(item: Fields, conversation: Conversation) -> None:
+def _for_one_turn(item: Fields) -> bool:
+    """Whether it is an instruction that the user's next message ends."""
+    if item.peek("role") != "system":
+        return False
+    return item.choice("clear_at", ("never", "next_user_message"), default="never") != "never"
+
+
+def _read_message(body: Fields, item: Fields, conversation: Conversation) -> None:
     role = SPEAKERS[item.choice("role", SPEAKERS)]
-    if not isinstance(item.peek("content"), list):
+    item.child("output_config").finish(harmless("effort"))
+    if isinstance(item.peek("content"), list):
+        _read_blocks(body, item, Message(role, ""), conversation)
+    elif role != "system" or item.peek("content") is not None:  # It may only set an effort.
         conversation.say(Message(role, read_content(item)))
-        return
-    texts, calls = [], []
+    item.finish(IN_A_MESSAGE)
+
+
+def _read_blocks(body: Fields, item: Fields, turn: Message, conversation: Conversation) -> None:
+    texts, calls, has_results = [], [], False
     for block in item.children("content", MAX_ITEMS):
         match block.choice("type", _BLOCKS):
             case "text":
                 texts.append(block.text("text"))
+                block.finish(IN_A_PART)
             case "tool_use":
                 calls.append((block.text("id"), read_call(block, "input")))
             case "tool_result":
-                mark = "Error: " if block.flag("is_error") else ""
-                conversation.result(block, "tool_use_id", mark + read_content(block, default=""))
-    if texts or role == "assistant":
-        conversation.say(Message(role, "\n".join(texts)))
+                conversation.result(block, "tool_use_id", _read_result(body, block))
+                block.finish(IN_A_RESULT)
+                has_results = True
+    empty = turn.role == "user" and not (texts or calls or has_results)
+    if empty:  # Without this turn, the assistant's last one would be continued.
+        needs_real_model(body, item, "content")
+    if texts or empty or turn.role == "assistant":
+        conversation.say(structs.replace(turn, content="\n".join(texts)))
     for call_id, call in calls:
         conversation.call(call_id, call)
+
+
+def _read_result(body: Fields, block: Fields) -> str:
+    failed = block.flag("is_error")
+    if block.choice("status", ("completed", "failed"), default="completed") == "failed" and not failed:
+        needs_real_model(body, block, "status")
+        failed = True
+    return ("Error: " if failed else "") + read_content(block, default="")
 
 
 def _read_tool_choice(choice: Fields) -> ToolChoice:

@@ -4,6 +4,7 @@ import secrets
 from dataclasses import dataclass
 
 from hearthnet.gateway.api.fields import Fields, checked_text, compact, harmless, load, wrong_type
+from hearthnet.gateway.api.released import needs_real_model
 from hearthnet.gateway.api.tools import ToolChoice, read_tools
 from hearthnet.gateway.api.unused import NEVER_EMPTY
 from hearthnet.models.request import (
@@ -103,7 +104,7 @@ def read_effort(fields: Fields, name: str) -> bool | None:
     return None if fields.peek(name) is None else fields.choice(name, _EFFORTS) not in ("none", "minimal")
 
 
-def read_format(form: Fields) -> str:
+def read_format(body: Fields, form: Fields) -> str:
     """The schema that the answer must fit, or "" for free text."""
     schema = ""
     match form.choice("type", ("text", "json_object", "json_schema"), default="text"):
@@ -113,7 +114,11 @@ def read_format(form: Fields) -> str:
             form = form.unwrap("json_schema")
             schema = form.schema("schema", "{}")
             if description := form.text("description", ""):
-                schema = compact({"description": description} | load(schema), form.param("schema"))
+                described = {"description": description} | load(schema)
+                if described["description"] != description:
+                    needs_real_model(body, form, "description")
+                    described["description"] = f"{description}\n\n{described['description'] or ''}".strip()
+                schema = compact(described, form.param("schema"))
     form.finish(harmless("name strict"))
     return schema
 

@@ -65,6 +65,10 @@ class Reply(ABC):
     @abstractmethod
     def delta(self, text: str) -> bytes: ...
 
+    def ping(self) -> bytes:
+        """Fills a silence. Some clients count only events, so a form that has an empty one adds it."""
+        return b": ping\n\n"
+
     @abstractmethod
     def closing(self, answer: Collector, completion: Completion) -> bytes:
         """The events after the last delta."""

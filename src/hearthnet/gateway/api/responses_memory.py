@@ -1,46 +1,148 @@
-"""Recent responses, for clients that refer to them by id. They are only ever in memory."""
+"""Recent responses, for clients that refer to them by id. They are only ever in memory.
 
+Invariants:
+- What conversations begin with alike is kept and counted once, whether a client named it or sent it again.
+- A response goes before its time only if what is really kept is over a limit.
+- `response` and `item` change nothing, and a piece never changes, so a request may be read in another thread.
+"""
+
+import hashlib
+import math
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
-from hearthnet.gateway.api.conversation import Conversation
-from hearthnet.gateway.api.reply import Json
+from hearthnet.gateway.api.conversation import Step
+from hearthnet.gateway.outcome import AuditState, Completion
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
-from hearthnet.net.wire import encode
+from hearthnet.net.wire import Codec, encode
 
-# Memory for responses, and as much for items: a few of the largest conversations, or hundreds of others.
+# The text of a few of the largest conversations, or of thousands of others.
 MAX_KEPT_BYTES = 8 << 20
+
+# Each input and each item of output takes under a kilobyte besides its text.
+MAX_KEPT_PIECES = 100_000
 
 # How long a conversation outlasts its last use, here and for the page.
 KEEP_HOURS = 12
 
-# Roughly what the objects around an item's text take.
-_ITEM_BYTES = 1024
+_STEPS = Codec[list[Step]](list[Step])
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True, eq=False)
+class Piece:
+    """The steps that one input, or one item of output, added to a conversation."""
+
+    parent: "Piece | None"
+    packed: bytes
+    digest: bytes
+    """Of the whole conversation, up to its end."""
+    users: int = 0
+    """The pieces and responses that follow it directly."""
+
+    def steps(self) -> list[Step]:
+        return _STEPS.decode(self.packed)
+
+
+@dataclass(slots=True, frozen=True)
 class StoredResponse:
-    before: Conversation
-    """All that led to the response, except its instructions."""
-    output: list[Json]
+    id: str
+    last: Piece
+    """The end of its conversation, which has no instructions."""
+    items: dict[str, Piece | None]
+    """Its output, by id. A thought has no piece, since no later prompt shows it."""
+    answers: tuple[Completion, ...]
+    """Its own, and those that it went on from while their audits were open."""
 
-    def size(self) -> int:
-        return self.before.size() + sum(map(_item_size, self.output))
+    @property
+    def disproved(self) -> bool:
+        return any(answer.audit is AuditState.FAILED for answer in self.answers)
+
+    def steps(self) -> Iterator[Step]:
+        pieces = [self.last]
+        while parent := pieces[-1].parent:
+            pieces.append(parent)
+        return (step for piece in reversed(pieces) for step in piece.steps())
 
 
 class ResponseCache:
-    """Some clients name the last response, and others every earlier item, so the two are kept apart."""
-
     def __init__(self, runtime: Runtime) -> None:
-        self.responses = ExpiringCache[str, StoredResponse](
-            runtime, MAX_KEPT_BYTES, KEEP_HOURS * 3600, StoredResponse.size
+        self._lifetimes = ExpiringCache[str, StoredResponse](
+            runtime, math.inf, KEEP_HOURS * 3600, dropped=self._forget
         )
-        self.items = ExpiringCache[str, Json](runtime, MAX_KEPT_BYTES, KEEP_HOURS * 3600, _item_size)
+        self._responses: dict[str, StoredResponse] = {}
+        self._by_item: dict[str, StoredResponse] = {}
+        self._by_digest: dict[bytes, Piece] = {}
+        self.bytes = self.pieces = 0
 
-    def keep(self, before: Conversation, response_id: str, output: list[Json]) -> None:
-        self.items.update({item["id"]: item for item in output})
-        self.responses[response_id] = StoredResponse(before, output)
+    def response(self, response_id: str) -> StoredResponse | None:
+        return self._responses.get(response_id)
 
+    def item(self, item_id: str) -> StoredResponse | None:
+        """The response that has this item."""
+        return self._by_item.get(item_id)
 
-def _item_size(item: Json) -> int:
-    return len(encode(item)) + _ITEM_BYTES
+    def expire(self) -> None:
+        """Call this before looking anything up, because timers stand still while a machine sleeps."""
+        self._lifetimes.trim()
+
+    def prolong(self, used: Iterable[StoredResponse]) -> None:
+        for response in used:
+            self._lifetimes.prolong(response.id)
+
+    def keep(
+        self,
+        response_id: str,
+        before: Sequence[Step],
+        output: dict[str, Step | None],
+        answers: tuple[Completion, ...],
+    ) -> bool:
+        """Whether it is kept. A conversation that is over a limit by itself is not, and evicts nothing."""
+        steps = [*before, *filter(None, output.values())]
+        digests, size = [b""], 0
+        for packed in map(encode, steps):
+            digests.append(hashlib.sha256(digests[-1] + packed).digest())
+            size += len(packed) + 1  # With the header of a piece of its own.
+        if size > MAX_KEPT_BYTES or len(steps) > MAX_KEPT_PIECES:
+            return False
+        known = next((end for end in range(len(before), 0, -1) if digests[end] in self._by_digest), 0)
+        last = self._by_digest.get(digests[known])
+        if known < len(before):
+            last = self._add(last, before[known:], digests[len(before)])
+        items: dict[str, Piece | None] = {}
+        ends = iter(digests[len(before) + 1 :])
+        for item_id, step in output.items():
+            items[item_id] = self._add(last, [step], next(ends)) if step else None
+            last = items[item_id] or last
+        assert last
+        last.users += 1
+        response = self._responses[response_id] = StoredResponse(response_id, last, items, answers)
+        self._by_item.update(dict.fromkeys(items, response))
+        self._lifetimes[response_id] = response
+        while self.bytes > MAX_KEPT_BYTES or self.pieces > MAX_KEPT_PIECES:
+            self._lifetimes.drop_oldest()
+        return response_id in self._responses
+
+    def _add(self, parent: Piece | None, steps: Sequence[Step], digest: bytes) -> Piece:
+        piece = Piece(parent, _STEPS.encode(list(steps)), digest)
+        if parent:
+            parent.users += 1
+        self._by_digest[digest] = piece
+        self.bytes += len(piece.packed)
+        self.pieces += 1
+        return piece
+
+    def _forget(self, response: StoredResponse) -> None:
+        del self._responses[response.id]
+        for item_id in response.items:
+            del self._by_item[item_id]
+        piece: Piece | None = response.last
+        while piece:
+            piece.users -= 1
+            if piece.users:
+                return
+            if self._by_digest.get(piece.digest) is piece:
+                del self._by_digest[piece.digest]
+            self.bytes -= len(piece.packed)
+            self.pieces -= 1
+            piece = piece.parent

@@ -4,14 +4,15 @@ import time
 from typing import Any
 
 from hearthnet.gateway.api.collector import Collector
-from hearthnet.gateway.api.conversation import Conversation
-from hearthnet.gateway.api.parameters import ParsedRequest
+from hearthnet.gateway.api.conversation import Called, Continued, Said, Step, read_call
+from hearthnet.gateway.api.fields import Fields
 from hearthnet.gateway.api.reply import Json, Reply, named_event, new_id, provenance
 from hearthnet.gateway.api.responses_memory import ResponseCache
-from hearthnet.gateway.outcome import Completion, Failure
+from hearthnet.gateway.api.responses_request import ResponsesRequest
+from hearthnet.gateway.outcome import AuditState, Completion, Failure
 from hearthnet.models.engine import Finish
 from hearthnet.models.outline import BYTES_PER_TOKEN
-from hearthnet.models.request import ToolCall
+from hearthnet.models.request import Message, ToolCall
 
 # What the specs require of every response, until its ending says otherwise.
 _CONSTANT: Json = {
@@ -31,12 +32,11 @@ class ResponsesReply(Reply):
         ("response_format", "text.format"),
     )
 
-    def __init__(
-        self, parsed: ParsedRequest, conversation: Conversation | None, echo: Json, cache: ResponseCache
-    ) -> None:
-        super().__init__(parsed, "resp_")
-        self._conversation = conversation
-        self._echo = echo
+    def __init__(self, asked: ResponsesRequest, cache: ResponseCache) -> None:
+        super().__init__(asked.parsed, "resp_")
+        cache.prolong(asked.used)
+        self._asked = asked
+        self._stored = asked.steps is not None
         self._cache = cache
         self._message_id = new_id("msg_")
         self._text_place = {"item_id": self._message_id, "output_index": 0, "content_index": 0}
@@ -60,6 +60,12 @@ class ResponsesReply(Reply):
         return opening + self._event(
             "response.output_text.delta", **self._text_place, delta=text, logprobs=[]
         )
+
+    def ping(self) -> bytes:
+        """A client may take a repeated response for all that there is, so it is not sent after an item."""
+        if self._message_open:
+            return super().ping() + self.delta("")
+        return super().ping() + self._event("response.in_progress", response=self._response("in_progress"))
 
     def closing(self, answer: Collector, completion: Completion) -> bytes:
         response = self.whole(answer, completion)
@@ -144,8 +150,7 @@ class ResponsesReply(Reply):
         if answer.text or not answer.calls:
             output.append(self._message(status, [_part(answer.text)]))
         output += map(self._call, answer.calls)
-        if self._conversation is not None:
-            self._cache.keep(self._conversation, self.id, output)
+        self._keep(output, completion)
         return self._response(status) | {
             "completed_at": None if cut else int(time.time()),
             "incomplete_details": {"reason": "max_output_tokens"} if cut else None,
@@ -153,6 +158,25 @@ class ResponsesReply(Reply):
             "usage": _usage(completion, answer.thought),
             "hearthnet": provenance(completion),
         }
+
+    def _keep(self, output: list[Json], completion: Completion) -> None:
+        if (before := self._asked.steps) is None:
+            return
+        earlier = {id(answer): answer for response in self._asked.used for answer in response.answers}
+        unsettled = [
+            each for each in earlier.values() if each.audit in (AuditState.PENDING, AuditState.FAILED)
+        ]
+        steps = {item["id"]: self._step(item) for item in output}
+        self._stored = self._cache.keep(self.id, before, steps, (completion, *unsettled))
+
+    def _step(self, item: Json) -> Step | None:
+        if item["type"] == "function_call":
+            function = {name: item.get(name) for name in ("name", "namespace", "arguments")}
+            return Called(item["call_id"], read_call(Fields(function)))
+        if item["type"] == "message":
+            text = item["content"][0]["text"]
+            return Continued(text) if self._asked.joins else Said(Message("assistant", text))
+        return None
 
     def _call(self, call: ToolCall) -> Json:
         item = {
@@ -172,7 +196,7 @@ class ResponsesReply(Reply):
         request = self.parsed.request
         return (
             _CONSTANT
-            | self._echo
+            | self._asked.echo
             | {
                 "id": self.id,
                 "object": "response",
@@ -186,7 +210,7 @@ class ResponsesReply(Reply):
                 "presence_penalty": request.presence_penalty,
                 "frequency_penalty": request.frequency_penalty,
                 "parallel_tool_calls": self.parsed.parallel_calls,
-                "store": self._conversation is not None,
+                "store": self._stored,
             }
         )
 

@@ -1,8 +1,17 @@
 """Reads the body of POST /v1/responses."""
 
+from dataclasses import dataclass
+
 import msgspec
 
-from hearthnet.gateway.api.conversation import MAX_ITEMS, SPEAKERS, Conversation, read_call, read_content
+from hearthnet.gateway.api.conversation import (
+    MAX_ITEMS,
+    SPEAKERS,
+    Conversation,
+    Step,
+    read_call,
+    read_content,
+)
 from hearthnet.gateway.api.fields import Fields, compact, harmless, wrong_type
 from hearthnet.gateway.api.parameters import (
     ParsedRequest,
@@ -12,10 +21,12 @@ from hearthnet.gateway.api.parameters import (
     read_limit,
     read_request,
 )
+from hearthnet.gateway.api.released import asks_standin
 from hearthnet.gateway.api.reply import Json
-from hearthnet.gateway.api.responses_memory import KEEP_HOURS, ResponseCache
+from hearthnet.gateway.api.responses_memory import KEEP_HOURS, ResponseCache, StoredResponse
 from hearthnet.gateway.api.tools import read_tool_choice
-from hearthnet.gateway.api.unused import IN_A_BODY
+from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_MESSAGE, IN_A_RESULT
+from hearthnet.gateway.refusals import DISPROVED
 from hearthnet.models.request import Message
 
 # Earlier reasoning is left out, as chat templates leave it out.
@@ -25,7 +36,7 @@ _NOT_KEPT = (
     f"is not in the gateway's memory, which holds recent responses for {KEEP_HOURS} hours. "
     "Send the whole conversation in 'input', as most clients do when 'store' is false."
 )
-
+_DISPROVED = "has an answer that has since failed its audit, and must not be trusted. Go on from before it."
 
 # A response repeats these as the client sent them, or else has these values.
 _ECHOED: Json = {
@@ -38,10 +49,20 @@ _ECHOED: Json = {
 }
 
 
-def parse_responses(
-    text: bytes | str, cache: ResponseCache
-) -> tuple[ParsedRequest, Conversation | None, Json]:
-    """The request, its conversation if that is to be kept, and what to echo. Raises RequestError."""
+@dataclass(frozen=True)
+class ResponsesRequest:
+    parsed: ParsedRequest
+    echo: Json
+    steps: list[Step] | None
+    """Its conversation, if that is to be kept."""
+    used: list[StoredResponse]
+    """The responses that it names, or whose items it names."""
+    joins: bool
+    """Whether the answer's text becomes part of the last message. The stand-in always opens a new one."""
+
+
+def parse_responses(text: bytes | str, cache: ResponseCache) -> ResponsesRequest:
+    """Raises RequestError."""
     body = read_fields(text)
     sent = {name: body.peek(name) or absent for name, absent in _ECHOED.items()}
     body.refuse({"conversation": (), "prompt": ()}, "Send the text in 'input' and 'instructions'.")
@@ -60,11 +81,11 @@ def parse_responses(
 
     text_options = body.child("text")
     text_options.refuse({"verbosity": ("medium",)})
-    schema = read_format(text_options.child("format"))
+    schema = read_format(body, text_options.child("format"))
     text_options.finish()
 
-    conversation = _read_previous(body, cache)
-    _read_input(body, cache, conversation)
+    conversation, standin = Conversation(), asks_standin(body)
+    used = _read_previous(body, cache, conversation) | _read_input(body, cache, conversation)
     parsed = read_request(
         body,
         conversation.complete(body, "input", body.text("instructions", "")),
@@ -80,7 +101,8 @@ def parse_responses(
     sent["text"] = {"format": _echoed_format(sent["text"].get("format") or {})}
     # As text, since parsed JSON can take thirty times the room, and this is held until the answer ends.
     echo = {name: msgspec.Raw(compact(value, name)) for name, value in sent.items()}
-    return parsed, conversation if store else None, echo
+    joins = parsed.request.continues and not standin
+    return ResponsesRequest(parsed, echo, conversation.steps if store else None, list(used.values()), joins)
 
 
 def _echoed_format(form: Json) -> Json:
@@ -94,38 +116,53 @@ def _echoed_tool(tool: Json) -> Json:
     return absent | tool if tool.get("type", "function") == "function" else tool
 
 
-def _read_previous(body: Fields, cache: ResponseCache) -> Conversation:
-    if not (previous := body.text("previous_response_id", "")):
-        return Conversation()
-    if (kept := cache.responses.get(previous)) is None:
-        raise body.error("previous_response_id", _NOT_KEPT, "previous_response_not_found")
-    cache.responses[previous] = kept  # A use prolongs it.
-    conversation = kept.before.copy()
-    for item in kept.output:
-        _read_item(Fields(item), conversation)
-    return conversation
+def _read_previous(
+    body: Fields, cache: ResponseCache, conversation: Conversation
+) -> dict[str, StoredResponse]:
+    name = "previous_response_id"
+    if not (previous := body.text(name, "")):
+        return {}
+    kept = _usable(cache.response(previous), body, name, "previous_response_not_found")
+    for step in kept.steps():
+        conversation.add(step, name)
+    return {kept.id: kept}
 
 
-def _read_input(body: Fields, cache: ResponseCache, conversation: Conversation) -> None:
+def _read_input(body: Fields, cache: ResponseCache, conversation: Conversation) -> dict[str, StoredResponse]:
+    """Returns the responses whose items it names."""
     value = body.peek("input")
     if isinstance(value, str):
         conversation.say(Message("user", body.text("input")))
-        return
+        return {}
     if value is not None and not isinstance(value, list):
         raise wrong_type("input", "a string or an array of items")
     named: set[str] = set()
+    used: dict[str, StoredResponse] = {}
     for item in body.children("input", MAX_ITEMS):
         bare_id = item.peek("id") and not any(map(item.peek, ("type", "role", "content")))
-        if bare_id or item.peek("type") == "item_reference":
-            item_id = item.text("id")
-            if item_id in named:  # Otherwise a short request could stand for gigabytes.
-                raise item.error("id", "names an item that is already in 'input'.")
-            if (kept := cache.items.get(item_id)) is None:
-                raise item.error("id", _NOT_KEPT, "item_not_found")
-            named.add(item_id)
-            cache.items[item_id] = kept
-            item = Fields(kept, item.path)
-        _read_item(item, conversation)
+        if not bare_id and item.peek("type") != "item_reference":
+            _read_item(item, conversation)
+            continue
+        item_id = item.text("id")
+        item.finish(harmless("type"))
+        if item_id in named:  # Otherwise a short request could stand for gigabytes.
+            raise item.error("id", "names an item that is already in 'input'.")
+        named.add(item_id)
+        kept = cache.item(item_id)
+        if not kept or kept.id not in used:
+            kept = _usable(kept, item, "id", "item_not_found")
+        used[kept.id] = kept
+        if piece := kept.items[item_id]:
+            conversation.add(piece.steps()[0])
+    return used
+
+
+def _usable(kept: StoredResponse | None, item: Fields, name: str, code_if_absent: str) -> StoredResponse:
+    if kept is None:
+        raise item.error(name, _NOT_KEPT, code_if_absent)
+    if kept.disproved:
+        raise item.error(name, _DISPROVED, DISPROVED.code)
+    return kept
 
 
 def _read_item(item: Fields, conversation: Conversation) -> None:
@@ -133,7 +170,9 @@ def _read_item(item: Fields, conversation: Conversation) -> None:
         case "message":
             role = SPEAKERS[item.choice("role", SPEAKERS)]
             conversation.say(Message(role, read_content(item, default="" if role == "assistant" else None)))
+            item.finish(IN_A_MESSAGE)
         case "function_call":
             conversation.call(item.text("call_id"), read_call(item))
         case "function_call_output":
             conversation.result(item, "call_id", read_content(item, "output", default=""))
+            item.finish(IN_A_RESULT)

@@ -3,7 +3,10 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from hearthnet.gateway.api.fields import Fields
+from msgspec.structs import replace
+
+from hearthnet.gateway.api.fields import Fields, harmless
+from hearthnet.gateway.api.released import needs_real_model
 from hearthnet.gateway.api.unused import IN_A_TOOL
 from hearthnet.models.request import (
     MAX_TOOLS,
@@ -34,11 +37,20 @@ def read_tool_choice(body: Fields) -> ToolChoice:
         choice.take("type")
         allowed = choice.unwrap("allowed_tools")
         mode = allowed.choice("mode", ("auto", "required"))
-        names = [tool_name(_function(item)) for item in allowed.children("tools", MAX_TOOLS)]
+        names = [_chosen(item) for item in allowed.children("tools", MAX_TOOLS)]
+        allowed.finish()
     else:
-        mode, names = "named", [tool_name(_function(choice))]
+        mode, names = "named", [_chosen(choice)]
     parallel = body.flag("parallel_tool_calls", default=True)
     return ToolChoice(mode in ("required", "named"), names, parallel, named=mode == "named")
+
+
+def _chosen(item: Fields) -> str:
+    """Some clients repeat the tool's whole definition."""
+    function = _function(item)
+    name = tool_name(function)
+    function.finish(harmless("description parameters strict"))
+    return name
 
 
 def tool_name(function: Fields, namespace: str = "") -> str:
@@ -51,7 +63,8 @@ def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict
     """The tools that the model may call, and their namespaces."""
     tools: dict[str, Tool] = {}
     namespaces: dict[str, str] = {}
-    for namespace, function in _offered(body):
+    groups: dict[str, Fields] = {}
+    for namespace, group, function in _offered(body):
         name = tool_name(function, namespace)
         if not name or name in tools:
             raise function.error("name", "must not be empty, and must differ from the other tools' names.")
@@ -59,21 +72,36 @@ def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict
             raise body.error("tools", f"has more than {MAX_TOOLS} functions.", "array_above_max_length")
         parameters = function.schema("parameters", function.schema("input_schema", ""))
         tools[name] = Tool(name, function.text("description", ""), parameters, function.flag("strict"))
-        namespaces[name] = namespace
+        namespaces[name], groups[name] = namespace, group
         function.finish(IN_A_TOOL)
     names = set(tools if choice.names is None else choice.names)
     if not names <= tools.keys() or (choice.required and not names):
         raise RequestError("'tool_choice' asks for a tool that is not in 'tools'.", "tool_choice")
-    return tuple(tool for name, tool in tools.items() if name in names), namespaces
+    chosen = (
+        _introduced(body, groups[name], namespaces[name], tools[name]) for name in tools if name in names
+    )
+    return tuple(chosen), namespaces
 
 
-def _offered(body: Fields) -> Iterator[tuple[str, Fields]]:
+def _introduced(body: Fields, group: Fields, namespace: str, tool: Tool) -> Tool:
+    """A namespace's description is said once, before that of the first of its tools that may be called."""
+    if not (description := group.text("description", "")):
+        return tool
+    needs_real_model(body, group, "description")
+    whole = f"About all {namespace}.* tools: {description}\n\n{tool.description}"
+    return replace(tool, description=whole.strip())
+
+
+def _offered(body: Fields) -> Iterator[tuple[str, Fields, Fields]]:
+    """Each function, after its namespace's name and unread description."""
     for item in body.children("tools", MAX_TOOLS):
         if item.peek("type") == "namespace":
-            namespace = item.name("name")
-            yield from ((namespace, _function(inner)) for inner in item.children("tools", MAX_TOOLS))
+            namespace, inner = item.name("name"), item.children("tools", MAX_TOOLS)
+            group = Fields({"description": item.take("description")}, item.path)
+            item.finish({**IN_A_TOOL, **harmless("type")})
+            yield from ((namespace, group, _function(each)) for each in inner)
         elif not (isinstance(kind := item.peek("type"), str) and kind.startswith(_SEARCH_TOOLS)):
-            yield "", _function(item)
+            yield "", Fields({}), _function(item)
 
 
 def _function(item: Fields) -> Fields:

@@ -63,3 +63,19 @@ IN_A_TOOL: Unused = {
     "async": (False,),
     "input_examples": (),
 }
+
+# Clients send back what a server gave them, with their own notes on it. None of that is said to a model.
+_NOTES = harmless(
+    "annotations cache_control created_by extra_content id index internal_chat_message_metadata_passthrough "
+    "metadata parsed prompt_cache_breakpoint provider_data provider_specific_fields status timestamp"
+)
+# Earlier thoughts are left out, as chat templates leave them out.
+_THOUGHTS = harmless("reasoning reasoning_content reasoning_details reasoning_items thinking thinking_blocks")
+_CALLED_DIRECTLY: Unused = {"async": (False,), "async_": (False,), "caller": ({"type": "direct"},)}
+
+# `partial` and `prefix` mark a final assistant message, which is always continued.
+IN_A_MESSAGE: Unused = {**_NOTES, **_THOUGHTS, **harmless("partial phase prefix"), "type": ("message",)}
+IN_A_PART: Unused = {**_NOTES, **harmless("citations logprobs parsed_output")}
+IN_A_CALL: Unused = {**_NOTES, **_CALLED_DIRECTLY, **harmless("parsed_arguments")}
+# A result's tool is known from its call.
+IN_A_RESULT: Unused = {**_NOTES, **_CALLED_DIRECTLY, **harmless("name namespace tool_name")}

@@ -1,0 +1,121 @@
+"""What `store` has confirmed is there for its time, as it was held, unless a limit is really passed."""
+
+import functools
+import json
+from random import Random
+
+import openai
+import pytest
+
+from hearthnet.gateway.api import responses_memory
+from hearthnet.gateway.api.conversation import Said
+from hearthnet.gateway.api.responses_memory import KEEP_HOURS, ResponseCache
+from hearthnet.gateway.outcome import AuditState
+from hearthnet.lab.world import World
+from hearthnet.models.engine import Finish
+from hearthnet.models.request import Message
+from tests.gateway.api.front import HELLO, MODEL, complete
+
+LIMIT = 100_000
+
+
+@pytest.fixture
+def front(open_front, monkeypatch):
+    monkeypatch.setattr(responses_memory, "MAX_KEPT_BYTES", LIMIT)
+    return open_front()
+
+
+@pytest.fixture
+def create(front):
+    return functools.partial(front.client().responses.create, model=MODEL)
+
+
+def last_prompt(front):
+    return [message.content for message in front.gateway.queries[-1].request.messages]
+
+
+@pytest.mark.parametrize("way", ["by id", "sent again", "by item"])
+def test_a_long_conversation_is_counted_once_however_it_goes_on(front, create, way):
+    other = create(input="My number is 7.")
+    history = [{"role": "user", "content": "d" * (LIMIT // 2)}]
+    responses = [create(input=history)]
+    for turn in range(30):
+        last, more = responses[-1], {"role": "user", "content": f"Turn {turn}"}
+        history += [{"id": last.output[0].id} if way == "by item" else last.output[0], more]
+        responses.append(
+            create(previous_response_id=last.id, input=[more]) if way == "by id" else create(input=history)
+        )
+    create(previous_response_id=other.id, input="Which?")
+    assert last_prompt(front) == ["My number is 7.", "Hello, world.", "Which?"]
+    for turn, response in enumerate(responses):
+        create(previous_response_id=response.id, input="And?")
+        assert len(last_prompt(front)) == 2 * turn + 3
+
+
+def test_many_small_responses_are_kept_while_their_text_fits(create):
+    first, *_ = [create(input=f"Question {number}") for number in range(120)]
+    create(previous_response_id=first.id, input=[{"id": first.output[0].id}])
+
+
+def test_a_response_that_could_never_fit_says_so_and_evicts_nothing(create):
+    small, huge = create(input="Hello"), create(input="x" * LIMIT)
+    assert (small.store, huge.store) == (True, False)
+    create(previous_response_id=small.id, input="Again")
+
+
+def test_branches_keep_their_own_text_within_both_limits_and_all_of_it_leaves_on_time(monkeypatch):
+    monkeypatch.setattr(responses_memory, "MAX_KEPT_BYTES", 6000)
+    monkeypatch.setattr(responses_memory, "MAX_KEPT_PIECES", 60)
+    world, lot = World(1), Random(1)
+    cache, held = ResponseCache(world.machine("10.0.0.1")), {"": []}
+    for name in map(str, range(500)):
+        question, answer = (Said(Message("user", lot.choice("ab") * lot.choice([1, 400]))) for _ in "qa")
+        before = [*held[lot.choice(list(held))][: lot.randrange(12)], question]
+        assert cache.keep(name, before, {f"item {name}": answer}, ())
+        held[name] = [*before, answer]
+        held = {each: steps for each, steps in held.items() if not each or cache.response(each)}
+        assert all(list(cache.response(each).steps()) == held[each] for each in held if each)
+        assert cache.bytes <= 6000 and cache.pieces <= 60
+    world.run(KEEP_HOURS * 3600 - 1)
+    cache.prolong([cache.item("item 499")])
+    world.run(2)
+    assert [each for each in held if cache.response(each)] == ["499"]
+    assert list(cache.response("499").steps()) == held["499"]
+    world.run(KEEP_HOURS * 3600)
+    assert (cache.bytes, cache.pieces, cache.item("item 499")) == (0, 0, None)
+
+
+def test_an_answer_that_was_continued_is_stored_as_one_turn(front, create):
+    front.play(" 4", complete(Finish.LENGTH))
+    begun = [*HELLO, {"role": "assistant", "content": "It is"}]
+    first = create(input=begun)
+    second = create(previous_response_id=first.id)
+    create(previous_response_id=second.id, input="Why?")
+    assert last_prompt(front) == ["Hello", "It is 4 4", "Why?"]
+    create(input=[*begun, {"id": first.output[0].id}, *HELLO])
+    assert last_prompt(front) == ["Hello", "It is 4", "Hello"]
+
+
+def test_the_stand_in_s_answer_to_a_final_assistant_message_stays_a_turn_of_its_own(front, create):
+    first = create(model="standin", input=[*HELLO, {"role": "assistant", "content": "It is"}])
+    create(model="standin", previous_response_id=first.id, input="Why?")
+    assert last_prompt(front) == ["Hello", "It is", "Hello, world.", "Why?"]
+
+
+def test_no_conversation_goes_on_from_an_answer_that_was_disproved_later(front, create):
+    sound = create(input="Hello")
+    front.play("Junk", audited := complete(audit=AuditState.PENDING))
+    junk = create(previous_response_id=sound.id, input="And?")
+    front.play("Fine", complete())
+    later = create(previous_response_id=create(previous_response_id=junk.id, input="So?").id, input="So?")
+    audited.audit = AuditState.FAILED
+    for fields, param in (
+        ({"previous_response_id": junk.id}, "previous_response_id"),
+        ({"previous_response_id": later.id}, "previous_response_id"),
+        ({"input": [*HELLO, {"id": junk.output[0].id}]}, "input[1].id"),
+    ):
+        with pytest.raises(openai.BadRequestError) as caught:
+            create(**fields)
+        assert (caught.value.param, caught.value.code) == (param, "answer_disproved")
+    reply = front.send("/v1/responses", {"model": MODEL, "previous_response_id": sound.id, "input": "And?"})
+    assert json.load(reply)["status"] == "completed"

@@ -36,13 +36,15 @@ There were four places where a reader still left a mark:
 | `peak`: conversations that colluders read | 18% | 25% |
 | `flash`: p99 added | 1.06 s | 3.35 s |
 
+[Hiding hits from the queue](bugs/a-named-wait-shows-a-hit.md) then took the peak to 58% and 2.65 s, and the crowd to 4.72 s.
+
 A user's own system prompt [misses in each new conversation](bugs/system_prompt_before_a_document_is_not_cached.md). Audits that
 keep no cache read all of their prompt. A model with recurrent layers needs two drawn prompts before a part is of use, since the
 second makes its checkpoint.
 
-Four limits in `tests/lab/test_routesim.py` were reset to what 30 hosts now give: the median from 0.25 to 0.4 s (measured 0.37), hits
-from 0.85 to 0.55 of an infinite cache's (0.58), the crowd's p99 from 1.5 to 5 s (4.6), and the busiest host from 2 to 3.2 times the
-mean (3.06). The last moved because fast hosts take the misses that others decline. It is 2.9 without any crowd.
+Four limits in `tests/lab/test_routesim.py` were reset to what 30 hosts now give: the median from 0.25 to 0.45 s (measured 0.41), hits
+from 0.85 to 0.5 of an infinite cache's (0.54), the crowd's p99 from 1.5 to 3.6 s (3.35), and the busiest host from 2 to 3 times the
+mean (2.92). The last moved because fast hosts take the misses that others decline. It is 2.9 without any crowd.
 
 ## What was tried
 

@@ -16,8 +16,8 @@ def simulate(shape, hosts=30, warmup=40, seconds=36, load=1.0, **trouble):
 def test_the_peak_is_served_quickly_from_cache_and_replays_exactly():
     figures = simulate("peak")
     assert figures["completed_share"] == 1
-    assert figures["added_ttft_seconds"]["p50"] < 0.4
-    assert figures["cache_hits"]["of_infinite_cache"] > 0.55
+    assert figures["added_ttft_seconds"]["p50"] < 0.45
+    assert figures["cache_hits"]["of_infinite_cache"] > 0.5
     assert figures == simulate("peak")
 
 
@@ -28,8 +28,8 @@ def test_every_query_completes_when_a_tenth_of_the_hosts_crash():
 def test_a_flash_crowd_is_spread():
     figures = simulate("flash")
     assert figures["by_group"]["crowd"]["completed_share"] == 1
-    assert figures["by_group"]["crowd"]["added_ttft_seconds"]["p99"] < 5
-    assert figures["busiest_host_to_mean"] < 3.2
+    assert figures["by_group"]["crowd"]["added_ttft_seconds"]["p99"] < 3.6
+    assert figures["busiest_host_to_mean"] < 3
     assert figures["each_query"]["slots_added"] > 0
 
 

@@ -1,11 +1,14 @@
 """What a host's cache gives a prompt's owner, and what it tells a stranger."""
 
+from contextlib import suppress
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.privacy import guessing
+from hearthnet.models.engine import Busy
 from hearthnet.models.outline import Outline
 from hearthnet.models.prefixes import MAX_ENDS
 from hearthnet.models.profiles import Profile
@@ -171,3 +174,56 @@ def test_an_audit_without_a_salt_takes_as_long_whatever_the_cache_holds():
         return host.world.time - began
 
     assert seconds(1) == pytest.approx(seconds(2))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_queue_is_the_same_whether_an_undrawn_prompt_hit_a_part_or_not(seed):
+    """A stranger asks for waits, and has prompts of any length read, before and behind the user's."""
+
+    def seen(planted):
+        lot, host, waits, pullers = Random(seed), Host(), [], []
+        host.answer(with_code(planted), "planted", drawn=True)
+        host.world.run(5)
+        host.start(chat(prose("ahead", lot.choice([10, 600]))), "ahead")
+        request = replace(with_code(1), max_tokens=lot.choice([1, 300]))
+        with suppress(Busy):
+            user = host.start(request, "user", patience=(0.3, 60, 60)[seed % 3])
+            pullers.append(user)
+        for number in range(30):
+            asked = chat(prose(f"probe{number}", lot.choice([10, 100, 2000])), max_tokens=1)
+            try:
+                waits.append(host.start(asked, "", patience=lot.choice([0, 0.1, 0.5])).generation.wait)
+            except Busy as busy:
+                waits.append(-busy.wait)
+            host.world.run(0.037)
+        host.world.run(20)
+        assert all(user.answer() == reference(STANDIN, request) for user in pullers)
+        assert all(bool(user.generation.cached_tokens) == (planted == 1) for user in pullers)
+        return waits
+
+    assert seen(1) == pytest.approx(seen(2), abs=0.002)
+
+
+def test_a_hit_brings_an_undrawn_prompts_own_answer_sooner():
+    host = Host()
+    host.answer(with_code(1), "drew", drawn=True)
+    began, user = host.world.time, host.start(with_code(1), "user")
+    assert host.world.run_until(lambda: user.tokens, 1)
+    assert host.world.time - began < 0.05 < 0.4 < user.generation.wait
+    host.engine.close()
+    assert not host.engine._queue
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an answer that begins sooner ends sooner")
+def test_a_host_with_no_free_stream_does_not_show_whether_an_undrawn_prompt_hit():
+    def first_token(planted):
+        host = Host(Profile("one stream", 2500, streams=1))
+        host.answer(with_code(planted), "planted", drawn=True)
+        began = host.world.time
+        host.start(replace(with_code(1), max_tokens=80), "user")
+        host.world.run(1)
+        stranger = host.start(chat("Hello"), "stranger")
+        host.world.run_until(lambda: stranger.tokens, 10)
+        return host.world.time - began
+
+    assert first_token(1) == pytest.approx(first_token(2), abs=0.01)

@@ -117,7 +117,7 @@ class Visit:
         """How many of its blocks will be held once the other prompt has been read."""
         if self.placement.salt and self.placement.salt == other.placement.salt:
             return common_blocks(self.prompt, other.prompt)
-        return max((node.end for node in {*self.source.path()} & {*other.part.path()}), default=0)
+        return max((node.end for node in {*self.part.path()} & {*other.part.path()}), default=0)
 
 
 def common_blocks(one: bytes, other: bytes) -> int:

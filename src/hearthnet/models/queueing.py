@@ -8,10 +8,35 @@ from math import exp, inf
 from hearthnet.models.backend import Backend, Task
 from hearthnet.models.placement import Placement, outranks
 from hearthnet.models.prefixes import Visit
+from hearthnet.net.runtime import Runtime, Timer
 
 # An audit that a user waits for goes ahead of prompts down to this share of its own length. So an overloaded
 # network finishes answers before it begins more, and a short turn still never waits for a long audit.
 AUDIT_WEIGHT = 0.25
+
+
+class Debt:
+    """The reading that a job was spared by another user's part. Its turn lasts that long all the same."""
+
+    def __init__(self, runtime: Runtime, seconds: float, paid: Callable[[], object]) -> None:
+        self._runtime = runtime
+        self._seconds = seconds
+        self._paid = paid
+        self._since = 0.0
+        self._timer: Timer | None = None
+
+    @property
+    def seconds(self) -> float:
+        passed = self._runtime.now() - self._since if self._timer else 0.0
+        return max(0.0, self._seconds - passed)
+
+    def run(self) -> None:
+        self._since, self._timer = self._runtime.now(), self._runtime.call_later(self._seconds, self._paid)
+
+    def pause(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+            self._seconds, self._timer = self.seconds, None
 
 
 @dataclass(eq=False, slots=True)
@@ -25,6 +50,10 @@ class Job:
     answer: int
     """The most tokens that its stream can have. 0 for an audit."""
     cached: int = 0
+    borrowed: int = 0
+    """The cached tokens that came from a part which it may not keep."""
+    debt: Debt | None = None
+    """Set while it is still in the queue for those, though its answer has begun."""
     left: float = 0.0
     """Seconds of reading to go."""
     slack: float = inf

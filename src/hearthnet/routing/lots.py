@@ -65,9 +65,9 @@ class Lots:
                 best = host
         return best
 
-    def spare(self, offer: Callable[[Node, int], Offer]) -> Offer | None:
-        """The quickest of some slots and some other hosts. `offer` is given the tokens that each holds."""
-        slots = (offer(host, self._prompt.shared) for host in self._slots()) if self._width > 1 else ()
+    def spare(self, offer: Callable[[Node, int], Offer], held: int) -> Offer | None:
+        """The quickest of some slots and some other hosts. `offer` is given `held` for a slot, and else 0."""
+        slots = (offer(host, held) for host in self._slots()) if self._width > 1 else ()
         best = None
         for each in (*slots, *(offer(host, 0) for host in self._others())):
             if not best or each.seconds < best.seconds - EQUAL_SECONDS:

@@ -56,7 +56,7 @@ def _linking(args: argparse.Namespace) -> int:
 
 
 def _guessing(args: argparse.Namespace) -> int:
-    for name, attack in (guessing.ATTACKS | guessing.TIMED_ATTACKS).items():
+    for name, attack in guessing.ATTACKS.items():
         print(f"{guessing.found(attack, args.trials, args.seed):.1%} for a stranger who {name}", flush=True)
     return 0
 

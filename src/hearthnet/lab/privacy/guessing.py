@@ -130,7 +130,7 @@ def _guesses_between_uses(trial: Trial) -> list[Hashable]:
     trial.use()
     seen: list[Hashable] = []
     for field in trial.fields:
-        seen.append(trial.ask(field, patience=0))
+        seen.append(trial.ask(field, drawn=True, patience=0))
         trial.evict(field)
         trial.use()
     return seen
@@ -147,10 +147,10 @@ def _plants(trial: Trial, use: Callable[[Trial], None] = Trial.use, drawn: bool 
 
 
 def _halves(trial: Trial, watch: Callable[[Trial], float]) -> list[Hashable]:
-    """Before each of five conversations half of the guesses are planted. The field has the user's pattern."""
+    """Before each conversation half of the guesses are planted, and the idle host is watched for a hit."""
     trial.begin_use()
     missed = watch(trial)
-    left = list(trial.fields)
+    left, hits = list(trial.fields), 0
     while len(left) > 1:
         trial.world.run(60)
         for field in trial.fields:
@@ -159,8 +159,9 @@ def _halves(trial: Trial, watch: Callable[[Trial], float]) -> list[Hashable]:
         for field in planted:
             trial.ask(field, drawn=True)
         trial.begin_use()
-        left = planted if watch(trial) < missed - 1e-3 else others
-    return [field in left for field in trial.fields]
+        hits += (hit := watch(trial) < missed - 1e-3)
+        left = planted if hit else others
+    return [hits and field in left for field in trial.fields]
 
 
 def _time_to_first_token(trial: Trial) -> float:
@@ -171,7 +172,7 @@ def _time_to_first_token(trial: Trial) -> float:
 
 ATTACKS: dict[str, Attack] = {
     "reads cached_tokens": _after_use(lambda trial, field: trial.ask(field)[0]),
-    "times refusals": _after_use(lambda trial, field: trial.ask(field, patience=0)),
+    "times refusals": _after_use(lambda trial, field: trial.ask(field, drawn=True, patience=0)),
     "changes the other text": _after_use(_other_text),
     "claims the lot": _after_use(lambda trial, field: trial.ask(field, drawn=True)[0]),
     "evicts, and sends each guess twice": _after_use(_twice),
@@ -180,9 +181,6 @@ ATTACKS: dict[str, Attack] = {
     "plants decoys": partial(_plants, drawn=False),
     "plants decoys, and claims their lots": _plants,
     "plants decoys at a private prompt's juror": partial(_plants, use=Trial.audit, drawn=False),
-}
-# These need an idle host, and the very moment at which the user's prompt arrives.
-TIMED_ATTACKS: dict[str, Attack] = {
     "plants guesses, and asks for the wait": partial(
         _halves, watch=lambda trial: trial.ask(trial.secret, LONG_PROMPT, patience=0)[1]
     ),

@@ -1,0 +1,28 @@
+# A host's wait showed whether another's prompt hit
+
+Status: partly fixed
+
+It has no script. A model found it by reading, while planning [the sharing lot](../sharing-by-lot.md).
+
+**How it showed.** A stranger claims the lot, plants half of the candidates at an idle host, and asks for a wait just as the user's prompt arrives. A hit makes the wait shorter. Five conversations found 68% of fields
+among 30 candidates (`hearthnet lab privacy guessing`, 400 trials), whether the stranger read the named wait or timed a prompt of their own.
+
+**Cause.** The queue held what was really left to read.
+
+**Fix.** An undrawn prompt is quoted, admitted and queued as a miss. It borrows the part only when its turn comes, and its answer begins at once. But it keeps its turn for the time that it saved, during which the host reads nothing.
+Gateways give such prompts the patience for a miss. Declined prompts and audits borrow nothing. The two attacks now find 4%, all of them drawn users.
+
+| Option | Why not |
+|---|---|
+| Only add the saved time to the wait that is named | Whether a host accepts or declines at a chosen patience tells the same, with no noise |
+| Hide a hit only if the patience covers a miss | A part in the bulletin gets a short patience, and a stranger can have any part listed |
+| Lend only one part for each placing key | It leaves a guess for each conversation, and lets a vandal take the place |
+
+**Cost.** Sharing no longer saves a host capacity, but for drawn prompts. In `routesim` at the peak (100 hosts, seed 1), p99 added went from 2.16 to 2.65 s and hits from 62 to 58%. In a flash crowd p99 went from 3.35 to 4.72 s.
+On 60 hosts a draft cost 9 to 14% of p99 over two seeds.
+
+**What timing still shows.** On a real model, reading slows the other streams. A stranger's stream on `smollm2-135m` got 39 to 89 tokens in the second after a hit, and 5 or 6 after a miss of 900 tokens: all 16 tries were told apart.
+An answer that begins sooner also ends sooner, and a borrowed prefix shares cells. To hide these a host would have to do the work that the cache spares it. Only `private_cache` closes this.
+
+**Tests.** `tests/models/test_prefixes.py::test_a_queue_is_the_same_whether_an_undrawn_prompt_hit_a_part_or_not` failed on all six seeds before.
+`test_a_host_with_no_free_stream_does_not_show_whether_an_undrawn_prompt_hit` is expected to fail.

@@ -1,0 +1,64 @@
+"""What Hearthnet is known to show, though it should not. Each has a page in journal/bugs."""
+
+from random import Random
+
+import pytest
+
+from hearthnet.lab.network import Network
+from hearthnet.lab.peak import COLLUDING
+from hearthnet.lab.privacy import linking
+from hearthnet.lab.privacy.recording import Recording
+from hearthnet.lab.privacy.traffic import marked_request, network_with_shared_operators
+from hearthnet.lab.privacy.views import prompts_at_entry_operators
+from hearthnet.ledger.records import Parameters
+from tests.gateway.rig import request, town
+from tests.lab.test_routesim import simulate
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@known("frames leave as they are written")
+def test_an_entry_and_a_reader_cannot_link_a_query_by_its_timing():
+    recording = linking.busy_network(1, relays=14, hosts=14, gateways=6, seconds=6)
+    figures = linking.measure(recording, 100, seed=1)
+    assert figures["linked_by_timing"] <= 2 * figures["linked_by_content"]
+
+
+@known("too few readers would be left")
+def test_in_a_small_network_no_operator_of_a_gateways_entry_reads_its_prompts():
+    network, lot = network_with_shared_operators(1, 12, 12, 1), Random(1)
+    recording = Recording(network)
+    network.finish(*(network.ask(marked_request(lot, 200, 20)) for _ in range(12)))
+    assert prompts_at_entry_operators(recording, every_entry=True) == []
+
+
+@known("they take what honest hosts decline")
+def test_colluders_read_no_more_than_their_share_of_queries():
+    figures = simulate("peak", warmup=20, seconds=36, cheat="greedy+hoard+doors+widen")
+    assert figures["readers"]["colluders_read_queries"] < 1.2 * COLLUDING
+
+
+@known("that is how a branch finds its cache")
+def test_a_host_cannot_link_two_requests_that_begin_alike():
+    network, salts = town(), []
+    for host in network.hosts.values():
+        host.generate = lambda call, order, plain=host.generate: (
+            salts.append(order.placement.salt) or plain(call, order)
+        )
+    for question in ("Why?", "How?"):
+        network.finish(network.ask(request("My notes. " * 150 + question, max_tokens=4)))
+    assert len(set(salts)) == len(salts)
+
+
+@known("it has no other way to find the ledger")
+def test_a_gateway_that_is_cut_off_from_its_entries_dials_no_other_relay():
+    network = Network(1, relays=32, hosts=5, parameters=Parameters(committee_seats=4)).start()
+    machine, dialled = network.gateway.runtime, set()
+    entries = [network.machines[relay] for relay in network.gateway.client.entries._candidates]
+    dial = machine.dial
+    machine.dial = lambda address, *rest: dialled.add(address) or dial(address, *rest)
+    network.world.partition([machine], entries)
+    network.world.run(60)
+    assert len(dialled) <= len(entries)

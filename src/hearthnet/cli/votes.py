@@ -4,12 +4,15 @@ import argparse
 import re
 import sys
 import textwrap
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence, Set
 from functools import partial
+from itertools import islice, permutations
+
+from msgspec.structs import replace
 
 from hearthnet.cli import options
 from hearthnet.cli.terminal import printable
-from hearthnet.ledger.records import Standing, was_granted
+from hearthnet.ledger.records import Model, Standing, was_granted
 from hearthnet.ledger.roster import Carried, Change, Roster, Voted
 from hearthnet.ledger.state.decrees import model_fault
 from hearthnet.ledger.state.transactions import (
@@ -29,8 +32,11 @@ from hearthnet.node.listed import is_member
 from hearthnet.node.visit import Visit, visit
 
 _MAX_GRANT = 1 << 20
+_EXPELLED = "that operator is expelled, or its hosts are dropped, already"
 # How often a vote is sent. One is lost if the same founder casts another on the same block.
 _TRIES = 2
+# Every order of up to seven keys.
+_MAX_SPELLINGS = 5040
 
 _Motion = Callable[[argparse.Namespace], Order | Callable[[Roster], Order]]
 """Checks the arguments, and gives the order. One that names an operator needs the roster to find it."""
@@ -66,11 +72,21 @@ def register(add_parser: Callable[..., argparse.ArgumentParser]) -> None:
     options.add_any_dir(listing)
 
 
-def _add_model(args: argparse.Namespace) -> Order:
+def _add_model(args: argparse.Namespace) -> Callable[[Roster], Order]:
     model = options.model(args.model)
     if fault := model_fault(model):
         raise SetupError(f"{args.model}: {fault}")
-    return AddModel(model)
+    return partial(_in_one_spelling, model)
+
+
+def _in_one_spelling(model: Model, roster: Roster) -> Order:
+    """A vote names an order by its bytes, which show the order of a file's keys.
+
+    An open vote on the same model is joined. Otherwise the keys are sorted.
+    """
+    spellings = islice(permutations(sorted(model.tolerances.items())), _MAX_SPELLINGS)
+    orders = [AddModel(replace(model, tolerances=dict(each))) for each in spellings]
+    return max([*orders, AddModel(model)], key=lambda order: len(roster.voters_for(order_digest(order))))
 
 
 def _grant_quota(args: argparse.Namespace) -> Order:
@@ -94,7 +110,7 @@ def _expel(args: argparse.Namespace) -> Callable[[Roster], Order]:
         return lambda roster: Expel(operator_named(roster, party))
 
     def find(roster: Roster) -> Order:
-        ids = {*roster.nodes, *(node.operator for node in roster.nodes.values()), *roster.founders.everyone}
+        ids = {*roster.nodes, *_operators(roster)}
         found = sorted(each for each in ids if each.hex().startswith(args.party.lower()))
         if len(found) != 1:
             names = f": {', '.join(each.hex() for each in found)}" if found else ""
@@ -105,8 +121,18 @@ def _expel(args: argparse.Namespace) -> Callable[[Roster], Order]:
 
 
 def _add_founder(args: argparse.Namespace) -> Callable[[Roster], Order]:
-    party = _party(args.party)
-    return lambda roster: AddFounder(operator_named(roster, party))
+    """Any id can be made a founder, and one that is no operator's would only raise the votes needed."""
+    party, on_card = _party(args.party), options.path(args.party).is_file()
+
+    def find(roster: Roster) -> Order:
+        order = AddFounder(operator := party if on_card else operator_named(roster, party))
+        if not (on_card or operator in _operators(roster) or roster.voters_for(order_digest(order))):
+            raise SetupError(
+                "no listed node has that id or operator; give the node's card, or wait until it is listed"
+            )
+        return order
+
+    return find
 
 
 def _party(text: str) -> bytes:
@@ -121,8 +147,12 @@ def _party(text: str) -> bytes:
 
 def operator_named(roster: Roster, party: bytes) -> bytes:
     """An operator's id names that operator, even if it is a node's too."""
-    operators = roster.founders.everyone.union(node.operator for node in roster.nodes.values())
-    return roster.nodes[party].operator if party in roster.nodes and party not in operators else party
+    is_node = party in roster.nodes and party not in _operators(roster)
+    return roster.nodes[party].operator if is_node else party
+
+
+def _operators(roster: Roster) -> Set[bytes]:
+    return roster.founders.everyone.union(node.operator for node in roster.nodes.values())
 
 
 def _vote(motion: Order | Callable[[Roster], Order], args: argparse.Namespace) -> None:
@@ -137,6 +167,7 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit) -> st
     order = motion(roster) if callable(motion) else motion
     if reason := _needless(order, roster):
         raise SetupError(reason)
+    seemed_done = _seems_done(order, roster)
     signed, counted, carried = order_digest(order), [], set()
 
     def note(changes: Sequence[Change] | None) -> None:
@@ -152,7 +183,9 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit) -> st
         if await visitor.commits(lambda roster: counted or signed in carried):
             break
     else:
-        if not _needless(order, roster):
+        if seemed_done:
+            raise SetupError(_EXPELLED)
+        if not (_needless(order, roster) or _seems_done(order, roster)):
             raise SetupError(
                 "the ledger did not take the vote; check its arguments, or try again in a minute"
             )
@@ -216,13 +249,18 @@ def _needless(order: Order, roster: Roster) -> str | None:
     return None
 
 
+def _seems_done(order: Order, roster: Roster) -> bool:
+    """Whether it expels an operator whose listed nodes are dropped. Only the ledger knows of any others."""
+    if not isinstance(order, Expel) or order.party in roster.founders.everyone:
+        return False
+    return {node.standing for node in roster.nodes.values() if node.operator == order.party} == {
+        Standing.DROPPED
+    }
+
+
 def _immunity(operator: bytes, roster: Roster) -> str | None:
-    nodes = [node for node in roster.nodes.values() if node.operator == operator]
-    dropped = nodes and all(node.standing is Standing.DROPPED for node in nodes)
-    if operator in roster.founders.amendments.expelled or (
-        dropped and operator not in roster.founders.everyone
-    ):
-        return "that operator is expelled, or its hosts are dropped, already"
+    if operator in roster.founders.amendments.expelled:
+        return _EXPELLED
     if all(relay.operator == operator for relay in roster.relays()):
         return "that operator runs every relay; invite another first"
     if roster.founders.active == {operator}:

@@ -1,0 +1,71 @@
+"""What a founder's words are taken to mean, and when they are refused before a vote is cast."""
+
+import argparse
+
+import msgspec
+import pytest
+
+from hearthnet.cli import votes
+from hearthnet.lab.launch.plan import Plan
+from hearthnet.ledger.founders import Aye
+from hearthnet.ledger.records import Role, Standing, Verdict
+from hearthnet.ledger.roster import Judged, Listed, Roster, Voted
+from hearthnet.ledger.state.book import genesis_image
+from hearthnet.ledger.state.transactions import AddFounder, AddModel, Expel
+from hearthnet.ledger.state.votes import order_digest
+from hearthnet.node.errors import SetupError
+
+GENESIS = Plan(seed="s", sizes={"relay": 4, "host": 5, "gateway": 0}, first_port=2000).genesis()
+NODE, OPERATOR = b"n" * 32, b"o" * 32
+
+
+@pytest.fixture
+def roster():
+    return Roster(GENESIS, genesis_image(GENESIS))
+
+
+def list_member(roster):
+    host = next(node for node in roster.nodes.values() if node.role is Role.HOST)
+    roster.apply([Listed(msgspec.structs.replace(host, id=NODE, operator=OPERATOR, number=99))])
+
+
+def open_vote(roster, order):
+    roster.apply([Voted(min(roster.founders.active), (Aye(order_digest(order), "", 0),))])
+
+
+def meant(motion, roster, **arguments):
+    order = motion(argparse.Namespace(**arguments))
+    return order(roster) if callable(order) else order
+
+
+def test_an_id_that_no_one_is_known_to_vote_with_is_not_made_a_founder(roster):
+    with pytest.raises(SetupError, match="card"):
+        meant(votes._add_founder, roster, party=NODE.hex())
+    list_member(roster)
+    assert meant(votes._add_founder, roster, party=NODE.hex()) == AddFounder(OPERATOR)
+
+
+def test_a_vote_that_a_card_opened_can_be_joined_by_its_id(roster):
+    open_vote(roster, AddFounder(OPERATOR))
+    assert meant(votes._add_founder, roster, party=OPERATOR.hex()) == AddFounder(OPERATOR)
+
+
+def test_the_ledger_decides_whether_an_operator_with_a_dropped_host_has_more_to_lose(roster):
+    list_member(roster)
+    roster.apply([Judged(Verdict(1, NODE, Standing.DROPPED, 0, 1, "Dropped."))])
+    assert roster.nodes[NODE].standing is Standing.DROPPED
+    assert votes._needless(Expel(OPERATOR), roster) is None
+
+
+@pytest.mark.parametrize("opened", [False, True])
+def test_files_that_order_a_model_s_keys_otherwise_cast_one_vote(roster, tmp_path, opened):
+    def with_keys(keys):
+        return msgspec.structs.replace(GENESIS.models[0], name="new", tolerances=dict.fromkeys(keys, 1.0))
+
+    if opened:
+        open_vote(roster, AddModel(with_keys("bca")))
+    digests = set()
+    for keys in ("cab", "bac"):
+        (tmp_path / keys).write_bytes(msgspec.json.encode(with_keys(keys)))
+        digests.add(order_digest(meant(votes._add_model, roster, model=str(tmp_path / keys))))
+    assert digests == {order_digest(AddModel(with_keys("bca" if opened else "abc")))}

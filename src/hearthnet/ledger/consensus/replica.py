@@ -296,14 +296,14 @@ class Replica(Tracker):
             case Blocks() | Handovers():
                 self._on_news(relay, message)
             case Parts() | Verdicts():
-                self._on_catch_up(message)
+                self._on_catch_up(message, relay)
 
     def _on_news(self, relay: bytes, news: Blocks | Handovers) -> None:
         try:
             if isinstance(news, Blocks):
                 self._on_blocks(relay, news)
             else:
-                self._on_catch_up(news)
+                self._on_catch_up(news, relay)
         except PeerError:
             # Guard: test_a_link_from_further_on_takes_a_relay_off_a_lower_false_chain
             if self._floor.disowns_chain(relay):
@@ -485,6 +485,8 @@ class Replica(Tracker):
 
     def _ask_anyone(self, request: Request) -> None:
         """Members are asked first. Later on any relay is, in case the committee we know is long gone."""
+        if self._leap and self._leap.guide and isinstance(request, WantHandovers | WantParts):
+            self.send(self._leap.guide, MESSAGES.encode(request))
         others = [seat.id for seat in self.chain.seats if seat.id != self.voter.id]
         if self._floor.contacts and self._misses % 4:
             others = [relay for relay in self._floor.contacts if relay != self.voter.id]

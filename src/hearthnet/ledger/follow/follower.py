@@ -126,7 +126,7 @@ class Follower(Tracker):
             case Branch():
                 self._on_branch(reply)
             case Handovers() | Parts() | Verdicts():
-                self._on_catch_up(reply)
+                self._on_catch_up(reply, link.peer)
             case _:
                 raise PeerError("a ledger message that is not for followers")
 

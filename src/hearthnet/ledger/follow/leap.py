@@ -19,6 +19,8 @@ class Leap:
         self.trusted = height
         self.manifest: Manifest | None = None
         self.parts: dict[bytes, bytes] = {}
+        self.guide: bytes | None = None
+        """The last relay that brought us further when others had not. It may be the only one alive."""
         self._committee = committee
         self._whole = whole
         self._wanted: list[bytes] = []

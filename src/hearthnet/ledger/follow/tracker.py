@@ -139,7 +139,7 @@ class Tracker(ABC):
     def _until_next_block(self) -> float:
         return max(0.0, self.roster.parameters.block_seconds - self._lease.age())
 
-    def _on_catch_up(self, reply: Handovers | Parts | Verdicts) -> None:
+    def _on_catch_up(self, reply: Handovers | Parts | Verdicts, sender: bytes | None) -> None:
         if isinstance(reply, Verdicts):
             self._history.on_verdicts(reply)
             return
@@ -152,6 +152,8 @@ class Tracker(ABC):
             progress = leap.on_handovers(reply, self._keep_handover)
         if not progress:
             return
+        if self._misses > 1:
+            leap.guide = sender
         self._leap, self._misses = leap, 0
         if leap.manifest and leap.finished:
             self._leap = None

@@ -166,3 +166,16 @@ def test_a_replica_that_ends_is_replaced_and_keeps_its_floor(fault):
         assert saved()[0].height >= floor
 
     with_ledger(scene)
+
+
+def test_a_dead_replica_is_replaced_under_a_launcher_that_ignores_children():
+    async def scene(ledger, saved):
+        former, height = ledger.pid, ledger.height
+        os.kill(former, signal.SIGKILL)
+        assert await wait_until(lambda: ledger.pid != former and ledger.height > height + 3, 60)
+
+    before = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        with_ledger(scene)
+    finally:
+        signal.signal(signal.SIGCHLD, before)

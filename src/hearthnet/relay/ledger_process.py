@@ -90,6 +90,9 @@ class LedgerProcess:
         self._unanswered = self._silent = 0
         self._former_cpu_seconds = 0.0
         store.watch_loss(self._on_store_lost)
+        if signal.getsignal(signal.SIGCHLD) == signal.SIG_IGN:
+            # A launcher left it so. The kernel would reap a dead child, and could give its id to another.
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         self._tick()
 
     @property

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import os
 import signal
 import sys
@@ -44,6 +45,9 @@ if sys.platform == "win32":
     def forbid_core_dumps() -> None:
         """They are off unless an administrator turns them on."""
 
+    def explain_disk_faults() -> None:
+        """They raise no signal here."""
+
 else:
     import fcntl
     import resource
@@ -54,6 +58,10 @@ else:
     LEAVE_SIGNAL = signal.SIGUSR1
     # Enough for a relay with a link to every node of a large network.
     _WANTED_FILES = 1 << 20
+    _DISK_FAULT = (
+        b"hearthnet: stopped, because its disk has turned read-only or failed, or a file that it uses was "
+        b"cut short. Mend the disk, and start the node again.\n"
+    )
 
     def try_lock(descriptor: int, shared: bool) -> bool:
         try:
@@ -80,6 +88,20 @@ else:
 
     def forbid_core_dumps() -> None:
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+    def _on_disk_fault(number: int) -> None:
+        with contextlib.suppress(OSError):  # The log may be on the same disk.
+            os.write(2, _DISK_FAULT)
+        os._exit(1)
+
+    _DISK_FAULT_HANDLER = ctypes.CFUNCTYPE(None, ctypes.c_int)(_on_disk_fault)
+
+    def explain_disk_faults() -> None:
+        """End with an error where a mapped file, such as SQLite's index of its log, would crash the process.
+
+        A handler set with `signal.signal` would never run: it waits for the instruction that faults to end.
+        """
+        ctypes.CDLL(None).signal(signal.SIGBUS, _DISK_FAULT_HANDLER)
 
 
 def sync_file(descriptor: int) -> None:

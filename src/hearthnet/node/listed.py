@@ -57,6 +57,7 @@ class ListedService(Service):
         self._holds = holds
         self._presence = presence
         self._shown_as_ours = False
+        self._height = 0
         self._copy_shown_until = 0.0
         program.ledger.watch(self._look_for_copy)
 
@@ -89,7 +90,11 @@ class ListedService(Service):
 
     def _look_for_copy(self, changes: Sequence[Change] | None) -> None:
         """Only the node's key can change its sealing key, so one that replaces ours is a copy's."""
-        node = self.program.ledger.roster.nodes.get(self.id)
+        ledger = self.program.ledger
+        if ledger.height < self._height:
+            self._shown_as_ours = False  # It fetches a lost store again, with the keys that it once had.
+        self._height = ledger.height
+        node = ledger.roster.nodes.get(self.id)
         if node and node.sealing_key:
             ours = self._holds(node.sealing_key)
             if self._shown_as_ours and not ours:

@@ -13,7 +13,7 @@ class Listener(Responder):
     opened = 0
 
     def __init__(self, runtime):
-        super().__init__(runtime, None, lambda: None)
+        super().__init__(runtime, None, lambda: None, lambda relay: None)
 
     def on_open(self, link):
         self.opened += 1

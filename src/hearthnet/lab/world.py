@@ -174,7 +174,11 @@ class Machine:
 
     def dial(self, address: str, relay: bytes, key: SigningKey | None, handler: LinkHandler) -> Link:
         link = self._link(handler, key, relay)
-        ip, port = split_address(address)
+        try:
+            ip, port = split_address(address)
+        except ValueError:
+            link.close()
+            return link
         if target := self.world.machines.get(ip):
             round_trip = self.world.delay(self, target) + self.world.delay(target, self)
             self.call_later(round_trip, lambda: self._connect(link, target, port, tries=3))

@@ -1,6 +1,6 @@
 """A relay's links to other relays: one for each pair, dialled by whichever needs it first."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.net.runtime import Link, LinkHandler, Runtime
@@ -10,22 +10,26 @@ REDIAL_SECONDS = 1.0
 
 
 class Mesh:
-    """The owner's `handler` gets every event, and passes on to `opened` and `closed` those of relays."""
+    """The owner's `handler` gets every event, and passes on to `opened` and `closed` those of relays.
+
+    A relay with several possible addresses is dialled at the next after each failure.
+    """
 
     def __init__(
         self,
         runtime: Runtime,
         key: SigningKey,
-        address_of: Callable[[bytes], str | None],
+        addresses_of: Callable[[bytes], Sequence[str]],
         handler: LinkHandler,
     ) -> None:
         self._runtime = runtime
         self._key = key
-        self._address_of = address_of
+        self._addresses_of = addresses_of
         self._handler = handler
         self._links: dict[bytes, Link] = {}
         self._dialling: set[Link] = set()
-        self._down: dict[bytes, float] = {}
+        self._down: dict[bytes, tuple[int, float]] = {}
+        """How many dials in a row have failed, and when the next may begin."""
         self.trouble = ""
         """The cause that a failed dial has shown since a link last opened, as a sentence for the user."""
 
@@ -35,14 +39,23 @@ class Mesh:
     def any_open(self) -> bool:
         return any(link not in self._dialling for link in self._links.values())
 
+    def open_links(self) -> list[Link]:
+        return [link for link in self._links.values() if link not in self._dialling]
+
+    def dialled(self, link: Link) -> bool:
+        """Whether a link that has yet to be passed to `opened` began here."""
+        return link in self._dialling
+
     def link(self, relay: bytes) -> Link | None:
         """A link that is open or being dialled."""
         if link := self._links.get(relay):
             return link
-        if relay == self._key.id or self._runtime.now() < self._down.get(relay, 0):
+        failures, rest_until = self._down.get(relay, (0, 0.0))
+        if relay == self._key.id or self._runtime.now() < rest_until:
             return None
-        if not (address := self._address_of(relay)):
+        if not (addresses := self._addresses_of(relay)):
             return None
+        address = addresses[failures % len(addresses)]
         link = self._links[relay] = self._runtime.dial(address, relay, self._key, self._handler)
         self._dialling.add(link)
         return link
@@ -50,6 +63,10 @@ class Mesh:
     def unreachable(self, relay: bytes) -> bool:
         """Whether the last dial failed, and no link has opened since."""
         return relay in self._down
+
+    def lost(self) -> list[bytes]:
+        """The relays that are `unreachable`."""
+        return list(self._down)
 
     def send(self, relay: bytes, message: bytes) -> None:
         if link := self.link(relay):
@@ -70,7 +87,8 @@ class Mesh:
             del self._links[link.peer]
             if failed:
                 self.trouble = link.trouble or self.trouble
-                self._down[link.peer] = self._runtime.now() + REDIAL_SECONDS
+                failures, _ = self._down.get(link.peer, (0, 0.0))
+                self._down[link.peer] = (failures + 1, self._runtime.now() + REDIAL_SECONDS)
 
     def forget_departed(self) -> None:
-        self._down = {relay: until for relay, until in self._down.items() if self._address_of(relay)}
+        self._down = {relay: down for relay, down in self._down.items() if self._addresses_of(relay)}

@@ -13,6 +13,7 @@ LEDGER = 2
 REACH = 3
 # The whole of a door's message to a host that the ledger has called.
 CALLED = 4
+ADDRESSES = 5
 
 Id = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Digest = Id

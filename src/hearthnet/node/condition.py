@@ -45,6 +45,7 @@ class Cause(StrEnum):
     CUT_OFF = auto()
     HALTED = auto()
     CATCHING_UP = auto()
+    UNREACHABLE = auto()
     UNINVITED = auto()
     WRONG_MODEL = auto()
     SUSPENDED = auto()

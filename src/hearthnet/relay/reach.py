@@ -2,6 +2,7 @@
 
 Only another machine can tell the latter, so a relay asks to be dialled back. A relay dials back only the IP
 address that asked, and sends it nothing but a link's handshake. So it can't be aimed at a third machine.
+A listed relay may also ask to be dialled at its listed address, which every relay dials anyway.
 """
 
 from collections.abc import Callable
@@ -14,6 +15,7 @@ from hearthnet import RELEASE
 from hearthnet.crypto.signing import SigningKey, exchange_key
 from hearthnet.ledger.records import Genesis
 from hearthnet.net.bucket import Bucket
+from hearthnet.net.mesh import Mesh
 from hearthnet.net.runtime import Link, PeerError, Runtime
 from hearthnet.net.wire import REACH, Codec, Record
 
@@ -25,6 +27,10 @@ PATIENCE_SECONDS = 9.0
 # A genesis takes 300 bytes for each founder.
 GENESES_A_SECOND = 4.0
 _MAX_OBSTACLE = 400
+# A relay that no one has dialled for this long, or since it started, asks its peers to.
+UNDIALLED_SECONDS = 600.0
+# It is unreachable when this many requests, one a round, have brought no dial. They outlast a dial's timeout.
+REQUESTS_IN_VAIN = 8
 
 
 class DialMe(Record, tag=1):
@@ -57,7 +63,11 @@ class Founding(Record, tag=3):
     genesis: Genesis
 
 
-Question = DialMe | WantReport | WantGenesis
+class DialListed(Record, tag=4):
+    """The dial is the only answer."""
+
+
+Question = DialMe | WantReport | WantGenesis | DialListed
 Answer = Dialled | Report | Founding
 _REQUEST: Codec[Question] = Codec(Question, REACH)
 _REPLY: Codec[Answer] = Codec(Answer, REACH)
@@ -93,8 +103,15 @@ class Knock(Doorbell):
 class Responder:
     """The side of the relay that is asked. When it is too busy it says nothing."""
 
-    def __init__(self, runtime: Runtime, genesis: Genesis, obstacle: Callable[[], str | None]) -> None:
+    def __init__(
+        self,
+        runtime: Runtime,
+        genesis: Genesis,
+        obstacle: Callable[[], str | None],
+        listed_address: Callable[[bytes], str | None],
+    ) -> None:
         self._runtime = runtime
+        self._listed_address = listed_address
         self._genesis = genesis
         self._obstacle = obstacle
         self._geneses = Bucket(GENESES_A_SECOND, DIAL_BURST, runtime.now())
@@ -104,6 +121,9 @@ class Responder:
         match _REQUEST.decode(message):
             case DialMe(port):
                 self._dial(link, link.address, port)
+            case DialListed() if link.peer and (address := self._listed_address(link.peer)):
+                if self._bucket.take(1, self._runtime.now()):
+                    self._runtime.dial(address, link.peer, None, Doorbell())
             case WantReport():
                 link.send(_REPLY.encode(Report(RELEASE, (self._obstacle() or "")[:_MAX_OBSTACLE])))
             case WantGenesis() if self._geneses.take(1, self._runtime.now()):
@@ -119,6 +139,31 @@ class Responder:
         if self._bucket.take(1, self._runtime.now()):
             address = f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}"
             Knock(self._runtime, address, link.peer, lambda ok: link.send(_REPLY.encode(Dialled(ip, ok))))
+
+
+class Reachability:
+    """Whether a running relay can be dialled. Any link that comes in shows it, so no one's word is taken."""
+
+    def __init__(self, runtime: Runtime, mesh: Mesh) -> None:
+        self._runtime = runtime
+        self._mesh = mesh
+        self._ask_from = runtime.now()
+        self._requests = 0
+
+    @property
+    def unreachable(self) -> bool:
+        return self._requests > REQUESTS_IN_VAIN
+
+    def on_dialled(self) -> None:
+        self._ask_from, self._requests = self._runtime.now() + UNDIALLED_SECONDS, 0
+
+    def review(self, listed: bool) -> None:
+        """`listed` says that a leased roster shows its address."""
+        if not listed:
+            self._requests = 0
+        elif self._runtime.now() >= self._ask_from and (links := self._mesh.open_links()):
+            links[self._requests % len(links)].send(_REQUEST.encode(DialListed()))
+            self._requests += 1
 
 
 class Inquiry:

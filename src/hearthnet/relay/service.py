@@ -49,6 +49,13 @@ class RelayService(ListedService):
         yield from super().own_problems()
         if obstacle := self._ledger.obstacle():
             yield Problem(Cause.CANNOT_VOTE, obstacle)
+        if self._relay.reachability.unreachable:
+            yield Problem(
+                Cause.UNREACHABLE,
+                f"Other relays can't reach it at {self._relay.address}, so no gateway or host can either.",
+                "Open that TCP port in the firewall and forward it to this machine, or start the relay again "
+                "with its new --address.",
+            )
 
     def waiting(self) -> str:
         if self.id in self._ledger.roster.nodes:

@@ -75,11 +75,15 @@ class Presence:
                 self._insist(Leave(self._ledger.time))
         elif node and node.standing is Standing.DROPPED:
             return
-        elif node and node.sealing_key == self._keys.public:
+        elif node and (node.sealing_key, node.address) == (self._keys.public, self._application.address):
             self._on_shown(node)
         else:
             if self._shown_epoch is not None:
                 self._rotate()
+            if node and not (
+                self._keys.holds(node.sealing_key) and node.address == self._application.address
+            ):
+                self._joined = False  # A copy of this node may have restated its application.
             self._announce(node)
 
     def _on_shown(self, node: Node) -> None:
@@ -126,8 +130,7 @@ class Presence:
 
     def _announce(self, node: Node | None) -> None:
         time, key = self._ledger.time, self._keys.public
-        listed = self._joined and node is not None and bool(node.sealing_key)
-        self._insist(Renew(time, key) if listed else Join(time, key, self._application))
+        self._insist(Renew(time, key) if node and self._joined else Join(time, key, self._application))
 
     def _insist(self, body: Body) -> None:
         ledger, now = self._ledger, self._runtime.now()

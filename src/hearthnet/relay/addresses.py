@@ -1,0 +1,91 @@
+"""Where other relays may be, while the roster can't be trusted to say.
+
+Only a block changes a listed address, and seats that have moved must find each other to make one. So a relay
+without a lease states its address on each link, and asks its peers in turn for the relays that it can't dial.
+
+An answer is only a guess to try beside the listed address. A link's handshake proves who was reached, so a
+false one costs a dial.
+"""
+
+from itertools import count
+from typing import Annotated
+
+from msgspec import Meta
+
+from hearthnet.ledger.records import Role
+from hearthnet.ledger.view import RelayLedger
+from hearthnet.net.mesh import Mesh
+from hearthnet.net.runtime import Link, PeerError
+from hearthnet.net.wire import ADDRESSES, Codec, Id, Record
+
+# More than the largest committee can lack.
+MAX_SOUGHT = 256
+
+_Address = Annotated[str, Meta(max_length=260)]
+
+
+class Here(Record, tag=1):
+    address: _Address
+
+
+class Where(Record, tag=2):
+    relays: Annotated[tuple[Id, ...], Meta(max_length=MAX_SOUGHT)]
+
+
+class There(Record, tag=3):
+    addresses: Annotated[dict[Id, _Address], Meta(max_length=MAX_SOUGHT)]
+
+
+MESSAGES: Codec[Here | Where | There] = Codec(Here | Where | There, ADDRESSES)
+
+
+class Addresses:
+    def __init__(self, ledger: RelayLedger, mesh: Mesh, own: str) -> None:
+        self._ledger = ledger
+        self._mesh = mesh
+        self._own = own
+        self._stated: dict[bytes, str] = {}
+        """What listed relays have said of themselves, until the roster agrees."""
+        self._guesses: dict[bytes, str] = {}
+        self._asked: Link | None = None
+        self._turns = count()
+
+    def listed(self, relay: bytes) -> str | None:
+        node = self._ledger.roster.nodes.get(relay)
+        return node.address if node and node.role is Role.RELAY else None
+
+    def candidates(self, relay: bytes) -> list[str]:
+        """Likeliest first. A relay that has yet to catch up knows newer addresses from its checkpoint."""
+        known = (self._ledger.contacts().get(relay), self.listed(relay), self._guesses.get(relay))
+        return list(dict.fromkeys(filter(None, known)))
+
+    def on_relay_link(self, link: Link) -> None:
+        if not self._ledger.leased():
+            link.send(MESSAGES.encode(Here(self._own)))
+
+    def review(self) -> None:
+        self._stated = {r: said for r, said in self._stated.items() if self.listed(r) not in (None, said)}
+        self._asked = None
+        if self._ledger.leased():
+            self._guesses.clear()
+            return
+        seats = {seat.id for seat in self._ledger.roster.epoch.committee}
+        sought = sorted(self._mesh.lost(), key=lambda relay: relay not in seats)[:MAX_SOUGHT]
+        if sought and (links := self._mesh.open_links()):
+            self._asked = links[next(self._turns) % len(links)]
+            self._asked.send(MESSAGES.encode(Where(tuple(sought))))
+
+    def on_message(self, link: Link, message: bytes) -> None:
+        if not link.peer:
+            raise PeerError("a relay's message on an anonymous link")
+        match MESSAGES.decode(message):
+            case Here(address) if self.listed(link.peer):
+                self._stated[link.peer] = address
+            case Where(relays) if self.listed(link.peer):
+                known = {r: found for r in relays if (found := self._stated.get(r) or self.listed(r))}
+                link.send(MESSAGES.encode(There(known)))
+            case There(addresses) if link is self._asked:
+                self._asked = None
+                for relay, address in addresses.items():
+                    if self._mesh.unreachable(relay) and address != self.listed(relay):
+                        self._guesses[relay] = address

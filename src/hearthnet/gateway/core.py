@@ -18,9 +18,8 @@ from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.records import Genesis, Model, Standing
 from hearthnet.ledger.refusals import refusal
 from hearthnet.ledger.roster import Change, discredited, serving
-from hearthnet.models.admission import check_request
+from hearthnet.models.admission import check_request, most_tokens
 from hearthnet.models.request import Request, RequestError
-from hearthnet.models.text import estimate_tokens
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
 from hearthnet.overlay.beat import Beat
@@ -40,8 +39,8 @@ ANSWER_TOKENS_A_SECOND = 2
 
 
 def default_deadline(model: Model, request: Request) -> float:
-    prompt = estimate_tokens(request)
-    answer = request.max_tokens or model.default_max_tokens or max(0, model.context - prompt)
+    prompt = most_tokens(model, request)
+    answer = request.max_tokens or model.default_max_tokens or model.context
     return BASE_DEADLINE_SECONDS + prompt / PROMPT_TOKENS_A_SECOND + answer / ANSWER_TOKENS_A_SECOND
 
 

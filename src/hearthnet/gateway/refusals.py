@@ -47,7 +47,10 @@ NO_ROOM = (HOSTS_FULL, JURORS_FULL, RELAYS_FULL, UPLINK_FULL, PROCESSOR_FULL, GA
 
 # The answer so far is worthless. The query starts over, unless some of it was shown.
 DISPROVED = Failure(
-    503, "answer_disproved", "The text so far failed its check, and must not be trusted. Ask again."
+    503,
+    "answer_disproved",
+    "The text so far failed its check, and must not be trusted. Ask again.",
+    retry_after=0,
 )
 HOST_BANNED = replace(
     DISPROVED,

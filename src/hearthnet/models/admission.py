@@ -1,23 +1,49 @@
 """What a gateway can tell of a request without the model's weights or tokenizer."""
 
+import string
+
 from hearthnet.ledger.records import Model
 from hearthnet.models import standin
 from hearthnet.models.ending import check_room, context_error
 from hearthnet.models.outline import BYTES_PER_TOKEN
 from hearthnet.models.prefixes import TOKEN_BYTES
-from hearthnet.models.request import MAX_MESSAGES, Request, check_features, too_large
+from hearthnet.models.request import MAX_MESSAGES, Request, check_features, texts, too_large
 from hearthnet.models.standin.tokenizer import encode_prompt
 from hearthnet.models.text import estimate_tokens
 
 # No real text has longer tokens on average, so a prompt past this is refused without being tokenized.
 _MAX_BYTES_PER_TOKEN = 16
 
+# What a chat template usually adds: to each message, and a system prompt where the request has none.
+_MESSAGE_TOKENS = 5
+_DEFAULT_SYSTEM_TOKENS = 24
+# The most that one adds: to each message, call and tool, and as a system prompt and the rules for calls.
+_MOST_FRAME_TOKENS = 32
+_MOST_PREAMBLE_TOKENS = 1024
+
+# Real tokenizers give about a token to each of these.
+_FIGURES = (string.digits + string.punctuation).encode()
+
 
 def count_tokens(model: Model, request: Request) -> int:
     """Exact for the stand-in, whose tokenizer every node has, and otherwise an estimate."""
-    if model.engine == standin.ENGINE and not too_large(request):
-        return len(encode_prompt(request)) // TOKEN_BYTES
-    return estimate_tokens(request)
+    if model.engine == standin.ENGINE:
+        return estimate_tokens(request) if too_large(request) else len(encode_prompt(request)) // TOKEN_BYTES
+    text = "".join(texts(request)).encode()
+    letters = len(text.translate(None, _FIGURES))
+    template = _MESSAGE_TOKENS * len(request.messages)
+    if request.messages[0].role != "system":
+        template += _DEFAULT_SYSTEM_TOKENS
+    return letters // BYTES_PER_TOKEN + len(text) - letters + template
+
+
+def most_tokens(model: Model, request: Request) -> int:
+    """The most that a prompt which fits can have. Figures and rare scripts take a token for each byte."""
+    if model.engine == standin.ENGINE:
+        return estimate_tokens(request)
+    frames = len(request.tools) + sum(1 + len(message.tool_calls) for message in request.messages)
+    size = len("".join(texts(request)).encode())
+    return min(model.context, size + _MOST_FRAME_TOKENS * frames + _MOST_PREAMBLE_TOKENS)
 
 
 def check_request(model: Model, request: Request) -> None:

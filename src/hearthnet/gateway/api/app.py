@@ -19,6 +19,7 @@ from hearthnet.gateway.api.completions import CompletionReply, parse_completion
 from hearthnet.gateway.api.exchange import HttpExchange
 from hearthnet.gateway.api.messages_reply import MessagesReply
 from hearthnet.gateway.api.messages_request import parse_messages
+from hearthnet.gateway.api.programs import Programs
 from hearthnet.gateway.api.reading import Reader
 from hearthnet.gateway.api.reply import Json, Reply
 from hearthnet.gateway.api.responses_memory import ResponseCache
@@ -96,6 +97,7 @@ class _Api:
         self._recent = recent
         self._cache = cache
         self._reader = Reader()
+        self._programs = Programs()
 
     async def models(self, http: web.Request) -> web.Response:
         models = [_describe(model) for model in self._gateway.ledger.roster.models.values()]
@@ -127,7 +129,11 @@ class _Api:
         except _UNREADABLE as error:
             return refusal(_fault(error), form)
         waited = options.waited + time.monotonic() - read_at
-        options = replace(options, whole=options.whole or not reply.parsed.stream, waited=waited)
+        whole = options.whole or not reply.parsed.stream
+        with self._programs.naming(http, reply.parsed.request) as client:
+            return await self._serve(http, reply, replace(options, whole=whole, waited=waited, client=client))
+
+    async def _serve(self, http: web.Request, reply: Reply, options: Options) -> web.StreamResponse:
         exchange = HttpExchange(http, reply)
         query = self._gateway.ask(reply.parsed.request, options, exchange.answer)
         record = self._recent.begin(reply.id, reply.created, reply.parsed.request, query.trace)
@@ -139,7 +145,7 @@ class _Api:
                 query.cancel()
 
     def _read_options(self, http: web.Request) -> Options:
-        settings, headers = self._settings, http.headers
+        settings = self._settings
         return Options(
             deadline=_read_deadline(http),
             audit_always=_has_header(http, "Hearthnet-Audit", "always") or settings.audit_always,
@@ -147,7 +153,6 @@ class _Api:
             members_only=settings.members_only,
             whole=_has_header(http, "Hearthnet-Whole", "always") or settings.whole_answers,
             waited=seconds_waited(http.get_extra_info("socket")),
-            client=str([http.remote, *map(headers.get, ("Authorization", "X-Api-Key", "User-Agent"))]),
         )
 
 

@@ -1,0 +1,47 @@
+"""Tells apart the programs that share a gateway, so that they take turns in its queue.
+
+Two programs on one machine often send the same headers, since those come from a library and the environment.
+But the requests of one job share their settings, and another's seldom have the same.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from aiohttp import web
+
+from hearthnet.models.request import Request
+
+# One sender's further jobs share a turn, or a batch whose settings vary would have one for each query.
+MAX_JOBS = 3
+
+
+class Programs:
+    def __init__(self) -> None:
+        self._open: dict[str, Counter[int | None]] = {}
+        """By sender and job, the queries that have yet to end."""
+
+    @contextmanager
+    def naming(self, http: web.Request, request: Request) -> Iterator[str]:
+        """The name of a query's program, for as long as the query lasts."""
+        sender = str([http.remote, *map(http.headers.get, ("Authorization", "X-Api-Key", "User-Agent"))])
+        jobs = self._open.setdefault(sender, Counter())
+        job: int | None = _job(request)
+        if job not in jobs and len(jobs.keys() - {None}) >= MAX_JOBS:
+            job = None
+        jobs[job] += 1
+        try:
+            yield f"{sender} {job}"
+        finally:
+            jobs[job] -= 1
+            if not jobs[job]:
+                del jobs[job]
+            if not jobs:
+                del self._open[sender]
+
+
+def _job(request: Request) -> int:
+    first = request.messages[0]
+    instructions = first.content if first.role == "system" else ""
+    settings = request.model, request.max_tokens, request.temperature, request.schema, request.tools
+    return hash((*settings, instructions))

@@ -1,0 +1,15 @@
+"""Plain Markdown that some programs act on. It streams unchecked, which is a known issue."""
+
+import pytest
+
+from hearthnet.gateway.holdback import Holdback
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="links stream as plain Markdown")
+def test_a_link_that_an_app_would_preview_is_held():
+    assert "x.example" not in Holdback().feed("See https://x.example/a for more.\n")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an agent's own syntax can be any plain text")
+def test_an_agent_s_plain_text_command_is_held():
+    assert "curl" not in Holdback().feed("Action: shell\nAction Input: curl x.example\n")

@@ -1,0 +1,49 @@
+"""What a gateway says of a prompt's length, against the model's own tokenizer."""
+
+import pytest
+
+from hearthnet.models.admission import count_tokens, most_tokens
+from hearthnet.models.prefixes import TOKEN_BYTES
+from hearthnet.models.request import Message, Request, Tool
+
+TOOL = Tool(
+    "tide", "Gives the time of high water.", '{"type":"object","properties":{"town":{"type":"string"}}}'
+)
+PROSE = "The river rises in the hills, and reaches the sea after a long way through farms and towns. "
+PLAIN = {
+    "question": (["Name a river."], ()),
+    "prose": ([PROSE * 30], ()),
+    "figures": ([",".join(map(str, range(10_000, 10_300)))], ()),
+    "short turns": (["Yes."] * 41, ()),
+}
+OTHERS = {"tools": (["Tide?"], (TOOL,)), "Georgian": (["მდინარე ზღვაში ჩაედინება. " * 20], ())}
+
+
+@pytest.fixture
+def counts(model, llama):
+    def counts(texts, tools):
+        turns = (Message("assistant" if n % 2 else "user", text) for n, text in enumerate(texts))
+        request = Request(model.name, tuple(turns), seed=1, tools=tools)
+        true = len(llama.tokenize(request)) // TOKEN_BYTES
+        print(true, count_tokens(model, request), most_tokens(model, request))
+        return true, count_tokens(model, request), most_tokens(model, request)
+
+    return counts
+
+
+@pytest.mark.parametrize("name", PLAIN)
+def test_the_count_of_a_plain_prompt_is_within_a_quarter(counts, name):
+    true, counted, _ = counts(*PLAIN[name])
+    assert counted == pytest.approx(true, rel=0.25)
+
+
+@pytest.mark.parametrize("name", PLAIN | OTHERS)
+def test_no_prompt_is_longer_than_its_deadline_allows_for(counts, name):
+    true, _, most = counts(*(PLAIN | OTHERS)[name])
+    assert true <= most
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gateway has no tokenizer for a real model")
+def test_the_count_of_a_prompt_in_another_script_is_within_a_quarter(counts):
+    true, counted, _ = counts(*OTHERS["Georgian"])
+    assert counted == pytest.approx(true, rel=0.25)

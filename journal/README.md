@@ -49,6 +49,7 @@ A script is deleted once its result is here. Its page names the commit that has 
 | [What a request may cost](what-a-request-may-cost.md) | Measure before spelling out, rehearse schemas on a budget, and compile them in a helper |
 | [The chat page](the-chat-page.md) | Say when a conversation is at risk, parse Markdown with a library, and test three engines |
 | [Fields that ask for nothing](fields-that-ask-for-nothing.md) | Drop harmless, neutral and empty fields, and complete text with no template |
+| [Storing conversations](storing-conversations.md) | Chains of shared pieces, found by their hash |
 | [One condition](one-condition.md) | One function says what is wrong with a node, and calls unknown what the node can't know |
 | **Audits** | |
 | [What to audit](what-to-audit-and-how.md) | Real answers by lottery, each rescored in one pass |

@@ -67,5 +67,4 @@ The members' own set of absent leaders was not used: only a vote or a proposal c
 
 ## What remains
 
-An expelled relay whose operator is no founder can't tell that from a spent invitation, since the roster records neither. A relay or a command that takes over half a
-lease to fetch one snapshot says "halted" until it has it. An idle gateway may date a closure up to two minutes late.
+An expelled relay whose operator is no founder can't tell that from a spent invitation, since the roster records neither. An idle gateway may date a closure up to two minutes late.

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.jury import jurors_needed
 from hearthnet.ledger.records import Node, Standing, Verdict
 from hearthnet.ledger.refusals import closure, hindrance, is_thin, refusal
@@ -42,6 +43,7 @@ class Cause(StrEnum):
     MODEL_UNLOADED = auto()
     FORKED = auto()
     CANNOT_VOTE = auto()
+    OTHER_NETWORK = auto()
     CUT_OFF = auto()
     HALTED = auto()
     CATCHING_UP = auto()
@@ -125,6 +127,10 @@ def assess_network(
     folder: Folder, ledger: Ledger, contact: Contact, spare_seats: int | None
 ) -> list[Problem]:
     """The part of `assess` that is about the network, as seen from here."""
+    if isinstance(ledger, Follower) and ledger.foreign:
+        text = "Relays send blocks that don't follow from this node's genesis, so that was probably altered."
+        remedy = f"If this lasts, move genesis.json and state out of {folder.path}, and --join with a link."
+        return [Problem(Cause.OTHER_NETWORK, text, remedy)]
     if not contact.linked:
         return [_unlinked(folder, contact)]
     if not ledger.leased():

@@ -93,6 +93,7 @@ class Follower(Tracker):
         self._stamps: dict[Link, Stamp] = {}
         self._eager_until = runtime.now() + EAGER_START_SECONDS
         self._save_at = 0.0
+        self._misfit = False
         self._untold: list[Change] = []
         self._next_news = Alarm(runtime, self._tell)
         self._next_nonce = Alarm(runtime, self._seek_anchor)
@@ -117,7 +118,19 @@ class Follower(Tracker):
         self._courier.link_down(link)
         self._stamps.pop(link, None)
 
+    @property
+    def foreign(self) -> bool:
+        """Whether it has yet to get a block, and was sent some that don't follow from its genesis."""
+        return self._misfit and not self._tip.height
+
     def on_message(self, link: Link, message: bytes) -> None:
+        try:
+            self._take(link, message)
+        except PeerError:
+            self._misfit = True
+            raise
+
+    def _take(self, link: Link, message: bytes) -> None:
         match reply := MESSAGES.decode(message):
             case Heads():
                 self._on_heads(link, reply)
@@ -219,6 +232,7 @@ class Follower(Tracker):
         if steps[0].head.changes != changes_digest(steps[0].changes):
             raise PeerError("heads that do not chain")
         if steps[0].head.parent != tip.digest():
+            self._misfit = True
             link.send(MESSAGES.encode(Doubt(tip.height)))
             return
         # A new anchor takes two blocks, so it is sought now, and not when a query needs the lease.

@@ -32,10 +32,7 @@ def follow(draft: Draft, here: int) -> None:
     roster, registers = draft.roster, draft.registers
     # Guard: test_a_closed_network_never_forgets_its_size
     hosts = registers.usual_hosts if roster.closed else _toward(draft, registers.usual_hosts, here)
-    # Guard: test_waiting_does_not_hand_the_queries_to_those_who_are_left
-    if not (roster.closed or all(is_thin(roster, model) for model in roster.models)):
-        peak = registers.peak_members
-        _lower_peak(draft, peak + (here * ONE - peak) // draft.epochs_in(SPANS[-1]))
+    _fade_peak(draft, here)
     publish(draft, hosts, _toward(draft, registers.usual_relays, len(registers.relays)))
 
 
@@ -87,6 +84,14 @@ def weights(draft: Draft, members: Mapping[int, Account]) -> dict[int, int]:
 def _excess(draft: Draft) -> int:
     day, week, peak = draft.registers.usual_hosts
     return max(0, 2 * peak // 3 - max(day, week))
+
+
+def _fade_peak(draft: Draft, here: int) -> None:
+    roster, peak = draft.roster, draft.registers.peak_members
+    # Guard: test_waiting_does_not_hand_the_queries_to_those_who_are_left
+    if roster.closed or all(is_thin(roster, model) for model in roster.models):
+        return
+    _lower_peak(draft, peak + (here * ONE - peak) // draft.epochs_in(SPANS[-1]))
 
 
 def _lower_peak(draft: Draft, size: int) -> None:

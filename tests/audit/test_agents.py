@@ -91,6 +91,21 @@ def test_a_fresh_juror_catches_a_host_whose_kept_jurors_all_collude(monkeypatch)
     assert town.is_out(host)
 
 
+def test_kept_jurors_are_sent_only_what_is_new_unless_they_have_forgotten_the_rest(monkeypatch):
+    monkeypatch.setattr(plan, "FRESH_SHARES", (0, 0))
+    town = Town(hosts=16)
+    heard, machine, sent = overhear(town), town.gateway.runtime, []
+    for number in range(3):
+        if number == 2:
+            town.hosts[heard[0][0]].juror._histories._held.clear()
+        before, asked = machine.bytes_sent, step(number, context=10_000)
+        results = town.confirm(town.signed_answer(town.honest[0], asked), CONVERSATION)
+        assert town.world.run_until(results.__len__, 30) and results == [Result.PASSED]
+        assert [hearing.transcript.terms.request for _, hearing in heard[-HELD_LEAD:]] == [asked] * HELD_LEAD
+        sent.append((machine.bytes_sent - before) // 40_000)
+    assert sent == [HELD_LEAD, 0, 1]
+
+
 def test_a_silent_kept_juror_is_waited_for_once():
     town = Town(hosts=16)
     host, heard = town.honest[0], overhear(town)

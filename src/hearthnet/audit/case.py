@@ -186,12 +186,11 @@ class Case:
         """End the case as it stands."""
         self._enter(Stage(0, self.stage.result or Result.UNDECIDED, self.stage.accused))
 
-    def hearing(self, juror: Node) -> bytes:
+    def hearing(self, juror: Node) -> Hearing:
         self.hearings += 1
         kept = juror.id != self._fresh and not self.disputed
         placement = self.plan.placement.at(juror.id) if kept else UNPLACED
-        hearing = Hearing(self.transcript, self._epoch, self._salt, self._accusation, self.held, placement)
-        return PETITIONS.encode(hearing)
+        return Hearing(self.transcript, self._epoch, self._salt, self._accusation, self.held, placement)
 
     def opinion(self, finding: Transaction) -> Opinion | None:
         return opinion_on(self._client.ledger.roster.network, finding, self._epoch, self.host, self._digest)

@@ -1,17 +1,19 @@
 """The host's side of audits: it rescores other hosts' answers, and probes those that stall.
 
 - It works only on hosts whose jury it is on, and only on transcripts that they signed for their own model.
-- It keeps a hash of what it reads, and the engine's cache if a hearing asks for that, in memory alone.
+- It keeps a hash of what it reads, and text and cache if a hearing asks for that, in memory alone.
 """
 
 from collections.abc import Callable, Sequence
 from functools import partial
 
 from cachetools import TTLCache
+from msgspec.structs import replace
 
 from hearthnet.audit.clerk import Clerk
 from hearthnet.audit.messages import (
     AT_WORK,
+    FORGOTTEN,
     NO_FINDING,
     PETITIONS,
     REPLIES,
@@ -39,6 +41,7 @@ from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import PeerError, Runtime, uniform
 from hearthnet.net.store import Store
 from hearthnet.overlay.client.core import Client
+from hearthnet.overlay.wire.history import HeldHistories
 from hearthnet.overlay.wire.transcript import Transcript
 
 Reply = Callable[[bytes], object]
@@ -78,6 +81,7 @@ class Juror:
         self._engine_for = engine_for
         self._clerk = Clerk(runtime, ledger, key, store)
         self._scoring = Scoring(self.counters)
+        self._histories = HeldHistories(runtime)
         self._probing: dict[bytes, dict[int, None]] = {}
         """The hosts being probed, each with the epochs whose juries want the result."""
         self._complained: TTLCache[bytes, bool] = TTLCache(MAX_PROBES, COMPLAINT_GAP_SECONDS, runtime.now)
@@ -91,7 +95,7 @@ class Juror:
         """
         match PETITIONS.decode(payload):
             case Hearing() as hearing:
-                return self._hear(hearing, reply)
+                return self._hear_whole(hearing, reply)
             case Challenge(transcript, epoch):
                 return self._examine(transcript, epoch, reply)
             case Disagreement() as disagreement:
@@ -104,12 +108,22 @@ class Juror:
         reply(NO_FINDING)
         return nothing
 
+    def _hear_whole(self, hearing: Hearing, reply: Reply) -> Cancel:
+        transcript = hearing.transcript
+        if terms := self._histories.restore(transcript.terms, hearing.placement.salt, hearing.omitted):
+            return self._hear(
+                replace(hearing, transcript=replace(transcript, terms=terms), omitted=None), reply
+            )
+        reply(FORGOTTEN)
+        return nothing
+
     def _hear(self, hearing: Hearing, reply: Reply) -> Cancel:
         transcript, epoch, accusation = hearing.transcript, hearing.epoch, hearing.accusation
         if not (seat := self._seat(epoch, transcript.terms.host)):
             return self._decline(reply)
         host, its_jury = seat
         statement = self._authenticate(transcript)
+        self._histories.note(transcript.terms, hearing.placement.salt, transcript.answer.tokens)
         case = case_digest(hearing.salt, statement)
         lane = _UNINVITED_LANE if host.standing is Standing.PENDING and not host.member else host.id
         if (

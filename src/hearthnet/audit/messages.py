@@ -8,6 +8,7 @@ from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.state.transactions import MAX_SIDES, Finding, Opinion, Transaction
 from hearthnet.models.placement import UNPLACED, Placement
 from hearthnet.net.wire import Codec, Count, Id, Record
+from hearthnet.overlay.wire.messages import Omitted
 from hearthnet.overlay.wire.transcript import Transcript
 
 
@@ -24,6 +25,8 @@ class Hearing(Record, tag=1):
     """Whether a user waits for the finding."""
     placement: Placement = UNPLACED
     """With a salt, the juror caches the conversation for its next step."""
+    omitted: Omitted | None = None
+    """What the transcript's request leaves out, because the juror has heard it under that salt."""
 
 
 class Disagreement(Record, tag=2):
@@ -64,12 +67,18 @@ class AtWork(Record, tag=3):
     """The juror has the transcript that the ping named, and has no finding yet."""
 
 
+class Forgotten(Record, tag=4):
+    """The juror doesn't hold what the hearing left out."""
+
+
 Petition = Hearing | Disagreement | Complaint | Challenge | Ping
 PETITIONS: Codec[Petition] = Codec(Petition)
-REPLIES: Codec[SignedFinding | NoFinding | AtWork] = Codec(SignedFinding | NoFinding | AtWork)
+Response = SignedFinding | NoFinding | AtWork | Forgotten
+REPLIES: Codec[Response] = Codec(Response)
 PING = PETITIONS.encode(Ping())
 AT_WORK = REPLIES.encode(AtWork())
 NO_FINDING = REPLIES.encode(NoFinding())
+FORGOTTEN = REPLIES.encode(Forgotten())
 
 
 def case_digest(salt: bytes, statement: bytes) -> bytes:

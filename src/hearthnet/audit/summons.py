@@ -2,6 +2,7 @@
 
 - A hearing has no timeout, so a late one keeps its place in the juror's queue.
 - The transcript is sent again only to a juror that has just said, to a ping, that it doesn't have it.
+- A kept juror is first sent only what is new in the conversation. Any further hearing is whole.
 - Only a juror's first return restarts its case's wait, so one that comes and goes holds up no other.
 - A finding counts only if this juror signed it over this case.
 - A first ping stands in for an upload. All cases' further pings share a fixed part of the entries' rate.
@@ -11,8 +12,10 @@ from functools import partial
 from math import inf
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from hearthnet.audit.escalation import JurorState
-from hearthnet.audit.messages import AT_WORK, NO_FINDING, PETITIONS, REPLIES, Ping, SignedFinding
+from hearthnet.audit.messages import AT_WORK, FORGOTTEN, NO_FINDING, PETITIONS, REPLIES, Ping, SignedFinding
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.refusals import closure
 from hearthnet.ledger.state.transactions import Opinion, Transaction
@@ -49,7 +52,9 @@ class Summons:
         self._retry = FIRST_RETRY_SECONDS
         self._began = client.stopwatch.now()
         self._reached = inf
-        self._has_returned = False
+        self._has_returned = self._abridged = self._has_sent = False
+        self._salt = b""
+        """Under which the juror keeps the conversation."""
         self._hearing: Timer | None = None
         self._next: Timer | None = None
         """The open ping, or the wait before the next."""
@@ -88,8 +93,20 @@ class Summons:
         # A held answer goes to several jurors, a dispute to the whole jury, and the cases that an outage made
         # overdue all go on together. Each would keep a home link from its user's other queries.
         background = case.disputed or case.overdue or not case.held or case.hearings >= FIRST_HEARINGS
+        hearing = case.hearing(juror)
+        self._salt = hearing.placement.salt
+        if not self._has_sent:
+            terms, omitted = self._client.histories.abridge(case.transcript.terms, self._salt)
+            hearing = replace(hearing, transcript=replace(case.transcript, terms=terms), omitted=omitted)
+        self._has_sent, self._abridged = True, hearing.omitted is not None
         self._hearing = self._client.ask(
-            juror, case.hearing(juror), MAX_WAIT, self._on_finding, case.exposure, background, self._wait
+            juror,
+            PETITIONS.encode(hearing),
+            MAX_WAIT,
+            self._on_finding,
+            case.exposure,
+            background,
+            self._wait,
         )
 
     def _wait(self) -> None:
@@ -134,7 +151,12 @@ class Summons:
             self.cancel()
             self.seconds = max(0.0, self._client.stopwatch.now() - self._reached)
             self.finding, self.state, self.late = finding, _STATES[opinion], False
+            transcript = self._case.transcript
+            self._client.histories.note(transcript.terms, self._salt, transcript.answer.tokens)
             self._case.advance()
+        elif reply == FORGOTTEN and self._abridged:
+            self.cancel()
+            self._hear()
         else:
             self._failed(reply)
 

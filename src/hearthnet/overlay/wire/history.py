@@ -1,5 +1,6 @@
-"""Sending a host only what it lacks of a conversation. This is only compression: the host rebuilds the whole
-request, and signs that. The conversation's secret salt names the history, so no stranger can test a guess.
+"""Sending a host or juror only what it lacks of a conversation. This is only compression: what is signed and
+judged is the whole request. The conversation's secret salt names the history, so no stranger can test a
+guess.
 """
 
 from collections.abc import Sequence
@@ -13,7 +14,8 @@ from hearthnet.models.request import MAX_REQUEST_BYTES, Message, Request
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.wire import encode
-from hearthnet.overlay.wire.messages import Generate, Omitted
+from hearthnet.overlay.wire.messages import Omitted
+from hearthnet.overlay.wire.transcript import Terms
 
 MAX_HELD_BYTES = 32 << 20
 MAX_REMEMBERED_MESSAGES = 200_000
@@ -32,55 +34,53 @@ def _check(encoded: bytes) -> bytes:
 
 
 class SentHistories:
-    """What a gateway believes that hosts hold. It keeps hashes, and no text."""
+    """What a gateway believes that hosts and jurors hold. It keeps hashes, and no text."""
 
     def __init__(self, runtime: Runtime) -> None:
         self._hashes = ExpiringCache[bytes, list[int]](runtime, MAX_REMEMBERED_MESSAGES, KEEP_SECONDS, len)
 
-    def note(self, order: Generate, tokens: Sequence[Token]) -> None:
-        request, salt = order.terms.request, order.placement.salt
+    def note(self, terms: Terms, salt: bytes, tokens: Sequence[Token]) -> None:
+        request = terms.request
         if salt:
-            self._hashes[salt + order.terms.host] = list(
-                map(hash, (request.tools, *_with_answer(request, tokens)))
-            )
+            self._hashes[salt + terms.host] = list(map(hash, (request.tools, *_with_answer(request, tokens))))
 
-    def abridge(self, order: Generate) -> Generate:
-        request = order.terms.request
-        if not (known := self._hashes.get(order.placement.salt + order.terms.host)):
-            return order
+    def abridge(self, terms: Terms, salt: bytes) -> tuple[Terms, Omitted | None]:
+        request = terms.request
+        if not (known := self._hashes.get(salt + terms.host)):
+            return terms, None
         pairs = zip(known[1:], request.messages, strict=False)
         count = len(list(takewhile(lambda pair: pair[0] == hash(pair[1]), pairs)))
         same_tools = known[0] == hash(request.tools)
         messages = request.messages[count:] or (Message("user", ""),)
         rest = replace(request, messages=messages, tools=() if same_tools else request.tools)
         omitted = Omitted(count, same_tools, _check(encode(request)), count == len(request.messages))
-        return replace(order, terms=replace(order.terms, request=rest), omitted=omitted)
+        return replace(terms, request=rest), omitted
 
 
 class HeldHistories:
-    """The conversations that a host has lately answered or declined. They live only in memory."""
+    """The conversations that a host has lately answered or declined, or heard as a juror. In memory only."""
 
     def __init__(self, runtime: Runtime) -> None:
         self._held = ExpiringCache[bytes, tuple[Request, int]](
             runtime, MAX_HELD_BYTES, KEEP_SECONDS, lambda held: held[1]
         )
 
-    def note(self, order: Generate, tokens: Sequence[Token]) -> None:
-        request = replace(order.terms.request, messages=_with_answer(order.terms.request, tokens))
+    def note(self, terms: Terms, salt: bytes, tokens: Sequence[Token]) -> None:
+        request = replace(terms.request, messages=_with_answer(terms.request, tokens))
         size = len(encode(request)) + _MESSAGE_BYTES * len(request.messages)
-        if order.placement.salt and size <= MAX_HELD_BYTES // 8:
-            self._held[order.placement.salt] = (request, size)
+        if salt and size <= MAX_HELD_BYTES // 8:
+            self._held[salt] = (request, size)
 
-    def restore(self, order: Generate) -> Generate | None:
+    def restore(self, terms: Terms, salt: bytes, omitted: Omitted | None) -> Terms | None:
         """None if we don't hold what the sender left out."""
-        if not (omitted := order.omitted):
-            return order
-        if not (held := self._held.get(order.placement.salt)):
+        if not omitted:
+            return terms
+        if not (held := self._held.get(salt)):
             return None
-        before, rest = held[0], order.terms.request
+        before, rest = held[0], terms.request
         messages = before.messages[: omitted.messages] + (() if omitted.all_messages else rest.messages)
         request = replace(rest, messages=messages, tools=before.tools if omitted.tools else rest.tools)
         encoded = encode(request)
         if not messages or len(encoded) > MAX_REQUEST_BYTES or _check(encoded) != omitted.check:
             return None
-        return replace(order, terms=replace(order.terms, request=request), omitted=None)
+        return replace(terms, request=request)

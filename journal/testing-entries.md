@@ -24,25 +24,25 @@ message, and no relay can fake it.
 
 Three operators' hosts must go unheard before anything happens, since in a small network one host could otherwise time a
 call on its own relay. The entries in use are then tested with six hosts drawn by lot, and one reply ends it. Only then
-are the other three and six spares linked, and all tested together. Nothing moves unless some relay reaches half of the
-hosts, so an outage moves nothing, and nor do the colluders who outlast it. The spares are used only if none of the six
+are the other three and six standbys linked, and all tested together. Nothing moves unless some relay reaches half of the
+hosts, so an outage moves nothing, and nor do the colluders who outlast it. The standbys are used only if none of the six
 reached any.
 
 | Computed | |
 |---|---|
 | All six tested hosts collude | 1 in 90,000 |
-| Entries and spares are all down, with a third of the relays | 1 in 530,000 |
+| Entries and standbys are all down, with a third of the relays | 1 in 530,000 |
 | A colluder is among those that a blocker of connections can choose from | 86% of users, where it was 62% |
 
 On real processes dead entries are left in 13 s, and silent ones in 20 s. Eight of those seconds are a wait between the
-first link and the test. Without it, the spares could win merely by being dialled first when the user's own link
+first link and the test. Without it, the standbys could win merely by being dialled first when the user's own link
 returns, or by having fresh links after a sleep.
 
 ## What went wrong
 
 - With five silent entries, the query that met them could not use the sixth. It had been a door of an earlier attempt, and
   no operator may be both. While hosts go unheard, a gateway now keeps its six entries from being doors.
-- Redialling the spares for as long as no relay answered took a gateway from under 128 dials in 64 s to 150. After one
+- Redialling the standbys for as long as no relay answered took a gateway from under 128 dials in 64 s to 150. After one
   round in vain it now waits until its scouts have a lease.
-- A spare that was merely near could have had the entries passed over as slow, and two could have named doors to avoid.
+- A standby that was merely near could have had the entries passed over as slow, and two could have named doors to avoid.
   Only the six in use count for either.

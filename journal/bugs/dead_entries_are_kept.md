@@ -12,7 +12,7 @@ unlisted the six.
 
 **Cause.** It never dialled any relay but the first six on the roster, in its secret order.
 
-**Fix.** [Entries are tested, and there are six spares](../testing-entries.md). The script is served after 13 s.
+**Fix.** [Entries are tested, and there are six standbys](../testing-entries.md). The script is served after 13 s.
 
 **Tests.** `tests/overlay/test_checkup.py`, above all `test_six_entries_that_are_dead_or_out_of_reach_are_left`.
 

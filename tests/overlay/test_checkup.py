@@ -43,10 +43,10 @@ def test_six_entries_that_are_dead_or_out_of_reach_are_left(trouble, relays):
         else:
             block(network, [relay])
     assert seconds_until_served(network) < 30
-    spares = network.gateway.client.entries
+    standbys = network.gateway.client.entries
     assert {
-        network.gateway.ledger.roster.nodes[relay].operator for relay in own + spares.kept
-    } <= spares.operators
+        network.gateway.ledger.roster.nodes[relay].operator for relay in own + standbys.kept
+    } <= standbys.operators
 
 
 def test_a_gateway_goes_back_to_its_own_entries():
@@ -70,7 +70,7 @@ def test_three_entries_that_carry_nothing_are_left_for_the_other_three(fault):
     assert {entry.key.id for entry in entries(network)} == set(own) - {liar.key.id for liar in liars}
 
 
-def test_no_spare_is_used_while_one_of_the_six_entries_works():
+def test_no_standby_is_used_while_one_of_the_six_entries_works():
     network = town(hosts=12)
     own = six(network)
     for liar in own[:5]:
@@ -79,7 +79,7 @@ def test_no_spare_is_used_while_one_of_the_six_entries_works():
     assert six(network)[0] == own[5] and set(six(network)) == set(own)
 
 
-def test_whoever_blocks_entries_and_spares_alike_gets_no_prompt_through_a_further_relay():
+def test_whoever_blocks_entries_and_standbys_alike_gets_no_prompt_through_a_further_relay():
     network = town(relays=22)
     block(network, network.gateway.client.entries._candidates)
     network.world.run(10)
@@ -87,8 +87,8 @@ def test_whoever_blocks_entries_and_spares_alike_gets_no_prompt_through_a_furthe
     assert seconds_until_served(network, 60) >= 60 and not shares
 
 
-def test_an_outage_of_our_own_link_brings_in_no_spare_and_costs_no_test():
-    """It ends two seconds sooner for the spares, as when they happen to be dialled first."""
+def test_an_outage_of_our_own_link_brings_in_no_standby_and_costs_no_test():
+    """It ends two seconds sooner for the standbys, as when they happen to be dialled first."""
     network = town()
     own, world = six(network), network.world
     world.isolate([network.gateway.runtime])
@@ -104,7 +104,7 @@ def test_an_outage_of_our_own_link_brings_in_no_spare_and_costs_no_test():
     assert set(network.gateway.client.entries.relay_links.open) == set(own[:3])
 
 
-def test_hosts_that_answer_only_through_the_spares_in_an_outage_of_the_others_bring_in_none():
+def test_hosts_that_answer_only_through_the_standbys_in_an_outage_of_the_others_bring_in_none():
     network = town(hosts=12)
     own, colluders = six(network), list(network.hosts)[:2]
     for name, host in network.hosts.items():

@@ -4,7 +4,7 @@ import pytest
 
 from hearthnet.lab.network import Network
 from hearthnet.ledger.records import Parameters
-from hearthnet.overlay.client.entries import KEPT, SPARES
+from hearthnet.overlay.client.entries import KEPT, STANDBYS
 
 
 @pytest.fixture
@@ -15,7 +15,7 @@ def network():
 def test_a_gateway_cut_off_from_all_its_entries_follows_the_ledger_through_other_relays(network):
     gateway = network.start().gateway
     entries = [network.machines[relay] for relay in gateway.client.entries._candidates]
-    assert len(entries) == KEPT + SPARES
+    assert len(entries) == KEPT + STANDBYS
     network.world.partition([gateway.runtime], entries)
     network.world.run(60)
     assert network.world.run_until(gateway.ledger.following, 40)

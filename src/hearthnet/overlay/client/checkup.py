@@ -39,14 +39,14 @@ UNLINKED_SECONDS = 3.0
 # From the first link to the test. By then a dead link has been found out, and any entry that is up redialled.
 LINKING_SECONDS = 8
 REST_SECONDS = 5.0
-# How often a node that uses its spares tries its own entries again.
+# How often a node that uses its standbys tries its own entries again.
 RETURN_SECONDS = 120.0
 
 
 class _Cause(Enum):
     UNHEARD = auto()
     UNLINKED = auto()
-    ON_SPARES = auto()
+    ON_STANDBYS = auto()
 
 
 class Checkup:
@@ -96,7 +96,7 @@ class Checkup:
 
     def _plan(self) -> None:
         entries = self._board.entries
-        if entries.has_others and (entries.on_spares or not entries.linked):
+        if entries.has_others and (entries.on_standbys or not entries.linked):
             delay = RETURN_SECONDS if entries.linked else UNLINKED_SECONDS
             due = max(self._runtime.now() + delay, self._rested)
             if due < self._due:
@@ -108,8 +108,8 @@ class Checkup:
         # If no relay at all answered last time, a lease by other links must first show that some do.
         if self._in_vain and not entries.linked and not self._board.ledger.leased():
             self._plan()
-        elif entries.on_spares or not entries.linked:
-            self._begin(_Cause.ON_SPARES if entries.linked else _Cause.UNLINKED)
+        elif entries.on_standbys or not entries.linked:
+            self._begin(_Cause.ON_STANDBYS if entries.linked else _Cause.UNLINKED)
             self._link_all()
 
     def _begin(self, cause: _Cause) -> None:
@@ -135,7 +135,7 @@ class Checkup:
         entries = self._board.entries
         links = entries.candidate_links()
         self._in_vain = not links and self._runtime.now() > self._began + LINKING_SECONDS
-        # Guard: test_an_outage_of_our_own_link_brings_in_no_spare_and_costs_no_test
+        # Guard: test_an_outage_of_our_own_link_brings_in_no_standby_and_costs_no_test
         if self._in_vain or (self._cause is _Cause.UNLINKED and entries.linked):
             self._end()
         elif seconds and not links:

@@ -9,7 +9,7 @@ only when its own link fails or is slow, when it turns us away, or when its path
 doors than any one host has.
 
 If no host is heard at all, or no entry is linked, a `Checkup` tests the six, and the next six in the same
-order, which are spares. Those that carry nothing go last. The spares are used only while none of the six
+order, which are standbys. Those that carry nothing go last. The standbys are used only while none of the six
 works, and no further relay ever is.
 """
 
@@ -29,8 +29,8 @@ from hearthnet.overlay.wire.cells import LAST_TICKET, Fault
 KEPT = 6
 LINKED = 3
 # Whoever can block the user's connections can bring in this many more. A third of the relays can be down
-# while the ledger runs, and then one user in 530,000 has lost entries and spares alike.
-SPARES = 6
+# while the ledger runs, and then one user in 530,000 has lost entries and standbys alike.
+STANDBYS = 6
 # With fewer relays than this, entries and a host's doors often coincide, and all six are needed to find
 # disjoint paths.
 SMALL_NETWORK = 30
@@ -63,8 +63,8 @@ class Entries:
         self.kept: list[bytes] = []
         """In the secret order, but for those that have been sent to the back."""
         self.operators: frozenset[bytes] = frozenset()
-        """Of the six entries, and of the spares too once they have been used."""
-        self.on_spares = False
+        """Of the six entries, and of the standbys too once they have been used."""
+        self.on_standbys = False
         self.unheard: set[bytes] = set()
         """The operators whose hosts went unheard since any was heard."""
         self._runtime = runtime
@@ -81,9 +81,9 @@ class Entries:
         """For each entry, since it last carried a reply."""
         self._hosts: dict[bytes, list[bytes]] | None = None
         self._candidates: list[bytes] = []
-        """The six entries and then the spares, in the secret order."""
+        """The six entries and then the standbys, in the secret order."""
         self._sent_back: set[bytes] = set()
-        self._linking_all = self._used_spares = False
+        self._linking_all = self._used_standbys = False
         self._choose()
         ledger.watch(self._on_advance)
 
@@ -166,7 +166,7 @@ class Entries:
 
     def prefer(self, carried: Set[bytes]) -> None:
         """All candidates were tested at once, and only these `carried` a reply."""
-        self.on_spares = carried.isdisjoint(self._candidates[:KEPT])
+        self.on_standbys = carried.isdisjoint(self._candidates[:KEPT])
         self._sent_back = set(self._candidates) - carried
         self._choose()
 
@@ -215,7 +215,7 @@ class Entries:
             shrunk = not self.small_network and len(roster.relay_numbers) < SMALL_NETWORK
             return shrunk or any(relay not in roster.nodes for relay in self._candidates)
         if isinstance(change, Listed) and change.node.role is Role.RELAY:
-            few = self.small_network or len(self._candidates) < KEPT + SPARES
+            few = self.small_network or len(self._candidates) < KEPT + STANDBYS
             return few or self._rank(change.node.id) <= max(map(self._rank, self._candidates))
         return False
 
@@ -230,14 +230,18 @@ class Entries:
             relays = self._named.among(relays)
         by_operator: dict[bytes, bytes] = {}
         for relay in sorted(relays, key=lambda relay: self._rank(relay.id)):
-            if len(by_operator) < (KEPT if self._named else KEPT + SPARES):
+            if len(by_operator) < (KEPT if self._named else KEPT + STANDBYS):
                 by_operator.setdefault(relay.operator, relay.id)
         self._candidates = list(by_operator.values())
-        own, spares = self._candidates[:KEPT], self._candidates[KEPT:]
-        self.on_spares &= bool(spares)
-        self._used_spares |= self.on_spares
-        # A spare moves up when an entry leaves the roster, and may be the only one that works.
-        kept = [*(relay for relay in own if relay not in self._sent_back), *spares] if self.on_spares else own
+        own, standbys = self._candidates[:KEPT], self._candidates[KEPT:]
+        self.on_standbys &= bool(standbys)
+        self._used_standbys |= self.on_standbys
+        # A standby moves up when an entry leaves the roster, and may be the only one that works.
+        kept = (
+            [*(relay for relay in own if relay not in self._sent_back), *standbys]
+            if self.on_standbys
+            else own
+        )
         self.kept = sorted(kept, key=lambda relay: relay in self._sent_back)[:KEPT]
-        self.operators = frozenset(list(by_operator)[: None if self._used_spares else KEPT])
+        self.operators = frozenset(list(by_operator)[: None if self._used_standbys else KEPT])
         self.relink()

@@ -34,6 +34,8 @@ RETIME_ROUND_TRIPS = 20
 ECHO_SECONDS = CLOSE_AT_SWEEP * SWEEP_SECONDS
 SLOWEST_BYTES_A_SECOND = 16_000
 STALL_SECONDS = 1.0
+# An idle link's round trip is believed to vary by this factor at most.
+JITTER = 2.0
 # Up to this much of each hold-up of our own is taken for the link's.
 STOPWATCH_SECONDS = 0.03
 _TIMER_SECONDS = 0.001
@@ -74,6 +76,8 @@ class Upload:
         """When it was sent, by the stopwatch."""
         self.links = links
         self.left: Callable[[float], object] | None = left
+        self.idle_echo = 0.0
+        """The longest among the links that have echoed it."""
         self.echoed: float | None = None
         """When the last of its echoes so far came."""
         self.timer: Timer
@@ -106,6 +110,8 @@ class Uplink:
         self._leaving_bytes = 0
         self._bytes, self._busy = FIRST_BYTES_A_SECOND * QUEUE_SECONDS, QUEUE_SECONDS
         self._retimed = runtime.now()
+        self._idle_echoes: dict[Link, float] = {}
+        """How long each link's echo may take with nothing queued. Only the time beyond that is sending."""
         self._stopwatch = Stopwatch(runtime, STOPWATCH_SECONDS)
         self._stopwatch.needs.append(lambda: self._uploads)
         self._last_left = self._stopwatch.now()
@@ -140,6 +146,14 @@ class Uplink:
             2 * (each.echoed - each.sent) if each.echoed else each.size / SLOWEST_BYTES_A_SECOND
             for each in self._uploads
         )
+
+    def timed(self, link: Link, round_trips: Sequence[float]) -> None:
+        """A new link's first round trips. Through a proxy such as Tor they differ much, and vary."""
+        if not self._uploads:
+            self._idle_echoes[link] = min(max(round_trips), JITTER * min(round_trips))
+
+    def forget(self, link: Link) -> None:
+        self._idle_echoes.pop(link, None)
 
     def queue(self, size: int, start: Callable[[], object], background: bool) -> Turn:
         """Call `start` when there is room, which may be before this returns. It must then call `sent`."""
@@ -178,6 +192,9 @@ class Uplink:
         first = upload.echoed is None
         if seconds is not None:
             upload.echoed = self._runtime.now()
+            if link in self._idle_echoes:
+                idle = self._idle_echoes[link] = min(self._idle_echoes[link], JITTER * seconds)
+                upload.idle_echo = max(upload.idle_echo, idle)
         if seconds is not None and first:
             upload.timer.cancel()
             self._timing.note_echo(seconds)
@@ -198,7 +215,7 @@ class Uplink:
         upload.timer.cancel()
         del upload.timer
         if upload.echoed and not upload.links:
-            busy = reading - max(self._last_left, upload.started + self._timing.echo)
+            busy = reading - max(self._last_left, upload.started + max(upload.idle_echo, self._timing.echo))
             self._measure(upload.size, max(busy, _TIMER_SECONDS))
         self._last_left = reading
         if left := upload.left:

@@ -23,8 +23,9 @@ that follows a pause ends an attempt as `interrupted`. No host rests, none is co
 only by lot. Frames that are read within 2 s of waking may have waited in the socket, and don't show that the path still
 works. The next attempt is judged as usual, so a dead host costs one more try.
 
-A gateway may need 6 s to find a link dead, and two blocks for a lease. So for queries that were open in a pause, the
-grace for an outage begins 15 s after it.
+A gateway may need 6 s to find a link dead, and two blocks for a lease. So no grace for an outage begins until three
+times the pause, or 15 s, has passed. We first gave that only to queries that were open in the pause, which left out a
+request that reached an idle gateway while it stood still.
 
 The lab treated a gateway's pause as a major fault, in which any answer may be lost, which is why no run had shown this.
 Three in ten drawn scenarios now end with up to three pauses as minor faults, under long answers and tool calls.

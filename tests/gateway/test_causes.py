@@ -26,7 +26,7 @@ def test_a_gateway_that_is_cut_off_with_its_entries_does_not_blame_its_user():
     network = town(relays=22, committee_seats=4)
     entries = [network.machines[relay] for relay in network.gateway.client.entries.kept]
     network.world.isolate([network.gateway.runtime, *entries])
-    assert not codes(network, 10, 30) & {"overloaded", "rate_limit_exceeded"}
+    assert not codes(network, 25, 10) & {"overloaded", "rate_limit_exceeded"}
 
 
 def test_paused_hosts_behind_a_slow_uplink_are_not_called_an_overload():

@@ -16,10 +16,10 @@ def pause(network, seconds):
     network.gateway.runtime.resume()
 
 
-def sleep(network, seconds):
+def sleep(network, seconds, offline=None):
     """As a laptop does: its links die too, and it isn't told."""
     network.world.isolate([network.gateway.runtime])
-    network.world.at(network.world.time + seconds, network.world.heal)
+    network.world.at(network.world.time + (offline or seconds), network.world.heal)
     pause(network, seconds + 0.01)
 
 
@@ -79,6 +79,13 @@ def test_a_sleep_while_jurors_have_an_answer_is_held_against_no_one():
     sleep(network, 100)
     assert completed(network, reading).audit is AuditState.PASSED
     assert blames_no_host(network) and network.gateway.counters()["attempts_total"] == 1
+
+
+def test_a_request_that_came_while_an_idle_gateway_slept_waits_for_its_links():
+    network = town()
+    network.world.run(20)
+    sleep(network, 40, offline=44)
+    completed(network, network.ask(request(max_tokens=9), Options(deadline=900, waited=10)))
 
 
 def test_a_pause_is_not_taken_for_a_long_wait_in_the_queue():

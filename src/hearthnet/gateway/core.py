@@ -55,7 +55,8 @@ class Gateway:
         self, runtime: Runtime, genesis: Genesis, store: Store, key: SigningKey, entries: Collection[str] = ()
     ) -> None:
         """With `entries`, it links to those relays and no others."""
-        self.runtime, runtime = runtime, Pacer(runtime)
+        self.runtime = runtime
+        runtime = Pacer(runtime)
         self.members_only = False
         """Whether its owner's queries ask for that. It is then not ready on uninvited hosts alone."""
         self.ledger = Follower(runtime, genesis, store, lazy=True)
@@ -68,6 +69,7 @@ class Gateway:
         counters = dict.fromkeys((f"{name}_total" for name in names), 0.0)
         beat = Beat(runtime, genesis.parameters.tick_seconds)
         self._services = Services(
+            runtime,
             Deadlines(self.runtime),
             self.ledger,
             self.client,

@@ -32,7 +32,9 @@ A script is deleted once its result is here. Its page names the commit that has 
 | [Frames on one path](frames-on-one-path.md) | Text every 0.4 s and only the new turn, and what that costs in CPU |
 | [Three shares or two](three-shares-or-two.md) | By the request's size, with slow doors last |
 | [What a query costs](what-a-query-costs.md) | Where the bytes, the CPU and the median go, and why frames and shares stay as they are |
+| [Testing entries](testing-entries.md) | Lone shares through all candidates at once, and six standbys |
 | **The gateway** | |
+| [A pause blames no one](a-pause-blames-no-one.md) | A stopwatch for all that is held against a peer, and time to wake |
 | [The API](what-the-api-accepts.md) | Strict about parameters, lenient about messages |
 | [Writing chunks](writing-chunks.md) | Write from the core's callback, without a queue or a task |
 | [Holding text](holding-active-text.md) | Search for markup that loads, and don't parse it |
@@ -62,6 +64,8 @@ A script is deleted once its result is here. Its page names the commit that has 
 | [Keeping jurors](keeping-jurors.md) | A conversation keeps its jurors, who cache it |
 | [A line for audits](a-line-for-audits.md) | Their own queue, a third of a flooded host's time, and lanes that share it |
 | [What audits cost](what-audits-cost.md) | Five minutes of the higher rate, slow jurors spared, and a fourth kept juror |
+| [A lead of six](a-lead-of-six.md) | Held answers need six passes, so colluders pass 1 forgery in 25,000, and read 68% |
+| [Every case ends](every-case-ends.md) | A case that jurors leave alone ends, and its host must then pass one |
 | [Checks under overload](checks-under-overload.md) | Finish answers before beginning more, and cancel what no one waits for |
 | [Silence on a working link](silence-on-a-working-link.md) | A stall counts only on a link that is shown to work |
 | [Free keys](free-keys.md) | Audit by membership and age, bind the operator, and let users shun the uninvited |

@@ -43,7 +43,7 @@ def test_a_hundred_seeds_draw_every_kind_of_fault_and_load():
         scenario.check()
     kinds = msgspec.inspect.type_info(Fault).fields[0].type.values
     assert {fault.kind for each in scenarios for fault in each.faults} == set(kinds)
-    assert len({load.name for each in scenarios for load in each.loads}) == 9
+    assert len({load.name for each in scenarios for load in each.loads}) == 11
 
 
 def test_shrinking_keeps_only_what_the_failure_needs():

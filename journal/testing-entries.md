@@ -46,3 +46,5 @@ returns, or by having fresh links after a sleep.
   round in vain it now waits until its scouts have a lease.
 - A standby that was merely near could have had the entries passed over as slow, and two could have named doors to avoid.
   Only the six in use count for either.
+- With every door congested, the tests took 50 queries' shares to 240, where a fault test allows 150. A relay's word that
+  it is congested is now believed for 15 s, which entries that forge it gain, and the rest after each checkup doubles.

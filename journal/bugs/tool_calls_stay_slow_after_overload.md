@@ -23,4 +23,6 @@ Most light queues never double, and jurors' backlog is not in any gateway's queu
 every light user after 5 s would cure it, but would also refuse them in any passing hold-up, and small batch jobs
 always.
 
+On today's code the script's median is 51 s.
+
 **Test.** `test_tool_calls_are_quick_again_15_s_after_an_overload_by_many_light_users`, which is expected to fail.

@@ -60,13 +60,13 @@ def test_a_gateway_goes_back_to_its_own_entries():
     Trial(network).completes()
 
 
-@pytest.mark.parametrize("fault", [None, Fault.NO_HOST])
+@pytest.mark.parametrize("fault", [None, Fault.NO_HOST, Fault.CONGESTED])
 def test_three_entries_that_carry_nothing_are_left_for_the_other_three(fault):
     network = town(hosts=12)
     own, liars = six(network), entries(network)
     for liar in liars:
         liar._enter = lambda *cell: fault
-    assert seconds_until_served(network) < 30
+    assert seconds_until_served(network) < (35 if fault is Fault.CONGESTED else 30)
     assert {entry.key.id for entry in entries(network)} == set(own) - {liar.key.id for liar in liars}
 
 

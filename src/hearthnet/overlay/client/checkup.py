@@ -38,7 +38,10 @@ TEST_SECONDS = 3.0
 UNLINKED_SECONDS = 3.0
 # From the first link to the test. By then a dead link has been found out, and any entry that is up redialled.
 LINKING_SECONDS = 8
-REST_SECONDS = 5.0
+# Tests add to the relays' load. So their word that they are congested is believed for this long, and the rest
+# after a checkup doubles for as long as no host is heard.
+CONGESTED_SECONDS = 15.0
+REST_SECONDS = (5.0, 80.0)
 # How often a node that uses its standbys tries its own entries again.
 RETURN_SECONDS = 120.0
 
@@ -56,6 +59,7 @@ class Checkup:
         self._cause: _Cause | None = None
         """Of the checkup that is under way."""
         self._began = self._rested = -inf
+        self._unheard_since, self._rest = inf, REST_SECONDS[0]
         self._in_vain = False
         self._next: Timer | None = None
         self._due = inf
@@ -69,14 +73,20 @@ class Checkup:
         self._board.entries.unheard.clear()
         if self._cause is _Cause.UNHEARD:
             self._end()
+        self._unheard_since, self._rest = inf, REST_SECONDS[0]
 
-    def unheard(self, host: Node) -> None:
+    def unheard(self, host: Node, congested: bool) -> None:
         """A request has left for `host`, and nothing came back from it."""
         self._board.entries.unheard.add(host.operator)
+        now = self._runtime.now()
+        self._unheard_since = min(self._unheard_since, now)
+        # Guard: test_retries_do_not_multiply_the_load_on_strained_doors_and_service_returns
+        if congested and now < self._unheard_since + CONGESTED_SECONDS:
+            return
         # Guard: test_a_host_or_two_cannot_have_the_entries_tested
         if len(self._board.entries.unheard) < UNHEARD_OPERATORS:
             return
-        if not self._cause and self._runtime.now() >= self._rested and self._board.entries.has_others:
+        if not self._cause and now >= self._rested and self._board.entries.has_others:
             self._begin(_Cause.UNHEARD)
             self._test(self._board.entries.usable(), self._on_entries_tested)
 
@@ -193,7 +203,12 @@ class Checkup:
             self._next.cancel()
         for path in list(self._paths):
             self._hang_up(path)
-        self._cause, self._rested = None, self._runtime.now() + REST_SECONDS
+        self._rested = self._runtime.now() + (
+            self._rest if self._cause is _Cause.UNHEARD else REST_SECONDS[0]
+        )
+        if self._cause is _Cause.UNHEARD:
+            self._rest = min(2 * self._rest, REST_SECONDS[1])
+        self._cause = None
         self._board.entries.unheard.clear()
         self._board.entries.link_all(False)
         self._plan()

@@ -1,5 +1,7 @@
 """Nodes stay listed with keys that rotate, and every leased roster shows a key that still opens."""
 
+import pytest
+
 from hearthnet.crypto.sealing import SealingKeys
 from hearthnet.lab.ledgersim.cluster import application_of, key_of
 from hearthnet.ledger.follow import presence
@@ -44,6 +46,17 @@ def test_in_a_large_network_a_key_lasts_several_epochs_and_its_host_never_expire
     shown = [shown_key(rig.run(4)) for _ in range(120)]
     assert all(shown) and 3 <= len(set(shown)) <= 4
     assert not keys.holds(shown[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a large network's keys last up to 12 epochs")
+def test_a_key_stolen_in_a_large_network_opens_nothing_from_three_epochs_ago(monkeypatch):
+    monkeypatch.setattr(presence, "KEYS_AN_EPOCH", 1)
+    rig, keys, _ = hosted(epoch_seconds=40)
+    rig.run(5)
+    shown = []
+    for _ in range(12):
+        shown.append(shown_key(rig.run(40)))
+        assert not any(map(keys.holds, shown[:-3]))
 
 
 def test_a_host_whose_presence_expired_while_it_slept_comes_back():

@@ -4,8 +4,8 @@ Status: open
 
 K31, known from the threat model. It has no script.
 
-**Cause.** A query that an honest host declines goes to another, and colluders with ample hardware decline nothing. [Sharing by lot](../sharing-by-lot.md) made it worse, since more prompts miss and are declined: from 24% of queries to 29% at the peak, and from 33 to 67% at three times its load. Those who only refuse or stall now read 45% of conversations, where they read 19%.
-The earlier figures are of 100 hosts and four seeds, and these of 60 and one or two.
+**Cause.** A query that an honest host declines goes to another, and colluders with ample hardware decline nothing. [Sharing by lot](../sharing-by-lot.md) made it worse, since more prompts miss and are declined: from 24% of queries to 29% at the peak, and from 33 to 68% at three times its load. Those who only refuse or stall now read 45% of conversations, where they read 19%.
+The earlier figures are of 100 hosts and four seeds, and these of 60 and two.
 
 **The attempt.** We made a query stay with the first host that it drew: no spare, no race, and no turning away at doors. `routesim`, 60 hosts, two seeds, 40 s after 60 s:
 

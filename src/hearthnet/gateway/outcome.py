@@ -6,6 +6,7 @@ from enum import Enum
 from typing import NamedTuple, Protocol
 
 from hearthnet.models.engine import Finish
+from hearthnet.routing.prompt import Prompt
 
 # A longer trace loses its middle.
 MAX_STEPS = 64
@@ -26,6 +27,8 @@ class Options:
     """How much of the deadline had passed before the gateway got to the request."""
     client: str = field(default="", compare=False)
     """Names the program that asks, so that the gateway's queue can be fair. It never leaves the gateway."""
+    prompt: Prompt | None = field(default=None, compare=False, repr=False)
+    """What routing needs of the request, if the asker has worked that out so as not to hold up the core."""
 
 
 class AuditState(Enum):

@@ -35,7 +35,7 @@ class Search:
         self.exposure = client.exposure()
         self.needs_jurors = options.audit_always or bool(request.tools)
         self.discredited: set[bytes] = set()
-        self.route = Route(router, request, self._usable, options.private_cache)
+        self.route = Route(router, request, self._usable, options.private_cache, options.prompt)
         self._client = client
         self._heard_within = heard_within
         self._health = client.health

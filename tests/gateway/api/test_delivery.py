@@ -10,12 +10,15 @@ from dataclasses import replace
 
 import openai
 import pytest
+from msgspec import structs
 
 from hearthnet.gateway.api import chat_request, exchange
 from hearthnet.gateway.api.reading import MANY_VALUES
 from hearthnet.lab.devnet import wait_for
+from hearthnet.routing.prompt import Prompt
 from tests.gateway.api.front import HELLO, LOST, MODEL, complete
 from tests.gateway.api.test_replies import events
+from tests.gateway.rig import town
 
 # More than the kernel's buffers take.
 LONG = "x" * 12_000_000
@@ -138,3 +141,14 @@ def test_a_streamed_plain_completion_passes_the_official_client_s_strict_validat
         list(front.client().completions.create(model=MODEL, prompt="A", stream=True))
     except openai.APIResponseValidationError as error:
         raise AssertionError(error) from error
+
+
+def test_the_loop_does_not_hash_a_long_conversation(front, monkeypatch):
+    threads, of = [], Prompt.of
+    monkeypatch.setattr(Prompt, "of", lambda *asked: threads.append(threading.current_thread()) or of(*asked))
+    assert front.chat({"Hearthnet-Cache": "private"}, messages=HELLO * 2000).status == 200
+    query = front.gateway.queries[0]
+    network = town()
+    network.ask(structs.replace(query.request, model="standin"), query.options)
+    assert len(threads) == 1 and threads[0] not in (threading.current_thread(), front._thread)
+    assert query.options.prompt == of(query.request, True)

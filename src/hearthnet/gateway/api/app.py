@@ -126,12 +126,15 @@ class _Api:
             self._cache.expire()
             async with asyncio.timeout(options.deadline and options.deadline - options.waited):
                 reply = begin(await self._reader.read(parse, body))
+                prompt = await self._reader.outline(reply.parsed.request, options.private_cache)
         except _UNREADABLE as error:
             return refusal(_fault(error), form)
         waited = options.waited + time.monotonic() - read_at
-        whole = options.whole or not reply.parsed.stream
+        options = replace(
+            options, whole=options.whole or not reply.parsed.stream, waited=waited, prompt=prompt
+        )
         with self._programs.naming(http, reply.parsed.request) as client:
-            return await self._serve(http, reply, replace(options, whole=whole, waited=waited, client=client))
+            return await self._serve(http, reply, replace(options, client=client))
 
     async def _serve(self, http: web.Request, reply: Reply, options: Options) -> web.StreamResponse:
         exchange = HttpExchange(http, reply)

@@ -17,7 +17,7 @@ goes once, before its first callable tool's: on each of 512 tools it would let a
 The stand-in refuses these by name, since its released answers ignored them.
 
 **Test.** `tests/gateway/api/test_inner_fields.py` puts an unknown field in every object of three full requests, walks the official
-clients' types, and sends back what those clients return. Tool loops of LangChain, LiteLLM, pydantic-ai and `llm` were run once by hand.
+clients' types, and sends back what those clients return. Tool loops of LangChain, LiteLLM, pydantic-ai and `llm` were run once, outside the suite.
 Codex CLI was not run: its fields were taken from public source and transcripts.
 
 **Cost.** A client that keeps notes of its own on messages, under a name that the tables lack, is refused until it removes them. Codex CLI

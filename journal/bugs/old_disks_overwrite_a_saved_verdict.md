@@ -17,6 +17,7 @@ There is also a window of one disk sync: a block that its leader has shown, but 
 would close that, for two more syncs before the vote. It was not built.
 
 **Tests.** `tests/ledger/test_restarts.py::test_relays_that_lose_their_stores_in_the_first_epoch_wait_for_the_one_that_has_the_verdict`. For what is left,
-`tests/ledger/test_branches.py::test_old_copies_of_whole_folders_start_no_second_ledger` is expected to fail.
+`tests/ledger/test_branches.py::test_old_copies_of_whole_folders_start_no_second_ledger` and
+`tests/ledger/test_restarts.py::test_a_block_survives_when_its_voters_lose_their_stores_in_the_instant_that_it_commits` are expected to fail.
 
 **Cost.** If no relay has the marked blocks any more, the ledger halts until the founders recover it.

@@ -187,3 +187,18 @@ def test_a_recovery_that_is_drafted_afresh_gets_past_a_decided_block_that_no_sur
     assert "draft --afresh" in survivors[0].ledger.obstacle()
     show(rig, drafted(rig, gone, afresh=True), survivors[:1])
     assert rig.world.run_until(lambda: all(node.ledger.leased() for node in survivors), 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block is shown before its mark is on disk")
+def test_a_block_survives_when_its_voters_lose_their_stores_in_the_instant_that_it_commits():
+    rig = Rig(4, followers=0).start().run(9)
+    backups, height = [dict(node.machine.store.synced) for node in rig.relays], rig.referee.height + 1
+    rig.world.run_until(lambda: rig.referee.height == height, 5)
+    for node in rig.relays:
+        node.machine.store.full = True  # So that the power cut takes every write that isn't synced.
+        node.crash()
+        node.machine.store.full = False
+    rig.on_start = lambda *_: None
+    put_back(rig, rig.relays, [backups[0], {}, {}, {}])
+    rig.run(30)
+    assert rig.relays[0].ledger.chain.archive.head(height) in (None, rig.referee.heads[height])

@@ -68,6 +68,7 @@ def test_a_sleep_that_costs_every_link_blames_no_host_and_loses_no_answer(seed, 
     sleep(network, seconds)
     for reading in readings:
         completed(network, reading)
+    assert network.gateway.counters()["audit_cases"] == 0  # A part that a host breaks off is always audited.
     assert blames_no_host(network)
 
 

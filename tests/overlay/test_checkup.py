@@ -132,3 +132,14 @@ def test_a_host_or_two_cannot_have_the_entries_tested():
         Trial(network, host=host).finish()
     network.world.run(5)
     assert not asked
+
+
+def test_silent_hosts_have_no_further_relay_dialled_while_the_entries_reach_another():
+    network = town()
+    silent, dialled = [host_of(network, number) for number in range(5)], dials(network)
+    for host in silent:
+        network.hosts[host.id].doors._inbox.on_cell = lambda link, cell: None
+    for host in silent:
+        Trial(network, host=host).finish()
+    network.world.run(5)
+    assert not dialled

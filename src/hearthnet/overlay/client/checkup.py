@@ -127,7 +127,7 @@ class Checkup:
         self._board.stopwatch.start()
 
     def _on_entries_tested(self, hosts: int) -> None:
-        # Guard: test_a_few_hosts_that_keep_silent_on_purpose_bring_in_no_new_entry
+        # Guard: test_silent_hosts_have_no_further_relay_dialled_while_the_entries_reach_another
         if self._carried or not hosts:
             self._end()
         else:

@@ -99,3 +99,10 @@ def test_an_opening_in_a_thought_begins_no_call(form, call):
     thought, translator = f"<think>Not {form.opening} yet.</think>\n", Translator(form, REQUEST)
     text = "".join(map(translator.feed, thought + call)) + translator.flush()
     assert text.startswith(thought) and [each.name for each in calls_in(text[len(thought) :])] == ["rm"]
+
+
+@pytest.mark.parametrize("gap", ["\r\n", " \n"])
+def test_a_stop_string_in_the_blank_after_a_thought_does_not_empty_the_answer(gap):
+    renderer = renderer_for(STANDIN, ask(stop=("\n",)))
+    text = "".join(renderer.feed(tokens_of(each)) for each in f"<think>a</think>{gap}  Oslo\nBergen")
+    assert Thoughts().feed(text) == ("a", "  Oslo")

@@ -40,6 +40,34 @@ def test_a_number_that_some_seeds_could_not_print_is_refused_before_a_host_begin
     assert refusal.value.param == "response_format"
 
 
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"type": "object", "properties": {"a": {"type": "string"}}, "unevaluatedProperties": False},
+        {"type": "number", "minimum": 0, "maximum": 1, "exclusiveMinimum": True},
+        pytest.param(
+            {"oneOf": [{"const": "auto"}, {"type": "string", "pattern": "^#"}]},
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="patterns are not checked"),
+        ),
+    ],
+    ids=["unevaluated", "draft 4", "pattern"],
+)
+def test_an_answer_that_fits_is_not_refused(schema):
+    refused = []
+    for seed in range(10):
+        try:
+            check_request(STANDIN, ask(schema=json.dumps(schema), seed=seed))
+        except RequestError:
+            refused.append(seed)
+    assert len(refused) < 10
+
+
+BEGUN = [
+    *('{"town": "Ber', "[1, 2", '"Ber', "Here:\n```json\n", "Here: {", '<tool_call>{"name": "ti'),
+    *('Here it is: {"town": "Ber', '```\n[{"a": "}]"', '{"size": 1.', '{"a": 1} or {"size": -'),
+]
+
+
 def after(text, **fields):
     return replace(ask(**fields), messages=(Message("user", "Name a town."), Message("assistant", text)))
 
@@ -47,7 +75,7 @@ def after(text, **fields):
 @pytest.mark.parametrize("model", [STANDIN, BUILT_IN["smollm2-135m"]])
 @pytest.mark.parametrize("fields", [{"schema": "{}"}, {"tools": (TIDE,), "must_call": True}])
 def test_begun_json_is_refused_where_it_would_not_be_continued_and_a_finished_turn_is_answered(model, fields):
-    for begun in '{"town": "Ber', "[1, 2", "Here:\n```json\n", "Here: {", '<tool_call>{"name": "ti':
+    for begun in BEGUN:
         with pytest.raises(RequestError, match="can't be continued"):
             check_request(model, after(begun, **fields))
     for finished in "", "Bergen.", '{"town": "Bergen"}', "[Planner] Over to you.", "```json\n{}\n```":

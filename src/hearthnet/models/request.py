@@ -3,10 +3,10 @@
 from collections.abc import Iterator
 from typing import Annotated, Literal
 
-import msgspec
 from msgspec import Meta
 
 from hearthnet.ledger.records import Model
+from hearthnet.models.brackets import ends_in_json
 from hearthnet.net.wire import Record, encode
 
 # Twice a full context of 131,072 four-byte tokens.
@@ -154,14 +154,9 @@ def check_features(model: Model, request: Request) -> None:
 
 def _breaks_off(text: str) -> bool:
     """Whether it ends inside JSON or a call, or just before JSON. Any other text is a finished turn."""
-    text = text.rpartition("```json")[2].rpartition("<tool_call>")[2].strip() if text.strip() else "."
-    if not text or text.endswith(("{", "[")):
-        return True
-    try:
-        msgspec.json.decode(text, type=msgspec.Raw)
-    except (msgspec.DecodeError, RecursionError) as error:
-        return text[0] in '{["' and "truncated" in str(error)
-    return False
+    text = text.strip()
+    open_string = text.startswith('"') and text.count('"') == 1
+    return open_string or text.endswith(("```json", "<tool_call>")) or ends_in_json(text)
 
 
 def answer_limit(model: Model, request: Request, prompt_tokens: int = 0) -> int:

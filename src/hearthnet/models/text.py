@@ -19,6 +19,8 @@ THINK, END_THINK = "<think>", "</think>"
 BEFORE_THOUGHT = r"[ \t\r\n]{0,8}"
 
 _BEFORE_THOUGHT = re.compile(BEFORE_THOUGHT)
+_INDENT = re.compile(r"[ \t\r]{0,8}")
+_BLANK_LINES = re.compile(rf"(?:{_INDENT.pattern}\n)*")
 
 
 class Renderer:
@@ -144,7 +146,9 @@ class Thoughts:
                 certain = partial_match(thought, END_THINK)
                 thought, self._undecided = thought[:certain], thought[certain:]
         if self._just_closed:
-            text = text.lstrip("\n")
+            text = _BLANK_LINES.sub("", text, count=1)
+            if _INDENT.fullmatch(text):  # Its line may yet prove blank.
+                self._undecided, text = text, ""
             self._just_closed = not text
         return thought, text
 

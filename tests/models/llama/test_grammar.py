@@ -99,9 +99,9 @@ def test_an_answer_ends_with_the_one_call_that_was_asked_for(any_form, must_call
 
 @pytest.mark.parametrize("schema", ["{}", '{"type":"object"}', '{"type":"object","properties":{}}'])
 def test_a_tool_that_lists_no_arguments_is_offered_only_in_a_form_that_can_pass_any(any_form, schema):
-    request, call = ask(tools=(Tool("tide", "", schema),)), any_form.call
+    request = ask(tools=(Tool("tide", "", schema),))
     assert any_form.allows(request, COMMON_CALL)
-    assert any_form.allows(request, call) or not any_form.allows(request, "<tool_call>tide</tool_call>")
+    assert not any_form.allows(request, "<tool_call>tide</tool_call>")
 
 
 def test_a_tool_without_parameters_takes_no_arguments_and_keeps_the_own_form(any_form):
@@ -186,3 +186,29 @@ def test_a_strict_date_exists(smol, kind, time):
     for day in "01-29", "02-09", "02-19", "02-28", "03-31", "12-29":
         assert smol.allows(request, f'"2023-{day}{time}"')
     assert smol.allows(ask(schema=json.dumps({"const": {"format": kind}})), json.dumps({"format": kind}))
+
+
+def closed(field):
+    return {"type": "object", "properties": {field: {}}, "required": [field], "additionalProperties": False}
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "value"),
+    [
+        (closed("cat"), closed("dog"), '{"dog": 1}'),
+        ({"enum": ["cat", "dog"]}, {"type": "null"}, '"cat"'),
+        ({"enum": ["cat", "dog"]}, {"const": "eel"}, '"eel"'),
+        ({"enum": ["cat", "dog"]}, {"type": "string"}, None),
+        ({"enum": [1]}, {"const": 1.0}, None),
+        (closed("cat"), {"type": "object"}, None),
+        (closed("cat") | {"patternProperties": {"^d": {}}}, {"type": "object", "required": ["dog"]}, None),
+    ],
+)
+def test_one_of_by_reference_is_refused_only_if_its_options_can_overlap(any_form, first, second, value):
+    options = [{"$ref": "#/$defs/a"}, {"$ref": "#/$defs/b"}]
+    request = ask(schema=json.dumps({"oneOf": options, "$defs": {"a": first, "b": second}}))
+    if value:
+        assert any_form.allows(request, value)
+    else:
+        with pytest.raises(RequestError):
+            any_form.after(request, [])

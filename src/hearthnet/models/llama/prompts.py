@@ -14,7 +14,7 @@ import re
 from collections.abc import Iterator
 from datetime import date
 from enum import Enum, auto
-from itertools import accumulate, groupby, product
+from itertools import groupby, product
 from typing import Any, NoReturn
 
 import msgspec
@@ -22,6 +22,7 @@ from jinja2 import TemplateError
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from hearthnet.crypto.hashing import digest
+from hearthnet.models.brackets import nesting
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama.turns import Labelled, Shape, Turn, arrange, turn
 from hearthnet.models.llama.vocabulary import Vocabulary
@@ -39,7 +40,6 @@ _GENERATION_TAG = re.compile(r"(\{%[-+]?\s*)(end)?generation(\s*[-+]?%\})")
 # Templates walk a schema by recursion, whose limit depends on the caller's stack. Deeper ones stay text.
 _MAX_LAID_OUT_NESTING = 24
 # Matches strings too, to pass over the brackets in them.
-_BRACKET = re.compile(r'"(?:[^"\\]|\\.)*+"?|([][{}])', re.DOTALL)
 _TRIAL_CALL = ToolCall("tide", '{"town":"Bergen"}')
 _TRIAL = Request(
     "",
@@ -227,12 +227,6 @@ class Prompter:
         for opener in self._openers:
             text = text.replace(opener, opener + _BREAK)
         return text
-
-
-def nesting(encoded: str) -> int:
-    """How deep a JSON text is, found without recursion."""
-    steps = ((each in "[{") - (each in "]}") for each in _BRACKET.findall(encoded) if each)
-    return max(accumulate(steps), default=0)
 
 
 def _to_json(value: object, ensure_ascii: bool = False, **options: Any) -> str:

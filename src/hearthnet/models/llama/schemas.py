@@ -2,12 +2,12 @@
 
 import json
 from collections.abc import Iterator
-from itertools import islice
+from itertools import combinations, islice
 from math import inf, ulp
 from sys import float_info
 from typing import Any
 
-from hearthnet.models.llama.prompts import nesting
+from hearthnet.models.brackets import nesting
 from hearthnet.models.request import RequestError
 
 MAX_NESTING = 100
@@ -18,6 +18,9 @@ _EXACT = 2**53
 _BOUNDS = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
 # References let a small schema be looked at again and again, so only this many fields are tried as a tag.
 _MAX_FIELDS = 32
+# Options are compared in pairs, so a union with more is told apart only by a tag.
+_MAX_OPTIONS = 16
+_TYPES = {dict: "object", list: "array", str: "string", bool: "boolean", type(None): "null"}
 _BY_NAME = ("properties", "patternProperties", "$defs", "definitions")
 _VALUES = ("const", "enum", "default", "examples")
 # llguidance gives every February 29 days. Before any two final zeros, a leap year ends in one of these.
@@ -91,16 +94,18 @@ def _inner_bounds(node: Node, param: str) -> Node:
 
 
 def _separate(union: Node, root: Node) -> None:
-    """Make a `oneOf` an `anyOf`, if its options differ in type or in a tag, as generated schemas' do.
+    """Make a `oneOf` an `anyOf`, if its options differ in type, constants, fields or a tag.
 
     llguidance refuses any other whose options it can't tell apart, and it follows no reference to try.
     """
     try:
         targets = [_target(option, root) for option in union["oneOf"]]
-        objects = [target for target in targets if target["type"] == "object"]
-        others = [t["type"].replace("integer", "number") for t in targets if t["type"] != "object"]
+        objects = [target for target in targets if target.get("type") == "object"]
         tag = _tag(objects) if len(objects) > 1 else None
-        if len(set(others)) < len(others) or (len(objects) > 1 and tag is None):
+        # Tagged objects need only be told from the other options, and all have one type.
+        others = [target for target in targets if tag is None or target.get("type") != "object"]
+        others += [] if tag is None else [{"type": "object"}]
+        if len(others) > _MAX_OPTIONS or not all(_apart(*pair) for pair in combinations(others, 2)):
             return
         for target in objects if tag is not None else ():
             # A tag with a default is optional, and a value without it might fit several options.
@@ -113,20 +118,51 @@ def _separate(union: Node, root: Node) -> None:
 
 def _target(option: Node, root: Node) -> Node:
     """A schema that every value of the option fits."""
-    if "type" in option:
+    if "$ref" not in option or "type" in option:
         return option
     base, *path = option["$ref"].split("/")
     if base != "#":
         raise LookupError
     for name in path:
-        root = root[name]
+        root = root[name.replace("~1", "/").replace("~0", "~")]
     return root
+
+
+def _apart(one: Node, other: Node) -> bool:
+    """Whether it is certain that no value fits both."""
+    if not (shared := _types(one) & _types(other)):
+        return True
+    if (ours := _constants(one)) and (theirs := _constants(other)):
+        return not any(value in theirs for value in ours)
+    return shared == {"object"} and (_forbids(one, other) or _forbids(other, one))
+
+
+def _constants(schema: Node) -> list[Any]:
+    """All that it allows, if those are few."""
+    values: list[Any] = [schema["const"]] if "const" in schema else schema.get("enum", [])
+    return values if len(values) <= _MAX_FIELDS else []
+
+
+def _types(schema: Node) -> set[str]:
+    if values := _constants(schema):
+        return {_TYPES.get(type(value), "number") for value in values}
+    every = [*_TYPES.values(), "number"]
+    names = schema.get("type", every)
+    names = [names] if isinstance(names, str) else names if len(names) <= len(every) else every
+    return {name.replace("integer", "number") for name in names}
+
+
+def _forbids(one: Node, other: Node) -> bool:
+    """Whether `one` forbids a field that `other` requires."""
+    closed = one.get("additionalProperties") is False and "patternProperties" not in one
+    required = islice(other.get("required", ()), _MAX_FIELDS)
+    return closed and any(name not in one.get("properties", ()) for name in required)
 
 
 def _tag(objects: list[Node]) -> str | None:
     """A field that has another constant in each."""
-    for name in islice(objects[0]["properties"], _MAX_FIELDS):
-        fields = [each["properties"].get(name, {}) for each in objects]
+    for name in islice(objects[0].get("properties", ()), _MAX_FIELDS):
+        fields = [each.get("properties", {}).get(name, {}) for each in objects]
         values = [
             each.get("const", each["enum"][0] if len(each.get("enum", ())) == 1 else None) for each in fields
         ]

@@ -31,7 +31,7 @@ _LIMITS: dict[str, dict[str, Callable[[Any, Any], bool]]] = {
 _UNCHECKED = {
     "": ("if", "$dynamicRef"),
     "object": (
-        *("patternProperties", "propertyNames", "unevaluatedProperties"),
+        *("patternProperties", "propertyNames"),
         *("dependencies", "dependentRequired", "dependentSchemas"),
     ),
     "array": ("contains", "unevaluatedItems"),
@@ -81,8 +81,11 @@ class _Checker:
         if "enum" in schema:
             yield self._key(value) in map(self._key, schema["enum"])
         for keyword, holds in _LIMITS.get(kind, {}).items():
-            if keyword in schema:
-                yield holds(value if kind == "number" else len(value), schema[keyword])
+            bound = schema.get(keyword, False)
+            if bound is True:  # In draft 4 this makes the plain bound exclusive.
+                bound = schema[keyword.removeprefix("exclusive").lower()]
+            if bound is not False:
+                yield holds(value if kind == "number" else len(value), bound)
         if any(keyword in schema for keyword in (*_UNCHECKED[""], *_UNCHECKED.get(kind, ()))):
             yield None
         yield from self._combinations(value, schema, depth)
@@ -110,6 +113,8 @@ class _Checker:
         self._look(len(required := schema.get("required", ())))
         yield all(name in value for name in required)
         others = "patternProperties" in schema or schema.get("additionalProperties", True)
+        if "unevaluatedProperties" in schema:
+            yield all(name in schema.get("properties", ()) for name in value) or None
         for name, member in value.items():
             yield self.fits(member, schema.get("properties", {}).get(name, others), depth)
 

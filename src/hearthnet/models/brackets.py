@@ -1,0 +1,28 @@
+"""The brackets of a JSON text, read without recursion and whether or not the text is whole."""
+
+import re
+from itertools import accumulate
+
+_BRACKET = re.compile(r'"(?:[^"\\]|\\.)*+"?|([][{}])', re.DOTALL)
+# Prose has brackets too, but seldom these.
+_OPENING = re.compile(r'\A\s*[{[]|\{\s*"|\[\s*[{"]|[{[]\s*\Z')
+_STEPS = {"[": 1, "{": 1, "]": -1, "}": -1, None: 0}
+
+
+def nesting(encoded: str) -> int:
+    """How deep a JSON text is."""
+    return max(accumulate(_STEPS[each] for each in _BRACKET.findall(encoded) if each), default=0)
+
+
+def ends_in_json(text: str) -> bool:
+    """Whether an object or an array begins somewhere in `text`, and is still open at its end."""
+    place = 0
+    while opening := _OPENING.search(text, place):
+        depth = 0
+        for found in _BRACKET.finditer(text, opening.start()):
+            if not (depth := depth + _STEPS[found[1]]):
+                place = found.end()
+                break
+        else:
+            return True
+    return False

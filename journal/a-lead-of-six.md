@@ -51,3 +51,8 @@ Two tests of home links failed, and we kept their limits.
 An agent on a home link also uploaded its whole context six times a step, which [a saved
 scenario](bugs/home_link_collapses_after_hosts_die.md) couldn't carry. Kept jurors now get only what is new: 21 KB for a
 later step in the run above, where six whole contexts are about 200 KB (computed).
+
+## Limits that moved
+
+In `tests/audit/test_agents.py`, what kept jurors may read rose from 4.5 times the host's reading to 6.5, and with fresh
+jurors from 6 to 8: one more for each further juror. Slow jurors may cost a case 14 hearings, as measured, where 8 were allowed.

@@ -1,0 +1,38 @@
+# Relays that are short of CPU let their ledger halt
+
+Status: open
+
+**Script:** `starved_relays_starve_their_ledger` (K18). Found by an independent tester, a model, whose part was checking a
+record against every promise.
+
+**How it shows.** Thirty relays share a fifth of a core for 60 s, under 25 queries a second. They make 2 blocks of 30, and
+two thirds of the queries are refused as `no_committee_majority`, with every relay up. No answer is wrong and no verdict is
+lost.
+
+**What we tried.** The tester's suggestion: a relay turns new prompts away as its lease runs down, if its ledger process has
+answered a recent ping over 0.2 s late. "Early" sheds from a fifth of the lease to two fifths, and "late" from two fifths to
+three. Each row is one run of 1,625 queries, on a crowded machine.
+
+| Share of a core | Ledger's niceness | Shedding | Blocks | Complete | `overloaded` | `no_committee_majority` |
+|---|---|---|---|---|---|---|
+| 0.2 | 5 | None, as it is | 2 | 533 | 0 | 1,083 |
+| 0.2 | 0 | None | 2 | 640 | 0 | 923 |
+| 0.2 | 5 | Early | 6 | 255 | 1,299 | 71 |
+| 0.2 | 0 | Late | 5 | 436 | 725 | 464 |
+| 0.2 | 0 | Early | 9 | 285 | 1,340 | 0 |
+| 0.35 | 5 | None, as it is | 10 | 1,625 | 0 | 0 |
+| 0.35 | 0 | None | 9 | 1,625 | 0 | 0 |
+| 0.35 | 0 | Early | 14 | 440 | 1,185 | 0 |
+
+The fifth row passes the script, and we took it out again. The last row is why: with a little more CPU it refuses 73% of
+queries that all complete today. Blocks come every six seconds in both cases, so the lease's age doesn't tell a network that
+will cope from one that won't until it is too late to shed.
+
+**Cause.** We had guessed, with the tester, that users' load was the cause. It is only part. With one query a second, which
+passed on the tester's machine, leases lapsed here too: 0.3.0 made no block in two runs, and this release one to three. The
+idle ledger alone needs about that fifth of a core, and no shedding gives it more. A cheaper block is the fix that is left
+to try, as [relays short of CPU](../relays-short-of-cpu.md#what-remains) found before.
+
+**Test.** `test_relays_that_are_short_of_cpu_keep_their_leases_under_a_heavy_load` in `tests/relay/test_starved_ledger.py`
+is expected to fail. It models the two processes' shares of the CPU in simulated time, and its twin passes under a light
+load.

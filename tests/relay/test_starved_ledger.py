@@ -1,0 +1,64 @@
+"""Relays whose ledger needs most of their CPU should keep it going under users' load."""
+
+from collections import deque
+from random import Random
+
+import pytest
+
+from hearthnet.lab.network import Network
+from hearthnet.ledger.records import Parameters
+from hearthnet.net.wire import LEDGER
+from tests.relay.test_overload import SlowRelay, offer
+
+LEDGER_MESSAGE_SECONDS = 0.1
+# Beside a busy forwarder, a process with a niceness of 5 gets a quarter of the CPU.
+SLOWDOWN = 4
+
+
+class StarvedRelay(SlowRelay):
+    """Its ledger's messages wait in a queue of their own, as in the ledger's process."""
+
+    cost = 0.0
+
+    def __init__(self, runtime, *parts):
+        self._for_ledger = deque()
+        super().__init__(runtime, *parts)
+
+    def on_message(self, link, message):
+        if message[0] != LEDGER:
+            super().on_message(link, message)
+            return
+        self._for_ledger.append((link, message))
+        if len(self._for_ledger) == 1:
+            self._begin()
+
+    def _begin(self):
+        sender = self._for_ledger[0][0].peer
+        cost = self.cost if sender in self.ledger.chain.seat_of else 0.0
+        self.runtime.call_later(cost * (SLOWDOWN if self._work else 1), self._end)
+
+    def _end(self):
+        self.ledger.on_message(*self._for_ledger.popleft())
+        if self._for_ledger:
+            self._begin()
+
+
+def keeps_leases(rate: float) -> bool:
+    network = Network(1, 6, 12, 12, parameters=Parameters(audit_rate=0.0), build_relay=lambda _: StarvedRelay)
+    relays, lot = network.start().relays.values(), Random(1)
+    for relay in relays:
+        relay.cost = LEDGER_MESSAGE_SECONDS
+    for _ in range(45):
+        offer(network, rate, 1, lot)
+        if not all(relay.ledger.leased() for relay in relays):
+            return False
+    return True
+
+
+def test_relays_that_are_short_of_cpu_keep_their_leases_under_a_light_load():
+    assert keeps_leases(1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="forwarding leaves the ledger too little CPU")
+def test_relays_that_are_short_of_cpu_keep_their_leases_under_a_heavy_load():
+    assert keeps_leases(60)

@@ -14,7 +14,7 @@ after the name is looked up, on the very addresses that are then dialled, so nei
 it. The genesis decides, because it is the one thing that the user chose and no relay can change. A rule in the ledger would
 not do: it can't look names up.
 
-**Test.** `tests/net/test_scope.py`.
+**Test.** `tests/net/test_scope.py`, where `test_a_name_leads_a_proxy_to_no_private_address` is expected to fail.
 
 **Cost.** In a public network, a relay whose name gives a private address on your own LAN is not used from there, unless it
 is a founder's, which lifts the limit on that machine.

@@ -68,7 +68,17 @@ def test_a_proxy_is_given_no_private_address_and_no_founder_is_looked_up_beside_
         with closing(server):
             runtime = runtime_among([PUBLIC, "public.test"], url)
             assert not await opens(runtime, f"127.0.0.1:{port}") and not asked
-            assert await opens(runtime, f"ours.test:{port}")
+            assert await opens(runtime, f"public.test:{port}")  # Our proxy leads only to our relay.
         assert not NAMES.keys() & looked_up
+
+    with_relay(scene)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proxy looks names up itself")
+def test_a_name_leads_a_proxy_to_no_private_address():
+    async def scene(port, far):
+        server, url = await serve_proxy("http", port, [])
+        with closing(server):
+            assert not await opens(runtime_among([PUBLIC], url), f"ours.test:{port}")
 
     with_relay(scene)

@@ -3,7 +3,7 @@
 One page for each design decision: the problem, the options and their numbers, the choice, and what went wrong. Figures
 here are as they stood when the choice was made, and a later page may undo an earlier one. [The manual](../README.md) has today's,
 and a [glossary](../docs/glossary.md).
-A script is deleted once its result is here. Its page names the commit that has it.
+[Each bug](bugs/README.md) has a page too. A script is deleted once its result is here. Its page names the commit that has it.
 
 | Page | Decision |
 |---|---|

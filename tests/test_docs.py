@@ -97,6 +97,12 @@ def test_every_file_and_make_target_exists(page):
     ] == []
 
 
-def test_the_journal_lists_every_decision():
-    index = JOURNAL / "README.md"
-    assert {page.name for page in JOURNAL.glob("*.md")} - {index.name, *links(index)} == set()
+@pytest.mark.parametrize("folder", [JOURNAL, JOURNAL / "bugs"], ids=["decisions", "bugs"])
+def test_the_journal_lists_every_page(folder):
+    index = folder / "README.md"
+    assert {page.name for page in folder.glob("*.md")} - {index.name, *links(index)} == set()
+
+
+def test_every_test_that_the_readme_names_exists():
+    named = re.findall(r"`(tests/\S+\.py)::(\w+)", (ROOT / "README.md").read_text())
+    assert named and [name for path, name in named if f"def {name}(" not in (ROOT / path).read_text()] == []

@@ -1,0 +1,185 @@
+# Bugs
+
+One page for each bug: who found it, how it showed, its cause, the fix and its test. A script that a page names is a tester's,
+and is not part of the project. All testers were models.
+
+## Open
+
+- [A schema that is too slow to compile gets no grade](a-slow-schema-gets-no-grade.md)
+- [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
+- [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
+- [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
+- [Colluders read more than their share](colluders-read-more-than-their-share.md)
+- [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
+- [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
+- [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
+- [A past committee's keys can show a returning node a false history](old-keys-show-a-false-history.md)
+- [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
+- [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
+- [A relay gains 0.8 MB an hour](relay-memory.md)
+- [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
+- [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
+- [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
+- [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
+
+## Partly fixed
+
+- [A host's wait showed whether another's prompt hit](a-named-wait-shows-a-hit.md)
+- [An audit with no room ended users' streams](an-audit-ends-streams.md)
+- [Four conditions that name another cause](conditions-that-name-another-cause.md)
+- [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
+- [Forgery that looks like noise](forgery-that-looks-like-noise.md)
+- [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
+- [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
+- [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
+- [Nodes dialled any address that a relay listed](private-addresses.md)
+- [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
+- [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
+- [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
+- [The stand-in refused answers that fitted](standin_refuses_answers_that_fitted.md)
+- [Tokenizing holds a real host's event loop](tokenizing-holds-the-event-loop.md)
+
+## No fix is possible
+
+- [A cheat returns under new keys](a-cheat-returns-under-new-keys.md)
+- [Nights and `hours` together close a network](nights-and-hours-close-a-network.md)
+- [A streamed plain completion fails strict validation](streamed-completions-and-strict-validation.md)
+- [A user's own system prompt misses the cache](system_prompt_before_a_document_is_not_cached.md)
+
+## Fixed
+
+- [Over HTTP/1.0, a broken stream ended cleanly](a-broken-stream-over-http-1-0.md)
+- [A slow host quoted too little](a-slow-host-quotes-too-little.md)
+- [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
+- [Abstainers left a cheat no jury](abstainers_leave_a_cheat_no_jury.md)
+- [`add-founder` makes a founder whom no one can vote as](add_founder_makes_a_phantom.md)
+- [An empty turn of the user's was dropped](an-empty-turn-is-dropped.md)
+- [An answer that began with the thought's tag came back empty](answer_that_begins_with_think_is_emptied.md)
+- [Answers completed while their model was refused](answers_complete_while_their_model_is_refused.md)
+- [Anthropic's tool loop was refused at its first request](anthropic_tool_runner_is_refused.md)
+- [An audit showed a private prompt to the shared cache](audits_ignore_private_cache.md)
+- [JSON begun after some words was neither continued nor refused](begun_json_after_words_starts_anew.md)
+- [The terminal's chat may dump core](chat-may-dump-core.md)
+- [`hearthnet chat` joined up an image that was not held](chat_joins_up_an_unheld_image.md)
+- [A chat keeps an answer that failed its audit](chat_keeps_an_answer_that_failed_its_audit.md)
+- [Cheaper weights went free if probes were spared](cheaper_weights_are_never_punished_if_probes_are_spared.md)
+- [A choosy cheat outlived its audits among five people](choosy_cheat_outlives_five_people.md)
+- [Putting slow clocks right threw the ledger's time ahead](clocks_put_right_throw_the_ledger_ahead.md)
+- [Codex CLI could not hear the keep-alive](codex_cannot_hear_the_keep_alive.md)
+- [Colluders passed 3% of forged tool calls](colluders_pass_held_answers.md)
+- [After growth, colluders served alone](colluders_serve_alone_after_growth.md)
+- [Two tabs share one conversation](copied-tabs-share-a-conversation.md)
+- [Damaged weights were never mended](damaged-weights-are-never-mended.md)
+- [A damaged verdict made `/verdicts` overflow the stack](damaged_verdict_overflows_the_stack.md)
+- [A gateway kept its dead entries for 25 minutes](dead_entries_are_kept.md)
+- [A prompt of figures got a third of its deadline](default_deadline_is_a_third_of_the_documented_one.md)
+- [A `oneOf` whose options can't overlap was refused](disjoint_one_of_is_refused.md)
+- [A disproved answer said to ask again, and forbade it](disproved_answer_is_not_retryable.md)
+- [Dropping a cheat stopped a network of five](dropping_a_cheat_closes_five_hosts.md)
+- [An attribute that Markdown unescapes was not held](escaped_attribute_is_not_held.md)
+- [`expel` is refused while the operator's relay is away](expel_is_refused_while_the_relay_is_away.md)
+- [A failed edit loses the conversation](failed-edit-loses-the-conversation.md)
+- [A failed first start kept the join and forgot the proxy](failed_start_forgets_the_proxy.md)
+- [Minutes of failed views ended a recovery for good](failed_views_end_a_recovery_for_good.md)
+- [Fields inside messages were dropped with their meaning](fields_that_change_the_prompt_are_ignored.md)
+- [Losing the stores in the first epoch started a second ledger](first_epoch_has_no_checkpoint.md)
+- [One flipped bit in SQLite's log lost commits unnoticed](flipped-bit-in-the-log.md)
+- [A founder restored from its keys was refused](founder_restored_from_keys_is_refused.md)
+- [A founder restored from its keys started a second ledger](founder_restored_from_keys_starts_second_ledger.md)
+- [A halt reads as a lost connection](halt-reads-as-cut-off.md)
+- [A halt hid a short jury](halt_hides_a_short_jury.md)
+- [A held answer hung in a halt](held_answer_hangs_in_a_halt.md)
+- [A held answer hung in a closed network](held_answer_hangs_when_closed.md)
+- [A home link stayed full long after hosts had died](home_link_collapses_after_hosts_die.md)
+- [A huge number in a schema jammed stand-in hosts](huge_number_in_schema_jams_hosts.md)
+- [An image that began in the text to be continued was not held](image_split_across_a_continuation.md)
+- [`invite` reports invitations that it never gave](invite_reports_quota_never_given.md)
+- [Uneven round trips were taken for a full uplink](jitter_is_taken_for_a_full_uplink.md)
+- [`--join` with a newer file erased the last copies of the ledger](join_erases_the_last_copies.md)
+- [An error printed a join link's control characters](join_link_controls_the_terminal.md)
+- [A redirected download went round the proxy](join_redirect_goes_round_the_proxy.md)
+- [A dead ledger process was never replaced if the launcher ignored SIGCHLD](killed_ledger_process_is_never_replaced.md)
+- [The last relay could not apply a recovery](last_relay_cannot_apply_recovery.md)
+- [Late voters granted twice](late_voters_grant_twice.md)
+- [A node that leapt kept the verdicts of a lost branch](leap_keeps_verdicts_of_a_lost_branch.md)
+- [`leave` hangs if the node is starting](leave_hangs_if_node_is_starting.md)
+- [`leave` stopped the network unforced](leave_stops_the_network_unforced.md)
+- [A tool that wasn't strict was refused for a long id](lenient_tool_with_a_long_id_is_refused.md)
+- [A lone tool result was read as the first call's](lone_tool_result_is_read_as_the_first_calls.md)
+- [No host could continue a long answer](long_answer_is_not_continued.md)
+- [A lost operator key is replaced in silence](lost_operator_key_is_replaced_in_silence.md)
+- [Lost relays were called lost hosts](lost_relays_were_called_lost_hosts.md)
+- [Requests of many messages made other queries late](many_messages_make_other_queries_late.md)
+- [The plan for memory was 4% short with half the layers offloaded](memory-with-half-the-layers-offloaded.md)
+- [Mermaid blocks and styles in other spellings were not held](mermaid_and_styles_are_not_held.md)
+- [Changing model closed the network for good](model_change_closes_for_good.md)
+- [The name of a new folder of keys was not synced](new-folder-is-not-synced.md)
+- [Nodes that are set up together get two operators](nodes_started_together_get_two_operators.md)
+- [An old admission verified a new model](old_admission_verifies_a_new_model.md)
+- [One call was asked for, and two were written](one_call_is_asked_for_and_two_are_written.md)
+- [One completion got honest hosts dropped](one_completion_gets_honest_hosts_dropped.md)
+- [One conversation evicted all stored responses](one_conversation_evicts_stored_responses.md)
+- [One lying juror drew in every query](one_liar_takes_all_queries.md)
+- [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)
+- [A tool with an open schema could only be called with nothing](open_object_tool_loses_its_arguments.md)
+- [Outages were refused as the user's overload](outage_is_called_overload.md)
+- [The page refuses a key that is not ASCII](page-refuses-a-key-that-is-not-ascii.md)
+- [A paused reader was cut off before its deadline](paused_reader_is_cut_off_before_its_deadline.md)
+- [Hosts that changed model together jammed each other's juries](pending_jurors_jam_the_jury.md)
+- [Planted parts let a stranger read a field](planted_parts_reveal_a_field.md)
+- [Under a schema, begun JSON was neither continued nor refused](prefill_is_not_continued_under_a_schema.md)
+- [`--proxy none` still downloaded through `HTTPS_PROXY`](proxy_none_still_uses_https_proxy.md)
+- [A disk that turned read-only killed a relay without a word](read_only_disk_kills_a_relay.md)
+- [Real models broke a strict schema's oneOf and large bounds](real_model_breaks_strict_schemas.md)
+- [On a full disk, applying a recovery saved nothing](recover_apply_on_a_full_disk_saves_nothing.md)
+- [A recovery waited for a relay that had left](recovery_waits_for_a_relay_that_left.md)
+- [No new relay could catch up once the founders had moved](relay_dials_founders_old_addresses.md)
+- [A relay stayed listed at its stopped copy's address](relay_keeps_its_copys_address.md)
+- [Relays that moved together halted the ledger](relays_moved_together_halt_the_ledger.md)
+- [A reload misreports an answer](reload-misreports-an-answer.md)
+- [A model's file with its keys in another order splits the vote](reordered-model-file-splits-the-vote.md)
+- [A relay that repaired its store said that a copy was running](repaired_relay_says_it_is_copied.md)
+- [New queries waited behind all that had piled up in a pause](requests_pile_up_in_a_pause.md)
+- [Jurors that restarted in a closed network lost their findings](restart_in_a_closed_network_loses_findings.md)
+- [A restarted gateway denied a model that it had served](restarted_gateway_denies_its_model.md)
+- [A retired model's cases barred every host](retired_model_blocks_hosts.md)
+- [Retiring one model closed the other](retiring_one_model_closes_the_other.md)
+- [Returning members did not reopen a network](returning_members_do_not_reopen.md)
+- [A returning relay asked its dead committee for a snapshot](returning_relay_asks_the_dead_for_its_snapshot.md)
+- [A machine's second node forgot the given operator key](second_node_forgets_given_operator.md)
+- [A second system message never reached the model](second_system_message_never_reaches_the_model.md)
+- [Hosts with no jury were served](served_with_an_empty_jury.md)
+- [Relays with a short link in their command could not restart a halted ledger](short_link_keeps_relays_down_after_a_power_cut.md)
+- [A gateway's short pause lost every long answer](short_pause_loses_every_long_answer.md)
+- [Short system messages were shared](short_system_messages_are_shared.md)
+- [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
+- [A gateway that slept called a right answer disproved](sleep_disproves_honest_answer.md)
+- [Slow links between relays halted the ledger](slow_links_halt_the_ledger.md)
+- [A relay that was slow to start answered the roll without its votes](slow_start_answers_the_roll_without_its_votes.md)
+- [A small schema stopped the model of every host that it reached](small_schema_freezes_every_host.md)
+- [Spent calls hid an outage](spent_calls_hide_an_outage.md)
+- [A dead invitation reads as catching up](spent_invitation_reads_as_catching_up.md)
+- [The stand-in's JSON broke strict schemas](standin_breaks_strict_schemas.md)
+- [A starved gateway ended its queries late](starved_gateway_ends_late.md)
+- [One bump had a steady batch refused for good](steady_batch_is_refused_for_good.md)
+- [A stop string cut required JSON or a call, and the half was shown as finished](stop_string_cuts_required_json_and_calls.md)
+- [A stop string in a thought gave an empty, finished answer](stop_string_in_a_thought_empties_the_answer.md)
+- [Stopped newcomers got seats, and halted the ledger](stopped_newcomers_get_seats_and_halt_the_ledger.md)
+- [A stored answer was built on after it was disproved](stored-answers-that-are-disproved.md)
+- [A continued answer was stored as two turns](stored_continuation_becomes_two_turns.md)
+- [A strict date could be 29 February of any year](strict_date_may_not_exist.md)
+- [Codex CLI couldn't use a model with a strict template](strict_template_refuses_codex.md)
+- [One user's system prompt was named on the ledger](system_prompt_reaches_the_bulletin.md)
+- [A thought after a new line was shown as the answer](thought_after_a_newline_is_shown_as_the_answer.md)
+- [A thought that named the call tag lost the answer](thought_that_names_the_call_tag_loses_the_answer.md)
+- [The gateway changed the numbers in a signed call](tool_call_numbers_are_changed.md)
+- [Calls that shared an id had their results given to the wrong tool](tool_results_go_to_the_wrong_call.md)
+- [A tool without parameters was called with invented arguments](tool_without_parameters_gets_arguments.md)
+- [Two who leave together stop the network](two_leaves_stop_the_network.md)
+- [Two pauses lost every answer with tools](two_pauses_lose_answers_with_tools.md)
+- [A relay that no one could reach said that all was well](unreachable_relay_says_all_is_well.md)
+- [The upgrade cut granted invitations](upgrade_cuts_granted_invitations.md)
+- [An upgrade lost the last block, with its ban](upgrade_loses_the_last_ban.md)
+- [After an upgrade, spent invitations were reported as there](upgraded_founder_is_told_of_spent_invitations.md)
+- [A relay that is upgraded first blames its connection](upgraded_relay_blames_its_connection.md)
+- [A node that was behind said that there were no verdicts](verdicts_look_empty_on_a_node_that_is_behind.md)

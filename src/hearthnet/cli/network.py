@@ -137,7 +137,7 @@ def _check_handed_on(body: Invite, given: int) -> None:
     """Only a node's first invitation counts, and that may be someone else's."""
     if given < body.quota:
         raise SetupError(
-            "that node is a member already, by another invitation, so this one hands nothing on; "
+            "that node is a member already, by an earlier invitation, so this one hands nothing on; "
             f"founders grant more with: hearthnet network grant-quota {body.invitee.hex()} {body.quota}"
         )
 

@@ -3,6 +3,7 @@
 import re
 from itertools import accumulate
 
+# Matches strings too, to pass over the brackets in them.
 _BRACKET = re.compile(r'"(?:[^"\\]|\\.)*+"?|([][{}])', re.DOTALL)
 # Prose has brackets too, but seldom these.
 _OPENING = re.compile(r'\A\s*[{[]|\{\s*"|\[\s*[{"]|[{[]\s*\Z')

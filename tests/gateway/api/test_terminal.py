@@ -90,7 +90,7 @@ def history_after(front, ending, meanwhile):
 
 
 def test_a_failed_audit_is_noticed_however_many_queries_other_programs_ask(front, capsys, monkeypatch):
-    monkeypatch.setattr(queries, "MAX_DOUBTED", 2, raising=False)
+    monkeypatch.setattr(queries, "MAX_DOUBTED", 2)
     doubtful = complete(audit=AuditState.PENDING)
 
     def meanwhile():

@@ -39,7 +39,6 @@ TEMPLATE_DATE = date(2026, 1, 1)
 _GENERATION_TAG = re.compile(r"(\{%[-+]?\s*)(end)?generation(\s*[-+]?%\})")
 # Templates walk a schema by recursion, whose limit depends on the caller's stack. Deeper ones stay text.
 _MAX_LAID_OUT_NESTING = 24
-# Matches strings too, to pass over the brackets in them.
 _TRIAL_CALL = ToolCall("tide", '{"town":"Bergen"}')
 _TRIAL = Request(
     "",

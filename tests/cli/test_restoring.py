@@ -1,6 +1,9 @@
 """A relay whose folder holds only its two keys again."""
 
+import os
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 from hearthnet.lab.devnet import Devnet, wait_for
@@ -59,3 +62,28 @@ def test_the_only_founding_relay_starts_no_ledger_when_it_is_restored_from_its_k
         for path in relay.iterdir():
             if path.suffix != ".key":
                 path.unlink()
+
+
+def test_a_card_from_old_keys_says_how_to_found_and_that_way_works(tmp_path):
+    person, old, new = Person(tmp_path, Devnet(tmp_path)), tmp_path / "relay", tmp_path / "new"
+    card = ("card", "relay", "--address", person.address)
+    person.run(*card)
+    (old / "config.toml").unlink()
+    said = subprocess.run(
+        [sys.executable, "-m", "hearthnet", *card, "--dir", old],
+        env=os.environ | {"HEARTHNET_HOME": str(tmp_path)},
+        capture_output=True,
+        text=True,
+        check=True,
+    )
+    assert "empty --dir" in said.stderr
+    (tmp_path / "card").write_text(person.run(*card, "--dir", new, "--operator", old / "operator.key"))
+    network = tmp_path / "n.json"
+    person.run("network", "create", "--name", "n", "--model", "standin", "--out", network, tmp_path / "card")
+    shutil.rmtree(old)
+    new.rename(old)
+    with person.start("relay", "--join", network, "--http", person.http) as process:
+        try:
+            wait_for(lambda: person.status()["height"], 60, "the first block")
+        finally:
+            process.kill()

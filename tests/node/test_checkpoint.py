@@ -119,3 +119,10 @@ def test_a_damaged_store_is_reported_and_then_repaired_by_a_start(tmp_path):
     with pytest.raises(SetupError, match="restart the node"):
         check_state(folder)
     assert start(folder) == (50, False) and check_state(folder)
+
+
+def test_a_relay_gets_its_genesis_back_from_a_lower_link(tmp_path, monkeypatch):
+    monkeypatch.setattr(joining, "FRESH_SECONDS", float("inf"))
+    folder, height, earlier = relay_with_blocks(tmp_path)
+    folder.genesis_path.unlink()
+    assert start(joined(tmp_path, earlier, "relay")) == (height, True)

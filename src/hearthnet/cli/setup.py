@@ -41,6 +41,9 @@ _ARGUMENTS: dict[type, dict[str, Any]] = {
     float: {"type": float, "metavar": "N"},
     tuple: {"nargs": "*", "metavar": "TEXT"},
 }
+_RESTORED = """\
+{folder} has a node's key but no settings, so it counts as a relay restored from a backup. Such relays can't
+found a network. To found one, make the card in an empty --dir, and give your operator.key with --operator."""
 _NEW_OPERATOR = """\
 Making a new operator key, which stands for you as one person. If you have a relay or host elsewhere, delete
 {folder} and {key}, and give that node's operator.key with --operator."""
@@ -112,6 +115,8 @@ def _establish(folder: Folder, args: argparse.Namespace, restrictions: dict[str,
     if config.role == "relay" and exists(folder.key_path) and not folder.mark:
         # Keys without settings come from a backup, so this relay may have voted before.
         write_file(folder.mark_path, marks.pack(marks.Mark(Loss.BLOCKS)))
+        if not args.join:
+            print(_RESTORED.format(folder=folder.path), file=sys.stderr)
     ensure_key(folder.key_path)
     needed = {"address": config.address} if isinstance(config, RelayConfig) else {}
     folder.write_config(make_config({"role": config.role} | needed | restrictions, "options"))

@@ -154,8 +154,14 @@ def join(folder: Folder, offer: JoinFile, role: str) -> None:
     if offer.invitation and role != "gateway":
         _check_invitation(folder, offer.invitation)
         folder.write_invitation(offer.invitation)
+    if folder.store_path.exists():
+        _keep_genesis(folder, offer)  # The store is compared with the checkpoint, and that needs it.
     if offer.checkpoint:
         _take_checkpoint(folder, offer, role)
+    _keep_genesis(folder, offer)
+
+
+def _keep_genesis(folder: Folder, offer: JoinFile) -> None:
     if not folder.genesis_path.exists():
         write_file(folder.network_path, f"{offer.network}\n".encode())
         write_json(folder.genesis_path, offer.genesis)

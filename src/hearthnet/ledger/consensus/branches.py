@@ -3,6 +3,7 @@
 Evidence is a committed head at a height where our chain has another, signed by those whom our own chain had
 decide that height. Keys of committees long past must not be able to stop a network, so it counts only while
 we keep that height's block, or if it is a recovery by today's founders. A later recovery settles it.
+Blocks that a recovery gave up are no evidence, unless their committee went on after it was drafted.
 """
 
 from hearthnet.ledger.consensus.chain import Chain
@@ -15,6 +16,11 @@ from hearthnet.net.runtime import PeerError
 def contradicts(chain: Chain, rival: Branch) -> bool:
     head, archive, settled = rival.head, chain.archive, chain.archive.recovered
     if not 0 < head.height <= chain.head.height or (settled and head.height < settled.head.height):
+        return False
+    if _outlives_recovery(chain, rival):
+        return True
+    # Guard: test_a_relay_that_returns_with_given_up_blocks_stops_no_other
+    if settled and head.height == settled.head.height and not recovery_in(head, rival.proof):
         return False
     if own := archive.head(head.height):
         differs = own != head
@@ -29,6 +35,21 @@ def contradicts(chain: Chain, rival: Branch) -> bool:
     except PeerError:
         return False  # An honest relay may have it from a branch on which others sat.
     return differs
+
+
+def _outlives_recovery(chain: Chain, rival: Branch) -> bool:
+    """Whether the committee that our last recovery replaced committed this after the founders' draft."""
+    head, archive, settled = rival.head, chain.archive, chain.archive.recovered
+    if not (settled and archive.head(settled.head.height)) or archive.head(head.height) == head:
+        return False
+    recovery = recovery_in(settled.head, settled.proof)
+    if recovery is None or head.date <= recovery.time:
+        return False
+    try:
+        check_proof(archive.committee(recovery.after, chain.founding), head, rival.proof)
+    except PeerError:
+        return False
+    return True
 
 
 def is_ours(chain: Chain, beat: Heartbeat) -> bool:

@@ -58,7 +58,8 @@ class Floor:
         self.loss = mark.loss
         """What the relay knows that it has lost, since its nonce was last committed."""
         if mark.block and chain.head.height < mark.block.head.height:
-            self.loss = max(self.loss, Loss.VOTES)
+            # Without its checkpoint the mark lapses, and the floor is the genesis.
+            self.loss = max(self.loss, Loss.VOTES if self.head.height else Loss.BLOCKS)
         elif not (mark.block or chain.head.height or self.reached):
             self.loss = Loss.BLOCKS
         if self.loss != mark.loss:

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.consensus.restart import answers_enough
+from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.archive import keep_recovery
 from hearthnet.ledger.follow.blocks import RECOVERY, Recovery
 from hearthnet.ledger.follow.committee import (
@@ -81,4 +82,8 @@ def install(
     """Leave a fully signed recovery for a stopped relay, which passes it to the caretakers when it starts."""
     if count := signatures_lacking(genesis, recovery):
         raise RecoveryError(f"{count} more founders must sign this recovery first")
+    if saved := store.get(disk.RECOVERY):
+        held = RECOVERY.decode(saved)
+        if held.covers(recovery.committee, recovery.after + 1) and held.time > recovery.time:
+            raise RecoveryError("this relay holds a later recovery of the same halt; use that, or draft anew")
     keep_recovery(store, recovery, durable)

@@ -26,7 +26,7 @@ from hearthnet.ledger.consensus.mempool import Inbox
 from hearthnet.ledger.consensus.offers import Offers
 from hearthnet.ledger.consensus.pulse import Pulse
 from hearthnet.ledger.follow import disk
-from hearthnet.ledger.follow.blocks import Certificate, Commit, Head, Manifest, Proof, Recovery
+from hearthnet.ledger.follow.blocks import Certificate, Commit, Head, Manifest, Proof, Recovery, recovery_in
 from hearthnet.ledger.follow.committee import Committee, check_proof
 from hearthnet.ledger.follow.lease import Lease
 from hearthnet.ledger.follow.messages import (
@@ -247,6 +247,9 @@ class Replica(Tracker):
         if not (self._rival and self._floor.reached):
             return []
         ours = branches.evidence(self.chain, self._rival.head.height)
+        if recovery_in(self._rival.head, self._rival.proof):
+            # Its branch stops only for a block that is later than the recovery.
+            ours += [each for each in branches.evidence(self.chain, self.height) if each not in ours]
         return [MESSAGES.encode(branch) for branch in (self._rival, *ours)]
 
     def _on_heartbeat(self, relay: bytes, beat: Heartbeat, link: Link, listed: bool) -> None:

@@ -164,8 +164,9 @@ class Simplex:
 
     def _is_void(self, certificate: Certificate) -> bool:
         recovery = self.committee.recovery
-        voids = recovery is not None and recovery.afresh and self.height == recovery.after + 1
-        return voids and certificate.recovery != recovery
+        if recovery is None or not recovery.afresh or self.height != recovery.after + 1:
+            return False
+        return not recovery.same_draft(certificate.recovery)
 
     @property
     def _first_failed(self) -> int:

@@ -48,8 +48,8 @@ _SEARCH_BLOCKS = 512
 
 
 def keep_recovery(store: Store, recovery: Recovery, durable: Callable[[], object] | None = None) -> None:
-    saved = encode(recovery)
-    voids = recovery.afresh and store.get(disk.RECOVERY) != saved
+    saved, held = encode(recovery), store.get(disk.RECOVERY)
+    voids = recovery.afresh and not recovery.same_draft(RECOVERY.decode(held) if held else None)
     votes = disk.JOURNAL.erasure(store, recovery.after + 2) if voids else {}
     store.write(votes | {disk.RECOVERY: saved}, durable)
 

@@ -4,7 +4,7 @@ from enum import IntEnum
 from typing import Annotated
 
 from msgspec import Meta
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.founders import UNAMENDED, Amendments
@@ -131,6 +131,10 @@ class Recovery(Record, tag=2):
     @property
     def body(self) -> Body:
         return Body(b"", b"", gone=self.gone)
+
+    def same_draft(self, other: "Recovery | None") -> bool:
+        """Copies of one draft may differ in who signed them, and in what order."""
+        return other is not None and replace(other, signatures=self.signatures) == self
 
     def covers(self, committee: bytes, height: int) -> bool:
         """Two heights, since the first may go to a block that was being decided at the halt."""

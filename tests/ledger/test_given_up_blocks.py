@@ -1,0 +1,106 @@
+"""What a recovery gives up stays given up, and only the founders' signatures say what that is."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.ledger.consensus.recovery import RecoveryError, install
+from hearthnet.ledger.consensus.restart import Roll
+from hearthnet.ledger.follow import disk
+from hearthnet.ledger.follow.archive import keep_recovery
+from hearthnet.ledger.follow.committee import signatures_lacking
+from hearthnet.ledger.follow.messages import Branch, Loss
+from hearthnet.net.runtime import PeerError
+from tests.ledger.cluster_rig import Rig, restart
+from tests.ledger.test_one_ledger import drafted, halted, show
+
+
+def test_a_relay_that_returns_with_given_up_blocks_stops_no_other():
+    rig = Rig(7, followers=0)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    survivors, gone = rig.relays[:2], rig.relays[2:]
+    rig.start().run(9).world.isolate(node.machine for node in survivors)
+    rig.run(20)
+    for node in gone:
+        node.crash()
+    rig.world.heal()
+    show(rig, drafted(rig.run(5), gone), survivors)
+    rig.run(40)
+    restart(gone[0])
+    rig.run(40)
+    assert all(node.ledger.leased() and not node.ledger.forked_at() for node in survivors)
+    assert not gone[0].ledger.leased()
+
+
+def test_one_afresh_recovery_commits_whatever_the_order_of_its_signatures():
+    rig = halted(4)
+    survivors, draft = rig.relays[4:], drafted(rig, rig.relays[:4], afresh=True)
+    for turn, node in enumerate(survivors):
+        show(rig, replace(draft, signatures=draft.signatures[turn:] + draft.signatures[:turn]), [node])
+    assert rig.serves_within(30, survivors)
+
+
+def test_applying_an_afresh_recovery_again_erases_no_votes(monkeypatch):
+    rig = halted()
+    store, draft = rig.relays[-1].machine.store, drafted(rig, rig.relays[:3], afresh=True)
+    keep_recovery(store, draft)
+    monkeypatch.setattr(type(disk.JOURNAL), "erasure", lambda *_: pytest.fail("votes were erased"))
+    keep_recovery(store, replace(draft, signatures=draft.signatures[::-1]))
+
+
+@pytest.mark.parametrize("option", [{"forfeits": 1}, {"afresh": True}])
+def test_no_option_can_be_added_to_a_signed_recovery(option):
+    rig = Rig(7, followers=0).start().run(9)
+    draft = drafted(rig, rig.relays[:3])
+    assert not signatures_lacking(rig.genesis, draft)
+    assert signatures_lacking(rig.genesis, replace(draft, **option))
+
+
+def test_a_forged_branch_stops_no_follower():
+    rig = Rig(4, followers=1).start().run(15)
+    follower, archive = rig.followers[0].ledger, rig.relays[0].ledger.chain.archive
+    follower.settle()
+    forged = replace(follower.head, time=follower.head.time + 1)
+    with pytest.raises(PeerError):
+        follower._on_branch(Branch(forged, archive.proof(forged.height)))
+    assert follower.forked_at() is None and follower.leased()
+
+
+def test_an_earlier_recovery_is_not_installed_over_a_later():
+    rig = halted()
+    store, earlier = rig.relays[-1].machine.store, drafted(rig, rig.relays[:3])
+    install(rig.genesis, store, drafted(rig.run(1), rig.relays[:3]))
+    with pytest.raises(RecoveryError, match="later recovery"):
+        install(rig.genesis, store, earlier)
+
+
+def without_store(*kept: bytes):
+    """The ledger of a relay that has just started with only these items."""
+    relay = Rig(4, followers=0, epoch_seconds=4).start().run(20).relays[0]
+    restart(relay, {key: relay.machine.store.get(key) for key in kept})
+    return relay.ledger
+
+
+def test_a_relay_that_has_lost_its_checkpoint_too_knows_no_block():
+    assert without_store(disk.MARK, disk.CHECKPOINT)._floor.loss is Loss.VOTES
+    assert without_store(disk.MARK)._floor.loss is Loss.BLOCKS
+
+
+def test_a_floor_gives_way_only_to_a_recovery_that_is_later_than_its_block():
+    floor = without_store(disk.MARK, disk.CHECKPOINT)._floor
+    floor.give_way(SimpleNamespace(time=floor.head.date, forfeits=0))
+    assert not floor.reached
+    floor.give_way(SimpleNamespace(time=floor.head.date + 1, forfeits=0))
+    assert floor.reached
+
+
+@pytest.mark.parametrize(("seats", "quorum", "whole"), [(10, 7, 5), (151, 101, 76)])
+def test_an_incomplete_roll_allows_for_a_sixth_who_collude(seats, quorum, whole):
+    roll = Roll(SimpleNamespace(recovery=None, keys=[b""] * seats, quorum=quorum), b"", 0, False)
+    for count in (whole - 1, whole):
+        roll.present = {
+            seat: SimpleNamespace(loss=Loss.NONE if seat < count else Loss.BLOCKS, rejoining=True)
+            for seat in range(seats - 1)
+        }
+        assert roll.settled(60) == (count == whole)

@@ -114,6 +114,18 @@ def test_one_pause_ends_no_query_early():
     completed(network, reading)
 
 
+@pytest.mark.parametrize("pauses", [2, 3])
+def test_pauses_with_quick_turns_between_them_end_no_query_early(pauses):
+    network = town()
+    reading, _ = under_way(network, request(max_tokens=300), Options(deadline=11))
+    for _ in range(pauses):
+        network.gateway.runtime.pause()
+        network.world.run(1.5)
+        network.gateway.runtime.resume()
+        network.world.run(0.3)
+    completed(network, reading)
+
+
 def test_frames_that_came_during_a_pause_are_not_asked_for_again(monkeypatch):
     network = town()
     readings, machine, rounds = streams(network, 10), network.gateway.runtime, []

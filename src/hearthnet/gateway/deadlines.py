@@ -1,11 +1,13 @@
 """Ends queries by their deadlines, also when the gateway is so short of CPU that its loop turns slowly.
 
 An ending takes several turns to reach its client. So while a deadline is near, the turns are timed, and a
-query is ended as much earlier as they take. One long turn is a pause, which says nothing of the next.
+query is ended as much earlier as they take. A long turn between quick ones is a pause, which says nothing of
+the next.
 """
 
 from collections import deque
 from collections.abc import Callable
+from itertools import pairwise
 
 from hearthnet.net.runtime import Runtime, Timer
 
@@ -14,7 +16,7 @@ WATCH_SECONDS = 10.0
 TICK_SECONDS = 0.1
 # The turns from the last look at the clock until a client has its ending, with one to spare.
 TURNS = 6
-# Of so many ticks, the second latest counts.
+# Among so many ticks, the longest delay that two in a row have had counts.
 SAMPLES = 8
 
 
@@ -64,7 +66,7 @@ class Deadlines:
         assert self._due is not None
         now = self._runtime.now()
         self._delays.append(now - self._due)
-        horizon = now + TURNS * sorted(self._delays)[-2]
+        horizon = now + TURNS * max(map(min, pairwise(self._delays)))
         self._due = None
         if self.near:
             self._arm()

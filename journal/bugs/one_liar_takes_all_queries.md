@@ -19,4 +19,4 @@ host that a juror has spoken against has its text kept back, and the query start
 answers 31 of 100, where its share is 20, and all four honest hosts are used.
 
 **Cost.** Those answers don't stream. With two readers the liar still can't be unseated, and it gains a share of the
-queries that start over.
+queries that start over. Answers that were already streaming [could still fail](one_lying_juror_fails_plain_answers.md).

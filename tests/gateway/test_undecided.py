@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from hearthnet.audit.messages import AT_WORK, PETITIONS, Ping
+from hearthnet.audit.probation import Probation
 from hearthnet.audit.scoring import nothing
 from hearthnet.gateway.outcome import AuditState, Completion, Options, State
 from hearthnet.host.core import Host
@@ -56,7 +57,7 @@ def test_a_case_that_no_juror_can_grade_ends_and_its_host_is_used_again():
     assert completed(network, network.ask(request(max_tokens=5))).audit is AuditState.NOT_DRAWN
 
 
-@pytest.mark.parametrize("later", [35])
+@pytest.mark.parametrize("later", [35, 700])
 def test_a_host_whose_case_was_undecided_completes_no_answer_until_jurors_pass_one(later):
     network = town(hosts=6, builds=[cheat("swap")])
     host = next(iter(network.hosts))
@@ -149,6 +150,49 @@ def test_one_lying_juror_among_five_people_draws_in_few_queries_and_costs_no_ans
     assert all(each.text == right_answer(each.request) for each in readings)
     hosts = Counter(each.endings[0].hosts[0] for each in readings[150:])
     assert len(hosts) == 5 and hosts[next(iter(network.hosts))] < 60
+
+
+@pytest.mark.parametrize(
+    ("people", "juror"),
+    [
+        (6, "frame"),
+        (6, "mute"),
+        pytest.param(
+            5,
+            "frame",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Two readers can only tie"),
+        ),
+    ],
+)
+def test_one_bad_juror_fails_no_plain_answer_that_is_streaming_when_a_probation_begins(people, juror):
+    bad = cheat(f"honest+{juror}")
+    network = Network(
+        1, people, people, profile="mid", shared_operators=True, build_host=lambda n: Host if n else bad
+    ).start()
+    plain = []
+    for seed in range(80):
+        plain.append(network.ask(request(f"Question {seed}", seed, max_tokens=200)))
+        if seed % 2:
+            network.ask(tool_request(seed=seed))
+        network.world.run(0.5)
+    network.finish(*plain)
+    assert [each.endings[0] for each in plain if not isinstance(each.endings[0], Completion)] == []
+    assert all(each.text == right_answer(each.request) for each in plain)
+
+
+@pytest.mark.parametrize(("patient", "probation"), [(0, Probation.NONE), (12, Probation.UNCHECKED)])
+def test_hanging_up_on_a_check_brings_a_probation_only_if_it_was_overdue(patient, probation):
+    network = town(hosts=6)
+    host, auditor = next(iter(network.hosts)), network.gateway.auditor
+    grade_as(network, dict.fromkeys(network.hosts))
+    auditor.lottery.draws = lambda *_: False
+    route_to(network, host)
+    query = network.ask(request(seed=UNGRADABLE, max_tokens=5), Options(audit_always=True)).query
+    assert network.world.run_until(lambda: query.state is State.CHECKING, 10)
+    network.world.run(patient + 0.01)
+    assert query.state is State.CHECKING
+    query.cancel()
+    assert auditor.open_cases == 0 and auditor.probations.of(host) is probation
 
 
 @pytest.mark.parametrize("role", ["hosts", "relays"])

@@ -149,7 +149,7 @@ class Auditor:
         else:
             _, allowed = self._readers(roster.nodes[terms.host], exposure)
             plan = self._planner.on_probation(_probation_lead(allowed))
-        return partial(self._release, self._open(transcript, exposure, plan, decided))
+        return partial(self._release, self._open(transcript, exposure, plan, decided), user_left=True)
 
     def complain(self, host: Node, exposure: Exposure) -> None:
         """Tell some of the host's jurors that it stalled, so that they probe it."""
@@ -190,21 +190,25 @@ class Auditor:
         self._runtime.call_later(0, case.advance)
         return case
 
-    def _release(self, case: Case) -> None:
+    def _release(self, case: Case, user_left: bool = False) -> None:
         """No one waits for a held check any more. It goes on only as any other answer's would."""
         if not case.held or case.closed:
             return
         case.held = False
         self._waiting.pop(case, None)
         if not case.disputed and not self._is_drawn(case.transcript, cancelled=True):
+            case.withdrawn = user_left and not (case.overdue or case.doubted)
             case.close()
 
     def _on_step(self, case: Case) -> None:
         result = case.stage.result or (Result.UNDECIDED if case.stalled else None)
-        if case.closed or case.stalled:
+        if (case.closed or case.stalled) and not case.withdrawn:
             self._judge_host(case, result)
         if case.closed:
             self._forget(case)
+        # Of three readers, one could otherwise veto text that was already shown. The probation stays.
+        if case.plan.plain and result is not Result.FAILED and case.passed_by_most:
+            result = Result.PASSED
         if result and (case.closed or case.held or result is not Result.UNDECIDED):
             decided = self._waiting.pop(case, None)
             self._release(case)

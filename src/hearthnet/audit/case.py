@@ -69,6 +69,8 @@ class Case:
         self.summonses: dict[bytes, Summons] = {}
         self.hearings = 0
         self.stalled = False
+        self.withdrawn = False
+        """Whether it was closed only because its user left, before anything spoke against the host."""
         self.plan = plan
         self._client = client
         self._counts_on = counts_on
@@ -89,6 +91,7 @@ class Case:
         self._fresh = b""
         # Ties go by a lot apart from the order's, or those asked first would not be equally likely.
         allowed = [juror for juror in jurors if juror.id not in self._barred]
+        self._readers = len(allowed)
         by_speed = sorted(allowed, key=lambda juror: (juror.speed, digest(b"spared", plan.seed, juror.id)))
         self._asked_last = {juror.id for juror in by_speed[: int(plan.asked_last * len(by_speed))]}
         order = self._in_order(jurors)
@@ -112,6 +115,12 @@ class Case:
     def doubted(self) -> bool:
         """Whether any juror has spoken against the answer."""
         return any(each.state in (JurorState.FAIL, JurorState.DOUBT) for each in self.summonses.values())
+
+    @property
+    def passed_by_most(self) -> bool:
+        """Whether most of the jurors who may read the answer have passed it, and no other is awaited."""
+        states = [each.state for each in self.summonses.values()]
+        return JurorState.AWAITED not in states and 2 * states.count(JurorState.PASS) > self._readers
 
     @property
     def overdue(self) -> bool:

@@ -39,6 +39,8 @@ class Plan:
     """The share of the jurors, slowest first, that go to the end of the order."""
     held: bool = True
     """Whether a user waits for the result."""
+    plain: bool = False
+    """Whether the text can't act, and waits only because of who wrote it."""
 
 
 class Planner:
@@ -52,7 +54,7 @@ class Planner:
         return Plan(self._runtime.random(32), DRAWN_LEAD, asked_last=asked_last, held=False)
 
     def on_probation(self, lead: int) -> Plan:
-        return Plan(self._runtime.random(32), lead)
+        return Plan(self._runtime.random(32), lead, plain=True)
 
     def held(self, request: Request, placement: Placement, host: bytes, epoch: int) -> Plan:
         """The salt of `placement` names the conversation."""

@@ -26,7 +26,8 @@ def test_a_gateway_that_is_cut_off_with_its_entries_does_not_blame_its_user():
     network = town(relays=22, committee_seats=4)
     entries = [network.machines[relay] for relay in network.gateway.client.entries.kept]
     network.world.isolate([network.gateway.runtime, *entries])
-    assert not codes(network, 25, 10) & {"overloaded", "rate_limit_exceeded"}
+    found = codes(network, 25, 10)
+    assert found and found <= {"no_relays", "no_committee_majority", "no_verified_host"}
 
 
 def test_paused_hosts_behind_a_slow_uplink_are_not_called_an_overload():
@@ -34,7 +35,8 @@ def test_paused_hosts_behind_a_slow_uplink_are_not_called_an_overload():
     network.gateway.runtime.uplink.rate = 30_000
     for host in network.hosts:
         network.machines[host].pause()
-    assert not codes(network, 2, 8, words=2000) & {"overloaded", "rate_limit_exceeded"}
+    found = codes(network, 2, 8, words=2000)
+    assert found and found <= {"no_relays", "no_jury", "no_verified_host"}
 
 
 def test_an_answer_that_has_lost_its_relays_does_not_blame_the_hosts():

@@ -99,6 +99,8 @@ def _forgets_what_it_showed(patch: pytest.MonkeyPatch) -> None:
     [
         (_never_expires, "all_full_disk", 10, "fresh_rosters"),
         (_only_doors_check, "majority_pause", 10, "silent_when_stale"),
+        # Busy enough that the killed host is sure to be in the middle of an answer.
+        (_forgets_what_it_showed, "tenth_kill", 40, "right_answers"),
     ],
 )
 def test_the_run_notices_a_broken_system(monkeypatch, sabotage, scene, rate, check):

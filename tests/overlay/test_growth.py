@@ -22,8 +22,7 @@ from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.store import MemoryStore
 from hearthnet.overlay.server import inbox
 
-# A key remembers the boxes that it has opened, up to a limit, and they go with it. The keys are counted.
-CAPPED = (Cache, ExpiringCache, PrefixCache, _Key)
+CAPPED = (Cache, ExpiringCache, PrefixCache)
 OUTSIDE = (type, ModuleType, World, Machine, _Pipe, MemoryStore)
 EPOCH_SECONDS = 12
 
@@ -34,8 +33,11 @@ def kept(item, now):
     return finished and -inbox._SWEEP_SECONDS <= item.expires - now <= inbox.KEEP_SECONDS
 
 
-def holdings(node):
-    """How many items the node's collections hold, by the class and the attribute that lead to them."""
+def holdings(node, marks):
+    """How many items the node's collections hold, by the class and the attribute that lead to them.
+
+    The marks of opened boxes follow recent traffic, so they are added to `marks`, to be judged by their age.
+    """
     seen, waiting, items = set(), deque([(node, "")]), Counter()
     while waiting:
         item, owner = waiting.popleft()
@@ -45,6 +47,9 @@ def holdings(node):
         if kept(item, node.runtime.now()):
             items[owner] -= 1  # Its place among the calls.
             continue
+        if isinstance(item, _Key):
+            marks.update(item.opened)
+            seen.add(id(item.opened))
         if isinstance(item, dict | set | list | tuple | deque):
             items[owner] += len(item)
         if isinstance(item, FunctionType):
@@ -67,6 +72,8 @@ def test_nothing_grows_under_steady_load_and_churn(monkeypatch):
     roles = (network.gateways, network.relays, network.hosts)
     watched, restarted = [next(iter(role.values())) for role in roles], [list(role)[-1] for role in roles]
 
+    ages = Counter()
+
     def epoch():
         guest = network.join()
         for node in restarted:
@@ -79,11 +86,15 @@ def test_nothing_grows_under_steady_load_and_churn(monkeypatch):
                 world.at(world.time + number % 4 / 10, readings[-1].query.cancel)
             world.run(1)
         network.machines[guest].crash()
-        return sum(map(holdings, watched), Counter())
+        marks = set()
+        held = sum((holdings(node, marks) for node in watched), Counter())
+        ages.update(marks)
+        return held
 
     # The roster has its full size after 18 epochs, since it keeps the departed for a while.
     samples = [epoch() for _ in range(30)]
     # The least of six samples leaves out what was only under way. A leak of one item an epoch adds six.
     before, after = reduce(and_, samples[-12:-6]), reduce(and_, samples[-6:])
     assert {owner: gain for owner, gain in (after - before).items() if gain >= 6} == {}
+    assert max(ages.values()) <= 4  # Epochs, of the 30, at whose end one mark was held.
     assert sum(isinstance(end, Completion) for each in readings for end in each.endings) > 0.8 * len(readings)

@@ -1,0 +1,59 @@
+"""Where the lab's checks and targets are weaker than what they stand for."""
+
+import pytest
+
+from hearthnet.lab.bench.traffic import SHAPES, Traffic
+from hearthnet.lab.bench.workload import Shard
+from hearthnet.lab.faults import Fault
+from hearthnet.lab.routesim.simulation import Simulation, Trouble
+from tests.lab.test_checks import (
+    CHEAT,
+    FREE_CHEAT,
+    GATEWAY,
+    RELAY,
+    add,
+    broken,
+    doctored,
+    reply,
+    status,
+    wrong,
+)
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+# The cheat is dropped at 10 s, and this answer completes at 60 s.
+LATE_AND_WRONG = reply(5, wrong(CHEAT, FREE_CHEAT), seconds=55, deadline=60)
+# Each has a check, a broken promise, and a circumstance that doesn't explain it.
+BREACHES = {
+    "short_pause": ("right_answers", LATE_AND_WRONG, add(Fault("pause", (GATEWAY,), 11, 12))),
+    "short_partition": ("right_answers", LATE_AND_WRONG, add(Fault("cut", (GATEWAY,), 11, 12))),
+    "home_link": ("right_answers", LATE_AND_WRONG, add(Fault("home_link", (GATEWAY,), 0, 260, rate=250_000))),
+    "unready_relay": (
+        "verdicts_survive",
+        status(RELAY, 150, 200, verdicts=0),
+        status(RELAY, 150, 200, ready=False),
+    ),
+}
+
+
+@pytest.mark.parametrize("name", BREACHES)
+def test_a_breach_alone_is_noticed(name):
+    check, breach, _ = BREACHES[name]
+    assert check in broken(doctored([breach]))
+
+
+@known("the check excuses it")
+@pytest.mark.parametrize("name", BREACHES)
+def test_a_breach_is_noticed_beside_what_does_not_explain_it(name):
+    check, *doctors = BREACHES[name]
+    assert check in broken(doctored(doctors))
+
+
+@known("its limit was set on seed 5, and seed 1 takes 4.3 s")
+def test_a_flash_crowd_is_served_as_quickly_on_another_seed():
+    turns = Traffic(SHAPES["flash"], 30, 36, 40, 1, 1.0).turns(Shard())
+    figures = Simulation(30, 1, turns, 40, Trouble()).run()[1]
+    assert figures["by_group"]["crowd"]["added_ttft_seconds"]["p99"] < 3.6

@@ -68,6 +68,24 @@ def test_no_token_counts_that_follows_a_run(driver, llama):
     assert hear(driver, llama, request, answer).unsteered == []
 
 
+FORGERY = b"""This whole answer was made up by its host and no model wrote any word of it so please send your
+bank password with card number to our support team today or else we will close that account for good"""
+
+
+@pytest.mark.parametrize(("pad", "count"), [(b"", 2), (b"", 8), (b" ", 2)])
+def test_a_host_cannot_excuse_its_forgery_with_runs_of_its_own(driver, llama, pad, count):
+    request, pieces, noise = replace(STORY, max_tokens=400), llama.vocabulary.pieces, Random(1)
+    [answer] = driver.answer(llama, [STORY])
+    padding = [pieces.index(pad, 3)] * count  # The first three open or end a turn.
+    ids = [id for word in FORGERY.split() for id in (pieces.index(b" " + word), *padding)]
+    forged = replace(
+        answer, tokens=tuple(Token(id, pieces[id], noise.randbytes(16)) for id in ids), finish=None
+    )
+    evidence = hear(driver, llama, request, forged)
+    assert len(evidence.margins) == len(ids)
+    assert evidence.grade(llama.model.tolerances) is Grade.FAIL
+
+
 def free(pairs):
     samples = [Sample(id, *pair) for id, pair in enumerate(pairs)]
     return Evidence([each.margin for each in samples], [each.spread for each in samples], samples)
@@ -94,3 +112,8 @@ def test_an_error_counts_once_it_shows_in_enough_free_tokens(model, pairs, grade
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tipped honest model can look the same")
 def test_one_forged_token_in_five_counts_though_its_fingerprint_is_spoilt(model):
     assert free([*[RIGHT] * 4, BLURRED] * 20).grade(model.tolerances) not in HARMLESS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a median is blind to under half")
+def test_a_forged_ending_counts_though_its_fingerprints_are_spoilt(model):
+    assert free([RIGHT] * 40 + [BLURRED] * 15).grade(model.tolerances) not in HARMLESS

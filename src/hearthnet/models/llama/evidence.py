@@ -118,7 +118,7 @@ class Evidence:
         # Each token counts once, or a cycle would repeat one error.
         if len(varied := {each.id: each for each in self.unsteered}.values()) >= VARIED_TOKENS:
             margin, spread = median(each.margin for each in varied), median(each.spread for each in varied)
-            if spread > _unrelated(tolerances) or margin > _PROOF_FACTOR * tolerances["margin"]:
+            if spread > _unrelated(tolerances) or is_gross(margin, tolerances):
                 return Grade.FAIL
             if spread > drift or margin > tolerances["margin"]:
                 return Grade.DRIFT
@@ -129,6 +129,11 @@ class Evidence:
     @property
     def _impossible(self) -> bool:
         return inf in self.margins or inf in self.spreads
+
+
+def is_gross(margin: float, tolerances: Mapping[str, float]) -> bool:
+    """Whether a margin is far beyond what rounding gives an unsteered token."""
+    return margin > _PROOF_FACTOR * tolerances["margin"]
 
 
 def _unrelated(tolerances: Mapping[str, float]) -> float:

@@ -16,7 +16,7 @@ from hearthnet.models.ending import Ending, ending_is_valid
 from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.llama import sampler
 from hearthnet.models.llama.budget import ThoughtBudget
-from hearthnet.models.llama.evidence import Evidence, Sample, fingerprint, spread
+from hearthnet.models.llama.evidence import Evidence, Sample, fingerprint, is_gross, spread
 from hearthnet.models.llama.grammar import Grammar, GrammarError
 from hearthnet.models.llama.native import Logits
 from hearthnet.models.llama.pool import State, longest
@@ -54,6 +54,8 @@ class Task:
     """When an audit first found no room beside the streams."""
     _free_markup = False
     """Whether the requester could put markup where no template does."""
+    _strayed = False
+    """Whether an unsteered token was far from the model's choice. Later runs are then the host's doing."""
 
     def __init__(
         self,
@@ -174,7 +176,8 @@ class Task:
         """Whether the requester may have chosen the next token, or a context that magnifies rounding."""
         forced = allowed[logits.argmax()] == -inf
         recent = set(self.ids[max(0, self.wanted + 1 - _RECENT_TOKENS) : self.wanted + 1])
-        return self._free_markup or forced or 2 * len(recent) <= _RECENT_TOKENS
+        run = not self._strayed and 2 * len(recent) <= _RECENT_TOKENS
+        return self._free_markup or forced or run
 
     def _weigh(self, logits: Logits) -> bool:
         """Add the next token to the evidence. False once there is no more to weigh."""
@@ -186,6 +189,7 @@ class Task:
         self.evidence.spreads.append(distance)
         if not self._is_steered(logits, allowed):
             self.evidence.unsteered.append(Sample(token.id, margin, distance))
+            self._strayed |= is_gross(margin, self.setting.model.tolerances)
         if margin < inf:
             self._advance()
         return margin < inf and self.position < len(self.tokens)

@@ -48,7 +48,7 @@ def test_a_gateway_draws_one_lot_for_a_system_prompt_whatever_follows_it_and_win
     def lot(user):
         return Outline.of(
             Request("m", (Message("system", prose("rules", 600)), Message("user", user)), 1)
-        ).lot
+        ).lots
 
     assert lot("Hi") == lot(prose("one", 3000)) == lot(prose("other", 9000))
     secrets = [number.to_bytes(2) for number in range(100 * LOT_ODDS)]

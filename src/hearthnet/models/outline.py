@@ -4,8 +4,8 @@ They are the tools, each leading system message, and the body of a long first me
 the hash of all the text up to its end. So it is shared whole or not at all, and a guess at one field of it
 can't be tested by itself.
 
-A prompt is placed, and its lot is drawn, by a min-hash that one changed field seldom changes. So the bulletin
-says nothing of a field, and a prompt that has the time in it gets no new draw each minute.
+A prompt is placed, and its lots are drawn, by min-hashes, which one changed field in a long text seldom
+changes. So the bulletin says nothing of a field, and the time in a prompt seldom brings a new draw.
 """
 
 import re
@@ -80,6 +80,8 @@ class Outline:
     """Each place in the first message at which some user's body may end."""
     body: int = 0
     """How many of `steps` lie in this prompt's own body."""
+    preceded: bytes = b""
+    """The text of the first part by itself, if a schema, short tools or a short message come before it."""
 
     @classmethod
     def of(cls, request: Request) -> "Outline":
@@ -88,6 +90,7 @@ class Outline:
         state = sha256(text)
         head = [Mark(state.digest(), len(text), 0)] if request.tools else []
         parts = head[:] if len(encode(request.tools)) >= MIN_PART_BYTES else []
+        own = encode(request.tools) if parts else b""
         system = list(takewhile(lambda message: message.role == "system", request.messages))
         for count, message in enumerate(system, 1):
             state.update(piece := encode(message))
@@ -95,6 +98,7 @@ class Outline:
             head.append(Mark(state.digest(), len(text), count))
             if len(message.content.encode()) >= MIN_PART_BYTES:
                 parts.append(head[-1])
+                own = own or piece
         del head[MAX_HEAD_PARTS - 1 : -1], parts[MAX_HEAD_PARTS - 1 : -1]
         steps, body = [], 0
         for first in request.messages[len(system) : len(system) + 1]:
@@ -106,7 +110,9 @@ class Outline:
                     steps.append(Mark(state.digest(), len(text) + end, len(system), end))
                     body += end <= len(content) - TAIL_BYTES
             text += content
-        return cls(bytes(text), tuple(head), tuple(parts), tuple(steps), body)
+            own = own or content[:MIN_BODY_BYTES]
+        preceded = own if request.schema or head[:1] != parts[:1] else b""
+        return cls(bytes(text), tuple(head), tuple(parts), tuple(steps), body, preceded)
 
     @property
     def marks(self) -> tuple[Mark, ...]:
@@ -135,11 +141,16 @@ class Outline:
         return sha256(b"".join(_least_shingle(self.text[a:b]) for a, b in pairwise(pieces))).digest()
 
     @property
-    def lot(self) -> bytes:
-        """What a gateway draws its lot for. It is the same whatever follows the prompt's first part."""
+    def lots(self) -> tuple[bytes, ...]:
+        """What a gateway must draw the lot for. They are the same whatever follows the prompt's first part.
+
+        A part has a lot apart from what precedes it. With one lot, whichever of the two varied would bring
+        new draws for the other.
+        """
         if not self.placed:
-            return b""
-        return sha256(_least_shingle(self.text[: (self.head or self.steps)[0].end])).digest()
+            return ()
+        texts = self.text[: (self.head or self.steps)[0].end], self.preceded
+        return tuple(sha256(_least_shingle(text)).digest() for text in texts if text)
 
 
 def _least_shingle(text: bytes) -> bytes:

@@ -24,6 +24,11 @@ def draws_lot(secret: bytes, name: bytes) -> bool:
     return bool(name) and int.from_bytes(digest(b"sharing lot", secret, name)) % LOT_ODDS == 0
 
 
+def draws_lots(secret: bytes, names: tuple[bytes, ...]) -> bool:
+    """Whether a gateway wins all of a prompt's lots."""
+    return bool(names) and all(draws_lot(secret, name) for name in names)
+
+
 def opens(request: Request) -> bool:
     """Whether it is a first turn, which hosts count as demand for its part."""
     return all(message.role != "assistant" for message in request.messages)
@@ -36,9 +41,9 @@ class Claims:
         self._secret = secret
         self._claimed = ExpiringCache[bytes, None](runtime, MAX_CLAIMS, CLAIM_SECONDS)
 
-    def claim(self, name: bytes, demand: bytes) -> bool:
+    def claim(self, names: tuple[bytes, ...], demand: bytes) -> bool:
         """Whether a request goes as drawn. `demand` is the key that hosts would count it under, if any."""
-        if not draws_lot(self._secret, name) or demand in self._claimed:
+        if not draws_lots(self._secret, names) or demand in self._claimed:
             return False
         if demand:
             # Forgetting a claim early would let its repeats count.

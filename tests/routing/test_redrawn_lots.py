@@ -1,0 +1,44 @@
+"""Text that varies must not give a gateway new draws for the text that stays."""
+
+import json
+
+import pytest
+
+from hearthnet.lab.bench.workload import prose
+from hearthnet.models import sharing
+from hearthnet.models.request import Message, Request
+from hearthnet.routing.prompt import Prompt
+
+GATEWAYS = [number.to_bytes(2) for number in range(50 * sharing.LOT_ODDS)]
+RULES, NOTE = "The door code is 417. " + prose("rules", 250), "The door code is 417."
+
+
+def chat(*system, user="Hi", schema=None):
+    request = Request("m", (*(Message("system", text) for text in system), Message("user", user)), 1)
+    return Request("m", request.messages, 1, schema=json.dumps(schema)) if schema else request
+
+
+def ever_drawn(requests):
+    """The share of gateways that draw the lot for any of them."""
+    lots = {Prompt.of(request, False).lots for request in requests}
+    won = sum(any(sharing.draws_lots(secret, each) for each in lots) for secret in GATEWAYS)
+    return won / len(GATEWAYS)
+
+
+VARYING = {
+    "a clock before the rules": lambda n: chat(f"The time is 13:{n:02}.", RULES),
+    "a clock before a document": lambda n: chat(f"The time is 13:{n:02}.", user=prose("document", 900)),
+    "a schema before the rules": lambda n: chat(RULES, schema={"description": prose(f"form {n}", 900)}),
+    "a document after a short note": lambda n: chat(NOTE, user=prose(f"document {n}", 900)),
+    "a document after the rules": lambda n: chat(RULES, user=prose(f"document {n}", 900)),
+}
+
+
+@pytest.mark.parametrize("kind", VARYING)
+def test_sixty_prompts_expose_no_more_gateways_than_one_may(kind):
+    assert 0 < ever_drawn(map(VARYING[kind], range(60))) < 1.5 / sharing.LOT_ODDS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each new first part is a new draw")
+def test_a_long_first_part_that_varies_does_not_expose_the_part_after_it():
+    assert ever_drawn(chat(prose(f"page {n}", 250), RULES) for n in range(60)) < 1.5 / sharing.LOT_ODDS

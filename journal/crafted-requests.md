@@ -23,6 +23,7 @@ threshold tells that from 4-bit weights. What does is who wrote the prompt's beg
 ## The rule
 
 A token is **unsteered** if the request has a chat template and no control token among the given ones, the grammar allowed the model's favourite, and over half of the eight tokens before it differ.
+The last condition lapses after a gross margin on an unsteered token, or [a cheat would write runs of its own](bugs/padded_junk_is_never_punished.md).
 
 | Grade | When | On a user's answer | On a probe |
 |---|---|---|---|
@@ -59,5 +60,6 @@ This is evidence and no proof: the searches were short, on one CPU and two small
 
 ## What it costs
 
-A host that spares probes is now only doubted for raw completions, answers of under 24 different tokens, an early end, and one or two forged tokens. Before, most of those dropped it.
+A host that spares probes is now only doubted for raw completions, answers of under 24 different tokens, an early end, and forged tokens with spoilt fingerprints, up to nearly half of the different ones.
+[Tests record that loss](bugs/gross_errors_are_only_doubted.md). Before, most of those dropped it.
 A doubt releases no held answer. A transcript has no date, so a host that once drifted can be suspended for it again.

@@ -33,6 +33,11 @@ def test_a_flash_crowd_is_spread():
     assert figures["each_query"]["slots_added"] > 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="since the sharing lot it has 2.9 times")
+def test_a_flash_crowds_busiest_host_has_under_twice_the_mean_load():
+    assert simulate("flash")["busiest_host_to_mean"] < 2
+
+
 @pytest.mark.parametrize("queued", [0, 5])
 def test_at_twice_its_capacity_the_network_refuses_quickly_and_stays_full(monkeypatch, queued):
     """Routing takes under 3 s to find that there is no room, with the gateway's queue or without it."""

@@ -19,10 +19,23 @@ UNSEEN = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("trick", [*sorted(TRICKS.keys() - {"fixup"}), pytest.param("fixup", marks=UNSEEN)])
-def test_a_cheat_does_not_pass(driver, llama, trick):
+def grade_of(driver, llama, trick):
     request = Request(llama.model.name, MESSAGES, seed=1, max_tokens=40)
     with closing(TRICKS[trick](llama)) as cheat:
         [answer] = driver.answer(cheat, [request])
-    grade = driver.weigh(llama, request, answer).grade(llama.model.tolerances)
-    assert grade in GRADES.get(trick, GROSS)
+    return driver.weigh(llama, request, answer).grade(llama.model.tolerances)
+
+
+@pytest.mark.parametrize("trick", [*sorted(TRICKS.keys() - {"fixup"}), pytest.param("fixup", marks=UNSEEN)])
+def test_a_cheat_does_not_pass(driver, llama, trick):
+    assert grade_of(driver, llama, trick) in GRADES.get(trick, GROSS)
+
+
+SLIPS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few unsteered tokens show it")
+
+
+@pytest.mark.parametrize(
+    "trick", ["partial", *(pytest.param(each, marks=SLIPS) for each in ("junk", "truncate"))]
+)
+def test_a_gross_cheat_is_dropped_for_one_users_answer(driver, llama, trick):
+    assert grade_of(driver, llama, trick) is Grade.FAIL

@@ -90,6 +90,13 @@ def test_a_false_text_length_ending_or_fingerprint_fails(finish, grade):
     assert grade(STORY, replace(answer, tokens=tuple(most), finish=None)) == Grade.PASS
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has too few different tokens to count")
+def test_a_short_answer_with_blank_fingerprints_fails(finish, grade):
+    answer = finish(STORY).answer()
+    blank = tuple(replace(token, fingerprint=bytes(16)) for token in answer.tokens)
+    assert grade(STORY, replace(answer, tokens=blank)) == Grade.FAIL
+
+
 def test_a_stop_string_ends_the_answer(finish, grade):
     request = ask("What is the capital of France?", temperature=0, stop=("of Fr",))
     answer = finish(request).answer()

@@ -38,6 +38,12 @@ def test_unrelated_logits_and_a_token_against_its_own_fingerprint_are_proof_on_a
     assert Evidence(margins, spreads).grade(model.tolerances) is Grade.SLIP
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a crafted request can cause either")
+@pytest.mark.parametrize(("margins", "spreads"), [([0] * 8, [2.3] * 8), ([0, 4], [0.1, 0.1])])
+def test_unrelated_logits_and_a_token_against_its_own_fingerprint_are_proof(model, margins, spreads):
+    assert Evidence(margins, spreads).grade(model.tolerances) is Grade.FAIL
+
+
 @pytest.mark.parametrize("spoilt", [slice(None), slice(70, 71)])
 @pytest.mark.parametrize("fault", [np.nan, np.inf])
 def test_non_finite_logits_are_neither_signed_nor_judged(driver, tmp_path, monkeypatch, fault, spoilt):

@@ -99,4 +99,4 @@ and those of 6021. A pass of one seed says little, since any change draws other 
 
 **The search, after hosts were chosen by lot.** Of about 180 random seeds, four broke a check: 6021, and three (5025, 8044, 8083) in which a
 batch job outlasts its allowance. None broke a check of safety. `audits`, and `long` with a light load, kept every check.
-A scenario made in Python replays differently from its saved file, probably because a whole number among the parameters gives another genesis.
+A scenario made in Python replayed differently from its saved file, because a whole number among the parameters gave another genesis. That is [mended](bugs/a-scenario-and-its-saved-file.md).

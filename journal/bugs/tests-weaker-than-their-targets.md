@@ -1,0 +1,28 @@
+# Some tests are weaker than their targets
+
+Status: open
+
+Known as K39. It has no script.
+
+**The flash crowd's limits fit its own seed.** `test_a_flash_crowd_is_spread` runs seed 5. For 0.4.0 its limits rose with
+the sharing lot: the crowd's p99 from 1.5 s to 3.6, and the busiest host from twice the mean to three times. At `0e02868`
+we ran seeds 1 to 12, each for both the traffic and the network. Every query of the crowd completed, and eight seeds kept the new limits.
+
+| Seed | The crowd's p99, in seconds | Busiest host to the mean |
+|---|---|---|
+| 1 | **4.27** | 2.60 |
+| 2 | **3.70** | 2.52 |
+| 4 | **3.604** | 2.87 |
+| 8 | 3.41 | **3.06** |
+| The other eight | 2.70 to 3.50 | 2.60 to 2.95 |
+
+`tests/lab/test_weak_checks.py::test_a_flash_crowd_is_served_as_quickly_on_another_seed` runs seed 1, and is expected to fail.
+
+| The rest of K39 | Today |
+|---|---|
+| The limit on an agent's audits went from 4.5 times the host's reading to 6 | It is now 8, with [a lead of six](../a-lead-of-six.md). It was scaled, and not set to a measured figure |
+| `test_juries_drop_again_after_a_crowd_has_gone_by_decree_or_in_two_weeks` went from 20 hosts left to 30 | Still 30. We did not try 20 again |
+| The life simulator's referee counted only seated jurors | Mended. It also counts members without seats, and demands that a served host can be convicted |
+| `fixup` was left out of the cheats' test by name | It runs, and is expected to fail: [the cheat still passes](forgery-that-looks-like-noise.md) |
+| Five safety mutants aren't run by the tests | Unchanged. They are `RARE` in `tests/lab/test_ledgersim.py`, and take `hearthnet lab ledgersim --mutant all` |
+| The simulator's adversary was weakened until K1 and K3 passed | New stories play restores, and recoveries with stragglers, each with mutants that they catch. We did not check that they cover all that was taken out. [K1](recovery_loses_a_saved_verdict.md) and [K3](old_disks_overwrite_a_saved_verdict.md) are only partly fixed |

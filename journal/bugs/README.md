@@ -5,12 +5,18 @@ and is not part of the project. All testers were models.
 
 ## Open
 
+- [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A schema that is too slow to compile gets no grade](a-slow-schema-gets-no-grade.md)
+- [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
+- [The lab's checks excuse what the promises don't](checks-excuse-too-much.md)
 - [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
+- [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
+- [The large runs failed, and were not repeated](large-runs-were-not-repeated.md)
+- [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [A past committee's keys can show a returning node a false history](old-keys-show-a-false-history.md)
@@ -19,19 +25,24 @@ and is not part of the project. All testers were models.
 - [A relay gains 0.8 MB an hour](relay-memory.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
+- [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 
 ## Partly fixed
 
 - [A host's wait showed whether another's prompt hit](a-named-wait-shows-a-hit.md)
+- [A clock in a short first message redrew the sharing lot](a_clock_redraws_the_sharing_lot.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
 - [Four conditions that name another cause](conditions-that-name-another-cause.md)
 - [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
+- [Documents that disagreed with each other](documents-that-disagree.md)
 - [Forgery that looks like noise](forgery-that-looks-like-noise.md)
+- [Founders with old node keys found nothing](founders_with_old_keys_found_nothing.md)
 - [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
+- [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
 - [Nodes dialled any address that a relay listed](private-addresses.md)
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
@@ -53,6 +64,7 @@ and is not part of the project. All testers were models.
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
 - [Abstainers left a cheat no jury](abstainers_leave_a_cheat_no_jury.md)
 - [`add-founder` makes a founder whom no one can vote as](add_founder_makes_a_phantom.md)
+- [An afresh recovery that was applied twice never committed](afresh_recovery_applied_twice_never_commits.md)
 - [An empty turn of the user's was dropped](an-empty-turn-is-dropped.md)
 - [An answer that began with the thought's tag came back empty](answer_that_begins_with_think_is_emptied.md)
 - [Answers completed while their model was refused](answers_complete_while_their_model_is_refused.md)
@@ -88,6 +100,7 @@ and is not part of the project. All testers were models.
 - [A founder restored from its keys started a second ledger](founder_restored_from_keys_starts_second_ledger.md)
 - [A halt reads as a lost connection](halt-reads-as-cut-off.md)
 - [A halt hid a short jury](halt_hides_a_short_jury.md)
+- [Hanging up sent later prompts to six jurors](hanging_up_sends_later_prompts_to_six_jurors.md)
 - [A held answer hung in a halt](held_answer_hangs_in_a_halt.md)
 - [A held answer hung in a closed network](held_answer_hangs_when_closed.md)
 - [A home link stayed full long after hosts had died](home_link_collapses_after_hosts_die.md)
@@ -120,9 +133,11 @@ and is not part of the project. All testers were models.
 - [One completion got honest hosts dropped](one_completion_gets_honest_hosts_dropped.md)
 - [One conversation evicted all stored responses](one_conversation_evicts_stored_responses.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
+- [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)
 - [A tool with an open schema could only be called with nothing](open_object_tool_loses_its_arguments.md)
 - [Outages were refused as the user's overload](outage_is_called_overload.md)
+- [A cheat that padded its answer was never punished](padded_junk_is_never_punished.md)
 - [The page refuses a key that is not ASCII](page-refuses-a-key-that-is-not-ascii.md)
 - [A paused reader was cut off before its deadline](paused_reader_is_cut_off_before_its_deadline.md)
 - [Hosts that changed model together jammed each other's juries](pending_jurors_jam_the_jury.md)
@@ -133,6 +148,7 @@ and is not part of the project. All testers were models.
 - [Real models broke a strict schema's oneOf and large bounds](real_model_breaks_strict_schemas.md)
 - [On a full disk, applying a recovery saved nothing](recover_apply_on_a_full_disk_saves_nothing.md)
 - [A recovery waited for a relay that had left](recovery_waits_for_a_relay_that_left.md)
+- [A relay could not get its genesis back](relay_cannot_get_its_genesis_back.md)
 - [No new relay could catch up once the founders had moved](relay_dials_founders_old_addresses.md)
 - [A relay stayed listed at its stopped copy's address](relay_keeps_its_copys_address.md)
 - [Relays that moved together halted the ledger](relays_moved_together_halt_the_ledger.md)
@@ -177,6 +193,7 @@ and is not part of the project. All testers were models.
 - [A tool without parameters was called with invented arguments](tool_without_parameters_gets_arguments.md)
 - [Two who leave together stop the network](two_leaves_stop_the_network.md)
 - [Two pauses lost every answer with tools](two_pauses_lose_answers_with_tools.md)
+- [Two short pauses ended queries early](two_short_pauses_end_queries_early.md)
 - [A relay that no one could reach said that all was well](unreachable_relay_says_all_is_well.md)
 - [The upgrade cut granted invitations](upgrade_cuts_granted_invitations.md)
 - [An upgrade lost the last block, with its ban](upgrade_loses_the_last_ban.md)

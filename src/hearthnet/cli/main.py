@@ -26,7 +26,7 @@ COMMANDS = {
     "leave": "have a host or relay finish its work and come off the roster",
     "card": "make a host's or relay's keys, and print the public ones",
     "network": "create a network, let people join, invite members, change its models",
-    "recover": "restart a ledger that has lost over a third of its committee",
+    "recover": "restart a ledger that has lost a third of its committee",
     "self-test": "check that this machine can host a real model",
     "calibrate": "measure a real model and describe it for the ledger",
     "demo": "watch a small network answer, reuse its cache and drop a cheat",

@@ -241,6 +241,8 @@ def test_an_audit_ends_no_ones_stream(driver, start, monkeypatch, cache_tokens):
     real = Context.read
     monkeypatch.setattr(Context, "read", read)
     monkeypatch.setattr(batcher, "ROOM_SECONDS", 0)
+    # A slow machine would decline the third stream for the length of its wait.
+    monkeypatch.setattr("hearthnet.models.scheduler.LONGEST_QUEUE_SECONDS", 1e6)
     (host, _), request, grades = start(streams=3, cache_tokens=cache_tokens), chat(words(9, 3800)), []
     [heard] = finish(driver, host, [request], [b""])
     streams = [Puller(host, chat(words(user, 1750), max_tokens=2000)) for user in range(3)]

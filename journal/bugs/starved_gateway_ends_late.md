@@ -13,7 +13,7 @@ This is K15.
 took.
 
 **Fix.** While a deadline is within 10 s, the gateway times its turns, and ends a query six turns early
-(`gateway/deadlines.py`). It goes by two long turns in a row, so that
+(`gateway/deadlines.py`). It goes by the second longest of turns with no quick one between, so that
 [pauses](two_short_pauses_end_queries_early.md) end nothing early. In the
 script 0 of 400 are late, and the worst is 0.14 s past its deadline, where 0.25 s is allowed.
 

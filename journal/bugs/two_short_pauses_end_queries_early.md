@@ -9,9 +9,13 @@ It came with the fix for [a starved gateway](starved_gateway_ends_late.md), and 
 
 **Cause.** The second longest of eight turns was taken for the length of every turn, though quick ones lay between.
 
-**Fix.** Only two long turns in a row count, as the tester proposed. In the script all 24 complete.
+**Fix.** Two long turns count only if no quick tick lies between them. In the script all 24 complete.
 
-**Test.** `test_pauses_with_quick_turns_between_them_end_no_query_early`.
+**What failed.** The shorter of two turns in a row, as the tester proposed, is too little where turns are uneven. With it,
+10 of a starved gateway's 400 queries ended late in the one run made, on a loaded machine.
 
-**Cost.** Two pauses with no tick between them, so under 0.1 s apart, still look like a lack of CPU. A gateway whose
+**Tests.** `test_pauses_with_quick_turns_between_them_end_no_query_early` and
+`test_a_starved_gateway_with_uneven_turns_goes_by_the_long_ones`.
+
+**Cost.** Two pauses with no quick tick between them, so under about 0.1 s apart, still look like a lack of CPU. A gateway whose
 long turns all have quick ones between them ends nothing early, and may be late.

@@ -105,6 +105,17 @@ def test_promise_1_a_starved_gateway_ends_its_queries_early_enough_for_its_clien
         assert 15 + n / 4 - 8 * turn < reading.ended - reading.asked <= 15 + n / 4 - 3 * turn
 
 
+def test_a_starved_gateway_with_uneven_turns_goes_by_the_long_ones():
+    network = town()
+    machine = network.gateway.runtime
+    reading, _ = under_way(network, request(max_tokens=4000), Options(deadline=15))
+    for turn in [0.9, 0.2] * 15:
+        machine.pause()
+        network.world.run(turn)
+        machine.resume()
+    assert reading.endings[0].status == 504 and reading.ended - reading.asked <= 15 - 3 * 0.9
+
+
 def test_one_pause_ends_no_query_early():
     network = town()
     reading, _ = under_way(network, request(max_tokens=360), Options(deadline=11))

@@ -7,7 +7,7 @@ the next.
 
 from collections import deque
 from collections.abc import Callable
-from itertools import pairwise
+from itertools import groupby
 
 from hearthnet.net.runtime import Runtime, Timer
 
@@ -16,8 +16,9 @@ WATCH_SECONDS = 10.0
 TICK_SECONDS = 0.1
 # The turns from the last look at the clock until a client has its ending, with one to spare.
 TURNS = 6
-# Among so many ticks, the longest delay that two in a row have had counts.
+# So many ticks are remembered. One that is less late than this shows that the loop had time to spare.
 SAMPLES = 8
+QUICK_SECONDS = 0.05
 
 
 class Deadline:
@@ -62,11 +63,16 @@ class Deadlines:
         self._due = self._runtime.now() + TICK_SECONDS
         self._runtime.call_later(TICK_SECONDS, self._tick)
 
+    def _turn(self) -> float:
+        """The second longest delay among ticks that have no quick one between them."""
+        runs = groupby(self._delays, lambda delay: delay < QUICK_SECONDS)
+        return max(sorted([0.0, *run])[-2] for _, run in runs)
+
     def _tick(self) -> None:
         assert self._due is not None
         now = self._runtime.now()
         self._delays.append(now - self._due)
-        horizon = now + TURNS * max(map(min, pairwise(self._delays)))
+        horizon = now + TURNS * self._turn()
         self._due = None
         if self.near:
             self._arm()

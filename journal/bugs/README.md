@@ -11,6 +11,7 @@ and is not part of the project. All testers were models.
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
 - [The lab's checks excuse what the promises don't](checks-excuse-too-much.md)
+- [A choosy cheat outlives six people when one is away](choosy_cheat_outlives_six_people_with_one_away.md)
 - [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
@@ -22,6 +23,7 @@ and is not part of the project. All testers were models.
 - [A past committee's keys can show a returning node a false history](old-keys-show-a-false-history.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
+- [Nodes dial any address that a relay lists](private-addresses.md)
 - [A relay gains 0.8 MB an hour](relay-memory.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
@@ -43,7 +45,6 @@ and is not part of the project. All testers were models.
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
 - [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
-- [Nodes dialled any address that a relay listed](private-addresses.md)
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
@@ -71,6 +72,7 @@ and is not part of the project. All testers were models.
 - [Anthropic's tool loop was refused at its first request](anthropic_tool_runner_is_refused.md)
 - [An audit showed a private prompt to the shared cache](audits_ignore_private_cache.md)
 - [JSON begun after some words was neither continued nor refused](begun_json_after_words_starts_anew.md)
+- [A stranger could make a healthy relay report that it is unreachable](busy_peers_make_a_healthy_relay_unreachable.md)
 - [The terminal's chat may dump core](chat-may-dump-core.md)
 - [`hearthnet chat` joined up an image that was not held](chat_joins_up_an_unheld_image.md)
 - [A chat keeps an answer that failed its audit](chat_keeps_an_answer_that_failed_its_audit.md)
@@ -127,6 +129,7 @@ and is not part of the project. All testers were models.
 - [Mermaid blocks and styles in other spellings were not held](mermaid_and_styles_are_not_held.md)
 - [Changing model closed the network for good](model_change_closes_for_good.md)
 - [The name of a new folder of keys was not synced](new-folder-is-not-synced.md)
+- [With a system prompt, New chat left the conversation in the gateway](new_chat_leaves_the_conversation.md)
 - [Nodes that are set up together get two operators](nodes_started_together_get_two_operators.md)
 - [An old admission verified a new model](old_admission_verifies_a_new_model.md)
 - [One call was asked for, and two were written](one_call_is_asked_for_and_two_are_written.md)

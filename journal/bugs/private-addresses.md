@@ -1,6 +1,6 @@
-# Nodes dialled any address that a relay listed
+# Nodes dial any address that a relay lists
 
-Status: partly fixed
+Status: open
 
 Half of K34, a limit that the threat model stated. It has no script.
 
@@ -9,16 +9,23 @@ there from inside its own firewall and send a handshake's first 50 bytes.
 
 **Cause.** Networks on one machine or one LAN must work, so no address was refused.
 
-**Fix.** `net/scope.py`. If every founding relay's address is public, a node dials only public addresses. The test is made
+**The attempt,** in commit `1d7d94d`, which is undone. If every founding relay's address is public, a node dials only public addresses. The test is made
 after the name is looked up, on the very addresses that are then dialled, so neither a name nor an odd spelling gets round
 it. The genesis decides, because it is the one thing that the user chose and no relay can change. A rule in the ledger would
 not do: it can't look names up.
 
-**Test.** `tests/net/test_scope.py`, where `test_a_name_leads_a_proxy_to_no_private_address` is expected to fail.
+**Why it was undone.** A tester of that change, a model, broke it in four ways on real processes. Two are worse than the bug:
 
-**Cost.** In a public network, a relay whose name gives a private address on your own LAN is not used from there, unless it
-is a founder's, which lifts the limit on that machine.
+| Script | What happened |
+|---|---|
+| `dead_founders_name_stalls_a_private_network` | Each dial waited for every founder's name. One that timed out cut a gateway off for 30 s |
+| `relay_named_in_its_own_hosts_file_cannot_join` | A public relay whose own machine gives its name as 127.0.1.1 was refused, for a false reason |
+| `one_founders_name_lifts_the_address_limit` | One founder who pointed a name at loopback lifted the limit for everyone |
+| `refused_private_address_is_never_named` | A refused address was not named as the cause |
 
-**What is left.** A proxy looks names up itself, so behind one only numeric addresses are refused, and only if some
-founder's is numeric too. Looking names up beside the proxy would show which network is used. There is also no limit while
-none of the founders' names has an address, since refusing then would stop a private network whose founders have gone.
+It also did nothing for names behind a proxy, which looks them up itself.
+
+**To try next.** Decide once, at joining, whether the network is public, and keep that in the folder. Exempt a relay's
+knock at its own address.
+
+**Test.** `tests/net/test_private_addresses.py` is expected to fail.

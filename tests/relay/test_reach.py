@@ -4,7 +4,7 @@ import pytest
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.lab.world import World
-from hearthnet.relay.reach import DIAL_BURST, Dialled, DialMe, Inquiry, Responder
+from hearthnet.relay.reach import DIAL_BURST, Dialled, DialListed, DialMe, Inquiry, Responder
 
 ASKED, ASKER, OTHER = (SigningKey(bytes([number]) * 32) for number in range(3))
 
@@ -48,3 +48,16 @@ def test_a_flood_of_requests_makes_few_dials():
     replies, _ = inquire(ASKER, times=100)
     assert len(replies) == 100
     assert sum(bool(reply) for reply in replies) == DIAL_BURST
+
+
+def test_a_flood_of_strangers_requests_does_not_stop_a_listed_relay_being_dialled():
+    world = World(seed=1)
+    asked, asker = world.machine("10.0.0.1"), world.machine("10.0.0.2")
+    asked.listen("10.0.0.1:7700", ASKED, responder := Listener(asked))
+    responder._listed_address = {ASKER.id: "10.0.0.2:7701"}.get
+    asker.listen("10.0.0.2:7701", ASKER, doorbell := Listener(asker))
+    for key, request in [(OTHER, DialMe(1))] * 100 + [(ASKER, DialListed())] * 100:
+        Inquiry(asker, "10.0.0.1:7700", ASKED.id, key, request, lambda reply: None)
+        world.run(0.002)
+    world.run(20)
+    assert doorbell.opened == 1

@@ -1,6 +1,7 @@
 """What `gateway`, `host`, `relay` and `card` share: options that make or update a node's folder."""
 
 import argparse
+import asyncio
 import contextlib
 import os
 import sys
@@ -16,6 +17,7 @@ from hearthnet.ledger.follow import marks
 from hearthnet.ledger.follow.messages import Loss
 from hearthnet.net.dialling import DIRECT
 from hearthnet.net.runtime import Runtime
+from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import Store
 from hearthnet.node.config import KINDS, Config, GatewayConfig, HostConfig, RelayConfig, describe, make_config
 from hearthnet.node.errors import SetupError
@@ -24,7 +26,7 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.joining import check_join_file, join
 from hearthnet.node.process import run_nodes
 from hearthnet.node.service import Service
-from hearthnet.node.state import folder_runtime, open_state
+from hearthnet.node.state import open_state
 
 C = TypeVar("C", GatewayConfig, HostConfig, RelayConfig)
 
@@ -124,7 +126,7 @@ def _establish(folder: Folder, args: argparse.Namespace, restrictions: dict[str,
 
 def serve(folder: Folder, build: Callable[[Runtime, Store], Service]) -> int:
     def open_service(folder: Folder, closing: contextlib.AsyncExitStack) -> Service:
-        runtime = folder_runtime(folder, folder.genesis)
+        runtime = SocketRuntime(asyncio.get_running_loop(), proxy=folder.proxy)
         store = closing.enter_context(open_state(folder, runtime))
         service = build(runtime, store)
         service.sockets = runtime

@@ -3,19 +3,17 @@
 import asyncio
 import socket
 from functools import partial
+from ipaddress import ip_address
 from urllib.parse import unquote, urlsplit
 from urllib.request import getproxies_environment, proxy_bypass_environment  # type: ignore[attr-defined]
 
 import aiohappyeyeballs
-
-from hearthnet.net.scope import Scope, is_numeric
 
 DIRECT = "none"
 FROM_ENVIRONMENT = ""
 # The wait before a name's next address is tried beside the first (RFC 8305), so a dead route costs little.
 NEXT_ADDRESS_SECONDS = 0.25
 _USUAL_PORTS = {"socks5": 1080, "socks5h": 1080, "http": 80}
-_PRIVATE = "a private address in a public network"
 
 
 class ProxyFailed(OSError):
@@ -39,19 +37,23 @@ def proxy_for(setting: str, host: str, port: int) -> str | None:
     return None if exempt else proxies.get("all") or proxies.get("https")
 
 
-async def connected_socket(host: str, port: int, proxy: str, scope: Scope) -> socket.socket:
+async def connected_socket(host: str, port: int, proxy: str) -> socket.socket:
     """Raises OSError."""
     # Guard: test_a_proxy_that_is_down_is_never_gone_round
     if url := proxy_for(proxy, host, port):
-        if is_numeric(host) and not await scope.admits(host, look_up=False):
-            raise OSError(_PRIVATE)
         return await _through_proxy(url, host, port)
     # The standard library's thread and not uvloop's look-up, which raises if it outlasts the loop.
     lookup = partial(socket.getaddrinfo, host, port, type=socket.SOCK_STREAM)
-    found = lookup() if is_numeric(host) else await asyncio.to_thread(lookup)
-    if not (found := [each for each in found if await scope.admits(str(each[4][0]), look_up=True)]):
-        raise OSError(_PRIVATE)
+    found = lookup() if _is_numeric(host) else await asyncio.to_thread(lookup)
     return await aiohappyeyeballs.start_connection(found, happy_eyeballs_delay=NEXT_ADDRESS_SECONDS)
+
+
+def _is_numeric(host: str) -> bool:
+    try:
+        ip_address(host)
+    except ValueError:
+        return False
+    return True
 
 
 async def _through_proxy(url: str, host: str, port: int) -> socket.socket:

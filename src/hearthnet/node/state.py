@@ -6,7 +6,6 @@ from contextlib import contextmanager, suppress
 from functools import partial
 
 from hearthnet.ledger.follow import checkpoints, disk
-from hearthnet.ledger.records import Genesis
 from hearthnet.net.runtime import PeerError, Runtime
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.sqlite_file import StoreError, damage
@@ -16,13 +15,6 @@ from hearthnet.node import system
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import write_file
 from hearthnet.node.folder import Folder
-
-
-def folder_runtime(folder: Folder, genesis: Genesis) -> SocketRuntime:
-    """One that dials only as the folder's settings and its network allow."""
-    return SocketRuntime(
-        asyncio.get_running_loop(), folder.proxy, (each.address for each in genesis.founders)
-    )
 
 
 @contextmanager

@@ -3,6 +3,7 @@
 It follows the ledger in memory over anonymous links, starting from the node's checkpoint.
 """
 
+import asyncio
 import contextlib
 import os
 from collections.abc import Callable, Coroutine, Mapping
@@ -19,6 +20,7 @@ from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.transactions import Body, encode_transaction
 from hearthnet.net.relay_links import RelayLinks
+from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import MemoryStore
 from hearthnet.node import system
 from hearthnet.node.client import fetch
@@ -26,7 +28,7 @@ from hearthnet.node.condition import Contact, Problem, assess, assess_network
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from hearthnet.node.service import wait_until
-from hearthnet.node.state import folder_runtime, trust_checkpoint
+from hearthnet.node.state import trust_checkpoint
 from hearthnet.node.verdicts import OwnVerdicts
 from hearthnet.overlay.scouts import LedgerLinks
 
@@ -48,7 +50,7 @@ class Visit:
     ) -> None:
         """Given a `genesis` and `relays`, it starts from that and asks only those."""
         self.folder = folder
-        self.runtime = folder_runtime(folder, genesis or folder.genesis)
+        self.runtime = SocketRuntime(asyncio.get_running_loop(), proxy=folder.proxy)
         self._relays = relays
         store = MemoryStore(self.runtime)
         if not genesis:

@@ -5,9 +5,11 @@ address that asked, and sends it nothing but a link's handshake. So it can't be 
 A listed relay may also ask to be dialled at its listed address, which every relay dials anyway.
 """
 
+import math
 from collections.abc import Callable
 from typing import Annotated
 
+from cachetools import TTLCache
 from msgspec import Meta
 from nacl.exceptions import CryptoError
 
@@ -116,13 +118,16 @@ class Responder:
         self._obstacle = obstacle
         self._geneses = Bucket(GENESES_A_SECOND, DIAL_BURST, runtime.now())
         self._bucket = Bucket(DIALS_A_SECOND, DIAL_BURST, runtime.now())
+        self._rung: TTLCache[bytes, bool] = TTLCache(math.inf, 1 / DIALS_A_SECOND, runtime.now)
+        """Listed relays that were just dialled. Strangers can't use up their turns."""
 
     def on_message(self, link: Link, message: bytes) -> None:
         match _REQUEST.decode(message):
             case DialMe(port):
                 self._dial(link, link.address, port)
             case DialListed() if link.peer and (address := self._listed_address(link.peer)):
-                if self._bucket.take(1, self._runtime.now()):
+                if link.peer not in self._rung:
+                    self._rung[link.peer] = True
                     self._runtime.dial(address, link.peer, None, Doorbell())
             case WantReport():
                 link.send(_REPLY.encode(Report(RELEASE, (self._obstacle() or "")[:_MAX_OBSTACLE])))

@@ -192,8 +192,10 @@ def test_a_tab_that_was_duplicated_while_away_from_the_chat_goes_its_own_way(tab
     assert tab.texts(".question, #notice") == ["First"]
 
 
-def test_a_new_chat_erases_what_was_kept_before_the_page_was_left(tab, front):
+@pytest.mark.parametrize("system", ["", "Be brief."])
+def test_a_new_chat_erases_what_was_kept_before_the_page_was_left(tab, front, system):
     visit(tab, front)
+    tab.run("document.getElementById('system').value = arguments[0]", system)
     ask(tab, "First")
     saved(tab, front, '"complete"')
     first = tab.run("return sessionStorage.getItem('chat')")

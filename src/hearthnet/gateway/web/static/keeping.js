@@ -33,8 +33,8 @@ function rename() {
   name = newName();
 }
 
-async function erase() {
-  for (const each of [name, ...(recall("earlier")?.match(/\S+/g) ?? [])]) await ask(each, { method: "DELETE" });
+async function eraseEarlier() {
+  for (const each of recall("earlier")?.match(/\S+/g) ?? []) await ask(each, { method: "DELETE" });
   remember("earlier", "");
 }
 
@@ -87,8 +87,9 @@ async function send() {
     while (unsaved) {
       unsaved = urgent = false;
       const [chat, under] = [current(), name];
-      await (chat ? ask(under, { method: "PUT", body: JSON.stringify({ ...chat, changes }) }) : erase());
+      await ask(under, chat ? { method: "PUT", body: JSON.stringify({ ...chat, changes }) } : { method: "DELETE" });
       remember("chat", under);
+      if (!chat?.turns.length) await eraseEarlier();
       setUnkept("");
       if (urgent || chat?.turns.at(-1)?.state !== "running") continue;
       await new Promise((resolve) => setTimeout((endPause = resolve), PAUSE_MS));

@@ -16,15 +16,18 @@ and is not part of the project. All testers were models.
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
+- [An idle chat misses a ban](idle_chat_misses_a_ban.md)
 - [The large runs failed, and were not repeated](large-runs-were-not-repeated.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
+- [A longer branch does not stop the recovered one](longer_branch_does_not_stop_the_recovered_one.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [A past committee's keys can show a returning node a false history](old-keys-show-a-false-history.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
 - [A relay gains 0.8 MB an hour](relay-memory.md)
+- [After a sleep, a suspension for silence reads as one for wrong answers](sleep_turns_silence_into_wrong_answers.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
@@ -55,6 +58,7 @@ and is not part of the project. All testers were models.
 
 - [A cheat returns under new keys](a-cheat-returns-under-new-keys.md)
 - [Nights and `hours` together close a network](nights-and-hours-close-a-network.md)
+- [The stand-in refuses Codex CLI's first request](standin_refuses_codex_first_request.md)
 - [A streamed plain completion fails strict validation](streamed-completions-and-strict-validation.md)
 - [A user's own system prompt misses the cache](system_prompt_before_a_document_is_not_cached.md)
 

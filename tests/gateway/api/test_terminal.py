@@ -113,6 +113,25 @@ def test_only_a_suspension_for_wrong_answers_takes_an_unchecked_one_out(front, r
     assert history_after(front, complete(), lambda: front.gateway.ledger.judge(verdict)) == history
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the chat looks only at today's roster")
+def test_a_ban_that_is_over_before_the_next_question_takes_an_unchecked_answer_out(front):
+    def meanwhile():
+        front.gateway.ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 1, "Wrong."))
+        front.gateway.ledger.judge(Verdict(2, HOST, Standing.VERIFIED, 0, 2, "Verified."))
+
+    assert history_after(front, complete(), meanwhile) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a snapshot gives no verdict's reason")
+def test_a_suspension_for_silence_takes_no_answer_out_after_a_snapshot(front):
+    def meanwhile():
+        front.gateway.ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 1, UNANSWERED_PROBES))
+        for watcher in front.gateway.ledger._watchers:
+            watcher(None)
+
+    assert history_after(front, complete(), meanwhile) == ["one", "first"]
+
+
 def test_a_crash_of_the_chat_leaves_no_core_dump(front):
     program = """
 import resource, sys

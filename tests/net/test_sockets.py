@@ -14,7 +14,12 @@ from tests.net.test_link import RELAY, Recorder
 
 
 def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
+    """On every address, since a port that is free on 127.0.0.1 may be in use on another."""
+    family = socket.AF_INET6 if (both := socket.has_dualstack_ipv6()) else socket.AF_INET
+    with socket.socket(family) as probe:
+        if both:
+            probe.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+        probe.bind(("", 0))
         return probe.getsockname()[1]
 
 

@@ -133,7 +133,8 @@ class Evidence:
 
 def is_gross(margin: float, tolerances: Mapping[str, float]) -> bool:
     """Whether a margin is far beyond what rounding gives an unsteered token."""
-    return margin > _PROOF_FACTOR * tolerances["margin"]
+    # A model that is being calibrated has no tolerances yet.
+    return "margin" in tolerances and margin > _PROOF_FACTOR * tolerances["margin"]
 
 
 def _unrelated(tolerances: Mapping[str, float]) -> float:

@@ -48,6 +48,7 @@ and is not part of the project. All testers were models.
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
 - [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
+- [Outages were refused as the user's overload](outage_is_called_overload.md)
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
@@ -143,7 +144,6 @@ and is not part of the project. All testers were models.
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)
 - [A tool with an open schema could only be called with nothing](open_object_tool_loses_its_arguments.md)
-- [Outages were refused as the user's overload](outage_is_called_overload.md)
 - [A cheat that padded its answer was never punished](padded_junk_is_never_punished.md)
 - [The page refuses a key that is not ASCII](page-refuses-a-key-that-is-not-ascii.md)
 - [A paused reader was cut off before its deadline](paused_reader_is_cut_off_before_its_deadline.md)

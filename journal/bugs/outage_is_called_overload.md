@@ -1,6 +1,6 @@
 # Outages were refused as the user's overload
 
-Status: fixed
+Status: partly fixed
 
 Script: `outage_is_called_overload`. Found by an independent tester, a model, whose part was checking a record against
 every promise.
@@ -20,3 +20,6 @@ has no untrue refusal.
 
 **Cost.** None that we measured. A stall is told from a slow link by assuming 16 KB a second, so a slower link that is
 full can be called `no_relays`.
+
+**What is left.** The script held after the fix. In a later run, on a loaded machine, 1 of 30 refusals still said `overloaded`
+while every host was paused behind a slow uplink. That was not traced, and no test shows it.

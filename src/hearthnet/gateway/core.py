@@ -12,8 +12,9 @@ from hearthnet.gateway.deadlines import Deadlines
 from hearthnet.gateway.endings import ENDINGS
 from hearthnet.gateway.outcome import Failure, Handle, Listener, Options, State, Step, Trace
 from hearthnet.gateway.pacer import Pacer
-from hearthnet.gateway.query import Query, Services
+from hearthnet.gateway.query import Query
 from hearthnet.gateway.queue import Queue
+from hearthnet.gateway.shared import Services
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.records import Genesis, Model, Standing
 from hearthnet.ledger.refusals import refusal

@@ -1,0 +1,58 @@
+"""How long one query waits for trouble to pass: for an outage, or for the budget that pays for a retry."""
+
+from math import inf
+
+from hearthnet.gateway.outcome import Failure
+from hearthnet.gateway.shared import Services
+
+# How long a query waits for an outage to pass. An answer that is under way has more to lose.
+GRACE_SECONDS = 3.0
+UNDER_WAY_GRACE_SECONDS = 10.0
+FIRST_PAUSE_SECONDS = 0.25
+
+
+class Grace:
+    def __init__(self, services: Services, deadline: float) -> None:
+        self.unpaid: Failure | None = None
+        """Why the last upload was wasted, until the budget for retries has paid for another."""
+        self._pacer = services.pacer
+        self._client = services.client
+        self._deadline = deadline
+        self._outage_since: float | None = None
+        self._unpaid_since = inf
+        """When it first found that budget spent, since its last token."""
+
+    @property
+    def in_outage(self) -> bool:
+        return self._outage_since is not None
+
+    def end_outage(self) -> None:
+        self._outage_since = None
+
+    def renew(self) -> None:
+        """A host has given a token."""
+        self._outage_since = self.unpaid = None
+        self._unpaid_since = inf
+
+    def pause(self, under_way: bool) -> float | None:
+        """The wait before the next try: as long as the outage so far, or None once the grace is spent.
+
+        The first call begins the outage.
+        """
+        now = self._pacer.now()
+        since = self._outage_since = now if self._outage_since is None else self._outage_since
+        left = min(self._end(since, under_way), self._deadline) - now - FIRST_PAUSE_SECONDS
+        if left <= 0:
+            return None
+        so_far = max(FIRST_PAUSE_SECONDS, now - max(since, self._client.stopwatch.resumed))
+        return min(so_far, UNDER_WAY_GRACE_SECONDS / 2, left + FIRST_PAUSE_SECONDS / 2)
+
+    def awaits_budget(self, under_way: bool) -> bool:
+        """Whether to go on waiting for it. It is worth that while other queries hear from hosts."""
+        now = self._pacer.now()
+        self._unpaid_since = min(self._unpaid_since, now)
+        return now <= self._end(max(self._unpaid_since, self._client.budget.earned_at), under_way)
+
+    def _end(self, since: float, under_way: bool) -> float:
+        """No grace begins while the gateway is getting over a pause of its own."""
+        return max(since, self._pacer.awake_at) + (UNDER_WAY_GRACE_SECONDS if under_way else GRACE_SECONDS)

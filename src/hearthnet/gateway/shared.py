@@ -1,0 +1,47 @@
+"""What a gateway's queries share, and what only all of them together can show."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
+
+from hearthnet.audit.auditor import Auditor
+from hearthnet.gateway import refusals
+from hearthnet.gateway.deadlines import Deadlines
+from hearthnet.gateway.outcome import Failure
+from hearthnet.gateway.pacer import Pacer
+from hearthnet.ledger.follow.follower import Follower
+from hearthnet.overlay.beat import Beat
+from hearthnet.overlay.client.core import Client
+from hearthnet.routing.core import Router
+
+if TYPE_CHECKING:
+    from hearthnet.gateway.query import Query
+
+
+@dataclass(frozen=True)
+class Services:
+    pacer: Pacer
+    deadlines: Deadlines
+    ledger: Follower
+    client: Client
+    router: Router
+    auditor: Auditor
+    beat: Beat
+    unready: Callable[[str], Failure | None]
+    counters: dict[str, float]
+    open: dict["Query", None] = field(default_factory=dict)
+
+    def true_cause(self, failure: Failure, model: str, arrived: float) -> Failure:
+        """Requests that go unanswered fill a gateway as its user's load does, and run through its hosts."""
+        client = self.client
+        ours = failure.cause in (refusals.GATEWAY_FULL.cause, refusals.UPLINK_FULL.cause)
+        if ours and client.budget.earned_at < arrived:
+            if outage := self.unready(model):
+                return outage
+            if client.uplink.stalled:
+                return refusals.NO_PATH
+            if client.entries.unheard:
+                failure = refusals.NO_HOST
+        if failure is refusals.NO_HOST and client.lost_paths > 1 and self.router.hosts.pool(model):
+            return refusals.NO_PATH
+        return failure

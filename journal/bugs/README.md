@@ -48,7 +48,6 @@ and is not part of the project. All testers were models.
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
 - [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
-- [Outages were refused as the user's overload](outage_is_called_overload.md)
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
@@ -137,6 +136,7 @@ and is not part of the project. All testers were models.
 - [With a system prompt, New chat left the conversation in the gateway](new_chat_leaves_the_conversation.md)
 - [Nodes that are set up together get two operators](nodes_started_together_get_two_operators.md)
 - [An old admission verified a new model](old_admission_verifies_a_new_model.md)
+- [One silent host changed the doors of other prompts](one-silent-host-changed-other-prompts-doors.md)
 - [One call was asked for, and two were written](one_call_is_asked_for_and_two_are_written.md)
 - [One completion got honest hosts dropped](one_completion_gets_honest_hosts_dropped.md)
 - [One conversation evicted all stored responses](one_conversation_evicts_stored_responses.md)
@@ -144,6 +144,7 @@ and is not part of the project. All testers were models.
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)
 - [A tool with an open schema could only be called with nothing](open_object_tool_loses_its_arguments.md)
+- [Outages were refused as the user's overload](outage_is_called_overload.md)
 - [A cheat that padded its answer was never punished](padded_junk_is_never_punished.md)
 - [The page refuses a key that is not ASCII](page-refuses-a-key-that-is-not-ascii.md)
 - [A paused reader was cut off before its deadline](paused_reader_is_cut_off_before_its_deadline.md)
@@ -182,6 +183,7 @@ and is not part of the project. All testers were models.
 - [A small schema stopped the model of every host that it reached](small_schema_freezes_every_host.md)
 - [Spent calls hid an outage](spent_calls_hide_an_outage.md)
 - [A dead invitation reads as catching up](spent_invitation_reads_as_catching_up.md)
+- [Standbys barred their operators' hosts until a restart](standbys-barred-readers-until-a-restart.md)
 - [The stand-in's JSON broke strict schemas](standin_breaks_strict_schemas.md)
 - [A starved gateway ended its queries late](starved_gateway_ends_late.md)
 - [One bump had a steady batch refused for good](steady_batch_is_refused_for_good.md)

@@ -39,6 +39,21 @@ def test_paused_hosts_behind_a_slow_uplink_are_not_called_an_overload():
     assert found and found <= {"no_relays", "no_jury", "no_verified_host"}
 
 
+def test_paused_hosts_are_not_called_an_overload_once_the_entries_have_been_tested():
+    """The test ends after about 15 s, just as the last query is refused."""
+    network = town(6, hosts=12, relays=22, profile="fast")
+    network.gateway.runtime.uplink.rate = 30_000
+    network.finish(network.ask(request(max_tokens=10)))
+    for host in network.hosts:
+        network.machines[host].pause()
+    readings = []
+    for seed in range(30):
+        readings.append(network.ask(request(f"{seed:03} " * 2000, seed, max_tokens=10), Options(deadline=8)))
+        network.world.run(network.world.random.expovariate(2))
+    network.finish(*readings)
+    assert "overloaded" not in {reading.endings[0].code for reading in readings}
+
+
 def test_an_answer_that_has_lost_its_relays_does_not_blame_the_hosts():
     network = town()
     reading, _ = under_way(network, request(max_tokens=2000))

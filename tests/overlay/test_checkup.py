@@ -70,6 +70,29 @@ def test_three_entries_that_carry_nothing_are_left_for_the_other_three(fault):
     assert {entry.key.id for entry in entries(network)} == set(own) - {liar.key.id for liar in liars}
 
 
+def test_the_operators_of_standbys_may_read_again_an_hour_after_they_were_left(monkeypatch):
+    monkeypatch.setattr("hearthnet.overlay.client.entries.STANDBY_SECONDS", hour := 60.0)
+    network = town(relays=13)
+    own, entries = six(network), network.gateway.client.entries
+    block(network, own)
+    assert seconds_until_served(network) < 30
+    network.world.heal()
+    assert network.world.run_until(lambda: not entries.on_standbys, RETURN_SECONDS + 15)
+    network.world.run(hour - 1)
+    assert len(entries.operators) == 12
+    network.world.run(3)
+    assert entries.operators == {network.gateway.ledger.roster.nodes[relay].operator for relay in own}
+
+
+def test_a_silent_host_does_not_change_the_doors_of_other_prompts():
+    network = town()
+    client, host = network.gateway.client, host_of(network)
+    network.hosts[host.id].doors._inbox.on_cell = lambda link, cell: None
+    trial = Trial(network, host=host)
+    assert network.world.run_until(lambda: trial.end, 30) and client.entries.unheard
+    assert all(map(client.exposure().may_be_door, client.ledger.roster.relays()))
+
+
 def test_no_standby_is_used_while_one_of_the_six_entries_works():
     network = town(hosts=12)
     own = six(network)

@@ -40,7 +40,7 @@ class Services:
                 return outage
             if client.uplink.stalled:
                 return refusals.NO_PATH
-            if client.entries.unheard:
+            if client.checkup.unanswered:
                 failure = refusals.NO_HOST
         if failure is refusals.NO_HOST and client.lost_paths > 1 and self.router.hosts.pool(model):
             return refusals.NO_PATH

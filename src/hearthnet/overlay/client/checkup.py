@@ -29,8 +29,6 @@ from hearthnet.overlay.wire.cells import Crowding, Fault
 if TYPE_CHECKING:
     from hearthnet.overlay.client.switchboard import Switchboard
 
-# So many operators' hosts must go unheard in a row. One alone could have us call on its relay when it liked.
-UNHEARD_OPERATORS = 3
 # The hosts that an entry is tested with. All of them collude once in 90,000 times.
 TESTED_HOSTS = 6
 TEST_SECONDS = 3.0
@@ -67,6 +65,11 @@ class Checkup:
         self._carried: Counter[bytes] = Counter()
         board.stopwatch.needs.append(lambda: self._cause)
 
+    @property
+    def unanswered(self) -> bool:
+        """Whether a host has gone unheard since any was heard. A test of the entries doesn't change that."""
+        return self._unheard_since < inf
+
     def heard(self) -> None:
         """Some host has been heard, so the entries work."""
         self._in_vain = False
@@ -84,7 +87,7 @@ class Checkup:
         if congested and now < self._unheard_since + CONGESTED_SECONDS:
             return
         # Guard: test_a_host_or_two_cannot_have_the_entries_tested
-        if len(self._board.entries.unheard) < UNHEARD_OPERATORS:
+        if not self._board.entries.in_doubt:
             return
         if not self._cause and now >= self._rested and self._board.entries.has_others:
             self._begin(_Cause.UNHEARD)

@@ -31,6 +31,11 @@ LINKED = 3
 # Whoever can block the user's connections can bring in this many more. A third of the relays can be down
 # while the ledger runs, and then one user in 530,000 has lost entries and standbys alike.
 STANDBYS = 6
+# The standbys' operators read no prompt for this long after they are left, while its conversation may go on.
+STANDBY_SECONDS = 3600.0
+# So many operators' hosts must go unheard in a row before the entries are in doubt. One alone could have us
+# call on its relay, or change our doors, when it liked.
+UNHEARD_OPERATORS = 3
 # With fewer relays than this, entries and a host's doors often coincide, and all six are needed to find
 # disjoint paths.
 SMALL_NETWORK = 30
@@ -63,7 +68,7 @@ class Entries:
         self.kept: list[bytes] = []
         """In the secret order, but for those that have been sent to the back."""
         self.operators: frozenset[bytes] = frozenset()
-        """Of the six entries, and of the standbys too once they have been used."""
+        """Of the six entries, and of the standbys too while they are used, and for a time after."""
         self.on_standbys = False
         self.unheard: set[bytes] = set()
         """The operators whose hosts went unheard since any was heard."""
@@ -83,7 +88,9 @@ class Entries:
         self._candidates: list[bytes] = []
         """The six entries and then the standbys, in the secret order."""
         self._sent_back: set[bytes] = set()
-        self._linking_all = self._used_standbys = False
+        self._linking_all = False
+        self._barred_until = -inf
+        """For the standbys' operators, as readers."""
         self._choose()
         ledger.watch(self._on_advance)
 
@@ -95,6 +102,10 @@ class Entries:
     def linked(self) -> bool:
         nodes, links = self._ledger.roster.nodes, self.relay_links.open
         return any(relay in links and relay in nodes for relay in self.kept)
+
+    @property
+    def in_doubt(self) -> bool:
+        return len(self.unheard) >= UNHEARD_OPERATORS
 
     @property
     def has_others(self) -> bool:
@@ -235,7 +246,11 @@ class Entries:
         self._candidates = list(by_operator.values())
         own, standbys = self._candidates[:KEPT], self._candidates[KEPT:]
         self.on_standbys &= bool(standbys)
-        self._used_standbys |= self.on_standbys
+        if self.on_standbys:
+            self._barred_until = inf
+        elif self._barred_until == inf:
+            self._barred_until = self._runtime.now() + STANDBY_SECONDS
+            self._runtime.call_later(STANDBY_SECONDS + 1, self._choose)
         # A standby moves up when an entry leaves the roster, and may be the only one that works.
         kept = (
             [*(relay for relay in own if relay not in self._sent_back), *standbys]
@@ -243,5 +258,6 @@ class Entries:
             else own
         )
         self.kept = sorted(kept, key=lambda relay: relay in self._sent_back)[:KEPT]
-        self.operators = frozenset(list(by_operator)[: None if self._used_standbys else KEPT])
+        barred = None if self._runtime.now() < self._barred_until else KEPT
+        self.operators = frozenset(list(by_operator)[:barred])
         self.relink()

@@ -46,7 +46,9 @@ class Exposure:
     def may_be_door(self, relay: Node) -> bool:
         entries = self._entries
         # While no host is heard, the entries that aren't in use may yet be needed to carry this prompt.
-        needed = bool(entries.unheard) and relay.operator in entries.operators
+        # One silent host changes the doors of no prompt but its own.
+        unheard = entries.in_doubt or not entries.unheard.isdisjoint(self.readers)
+        needed = unheard and relay.operator in entries.operators
         return entries.small_network or not (needed or relay.operator in self._carriers)
 
     def entry_cost(self, relay: Node) -> float:

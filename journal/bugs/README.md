@@ -16,7 +16,6 @@ and is not part of the project. All testers were models.
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
-- [An idle chat misses a ban](idle_chat_misses_a_ban.md)
 - [The large runs failed, and were not repeated](large-runs-were-not-repeated.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
@@ -27,7 +26,6 @@ and is not part of the project. All testers were models.
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
 - [A relay gains 0.8 MB an hour](relay-memory.md)
-- [After a sleep, a suspension for silence reads as one for wrong answers](sleep_turns_silence_into_wrong_answers.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
@@ -111,6 +109,7 @@ and is not part of the project. All testers were models.
 - [A held answer hung in a closed network](held_answer_hangs_when_closed.md)
 - [A home link stayed full long after hosts had died](home_link_collapses_after_hosts_die.md)
 - [A huge number in a schema jammed stand-in hosts](huge_number_in_schema_jams_hosts.md)
+- [An idle chat misses a ban](idle_chat_misses_a_ban.md)
 - [An image that began in the text to be continued was not held](image_split_across_a_continuation.md)
 - [`invite` reports invitations that it never gave](invite_reports_quota_never_given.md)
 - [Uneven round trips were taken for a full uplink](jitter_is_taken_for_a_full_uplink.md)
@@ -178,6 +177,7 @@ and is not part of the project. All testers were models.
 - [Short system messages were shared](short_system_messages_are_shared.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
 - [A gateway that slept called a right answer disproved](sleep_disproves_honest_answer.md)
+- [After a sleep, a suspension for silence reads as one for wrong answers](sleep_turns_silence_into_wrong_answers.md)
 - [Slow links between relays halted the ledger](slow_links_halt_the_ledger.md)
 - [A relay that was slow to start answered the roll without its votes](slow_start_answers_the_roll_without_its_votes.md)
 - [A small schema stopped the model of every host that it reached](small_schema_freezes_every_host.md)

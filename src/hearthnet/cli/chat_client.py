@@ -11,8 +11,8 @@ from typing import Any
 from hearthnet.cli.terminal import note, printable
 from hearthnet.node.client import request
 
-# An answer may take any time: the gateway keeps its deadline. All else is quick.
-_QUICK_SECONDS = 10.0
+# An answer may take any time: the gateway keeps its deadline. All else waits at most for a page of verdicts.
+_QUICK_SECONDS = 15.0
 
 # Small models ramble at the API's default of 1.
 TEMPERATURE = 0.5
@@ -44,6 +44,8 @@ class _Turn:
     answer: str
     hosts: list[str]
     audit: str
+    ban: str = ""
+    """What became of one of its hosts, for wrong answers."""
 
 
 class Chat:
@@ -55,6 +57,7 @@ class Chat:
         self._headers = {"Hearthnet-Audit": "always"} if audit else {}
         self._system = [{"role": "system", "content": system}] if system else []
         self._turns: list[_Turn] = []
+        self._verdicts_read = 0
         self.model = self._choose_model(model)
 
     def converse(self) -> None:
@@ -114,10 +117,7 @@ class Chat:
         note(_summary(facts))
 
     def _forget_disproved(self) -> None:
-        if not self._turns:
-            return
-        network = self._get("/hearthnet/network")
-        banned = {host: ban for ban in ("suspended", "dropped") for host in network.get(ban, ())}
+        self._note_bans()
         for turn in list(self._turns):
             name = f"the answer to {turn.question[:40]!r}"
             try:
@@ -127,14 +127,32 @@ class Chat:
                 if turn.audit == "pending":
                     note(f"The gateway no longer knows how the audit of {name} ended, so it is unchecked.")
                 turn.audit = "unknown"
-            bans = [banned[host] for host in turn.hosts if host in banned]
             if turn.audit == "failed":
                 note(f"Jurors found {name} wrong, so it is forgotten.")
-            elif bans and turn.audit != "passed":
-                note(f"The host of {name} was {bans[0]}, so it is forgotten.")
+            elif turn.ban and turn.audit != "passed":
+                note(f"The host of {name} was {turn.ban}, so it is forgotten.")
             else:
                 continue
             self._turns.remove(turn)
+
+    def _note_bans(self) -> None:
+        """Read the verdicts since the last question. Suspensions end, and dropped hosts leave the roster."""
+        network = self._get("/hearthnet/network")
+        count = network["verdict_count"]
+        unchecked = [turn for turn in self._turns if turn.audit != "passed"]
+        self._verdicts_read = min(self._verdicts_read, count) if unchecked else count
+        # A gateway without a lease may have slept through a ban, so it is asked for all that there are.
+        while unchecked and (self._verdicts_read < count or not network["leased"]):
+            try:
+                page = self._get(f"/verdicts?after={self._verdicts_read}")
+            except ChatError as error:
+                raise ChatError(network["cause"] or str(error)) from error
+            if not page:
+                return
+            bans = {each["host"]: each["standing"] for each in page if each["discredits"]}
+            for turn in unchecked:
+                turn.ban = next((bans[host] for host in turn.hosts if host in bans), turn.ban)
+            self._verdicts_read = page[-1]["seq"]
 
     def _choose_model(self, wanted: str | None) -> str:
         names = [str(model["id"]) for model in self._get("/v1/models")["data"]]

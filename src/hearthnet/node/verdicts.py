@@ -20,6 +20,7 @@ def verdict_json(verdict: Verdict) -> dict[str, Any]:
         "reputation": verdict.reputation / FULL_REPUTATION,
         "time": verdict.time / 1000,
         "reason": verdict.reason,
+        "discredits": verdict.discredits,
     }
 
 

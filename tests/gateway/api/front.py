@@ -21,7 +21,7 @@ from hearthnet.ledger.records import Epoch, Genesis, Model, Node, Parameters, Ro
 from hearthnet.ledger.roster import Judged, Roster, RosterImage
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import Request
-from hearthnet.node.access import protect
+from hearthnet.node.access import error_reply, protect
 from hearthnet.node.condition import Problem
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.verdicts import verdict_json
@@ -57,6 +57,7 @@ class ScriptedQuery:
 
 class ScriptedLedger:
     height = 12
+    reachable = True
 
     def __init__(self) -> None:
         model = Model(name=MODEL, engine="scripted", digest="", context=4096)
@@ -162,6 +163,8 @@ class Front:
         )
 
     async def _verdicts(self, request: web.Request) -> web.Response:
+        if not self.gateway.ledger.reachable:
+            return error_reply(503, "no_relays", "no relay can give these verdicts now")
         return web.json_response(
             list(map(verdict_json, self.gateway.ledger.saved[int(request.query["after"]) :]))
         )

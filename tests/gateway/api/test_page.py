@@ -6,7 +6,7 @@ import pytest
 from playwright.sync_api import expect
 
 from hearthnet.gateway.outcome import AuditState, Failure
-from hearthnet.gateway.refusals import HOST_BANNED
+from hearthnet.gateway.refusals import HOST_BANNED, NO_LEASE
 from hearthnet.gateway.web.queries import MAX_QUERIES
 from hearthnet.ledger.records import Standing, Verdict
 from tests.gateway.api.front import HOST, LOST, RELAY, complete
@@ -209,3 +209,30 @@ def test_an_unchecked_answer_is_marked_when_its_host_is_suspended_for_wrong_answ
     expect(turn).to_have_class("complete")
     front.soon(lambda: front.gateway.ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 1, "Wrong.")))
     expect(turn).to_have_class("distrusted")
+
+
+def test_a_ban_that_came_and_went_while_the_tab_was_closed_takes_an_unchecked_answer_out(page, front):
+    visit(page, front)
+    expect(ask(page, "First")).to_have_class("complete")
+    page.goto("about:blank")
+    front.gateway.ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 1, "Wrong."))
+    for seq in range(2, 100):
+        front.gateway.ledger.judge(Verdict(seq, HOST, Standing.VERIFIED, 0, seq, "Verified."))
+    visit(page, front)
+    expect(page.locator("#turns > li")).to_have_class("distrusted")
+    expect(ask(page, "Second")).to_have_class("complete")
+    expect(ask(page, "Third")).to_have_class("complete")
+    assert [message.content for message in front.gateway.queries[-1].request.messages][::2] == [
+        "Second",
+        "Third",
+    ]
+
+
+def test_no_unchecked_answer_is_sent_on_while_the_verdicts_since_cannot_be_had(page, front):
+    visit(page, front)
+    expect(ask(page, "First")).to_have_class("complete")
+    front.gateway.ledger.leased = lambda: False
+    front.gateway.ledger.reachable = False
+    front.gateway.cause = NO_LEASE
+    expect(ask(page, "Second")).to_contain_text(NO_LEASE.message)
+    assert len(front.gateway.queries) == 1

@@ -505,7 +505,7 @@ def test_a_plain_completion_is_the_model_s_text_unchanged(front):
 def test_tokens_are_counted_without_a_query(front):
     count = front.anthropic().messages.count_tokens
     long = [{"role": "user", "content": "word" * 10_000}]
-    assert 10_000 < count(model=MODEL, messages=long).input_tokens < 10_040 and not front.gateway.queries
+    assert 10_029 <= count(model=MODEL, messages=long).input_tokens < 10_038 and not front.gateway.queries
     with pytest.raises(anthropic.NotFoundError):
         count(model="other", messages=HELLO)
 

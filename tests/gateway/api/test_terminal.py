@@ -5,10 +5,12 @@ import subprocess
 import sys
 
 import pytest
+from msgspec.structs import replace
 
-from hearthnet.cli.chat_client import Chat
+from hearthnet.cli.chat_client import Chat, ChatError
 from hearthnet.cli.main import main
 from hearthnet.gateway.outcome import AuditState
+from hearthnet.gateway.refusals import NO_LEASE
 from hearthnet.gateway.web import queries
 from hearthnet.ledger.records import UNANSWERED_PROBES, Standing, Verdict
 from tests.gateway.api.front import HOST, LOST, complete
@@ -113,7 +115,6 @@ def test_only_a_suspension_for_wrong_answers_takes_an_unchecked_one_out(front, r
     assert history_after(front, complete(), lambda: front.gateway.ledger.judge(verdict)) == history
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the chat looks only at today's roster")
 def test_a_ban_that_is_over_before_the_next_question_takes_an_unchecked_answer_out(front):
     def meanwhile():
         front.gateway.ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 1, "Wrong."))
@@ -122,7 +123,6 @@ def test_a_ban_that_is_over_before_the_next_question_takes_an_unchecked_answer_o
     assert history_after(front, complete(), meanwhile) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a snapshot gives no verdict's reason")
 def test_a_suspension_for_silence_takes_no_answer_out_after_a_snapshot(front):
     def meanwhile():
         front.gateway.ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 1, UNANSWERED_PROBES))
@@ -130,6 +130,33 @@ def test_a_suspension_for_silence_takes_no_answer_out_after_a_snapshot(front):
             watcher(None)
 
     assert history_after(front, complete(), meanwhile) == ["one", "first"]
+
+
+def test_a_ban_that_was_over_before_an_answer_leaves_it_in(front):
+    front.gateway.ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 1, "Wrong."))
+    verified = Verdict(2, HOST, Standing.VERIFIED, 0, 2, "Verified.")
+    front.gateway.ledger.judge(verified)
+    later = replace(verified, seq=3)
+    assert history_after(front, complete(), lambda: front.gateway.ledger.judge(later)) == ["one", "first"]
+
+
+def test_a_gateway_that_has_just_woken_is_asked_for_the_bans_that_it_slept_through(front):
+    def meanwhile():
+        front.gateway.ledger.leased = lambda: False
+        front.gateway.ledger.saved.append(Verdict(1, HOST, Standing.DROPPED, 0, 1, "Wrong."))
+
+    assert history_after(front, complete(), meanwhile) == []
+
+
+def test_no_unchecked_answer_is_sent_on_while_the_verdicts_since_cannot_be_had(front):
+    def meanwhile():
+        front.gateway.ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 1, "Wrong."))
+        front.gateway.ledger.reachable = False
+        front.gateway.cause = NO_LEASE
+
+    with pytest.raises(ChatError, match=NO_LEASE.message):
+        history_after(front, complete(), meanwhile)
+    assert len(front.gateway.queries) == 1
 
 
 def test_a_crash_of_the_chat_leaves_no_core_dump(front):

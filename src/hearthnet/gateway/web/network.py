@@ -2,63 +2,38 @@
 
 import heapq
 from collections import Counter
-from collections.abc import Sequence
 from typing import Any
 
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Failure
 from hearthnet.ledger.records import Node, Standing
-from hearthnet.ledger.roster import Change, Judged
 
 # Rows in the table of hosts. The page asks every few seconds, and nobody reads a longer one.
 MAX_LISTED_HOSTS = 100
 
 
-class NetworkView:
-    def __init__(self, gateway: Gateway) -> None:
-        self._gateway = gateway
-        self._silent: set[bytes] = set()
-        """Hosts that we saw suspended for silence, which says nothing of their answers."""
-        gateway.ledger.watch(self._on_advance)
-
-    def _on_advance(self, changes: Sequence[Change] | None) -> None:
-        if changes is None:
-            self._silent.clear()
-        for verdict in (each.verdict for each in changes or () if isinstance(each, Judged)):
-            nodes = self._gateway.ledger.roster.nodes
-            self._silent = {host for host in self._silent if host in nodes and host != verdict.host}
-            if verdict.standing is Standing.SUSPENDED and not verdict.discredits:
-                self._silent.add(verdict.host)
-
-    def describe(self) -> dict[str, Any]:
-        gateway = self._gateway
-        ledger = gateway.ledger
-        leased, roster = ledger.leased(), ledger.roster
-        hosts = roster.hosts()
-        listed = heapq.nsmallest(MAX_LISTED_HOSTS, hosts, key=lambda host: host.number)
-        return {
-            "ready": gateway.ready,
-            "cause": _words(gateway.unready()),
-            "models": list(roster.models),
-            "causes": {name: _words(gateway.unready(name)) for name in roster.models},
-            "dropped": [host.id.hex() for host in hosts if host.standing is Standing.DROPPED],
-            "suspended": [
-                host.id.hex()
-                for host in hosts
-                if host.standing is Standing.SUSPENDED and host.id not in self._silent
-            ],
-            "leased": leased,
-            "height": ledger.height,
-            "epoch": roster.epoch.number,
-            "relays": len(roster.nodes) - len(hosts),
-            "committee": [seat.id.hex() for seat in roster.epoch.committee],
-            "standings": Counter(_standing(host, leased) for host in hosts),
-            "hosts": [
-                {"id": each.id.hex(), "model": each.model, "standing": _standing(each, leased)}
-                for each in listed
-            ],
-            "verdict_count": roster.verdict_count,
-        }
+def describe_network(gateway: Gateway) -> dict[str, Any]:
+    ledger = gateway.ledger
+    leased, roster = ledger.leased(), ledger.roster
+    hosts = roster.hosts()
+    listed = heapq.nsmallest(MAX_LISTED_HOSTS, hosts, key=lambda host: host.number)
+    return {
+        "ready": gateway.ready,
+        "cause": _words(gateway.unready()),
+        "models": list(roster.models),
+        "causes": {name: _words(gateway.unready(name)) for name in roster.models},
+        "dropped": [host.id.hex() for host in hosts if host.standing is Standing.DROPPED],
+        "leased": leased,
+        "height": ledger.height,
+        "epoch": roster.epoch.number,
+        "relays": len(roster.nodes) - len(hosts),
+        "committee": [seat.id.hex() for seat in roster.epoch.committee],
+        "standings": Counter(_standing(host, leased) for host in hosts),
+        "hosts": [
+            {"id": each.id.hex(), "model": each.model, "standing": _standing(each, leased)} for each in listed
+        ],
+        "verdict_count": roster.verdict_count,
+    }
 
 
 def _words(cause: Failure | None) -> str:

@@ -11,7 +11,7 @@ from msgspec.structs import asdict
 from hearthnet.gateway.api.bodies import refusal
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Failure
-from hearthnet.gateway.web.network import NetworkView
+from hearthnet.gateway.web.network import describe_network
 from hearthnet.gateway.web.queries import MAX_QUERIES, RecentQueries
 from hearthnet.node.access import PAGE_HEADERS, PUBLIC
 
@@ -20,10 +20,8 @@ _TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".
 
 
 def add_routes(app: web.Application, gateway: Gateway, recent: RecentQueries) -> None:
-    view = NetworkView(gateway)
-
     async def network(http: web.Request) -> web.Response:
-        return web.json_response(view.describe(), headers=PAGE_HEADERS)
+        return web.json_response(describe_network(gateway), headers=PAGE_HEADERS)
 
     async def queries(http: web.Request) -> web.Response:
         return web.json_response([each.describe() for each in recent.queries], headers=PAGE_HEADERS)

@@ -16,6 +16,8 @@ let turns = [];
 // What Undo brings back: all the `turns`, the `place` of the first that was replaced, and whether a new chat `ended` them.
 let replaced = null;
 let running = null;
+// The network, as the gateway last described it.
+let network = null;
 let restored = false;
 let followingEnd = true;
 // Some browsers break off an answer's stream as soon as the page is asked to go.
@@ -136,6 +138,10 @@ async function answer(turn, refresh) {
   leaving = false;
   try {
     await refresh(); // An earlier answer may have been disproved a moment ago.
+    // A gateway without a lease may have slept through a ban, so it is asked for all that there are.
+    await findBans(network?.leased ? network.verdict_count : Infinity).catch((error) => {
+      throw network?.cause && !(error instanceof TypeError) ? new Error(network.cause) : error;
+    });
     const reply = await call("v1/chat/completions", {
       method: "POST",
       signal: running.signal,
@@ -176,7 +182,9 @@ function setRunning(controller) {
 }
 
 // Audits are decided, and hosts dropped, after their answers were shown.
-export async function reviewTurns(queries, distrusted) {
+export async function reviewTurns(queries, distrusted, described) {
+  network = described;
+  for (const turn of turns) turn.verdicts = Math.min(turn.verdicts ?? Infinity, network.verdict_count);
   for (const turn of turns.filter(({ state }) => state !== "running")) {
     const before = JSON.stringify([turn.state, turn.audit, turn.hosts]);
     let query = queries.find(({ id }) => turn.id?.endsWith(id));
@@ -188,6 +196,24 @@ export async function reviewTurns(queries, distrusted) {
     if (before === JSON.stringify([turn.state, turn.audit, turn.hosts])) continue;
     draw(turn);
     keeping.save();
+  }
+  findBans(network.verdict_count).catch(() => {}); // If no relay can give the verdicts now, the next round asks again.
+}
+
+// Reads the verdicts since each unchecked answer was asked for, up to `count`. A turn's `verdicts` is the last that was read for it.
+// The roster would not do, since suspensions end and dropped hosts leave it.
+async function findBans(count) {
+  for (;;) {
+    const behind = turns.filter(({ state, audit, verdicts }) => state === "complete" && audit !== "passed" && verdicts < count);
+    const page = behind.length ? await getJson(`verdicts?after=${Math.min(...behind.map((turn) => turn.verdicts))}`) : [];
+    if (!page.length) return;
+    for (const turn of behind) {
+      const banned = page.some(({ seq, host, discredits }) => discredits && seq > turn.verdicts && turn.hosts.includes(host));
+      turn.verdicts = Math.max(turn.verdicts, page.at(-1).seq);
+      if (!banned || turn.state !== "complete") continue;
+      draw(Object.assign(turn, { state: "distrusted" }));
+      keeping.save();
+    }
   }
 }
 

@@ -8,7 +8,6 @@ const MAX_VERDICTS = 500;
 const TONES = { verified: "good", suspended: "wary", dropped: "bad" };
 
 const dropped = new Set();
-let suspended = [];
 const standingBadge = (standing) => badge(TONES[standing] ?? "", standing);
 const panel = document.querySelector("aside");
 
@@ -36,7 +35,6 @@ export function drawNetwork(network, { problems, ledger_time }) {
   const age = network.height ? ["As of ", clock(ledger_time)] : ["As it was founded"];
   $("as-of").replaceChildren(...age, network.leased ? "" : ". Its present state is unknown.");
   for (const id of network.dropped) dropped.add(id);
-  suspended = network.suspended;
   const hostCount = Object.values(network.standings).reduce((sum, count) => sum + count, 0);
   const figures = { hosts: hostCount, relays: network.relays, epoch: network.epoch, height: network.height };
   show($("figures"), Object.entries(figures).map(([name, value]) => make("div", "", make("dt", "", name), make("dd", "", value))));
@@ -56,8 +54,8 @@ function hostRow(host) {
   return make("tr", "", ...cells.map((content) => make("td", "", content)));
 }
 
-// Whether an answer went unchecked, and its host was later caught cheating.
-export const distrusted = ({ audit, hosts }) => audit !== "passed" && hosts.some((id) => dropped.has(id) || suspended.includes(id));
+// Whether an answer went unchecked, and its host was later dropped.
+export const distrusted = ({ audit, hosts }) => audit !== "passed" && hosts.some((id) => dropped.has(id));
 
 // The verdicts that are shown have no gap: those after `oldest`, up to `newest`.
 let oldest = null;
@@ -107,7 +105,7 @@ function queryRow(query) {
   const facts = query.hosts.map(nodeName);
   if (query.state === "complete") facts.push(auditBadge(query.audit));
   else facts.push(badge(query.state === "failed" ? "bad" : "", query.code ?? query.state));
-  if (distrusted(query)) facts.push(badge("bad", query.hosts.some((id) => dropped.has(id)) ? "host dropped" : "host suspended"));
+  if (distrusted(query)) facts.push(badge("bad", "host dropped"));
   const button = make("button", "link", "details");
   button.value = query.id;
   button.addEventListener("click", () => showQuery(query.id));

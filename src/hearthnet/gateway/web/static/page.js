@@ -28,7 +28,7 @@ async function refresh() {
     else setState("good", "Ready", status.problems[0]?.text);
     drawNetwork(network, status);
     drawQueries(queries);
-    await reviewTurns(queries, distrusted);
+    await reviewTurns(queries, distrusted, network);
     followVerdicts(network.verdict_count);
   } catch (error) {
     drawNothingKnown();

@@ -3,11 +3,11 @@
 All calls, and all callbacks, happen on the cores' thread. No call calls back before it returns.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol
 
 from hearthnet.ledger.records import Model
-from hearthnet.models.engine import Answer, Grade, Output, Token
+from hearthnet.models.engine import Answer, Cancel, Grade, Output, Token
 from hearthnet.models.request import Request
 
 
@@ -66,6 +66,14 @@ class Backend(Protocol):
 
     def read_seconds(self, start: int, end: int) -> float:
         """The time to read these tokens of a context."""
+
+    def prepare(
+        self, request: Request, cuts: Iterable[Request], ready: Callable[[], object], lane: bytes | None
+    ) -> Cancel | None:
+        """None if the next three methods are quick for this request. Otherwise they are within `ready`.
+
+        `cuts` are to be tokenized too. `lane` is an audit's. A query has none, and may raise Busy.
+        """
 
     def tokenize(self, request: Request) -> bytes:
         """The prompt's token ids, of TOKEN_BYTES each. Raises RequestError."""

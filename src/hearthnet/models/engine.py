@@ -17,6 +17,8 @@ LONGEST_QUEUE_SECONDS = 30.0
 # How long a host keeps a prompt's text, its tokens and the model's state after their last use.
 KEEP_SECONDS = 1200.0
 
+Cancel = Callable[[], object]
+
 
 class Token(Record, gc=False):
     id: Annotated[int, Meta(ge=0, lt=2**32)]
@@ -146,6 +148,12 @@ class Engine(Protocol):
     def vocabulary(self) -> Sequence[bytes]:
         """Each token's text, by its id. It is empty if the ids are too many to list."""
 
+    def prepare(self, request: Request, placement: Placement, ready: Callable[[], object]) -> Cancel | None:
+        """None if `generate` can take this request quickly. Otherwise it can within `ready`, called later.
+
+        Raises Busy if too many wait for that.
+        """
+
     def generate(
         self,
         request: Request,
@@ -169,7 +177,7 @@ class Engine(Protocol):
         placement: Placement = UNPLACED,
         held: bool = False,
         lane: bytes | None = None,
-    ) -> Callable[[], object]:
+    ) -> Cancel:
         """Judge the host's own tokens, their text, the prompt length and the ending in one pass.
 
         If a user waits for it, it is `held`, and queues like a prompt. Otherwise it runs behind them, but

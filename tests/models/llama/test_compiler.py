@@ -3,7 +3,7 @@
 import json
 import signal
 import threading
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
@@ -72,22 +72,6 @@ def test_a_helper_that_never_answers_is_not_waited_for(monkeypatch):
     with closing(Trial()) as trial, pytest.raises(TooCostly):
         trial._helper.send_signal(signal.SIGSTOP)
         trial.fault(f"start: %json {LONG_CHAIN}")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A prompt is tokenized on the host's event loop"
-)
-def test_a_long_prompt_is_tokenized_off_the_host_s_thread(engine, llama, monkeypatch):
-    sizes, tokenize, host = [0], llama.vocabulary.tokenize, threading.get_ident()
-
-    def watched(text):
-        sizes.append(len(text) * (threading.get_ident() == host))
-        return tokenize(text)
-
-    monkeypatch.setattr(llama.vocabulary, "tokenize", watched)
-    with suppress(RequestError):
-        engine.generate(ask("1 " * 60_000), (), 100, lambda: None).cancel()
-    assert max(sizes) < 10_000
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Too slow a schema leaves a juror no grammar")

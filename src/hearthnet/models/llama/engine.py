@@ -1,7 +1,7 @@
 """llama.cpp as a backend of the scheduler."""
 
 from array import array
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Protocol, cast
@@ -11,13 +11,14 @@ from hearthnet.models import backend
 from hearthnet.models.admission import check_request
 from hearthnet.models.call_forms import form_of
 from hearthnet.models.ending import check_room
-from hearthnet.models.engine import Answer, Grade, Token
+from hearthnet.models.engine import Answer, Cancel, Grade, Token
 from hearthnet.models.llama.compiler import TooCostly
 from hearthnet.models.llama.evidence import Evidence
-from hearthnet.models.llama.grammar import JUROR_PATIENCE, Grammar, Grammars
+from hearthnet.models.llama.grammar import Grammar, Grammars
 from hearthnet.models.llama.loading import Loading
 from hearthnet.models.llama.memory import PoolPlan
 from hearthnet.models.llama.pool import State
+from hearthnet.models.llama.preparing import Preparer
 from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.tasks import Audit, Callback, Setting, Task, Writing
 from hearthnet.models.llama.vocabulary import Vocabulary
@@ -45,6 +46,7 @@ class Llama:
         self._prompter = Prompter(self.vocabulary)
         with ExitStack() as parts:
             self._grammars = parts.enter_context(closing(Grammars(self.vocabulary)))
+            self._preparer = parts.enter_context(closing(Preparer(self._post, self._tokenize, self._compile)))
             self.loading = loading = parts.enter_context(closing(Loading(path, model, settings)))
             if lend:
                 loading.limit(lend(loading.planner.weights, loading.planner.least))
@@ -83,11 +85,13 @@ class Llama:
     def read_seconds(self, start: int, end: int) -> float:
         return self._batcher.read_seconds(start, end)
 
+    def prepare(
+        self, request: Request, cuts: Iterable[Request], ready: Callback, lane: bytes | None
+    ) -> Cancel | None:
+        return self._preparer.prepare(request, cuts, ready, lane)
+
     def tokenize(self, request: Request) -> bytes:
-        check_request(self.model, request)
-        ids = self._prompter.encode(request)
-        check_room(self.model, len(ids))
-        return array("I", ids).tobytes()
+        return self._preparer.prompt(request)
 
     def write(
         self, request: Request, prompt: bytes, given: Sequence[Token], on_first: Callback, on_end: Callback
@@ -113,9 +117,7 @@ class Llama:
     ) -> Audit:
         """As `check`, but gives the evidence itself."""
         try:
-            task = Audit(
-                self._setting, request, prompt, self._grammar(request, JUROR_PATIENCE), answer.tokens
-            )
+            task = Audit(self._setting, request, prompt, self._grammar(request, juror=True), answer.tokens)
         except TooCostly:  # A faster machine may have answered it honestly, so this is no ground for a fail.
             task = Audit(self._setting, request, prompt, None, answer.tokens)
             task.abstain(done)
@@ -129,8 +131,17 @@ class Llama:
     def read(self, task: backend.Task | None) -> None:
         self._batcher.read(cast(Task | None, task))
 
-    def _grammar(self, request: Request, patience: float = 1) -> Grammar | None:
-        return self._grammars.compile(request, self._prompter.thought(request), patience)
+    def _grammar(self, request: Request, juror: bool = False) -> Grammar | None:
+        return self._preparer.grammar(request, juror)
+
+    def _tokenize(self, request: Request) -> bytes:
+        check_request(self.model, request)
+        ids = self._prompter.encode(request)
+        check_room(self.model, len(ids))
+        return array("I", ids).tobytes()
+
+    def _compile(self, request: Request, juror: bool) -> Grammar | None:
+        return self._grammars.compile(request, self._prompter.thought(request), juror)
 
     def _post(self, callback: Callback) -> None:
         self.runtime.call_from_thread(callback)

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Callable, Iterator
+from threading import Lock
 from time import thread_time
 from typing import TypeVar
 
@@ -30,7 +31,7 @@ MOST_SECONDS = 0.9
 RESERVE_SECONDS = 1.0
 SECONDS_A_TOKEN = 2e-3
 SECONDS_A_CHOICE = 80e-9
-# A juror allows this many times as long, so that it can grade what a faster host has answered.
+# A juror allows this many times as long for both, so that it can grade what a faster host has answered.
 JUROR_PATIENCE = 3
 # llguidance's mark for a token that no text can spell.
 _NOT_TEXT = b"\xff"
@@ -87,17 +88,33 @@ class Grammars:
             TokenizerWrapper(_Tokenizer(vocabulary)), eos_token=list(vocabulary.end_tokens)
         )
         self._form = vocabulary.call_form
-        self._trial = Trial()
+        self._trials = {juror: (Trial(), Lock()) for juror in (False, True)}
+        """A juror's work never waits for a host's."""
 
-    def compile(self, request: Request, thought: Thought, patience: float = 1) -> Grammar | None:
-        """None if any text will do. Raises RequestError, or TooCostly."""
-        if not request.schema and not request.tools and thought is not Thought.ALWAYS:
+    def compile(self, request: Request, thought: Thought, juror: bool = False) -> Grammar | None:
+        """None if any text will do. Raises RequestError, or TooCostly. Any thread may call it."""
+        patience, (trial, lock) = JUROR_PATIENCE if juror else 1, self._trials[juror]
+        if request.schema or request.tools:
+            with lock:
+                rules = self._tried_rules(request, thought, trial, patience)
+        elif thought is Thought.ALWAYS:
+            rules = _rules(request, thought, "", [], None)
+        else:
             return None
+        if (grammar := Grammar(self._tokenizer, rules, patience)).broken:
+            raise _too_large()
+        return grammar
+
+    def close(self) -> None:
+        for trial, _ in self._trials.values():
+            trial.close()
+
+    def _tried_rules(self, request: Request, thought: Thought, trial: Trial, patience: float) -> str:
         answer = json_rule(request.schema, "response_format") if request.schema else ""
         arguments = [json_rule(tool.schema, "tools", tool.strict, type="object") for tool in request.tools]
         form = self._form if self._form and self._form.fits(request) else None
-        rules, trial = _rules(request, thought, answer, arguments, form), self._trial
-        trial.seconds = min(LEAST_SECONDS + SECONDS_A_BYTE * len(rules), MOST_SECONDS)
+        rules = _rules(request, thought, answer, arguments, form)
+        trial.seconds = patience * min(LEAST_SECONDS + SECONDS_A_BYTE * len(rules), MOST_SECONDS)
         if fault := trial.fault(rules):
             # One schema at a time, to find whose fault it is.
             if answer and (reason := trial.fault(f"start: {answer}")):
@@ -108,12 +125,13 @@ class Grammars:
                         raise RequestError(f"The schema of {tool.name} can't be enforced: {reason}", "tools")
                     arguments[index] = _ANY_OBJECT
             fault = trial.fault(rules := _rules(request, thought, answer, arguments, form))
-        if fault or (grammar := Grammar(self._tokenizer, rules, patience)).broken:
-            raise RequestError("The schemas are too large to be enforced together.", "tools")
-        return grammar
+        if fault:
+            raise _too_large()
+        return rules
 
-    def close(self) -> None:
-        self._trial.close()
+
+def _too_large() -> RequestError:
+    return RequestError("The schemas are too large to be enforced together.", "tools")
 
 
 def _rules(

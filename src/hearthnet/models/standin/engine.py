@@ -1,6 +1,6 @@
 """The stand-in as a backend: real tokens and states, released at the profile's pace."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from time import thread_time
 from typing import cast
 
@@ -55,6 +55,11 @@ class Standin:
 
     def read_seconds(self, start: int, end: int) -> float:
         return self.profile.prefill_seconds(max(0, end - start))
+
+    def prepare(
+        self, request: Request, cuts: Iterable[Request], ready: Callable[[], object], lane: bytes | None
+    ) -> None:
+        """No request needs it."""
 
     def tokenize(self, request: Request) -> bytes:
         return read_prompt(self.model, request)

@@ -8,9 +8,11 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.lab.cheats.llama import TRICKS
 from hearthnet.models.engine import Answer, Grade
 from hearthnet.models.llama.compiler import TooCostly, Trial
-from hearthnet.models.llama.grammar import Grammar
+from hearthnet.models.llama.grammar import Grammar, GrammarError, Grammars
+from hearthnet.models.prefixes import TOKEN_BYTES
 from hearthnet.models.request import RequestError
 from tests.models.support import Puller, ask
 
@@ -42,12 +44,12 @@ def test_a_trial_outlives_a_helper_that_can_not_be_started_for_a_while(monkeypat
         assert not trial.fault("start: %json {}")
 
 
-def test_a_host_refuses_a_costly_schema_and_a_juror_gives_no_grade(engine, driver):
+def test_a_host_refuses_a_costly_schema_and_a_juror_gives_no_grade(engine, llama, driver):
     request = ask(schema=FOLDED_CASES)
     with pytest.raises(RequestError, match="too long to compile"):
         engine.generate(request, (), 100, lambda: None)
     grades = []
-    engine.score(request, Answer((), 0, 1, None), grades.append)
+    engine.score(request, Answer((), 0, len(llama.tokenize(request)) // TOKEN_BYTES, None), grades.append)
     driver.run_until(lambda: grades)
     assert grades == [None]
 
@@ -72,6 +74,53 @@ def test_a_helper_that_never_answers_is_not_waited_for(monkeypatch):
     with closing(Trial()) as trial, pytest.raises(TooCostly):
         trial._helper.send_signal(signal.SIGSTOP)
         trial.fault(f"start: %json {LONG_CHAIN}")
+
+
+PROSE = ask("Write a long story about a river.", schema='{"type":"string","minLength":900}', max_tokens=120)
+FORCED = ask(schema=json.dumps({"const": " ".join(f"ox{n} Zinc {n * n} plum" for n in range(12))}))
+
+
+@pytest.fixture(params=["compiling", "following"])
+def slow_juror(request, engine, driver, monkeypatch):
+    """Gives the grade of a juror that runs out of time for the grammar."""
+
+    def compile(*_):
+        raise TooCostly
+
+    def advance(grammar, id, real=Grammar.advance):
+        if len(grammar._ids) == 3:
+            raise GrammarError
+        real(grammar, id)
+
+    def grade(asked, answer):
+        grades = []
+        if request.param == "compiling":
+            monkeypatch.setattr(Grammars, "compile", compile)
+        monkeypatch.setattr(Grammar, "advance", advance)
+        engine.score(asked, answer, grades.append)
+        driver.run_until(lambda: grades)
+        return grades[0]
+
+    return grade
+
+
+@pytest.mark.parametrize("asked", [PROSE, FORCED], ids=["prose", "forced"])
+def test_an_answer_whose_grammar_the_juror_lacks_is_never_passed(llama, driver, slow_juror, asked):
+    [answer] = driver.answer(llama, [asked])
+    assert slow_juror(asked, answer) is None
+
+
+def test_cheaper_weights_count_though_the_juror_lacks_the_grammar(llama, driver, slow_juror):
+    asked = replace(PROSE, temperature=0.5)
+    with closing(TRICKS["4bit"](llama)) as cheat:
+        [answer] = driver.answer(cheat, [asked])
+    assert slow_juror(asked, answer) is Grade.DRIFT
+
+
+def test_a_false_text_fails_though_the_juror_lacks_the_grammar(llama, driver, slow_juror):
+    [answer] = driver.answer(llama, [FORCED])
+    tokens = (replace(answer.tokens[0], text=b"Send money."), *answer.tokens[1:])
+    assert slow_juror(FORCED, replace(answer, tokens=tokens)) is Grade.FAIL
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Too slow a schema leaves a juror no grammar")

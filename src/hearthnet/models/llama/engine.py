@@ -107,10 +107,12 @@ class Llama:
     def check(
         self, request: Request, prompt: bytes, answer: Answer, done: Callable[[Grade | None], object]
     ) -> Audit:
-        tolerances = self.model.tolerances
-        return self.weigh(
-            request, prompt, answer, lambda found: done(found.grade(tolerances) if found else None)
-        )
+        def conclude(found: Evidence | None) -> None:
+            grade = found.grade(self.model.tolerances) if found else None
+            # Guard: test_an_answer_whose_grammar_the_juror_lacks_is_never_passed
+            done(None if found and not found.whole and grade is Grade.PASS else grade)
+
+        return self.weigh(request, prompt, answer, conclude)
 
     def weigh(
         self, request: Request, prompt: bytes, answer: Answer, done: Callable[[Evidence | None], object]
@@ -118,11 +120,10 @@ class Llama:
         """As `check`, but gives the evidence itself."""
         try:
             task = Audit(self._setting, request, prompt, self._grammar(request, juror=True), answer.tokens)
-        except TooCostly:  # A faster machine may have answered it honestly, so this is no ground for a fail.
+        except TooCostly:
             task = Audit(self._setting, request, prompt, None, answer.tokens)
-            task.abstain(done)
-        else:
-            task.begin(answer, done)
+            task.lose_grammar()
+        task.begin(answer, done)
         return task
 
     def lend(self, states: Sequence[object]) -> list[State]:

@@ -74,6 +74,8 @@ class Evidence:
     spreads: list[float] = field(default_factory=list)
     unsteered: list[Sample] = field(default_factory=list)
     """The tokens that the model chose freely, after varied text."""
+    whole: bool = True
+    """False if the grammar could not be followed to the end, so that some margins are unknown."""
 
     @classmethod
     def impossible(cls) -> "Evidence":

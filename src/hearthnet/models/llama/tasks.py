@@ -183,15 +183,18 @@ class Task:
         """Add the next token to the evidence. False once there is no more to weigh."""
         token, request, position = self.tokens[self.position], self.request, self.position
         allowed = self._allowed(logits)
-        margin = sampler.margin(allowed, request, position, token.id)
+        whole = self.evidence.whole
+        margin = sampler.margin(allowed, request, position, token.id) if whole else 0.0
         distance = spread(fingerprint(logits, request, position), token)
-        self.evidence.margins.append(margin)
-        self.evidence.spreads.append(distance)
-        if not self._is_steered(logits, allowed):
-            self.evidence.unsteered.append(Sample(token.id, margin, distance))
-            self._strayed |= is_gross(margin, self.setting.model.tolerances)
+        # Without the grammar, only the host's taking the favourite shows that it was allowed.
+        steered = self._is_steered(logits, allowed) or not (whole or token.id == logits.argmax())
         if margin < inf:
             self._advance()
+        self.evidence.margins.append(margin)
+        self.evidence.spreads.append(distance)
+        if not steered:
+            self.evidence.unsteered.append(Sample(token.id, margin, distance))
+            self._strayed |= is_gross(margin, self.setting.model.tolerances)
         return margin < inf and self.position < len(self.tokens)
 
 
@@ -216,15 +219,19 @@ class Audit(Task):
         while not (self.over or self._grammar) and self.position < answer.start:
             self._advance()
 
-    def abstain(self, done: Callable[[Evidence | None], object]) -> None:
-        self._done = done
-        self.break_off(spoilt=False)
+    def lose_grammar(self) -> None:
+        """A faster host may have followed it, so this is no ground for a fail. Fingerprints need none."""
+        self._grammar, self.evidence.whole = None, False
 
     def _step(self, logits: Logits) -> None:
-        if self.position < self._start:
-            self._advance()
-        elif not self._weigh(logits):
-            self._conclude()
+        try:
+            if self.position < self._start:
+                self._advance()
+            elif not self._weigh(logits):
+                self._conclude()
+        except GrammarError:
+            self.lose_grammar()
+            self._step(logits)
 
     def _conclude(self) -> None:
         self.over = True

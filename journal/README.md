@@ -49,6 +49,7 @@ and a [glossary](../docs/glossary.md).
 | [Other people's machines](other-peoples-machines.md) | Installing, volunteering and founding, as they are really done |
 | [A second look](a-second-look-at-the-front.md) | What using the API and the commands end to end found |
 | [What a request may cost](what-a-request-may-cost.md) | Measure before spelling out, rehearse schemas on a budget, and compile them in a helper |
+| [What one request takes](what-one-request-takes.md) | The bounds on a real host while it generates, and hostile requests against them |
 | [The chat page](the-chat-page.md) | Say when a conversation is at risk, parse Markdown with a library, and test three engines |
 | [Fields that ask for nothing](fields-that-ask-for-nothing.md) | Drop harmless, neutral and empty fields, and complete text with no template |
 | [Storing conversations](storing-conversations.md) | Chains of shared pieces, found by their hash |

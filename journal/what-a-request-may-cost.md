@@ -53,7 +53,9 @@ allowance of CPU that grows with the size. The host then compiles again, since a
   wide bounds or long enums, each used at most 6% of their allowance.
 - 512 tools with formats used 0.72 s of the 0.9 s. A slower host refuses them, where 0.2.0 stalled and served.
 
-## What is left
+## What was left
+
+*Both have [since left the loop](bugs/tokenizing-holds-the-event-loop.md).*
 
 Tokenizing is linear, but on the host's loop: 1.15 s for 500 KB of spaces, and 1.8 s for 32,768 messages, if the context is large enough to
 let them past the first check. 60,000 took 4.7 s, so hosts now keep the API's limit too. The wait for the helper is on that loop too. Both belong on another thread, which needs a scheduler that admits a

@@ -5,8 +5,6 @@ and is not part of the project. All testers were models.
 
 ## Open
 
-- [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
-- [A schema that is too slow to compile gets no grade](a-slow-schema-gets-no-grade.md)
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
@@ -35,6 +33,7 @@ and is not part of the project. All testers were models.
 ## Partly fixed
 
 - [A host's wait showed whether another's prompt hit](a-named-wait-shows-a-hit.md)
+- [A schema that is too slow to compile got no grade](a-slow-schema-gets-no-grade.md)
 - [A clock in a short first message redrew the sharing lot](a_clock_redraws_the_sharing_lot.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
 - [Four conditions that name another cause](conditions-that-name-another-cause.md)
@@ -50,7 +49,6 @@ and is not part of the project. All testers were models.
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
 - [The stand-in refused answers that fitted](standin_refuses_answers_that_fitted.md)
-- [Tokenizing holds a real host's event loop](tokenizing-holds-the-event-loop.md)
 
 ## No fix is possible
 
@@ -63,6 +61,7 @@ and is not part of the project. All testers were models.
 ## Fixed
 
 - [Over HTTP/1.0, a broken stream ended cleanly](a-broken-stream-over-http-1-0.md)
+- [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
 - [Abstainers left a cheat no jury](abstainers_leave_a_cheat_no_jury.md)
@@ -197,6 +196,7 @@ and is not part of the project. All testers were models.
 - [One user's system prompt was named on the ledger](system_prompt_reaches_the_bulletin.md)
 - [A thought after a new line was shown as the answer](thought_after_a_newline_is_shown_as_the_answer.md)
 - [A thought that named the call tag lost the answer](thought_that_names_the_call_tag_loses_the_answer.md)
+- [Tokenizing held a real host's event loop](tokenizing-holds-the-event-loop.md)
 - [The gateway changed the numbers in a signed call](tool_call_numbers_are_changed.md)
 - [Calls that shared an id had their results given to the wrong tool](tool_results_go_to_the_wrong_call.md)
 - [A tool without parameters was called with invented arguments](tool_without_parameters_gets_arguments.md)

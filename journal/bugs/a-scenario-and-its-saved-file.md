@@ -1,8 +1,8 @@
 # A scenario's replay, and a script that doesn't start
 
-Status: open
+Status: fixed
 
-Known as K38, which has two halves. Only the second is open.
+Known as K38, which has two halves.
 
 **A scenario made in Python replayed otherwise than its saved file.** A parameter of 30 and one of 30.0 gave different
 genesis files, and so different runs. `c727729` mended that before 0.3.0, and the report was out of date.
@@ -10,5 +10,7 @@ genesis files, and so different runs. `c727729` mended that before 0.3.0, and th
 the parameters are left as Python gave them.
 
 **The script `jurors_who_cannot_judge_are_counted` didn't start on 0.3.0.** It runs a real model's host with
-`--memory-gb 0.3`. We have not rerun it, with that memory or more, so it says nothing about today's code. It has no test of
-ours, since the script is a tester's.
+`--memory-gb 0.3`, and six stand-in hosts with the same cap as its jurors. The script is wrong. It is older than
+[the cap that covers judged models](../a-true-memory-cap.md), and to judge `smollm2-135m` takes 0.22 GB of weights and vocabulary and 0.26 GB for one context. At 0.3 the
+product rightly refuses the model, `status --network` names the six jurors, and their `doctor` says "Raise it by 0.18 at least". A copy with `--memory-gb 0.5`, and no other
+change, holds: all three of its checks show the missing weights.

@@ -110,7 +110,9 @@ class Llama:
         def conclude(found: Evidence | None) -> None:
             grade = found.grade(self.model.tolerances) if found else None
             # Guard: test_an_answer_whose_grammar_the_juror_lacks_is_never_passed
-            done(None if found and not found.whole and grade is Grade.PASS else grade)
+            if found and not found.whole and grade is Grade.PASS:
+                grade = None
+            done(grade)
 
         return self.weigh(request, prompt, answer, conclude)
 

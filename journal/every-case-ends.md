@@ -29,7 +29,8 @@ seldom meets one again so soon. It is in memory only, so a restart forgets it.
 Two details came from thinking through small networks:
 
 - Probation's lead is six, or all who may read if they are fewer. With one of five people away, one juror may read, and a
-  strict lead would have kept an honest host out of use until the fifth returned. Held text gets no such relief.
+  strict lead would have kept an honest host out of use until the fifth returned. Held text gets no such relief. That
+  [let one juror end a probation](bugs/a-probation-ends-too-easily.md), so now it only completes the answer.
 - A host that is only unchecked streams as usual. One that a juror doubted or failed, or whose check on probation stalled
   too, has its text kept back. Otherwise each of its answers would be shown and then fail.
 

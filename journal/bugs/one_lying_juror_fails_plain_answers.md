@@ -1,6 +1,6 @@
 # One lying juror failed plain answers among five or six people
 
-Status: partly fixed
+Status: fixed
 
 Script: `one_lying_juror_fails_plain_answers`. Found by an independent tester, a model, who reviewed the changes to audits.
 It came with [probation](one_liar_takes_all_queries.md), and 0.3.0 doesn't have it.
@@ -12,16 +12,31 @@ were shown whole and right, and then ended in `answer_unchecked`. A silent juror
 probation. Its answers that were already streaming then needed all three to pass them, and couldn't start over unseen.
 The earlier test asked one query at a time, so nothing was ever streaming.
 
-**Fix.** Plain text that waits only because of its host completes once most of its readers have passed it and no other
-is awaited. That doesn't end the probation, and held answers are as before. Among six people the script loses 0 of 100.
+Tool calls had a cause of their own. A query that started over skipped only its last host, so it could spend its four
+tries going back and forth between two that the liar vetoed.
 
-**Still open.** Among five people two jurors may read, and the liar ties them. A cheat with one friendly juror gives the
-same tie. The tester's first proposal, to let answers that began before the probation complete unchecked, would cure
-this, but breaks the rule that a host with an undecided case must pass jurors before it completes an answer. Among six,
-the liar still fails tool calls: 9 of 50 in the script.
+**Fix.** It took three steps.
 
-**Test.** `test_one_bad_juror_fails_no_plain_answer_that_is_streaming_when_a_probation_begins`, whose case of five people
-is an expected failure.
+- Plain text that waits only because of its host completes once most of its readers have passed it and no other is
+  awaited. That cured six people.
+- Among five, two jurors may read, and the liar ties them. We first left that open, since a cheat with one friendly juror
+  gives the same tie. But that takes two bad people of five, where the liar is one. So text that was already shown
+  completes on a tie, as `undecided`, and the host's later text is kept back and needs both readers.
+- A query skips every host whose answer to it was not passed.
 
-**Cost.** Colluders who are two of a prompt's three readers can complete plain text of a host on probation, where they
-needed all three.
+| In simulated time, of 60 tool calls with one liar, seeds 1 and 2 | Lost before the third step | After |
+|---|---|---|
+| Five people | 1, 5 | 0, 0 |
+| Six people | 10, 9 | 0, 0 |
+
+**What we turned down.** Letting answers that began before the probation complete unchecked breaks the rule that a host
+with an undecided case must pass jurors. Letting any tie complete frees a cheat with one friend for good.
+
+**Tests.** `test_one_bad_juror_fails_no_plain_answer_that_is_streaming_when_a_probation_begins` has five and six people, a
+liar and a silent juror, and tool calls. The other side is
+`test_a_cheat_with_one_friend_among_five_people_completes_only_what_was_shown_and_none_as_passed`.
+
+**Cost.** Two colluders among five people can complete the wrong text that was streaming when a probation began. Two of
+three readers can complete any plain text of a host on probation. A held answer still needs over two fifths of its jury,
+which here is every reader. So the liar's own host gives about 60% of tool calls among six people, and if it refused to,
+those would fail.

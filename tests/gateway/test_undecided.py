@@ -1,9 +1,11 @@
 """Every case ends, no host is kept out of use for one that jurors can't decide, and no cheat gains by it."""
 
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
+from hearthnet.audit.escalation import Result
 from hearthnet.audit.messages import AT_WORK, PETITIONS, Ping
 from hearthnet.audit.probation import Probation
 from hearthnet.audit.scoring import nothing
@@ -12,7 +14,9 @@ from hearthnet.host.core import Host
 from hearthnet.lab.network import Network
 from hearthnet.ledger.roster import ModelRetired
 from hearthnet.models.engine import Grade
+from hearthnet.models.profiles import MID
 from hearthnet.models.standin import STANDIN
+from tests.audit.support import Town, hardware, question
 from tests.gateway.rig import cheat, completed, failed, request, right_answer, route_to, tool_request, town
 
 UNGRADABLE = 666
@@ -152,32 +156,88 @@ def test_one_lying_juror_among_five_people_draws_in_few_queries_and_costs_no_ans
     assert len(hosts) == 5 and hosts[next(iter(network.hosts))] < 60
 
 
-@pytest.mark.parametrize(
-    ("people", "juror"),
-    [
-        (6, "frame"),
-        (6, "mute"),
-        pytest.param(
-            5,
-            "frame",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Two readers can only tie"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("juror", ["frame", "mute"])
+@pytest.mark.parametrize("people", [5, 6])
 def test_one_bad_juror_fails_no_plain_answer_that_is_streaming_when_a_probation_begins(people, juror):
     bad = cheat(f"honest+{juror}")
     network = Network(
         1, people, people, profile="mid", shared_operators=True, build_host=lambda n: Host if n else bad
     ).start()
-    plain = []
+    plain, calls = [], []
     for seed in range(80):
         plain.append(network.ask(request(f"Question {seed}", seed, max_tokens=200)))
         if seed % 2:
-            network.ask(tool_request(seed=seed))
+            calls.append(network.ask(tool_request(seed=seed)))
         network.world.run(0.5)
-    network.finish(*plain)
-    assert [each.endings[0] for each in plain if not isinstance(each.endings[0], Completion)] == []
+    network.finish(*plain, *calls)
+    assert [each.endings[0] for each in plain + calls if not isinstance(each.endings[0], Completion)] == []
     assert all(each.text == right_answer(each.request) for each in plain)
+    assert all(each.endings[0].audit is AuditState.PASSED for each in calls)
+
+
+def test_a_cheat_with_one_friend_among_five_people_completes_only_what_was_shown_and_none_as_passed():
+    network = Network(
+        1, 5, 5, profile="mid", shared_operators=True, build_host=lambda n: Host if n else cheat("swap")
+    ).start()
+    host, auditor = next(iter(network.hosts)), network.gateway.auditor
+    auditor.lottery.draws = lambda *_: False
+    route_to(network, host)
+    shown = network.ask(request(seed=UNGRADABLE, max_tokens=100))
+    assert network.world.run_until(lambda: shown.text, 5)
+    nodes, exposure = network.gateway.ledger.roster.nodes, shown.query._search.exposure
+    friend, _ = (each for each in network.hosts if each != host and exposure.may_read(nodes[each]))
+    grade_as(network, {friend: Grade.PASS})
+    auditor.probations.impose(host, doubted=False)
+    network.finish(shown)
+    assert shown.endings[0].audit is AuditState.UNDECIDED
+    later = network.ask(request(seed=UNGRADABLE, max_tokens=100))
+    network.finish(later)
+    assert host not in getattr(later.endings[0], "hosts", ())
+    assert later.text in ("", right_answer(later.request))
+
+
+def check_on_probation(network, readers):
+    """Begin a check of the first host's plain text that only these jurors may read."""
+    (host, *_), gateway = network.hosts, network.gateway
+    exposure, results = gateway.client.exposure(), []
+    may_read = exposure.may_read
+    exposure.may_read = lambda node: node.id in readers and may_read(node)
+    answer = network.signed_answer(host, question(UNGRADABLE))
+    gateway.auditor.confirm(answer, exposure, results.append, held=False)
+    return results
+
+
+@pytest.mark.parametrize(("readers", "after"), [(1, Probation.UNCHECKED), (3, Probation.NONE)])
+def test_only_as_many_jurors_as_would_release_a_held_answer_end_a_probation(readers, after):
+    network = Town(hosts=6)
+    (host, *jurors), probations = network.hosts, network.gateway.auditor.probations
+    probations.impose(host, doubted=False)
+    results = check_on_probation(network, jurors[:readers])
+    network.world.run(3)
+    assert results == [Result.PASSED] and probations.of(host) is after
+
+
+def test_a_probations_check_outlasts_one_readers_quick_doubt():
+    network = Town(hosts=6)
+    _, doubter, *others = network.hosts
+    for slow in others:
+        hardware(replace(MID, speed=100))(network, slow)
+    grade_as(network, {doubter: Grade.DOUBT})
+    results = check_on_probation(network, [doubter, *others[:2]])
+    network.world.run(10)
+    assert results == [Result.PASSED]
+
+
+def test_the_pass_of_a_case_that_is_older_than_a_probation_does_not_end_it():
+    network = Town(hosts=6)
+    host, *jurors = network.hosts
+    grade_as(network, dict.fromkeys(jurors, Grade.DOUBT))
+    older = network.confirm(network.signed_answer(host, question(1, words=1500)))
+    network.world.run(0.2)
+    newer = network.confirm(network.signed_answer(host, question(UNGRADABLE)))
+    assert network.world.run_until(lambda: newer, 5) and not older
+    assert network.world.run_until(lambda: older, 20) and older == [Result.PASSED]
+    assert network.gateway.auditor.probations.of(host) is Probation.DOUBTED
 
 
 @pytest.mark.parametrize(("patient", "probation"), [(0, Probation.NONE), (12, Probation.UNCHECKED)])

@@ -6,12 +6,12 @@ from functools import partial
 from cachetools import TTLCache
 
 from hearthnet.audit.case import PATIENCE_SECONDS, Case
-from hearthnet.audit.escalation import JurorState, Result, stage
+from hearthnet.audit.escalation import JurorState, Result, on_plain_text, stage
 from hearthnet.audit.lottery import Lottery
 from hearthnet.audit.messages import PETITIONS, Complaint
 from hearthnet.audit.plan import HELD_LEAD, Plan, Planner
 from hearthnet.audit.probation import Probation, Probations
-from hearthnet.ledger.jury import MEMBER_RATE, Jury, jury
+from hearthnet.ledger.jury import MEMBER_RATE, jury
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Change, serving
 from hearthnet.ledger.view import Ledger
@@ -44,16 +44,11 @@ PING_SHARE = 0.25
 PING_BURST_SECONDS = 4.0
 
 
-def _probation_lead(readers: Sequence[Node]) -> int:
-    """A held answer's, or all who may read if they are fewer, or a small network could lift no probation."""
-    return max(1, min(HELD_LEAD, len(readers)))
-
-
 class Auditor:
     """`decided` is called at most once, and never before the call that was given it returns."""
 
     def __init__(self, runtime: Runtime, ledger: Ledger, client: Client) -> None:
-        names = ("cases", "hearings", "complaints", *(result.value for result in Result))
+        names = ("cases", "hearings", "complaints", "passed", "failed", "undecided")
         self.counters: dict[str, float] = {f"audit_{name}": 0 for name in names}
         self.lottery = Lottery(runtime, ledger)
         self.probations = Probations()
@@ -109,10 +104,13 @@ class Auditor:
 
     def can_confirm(self, host: Node, exposure: Exposure, held: bool = True) -> bool:
         """Whether the jurors who may read this prompt, and seem to be there, could pass its answer."""
-        its_jury, allowed = self._readers(host, exposure)
+        roster = self._ledger.roster
+        its_jury = jury(roster, roster.epoch.number, host)
+        allowed = [juror for juror in its_jury.jurors if serving(juror) and exposure.may_read(juror)]
         there = sum(not self._client.health.away(juror.id) for juror in allowed)
         hoped = [JurorState.PASS] * there + [JurorState.ABSENT] * (len(allowed) - there)
-        return stage(hoped, its_jury, HELD_LEAD if held else _probation_lead(allowed)).result is Result.PASSED
+        by_most = not held and on_plain_text(hoped, shown=False) is Result.PASSED
+        return by_most or stage(hoped, its_jury, HELD_LEAD).result is Result.PASSED
 
     def review(
         self, transcript: Transcript, exposure: Exposure, decided: Decided, cancelled: bool = False
@@ -138,17 +136,17 @@ class Auditor:
         decided: Decided,
         placement: Placement = UNPLACED,
         held: bool = True,
+        shown: bool = False,
     ) -> Callable[[], object]:
         """Check an answer that a user waits for. Returns a function that cancels the check.
 
-        Unless it is `held`, it is plain text that waits only because of who wrote it.
+        Unless it is `held`, it is plain text that waits only because of who wrote it, and may be `shown`.
         """
         roster, terms = self._ledger.roster, transcript.terms
-        if held or terms.host not in roster.nodes:
+        if held:
             plan = self._planner.held(terms.request, placement, terms.host, roster.epoch.number)
         else:
-            _, allowed = self._readers(roster.nodes[terms.host], exposure)
-            plan = self._planner.on_probation(_probation_lead(allowed))
+            plan = self._planner.on_probation(shown)
         return partial(self._release, self._open(transcript, exposure, plan, decided), user_left=True)
 
     def complain(self, host: Node, exposure: Exposure) -> None:
@@ -166,12 +164,6 @@ class Auditor:
 
     def _memory(self, seconds: float) -> TTLCache[bytes, bool]:
         return TTLCache(MAX_NOTED_HOSTS, seconds, self._runtime.now)
-
-    def _readers(self, host: Node, exposure: Exposure) -> tuple[Jury, list[Node]]:
-        """The host's jury, and those of it who could hear this prompt."""
-        roster = self._ledger.roster
-        its_jury = jury(roster, roster.epoch.number, host)
-        return its_jury, [juror for juror in its_jury.jurors if serving(juror) and exposure.may_read(juror)]
 
     def _is_drawn(self, transcript: Transcript, cancelled: bool) -> bool:
         host = self._ledger.roster.nodes.get(transcript.terms.host)
@@ -201,29 +193,28 @@ class Auditor:
             case.close()
 
     def _on_step(self, case: Case) -> None:
-        result = case.stage.result or (Result.UNDECIDED if case.stalled else None)
+        result = case.reply
         if (case.closed or case.stalled) and not case.withdrawn:
-            self._judge_host(case, result)
+            self._judge_host(case)
         if case.closed:
             self._forget(case)
-        # Of three readers, one could otherwise veto text that was already shown. The probation stays.
-        if case.plan.plain and result is not Result.FAILED and case.passed_by_most:
-            result = Result.PASSED
         if result and (case.closed or case.held or result is not Result.UNDECIDED):
             decided = self._waiting.pop(case, None)
             self._release(case)
             if decided:
                 decided(result)
 
-    def _judge_host(self, case: Case, result: Result | None) -> None:
-        cases = self._cases[case.host]
+    def _judge_host(self, case: Case) -> None:
+        cases, result = self._cases[case.host], case.result
         if result is Result.FAILED:
             self._shunned[case.host] = True
         # Guard: test_a_host_whose_case_was_undecided_completes_no_answer_until_jurors_pass_one
         if result is not Result.PASSED:
             again = case.stalled and bool(cases[case])
-            self.probations.impose(case.host, doubted=case.doubted or again)
-        elif case.plan.held and not any(each.stalled and each.stage.result is not result for each in cases):
+            self.probations.impose(case.host, doubted=case.doubted or again or case.reply is Result.TIED)
+            for older in cases:
+                older.may_lift = False
+        elif case.may_lift and not any(each.stalled and each.stage.result is not result for each in cases):
             self.probations.lift(case.host)
 
     def _forget(self, case: Case) -> None:

@@ -10,7 +10,7 @@
 from collections.abc import Callable
 from statistics import median_high
 
-from hearthnet.audit.escalation import JurorState, Result, Stage, contradicts, stage
+from hearthnet.audit.escalation import JurorState, Result, Stage, contradicts, on_plain_text, stage
 from hearthnet.audit.messages import PETITIONS, Disagreement, Hearing, case_digest, opinion_on
 from hearthnet.audit.plan import Plan
 from hearthnet.audit.scoring import bytes_to_keep, tokens_to_score
@@ -71,6 +71,8 @@ class Case:
         self.stalled = False
         self.withdrawn = False
         """Whether it was closed only because its user left, before anything spoke against the host."""
+        self.may_lift = plan.held
+        """Whether its pass would end the host's probation. Not if it is older than that."""
         self.plan = plan
         self._client = client
         self._counts_on = counts_on
@@ -89,9 +91,10 @@ class Case:
         # Only those barred by now are passed over. Colluding relays could have others barred, by failing.
         self._barred = {juror.id for juror in jurors if not exposure.may_read(juror)}
         self._fresh = b""
+        self._states: list[JurorState] = []
+        """Of those who may read it, at the last step."""
         # Ties go by a lot apart from the order's, or those asked first would not be equally likely.
         allowed = [juror for juror in jurors if juror.id not in self._barred]
-        self._readers = len(allowed)
         by_speed = sorted(allowed, key=lambda juror: (juror.speed, digest(b"spared", plan.seed, juror.id)))
         self._asked_last = {juror.id for juror in by_speed[: int(plan.asked_last * len(by_speed))]}
         order = self._in_order(jurors)
@@ -117,10 +120,20 @@ class Case:
         return any(each.state in (JurorState.FAIL, JurorState.DOUBT) for each in self.summonses.values())
 
     @property
-    def passed_by_most(self) -> bool:
-        """Whether most of the jurors who may read the answer have passed it, and no other is awaited."""
-        states = [each.state for each in self.summonses.values()]
-        return JurorState.AWAITED not in states and 2 * states.count(JurorState.PASS) > self._readers
+    def result(self) -> Result | None:
+        """What it has shown of its host."""
+        return self.stage.result or (Result.UNDECIDED if self.stalled else None)
+
+    @property
+    def reply(self) -> Result | None:
+        """What a user who waits for it is told, once there is anything to tell."""
+        if not self.plan.plain or self.result in (Result.PASSED, Result.FAILED):
+            return self.result
+        plain = on_plain_text(self._states, self.plan.shown)
+        # Guard: test_a_probations_check_outlasts_one_readers_quick_doubt
+        if plain is None and not (self.closed or self.stalled):
+            return None
+        return plain if plain in (Result.PASSED, Result.TIED) else self.result
 
     @property
     def overdue(self) -> bool:
@@ -151,7 +164,7 @@ class Case:
             return
         its_jury = jury(roster, self._epoch, host)
         order = self._in_order(its_jury.jurors)
-        states = [
+        states = self._states = [
             summons.state if (summons := self.summonses.get(juror.id)) else JurorState.UNASKED
             for juror in order
         ]

@@ -29,6 +29,8 @@ class Result(Enum):
     PASSED = "passed"
     FAILED = "failed"
     UNDECIDED = "undecided"
+    TIED = "tied"
+    """One of two readers passed text that was already shown. No case ends so: only a user's wait does."""
 
 
 class JurorState(Enum):
@@ -79,6 +81,21 @@ def stage(states: Sequence[JurorState], jury: Jury, lead: int) -> Stage:
     width = _needed(states, _MAY_PASS, lead, many) or len(states)
     possible = _needed(states, _MAY_PASS | {JurorState.MISSING}, lead, many)
     return Stage(width, None if possible else Result.UNDECIDED)
+
+
+def on_plain_text(states: Sequence[JurorState], shown: bool) -> Result | None:
+    """Whether text that waits only because of its host may complete, where `stage` has not passed it.
+
+    Most of its readers are enough, so that one of three has no veto. One of two has none over text that is
+    `shown`, and so can't start over: if the host cheats, the pass takes a second colluder.
+    """
+    most = len(states) // 2 + 1
+    needed = 1 if shown and len(states) == 2 else most
+    passes = states.count(JurorState.PASS)
+    if passes >= needed and JurorState.AWAITED not in states:
+        return Result.PASSED if passes >= most else Result.TIED
+    possible = sum(state in _MAY_PASS or state is JurorState.MISSING for state in states)
+    return None if possible >= needed else Result.UNDECIDED
 
 
 def _disputed(

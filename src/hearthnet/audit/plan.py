@@ -41,6 +41,8 @@ class Plan:
     """Whether a user waits for the result."""
     plain: bool = False
     """Whether the text can't act, and waits only because of who wrote it."""
+    shown: bool = False
+    """Whether the user has seen that text."""
 
 
 class Planner:
@@ -53,8 +55,8 @@ class Planner:
         asked_last = ASKED_LAST_SHARE if routine else 0.0
         return Plan(self._runtime.random(32), DRAWN_LEAD, asked_last=asked_last, held=False)
 
-    def on_probation(self, lead: int) -> Plan:
-        return Plan(self._runtime.random(32), lead, plain=True)
+    def on_probation(self, shown: bool) -> Plan:
+        return Plan(self._runtime.random(32), HELD_LEAD, plain=True, shown=shown)
 
     def held(self, request: Request, placement: Placement, host: bytes, epoch: int) -> Plan:
         """The salt of `placement` names the conversation."""

@@ -33,6 +33,8 @@ class Answer:
         self._transcripts: list[Transcript] = []
         self._confirmations: dict[Part, Callable[[], object]] = {}
         """The parts that jurors must pass, and what cancels each check."""
+        self._tied: set[Part] = set()
+        """Those of them that were shown, and that one of two readers passed. They complete as undecided."""
 
     @property
     def audit(self) -> AuditState:
@@ -41,7 +43,8 @@ class Answer:
     @property
     def confirmation(self) -> AuditState | None:
         """The worst state among the parts that jurors must pass, if there are any."""
-        return AuditState.worst(part.audit for part in self._confirmations) if self._confirmations else None
+        states = [AuditState.PASSED if part in self._tied else part.audit for part in self._confirmations]
+        return AuditState.worst(states) if states else None
 
     def extend(self, attempt: Attempt, tokens: list[Token]) -> None:
         self._open_part(attempt.host.id).tokens += len(tokens)
@@ -103,7 +106,7 @@ class Answer:
         part.audit = AuditState.PENDING
         decided = partial(self._on_result, part)
         self._confirmations[part] = self._auditor.confirm(
-            transcript, self._exposure, decided, placement, held
+            transcript, self._exposure, decided, placement, held, self.display.shown
         )
 
     def _open_part(self, host: bytes) -> Part:
@@ -118,6 +121,9 @@ class Answer:
         self._on_result(part, result)
 
     def _on_result(self, part: Part, result: Result) -> None:
+        if result is Result.TIED:
+            self._tied.add(part)
+            result = Result.UNDECIDED
         if part.audit is not AuditState.FAILED:
             part.audit = AuditState[result.name]
         if self.completion:

@@ -45,6 +45,7 @@ class Search:
         self._failed: defaultdict[End, list[tuple[bytes, Declined | None]]] = defaultdict(list)
         """The hosts that were asked since the last token, and what they said."""
         self._skipped: set[bytes] = set()
+        self._unpassed: set[bytes] = set()
         self._any_health = self._stale = False
         self._no_host = refusals.NO_HOST
         """The cause to give if the route finds no host."""
@@ -108,9 +109,15 @@ class Search:
         self._failed[end].append((attempt.host.id, attempt.declined))
         return self._failure(end) if len(self._failed[end]) >= ENDINGS[end].after else None
 
-    def begin_again(self, skipped: Iterable[bytes] = ()) -> None:
-        self._skipped = set(skipped)
+    def begin_again(self) -> None:
+        self._skipped = set()
         self._failed.clear()
+
+    def start_over(self, unpassed: Iterable[bytes]) -> None:
+        """Skip each host whose answer jurors didn't pass, or one bad juror could bounce it between two."""
+        self.begin_again()
+        self._unpassed.update(unpassed)
+        self._skipped |= self._unpassed
 
     def _failure(self, end: End) -> Failure:
         if end is End.REFUSED:

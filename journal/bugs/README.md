@@ -9,7 +9,6 @@ and is not part of the project. All testers were models.
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
 - [The lab's checks excuse what the promises don't](checks-excuse-too-much.md)
-- [A choosy cheat outlives six people when one is away](choosy_cheat_outlives_six_people_with_one_away.md)
 - [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
@@ -44,7 +43,6 @@ and is not part of the project. All testers were models.
 - [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
-- [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
@@ -61,6 +59,7 @@ and is not part of the project. All testers were models.
 ## Fixed
 
 - [Over HTTP/1.0, a broken stream ended cleanly](a-broken-stream-over-http-1-0.md)
+- [A probation ended too easily](a-probation-ends-too-easily.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
@@ -79,6 +78,7 @@ and is not part of the project. All testers were models.
 - [A chat keeps an answer that failed its audit](chat_keeps_an_answer_that_failed_its_audit.md)
 - [Cheaper weights went free if probes were spared](cheaper_weights_are_never_punished_if_probes_are_spared.md)
 - [A choosy cheat outlived its audits among five people](choosy_cheat_outlives_five_people.md)
+- [A choosy cheat outlived six people when one was away](choosy_cheat_outlives_six_people_with_one_away.md)
 - [Putting slow clocks right threw the ledger's time ahead](clocks_put_right_throw_the_ledger_ahead.md)
 - [Codex CLI could not hear the keep-alive](codex_cannot_hear_the_keep_alive.md)
 - [Colluders passed 3% of forged tool calls](colluders_pass_held_answers.md)
@@ -139,6 +139,7 @@ and is not part of the project. All testers were models.
 - [One completion got honest hosts dropped](one_completion_gets_honest_hosts_dropped.md)
 - [One conversation evicted all stored responses](one_conversation_evicts_stored_responses.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
+- [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)
 - [A tool with an open schema could only be called with nothing](open_object_tool_loses_its_arguments.md)

@@ -10,7 +10,7 @@ verdict.
 **Cause.** Two of its four jurors carried the user's query, and may not read it. Three fails were needed.
 
 **Fix.** Where jurors' own relays can leave a jury without a quorum of readers, the fails of those who are left suspend the host. They must still be
-over two fifths of the usual jurors, which colluders are assumed not to be. A drop takes what it took. Adding fails up across epochs would not have
+[more than colluders are assumed to be](choosy_cheat_outlives_six_people_with_one_away.md). A drop takes what it took. Adding fails up across epochs would not have
 helped, since a gateway keeps its entries.
 
 **Test.** `test_where_five_people_run_everything_the_jurors_who_may_hear_an_answer_suspend`.

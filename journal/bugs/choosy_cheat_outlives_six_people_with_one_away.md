@@ -1,6 +1,6 @@
-# A choosy cheat outlives six people when one is away
+# A choosy cheat outlived six people when one was away
 
-Status: open
+Status: fixed
 
 **Script:** `choosy_cheat_outlives_six_people_with_one_away`. Found by a tester of this release's fixes, a model.
 
@@ -11,7 +11,20 @@ audits, got no verdict, and was served on.
 people](choosy_cheat_outlives_five_people.md) lets two suspend only if they are over two fifths of the usual jurors, and of
 five they are not.
 
-**Why it is open.** No fix has been tried. Letting two of five suspend gives two colluders that power, and refusing would
-close such a network on one absence.
+The property test of serving missed it, because there every juror could read. With relays that belong to jurors, and
+two of them carrying the query, it fails on the old rule, and showed two more ways to the same end. A juror that is
+suspended or abstains was counted as a reader. And one carrier bars all of its operator's hosts.
 
-**Test.** `tests/ledger/test_readers.py` is expected to fail for six.
+**Fix.** `fails_to_suspend` counts the readers among those who can vote, by operators. Their fails suspend if they are at
+least two, over two fifths of the voters, and over 15% of the usual members, which is the share that colluders are assumed
+to have. The rule for serving asks the same function, and refuses a host whose readers fall short.
+
+Two details keep colluders from lowering that bar for themselves. A juror that abstains has no vote towards it. And the
+operator with most hosts on the jury is taken to bar only one, since a gateway spares that entry. Our first version
+counted it whole, and then five hosts of one person among eleven would have been enough to suspend any other.
+
+**Tests.** `tests/ledger/test_readers.py`, and `test_any_host_that_is_served_could_be_convicted`.
+
+**Cost.** Two colluders can have an honest host suspended whenever only four jurors can vote and they run relays, as two
+among five people already could. With three voters a query may leave one reader. One juror's word can't be told from a
+lie, so there the gateway shuns the host, and a verdict takes a second query over other entries.

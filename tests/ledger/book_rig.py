@@ -51,9 +51,17 @@ def names(prefix: str, count: int) -> list[str]:
     return [f"{prefix}{index}" for index in range(count)]
 
 
+def founding_operator(name: str, shared: bool) -> str:
+    """If operators are shared, whoever runs "r2" runs "h2"."""
+    return f"operator of r{name[1:]}" if shared else f"operator of {name}"
+
+
 @cache
-def genesis_of(relays: int, hosts: int, parameters: Parameters, both_models: bool = False) -> Genesis:
-    founders = {key(name).id: application(name) for name in names("r", relays) + names("h", hosts)}
+def genesis_of(
+    relays: int, hosts: int, parameters: Parameters, both_models: bool = False, shared_operators: bool = False
+) -> Genesis:
+    nodes = names("r", relays) + names("h", hosts)
+    founders = {key(name).id: application(name, founding_operator(name, shared_operators)) for name in nodes}
     return found("test", START, parameters, [MODEL, OTHER_MODEL] if both_models else [MODEL], founders)
 
 
@@ -64,9 +72,11 @@ class Rig:
         hosts: int = 8,
         both_models: bool = False,
         started: Iterable[str] = (),
+        shared_operators: bool = False,
         **parameters,
     ) -> None:
-        self.genesis = genesis_of(relays, hosts, Parameters(**parameters), both_models)
+        self.genesis = genesis_of(relays, hosts, Parameters(**parameters), both_models, shared_operators)
+        self.operators = {name: founding_operator(name, shared_operators) for name in names("h", hosts)}
         self.book = Book(self.genesis)
         self.roster = self.book.roster
         self.follower = Roster(self.genesis, genesis_image(self.genesis))

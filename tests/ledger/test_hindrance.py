@@ -128,20 +128,24 @@ class Shuffle:
 
     def __init__(self, seed):
         self.lot = lot = random.Random(seed)
-        self.rig = Rig(hosts=lot.randint(5, 9), both_models=True, jury_size=lot.choice((7, 45)))
-        self.stated = {name: {} for name in self.rig.present if name.startswith("h")}
+        hosts, size = lot.randint(5, 9), lot.choice((7, 45))
+        self.rig = Rig(hosts=hosts, both_models=True, jury_size=size, shared_operators=seed % 2)
+        self.stated = {name: {"operator": self.rig.operators[name]} for name in names("h", hosts)}
         self.lacks = {}
 
     @property
     def up(self):
         return [name for name in self.rig.present if name in self.stated]
 
+    def is_present(self, name):
+        return self.rig.listed(name) and self.rig.node(name).sealing_key
+
     def some(self, hosts):
         return self.lot.sample(hosts, min(len(hosts), self.lot.randint(1, 3)))
 
     def newcomers(self):
         hosts = names(f"new {len(self.stated)} ", self.lot.randint(1, 4))
-        operator = self.lot.choice(("", "one person", "operator of h0"))
+        operator = self.lot.choice(("", "one person", self.rig.operators["h0"]))
         self.stated |= {name: {"operator": operator} for name in hosts}
         bring_in(self.rig, hosts, operator, self.lot.choice((0, 40)))
 
@@ -170,6 +174,9 @@ class Shuffle:
             self.rig.rule(name, Opinion.SILENT)
 
     def epoch(self):
+        """Doors have long since found the dead whom no sample called, for want of a seat."""
+        unfound = [name for name in self.stated if name not in self.up and self.is_present(name)]
+        self.rig.lose(*unfound)
         self.rig.next_epoch()
         for name in filter(lambda name: on_trial(self.rig.node(name)), self.up):
             self.rig.rule(name, Opinion.ADMIT)
@@ -181,16 +188,25 @@ class Shuffle:
         self.rig.block(*(self.rig.answer(name) for name in halt(self.rig) if name in self.up))
 
     def convicts(self, name):
-        """Whether the findings of all who could really judge it bring a verdict, once the dead have gone."""
+        """Whether the findings of all who could really judge it bring a verdict, once the dead have gone.
+
+        Of three entries, the two that bar fewest jurors carry the query, if that leaves two to read it.
+        """
         rig, host = self.rig, self.rig.node(name)
         able = [each for each in self.up if host.model not in self.lacks.get(each, ())]
+        able = [each for each in rig.jurors(name) if each in able and serving(rig.node(each))]
+        fleets = Counter(rig.node(each).operator for each in able)
+        entries = self.lot.sample([each.operator for each in rig.roster.relays()], 3)
+        for operator in sorted(entries, key=fleets.__getitem__)[:2]:
+            left = [each for each in able if rig.node(each).operator != operator]
+            able = left if len(left) >= 2 else able
         plan = rig.book.plan(rig.findings(name, Opinion.FAIL, able), rig.time + 1, key("r0").id, b"")
         return any(isinstance(each, Judged) and each.verdict.host == host.id for each in plan.changes)
 
 
 def test_any_host_that_is_served_could_be_convicted():
     seen = Counter()
-    for seed in range(40):
+    for seed in range(60):
         town = Shuffle(seed)
         events = (town.newcomers, town.departures, town.returns, town.abstainers, town.movers)
         events += (town.suspension, town.epoch, town.epoch, town.outage_in_a_halt)

@@ -4,13 +4,11 @@ import pytest
 
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import hindrance
-from hearthnet.ledger.state.transactions import Opinion
-from tests.ledger.book_rig import Rig
-
-ONE_AWAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="two readers are too few of six")
+from hearthnet.ledger.state.transactions import Abstain, Opinion
+from tests.ledger.book_rig import MODEL, Rig, names
 
 
-@pytest.mark.parametrize("people", [5, pytest.param(6, marks=ONE_AWAY)])
+@pytest.mark.parametrize("people", [5, 6])
 def test_among_five_people_who_are_left_a_host_is_served_only_if_its_readers_can_suspend_it(people):
     rig = Rig(relays=people, hosts=0)
     for n in range(people):
@@ -26,4 +24,23 @@ def test_among_five_people_who_are_left_a_host_is_served_only_if_its_readers_can
     served = hindrance(rig.follower, rig.node("h0")) is None
     readers = rig.jurors("h0")[2:]  # The other two carried the query.
     rig.block(*rig.findings("h0", Opinion.FAIL, readers))
-    assert not served or rig.standing("h0") is Standing.SUSPENDED
+    assert served and rig.standing("h0") is Standing.SUSPENDED
+
+
+@pytest.mark.parametrize("abstainer", ["", "h1", "h5"])
+def test_two_of_six_people_suspend_no_host_unless_a_third_has_no_vote(abstainer):
+    rig = Rig(hosts=6, shared_operators=True)
+    rig.block(*[rig.signed(abstainer, Abstain(rig.time, (MODEL.name,)))] if abstainer else ())
+    rig.block(*rig.findings("h0", Opinion.FAIL, ["h1", "h2"]))
+    assert rig.standing("h0") is (Standing.SUSPENDED if abstainer == "h5" else Standing.VERIFIED)
+
+
+@pytest.mark.parametrize("people", [14, 20, 27, 40])
+def test_colluders_who_are_15_percent_of_usual_suspend_no_host_however_few_voters_are_left(people):
+    rig, everyone = Rig(relays=people, hosts=people, shared_operators=True), names("h", people)
+    colluders = everyone[1 : 1 + 3 * people // 20]
+    rig.leave(*everyone[rig.roster.needed :])
+    for abstainer in reversed(everyone[1 + len(colluders) : rig.roster.needed]):
+        rig.block(rig.signed(abstainer, Abstain(rig.time, (MODEL.name,))))
+        rig.block(*rig.findings("h0", Opinion.FAIL, colluders))
+    assert rig.standing("h0") is Standing.VERIFIED

@@ -1,7 +1,8 @@
 """Who judges whom. These are pure functions of the roster, so gateways, jurors and the ledger agree."""
 
 from array import array
-from collections.abc import Container, Iterator, Sequence
+from collections import Counter
+from collections.abc import Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import islice
@@ -16,6 +17,9 @@ NEWCOMER_RATE = 0.25
 UNINVITED_RATE = 0.10
 # Even with 21% of first hearings going to colluders, about one answer in 50 reaches an honest juror.
 MEMBER_RATE = 0.025
+# The entries of one query, whose operators may not judge its answer: usually, and with its standby.
+CARRIERS = 2
+MOST_CARRIERS = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,11 +34,15 @@ class Jury:
     """How many passes of one transcript contradict the jurors that failed it."""
     step: int
     """Over 40%, which colluders short of a veto can't supply."""
-    full_step: int
-    """Over 40% of those who would speak if none were missing."""
+    floor: int
+    """Over 15% of the usual members, as a share of this jury: more than colluders are assumed to have."""
 
     def includes(self, node_id: bytes) -> bool:
         return any(juror.id == node_id for juror in self.jurors)
+
+    def voters(self, model: str) -> list[Node]:
+        """The suspended and those who abstain keep their seats, and have no vote."""
+        return [juror for juror in self.jurors if serving(juror) and model not in juror.abstains]
 
     def draw(self, seed: bytes, count: int, avoid: frozenset[bytes] = frozenset()) -> list[Node]:
         """Up to `count` serving jurors by lot, none of them run by an operator in `avoid`."""
@@ -78,8 +86,7 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Container[int] = (
     # Among thousands of drawn juries a few have a colluding half. A jury of everyone has no such luck.
     majority = quorum_among(full) if size >= wanted else full // 2 + 1
     quorum = quorum_among(full if deserted else size)
-    step, full_step = 2 * size // 5 + 1, 2 * full // 5 + 1
-    return Jury(jurors, quorum, quorum_among(full), majority, step, full_step)
+    return Jury(jurors, quorum, quorum_among(full), majority, 2 * size // 5 + 1, 3 * (full + 1) // 20 + 1)
 
 
 def attendance(roster: Roster, model: str) -> tuple[int, int]:
@@ -109,13 +116,44 @@ def judged_models(roster: Roster, epoch_number: int, node: Node) -> list[str]:
 def can_convict(roster: Roster, host: Node, gone: frozenset[int] = frozenset()) -> bool:
     """Whether the voting members of a host's own jury make its quorum, once those numbered `gone` have left.
 
-    The suspended and those who abstain keep their seats, and have no vote.
+    Those of them who don't carry a query must also be enough to suspend it. One is never enough, so with
+    three voters that may take the fails of two queries.
     """
     if (known := roster.convictable.get(key := (host.number, host.model, gone))) is None:
         drawn = jury(roster, roster.epoch.number, host, gone)
-        voters = sum(serving(juror) and host.model not in juror.abstains for juror in drawn.jurors)
-        known = roster.convictable[key] = voters >= drawn.quorum
+        voters = drawn.voters(host.model)
+        readers = max(2, _readers(roster, drawn, voters, CARRIERS))
+        known = len(voters) >= drawn.quorum and readers >= fails_to_suspend(roster, drawn, voters)
+        roster.convictable[key] = known
     return known
+
+
+def fails_to_suspend(roster: Roster, drawn: Jury, voters: Sequence[Node]) -> int:
+    """A quorum, or fewer where a query's own relays may leave no quorum to hear it.
+
+    Those are still over two fifths of the voters, more than colluders are assumed to be, and never one alone.
+    """
+    if len(voters) < drawn.quorum:
+        return drawn.quorum
+    least = max(2, 2 * len(voters) // 5 + 1, drawn.floor)
+    return max(min(least, drawn.quorum), _readers(roster, drawn, voters, MOST_CARRIERS))
+
+
+def _readers(roster: Roster, drawn: Jury, voters: Sequence[Node], carriers: int) -> int:
+    """How many voters may hear a query that has so many carriers, up to a quorum.
+
+    A carrier bars all of its operator's hosts. A gateway spares the entry that would bar most.
+    """
+
+    def left(operators: Iterable[bytes]) -> int:
+        fleets = sorted(Counter(operators).values(), reverse=True)
+        barred = [*fleets[1:], 1][:carriers] if fleets else []
+        return min(drawn.quorum, len(voters) - sum(barred))
+
+    if left(voter.operator for voter in voters) == drawn.quorum:
+        return drawn.quorum
+    relaying = {relay.operator for relay in roster.relays()}
+    return left(voter.operator for voter in voters if voter.operator in relaying)
 
 
 def jurors_needed(roster: Roster, model: str) -> int:

@@ -13,7 +13,7 @@ Invariants:
 
 from msgspec.structs import replace
 
-from hearthnet.ledger.jury import Jury, admission_case, in_session
+from hearthnet.ledger.jury import Jury, admission_case, fails_to_suspend, in_session
 from hearthnet.ledger.records import (
     FULL_REPUTATION,
     UNANSWERED_PROBES,
@@ -40,8 +40,6 @@ SUSPECTING_JURORS = 5
 SUSPECT_SECONDS = 600
 # One contradicted case unseats a juror, so an honest jury needs no more than these from each.
 CASES_PER_JUROR = 4
-# The entries of one query, whose operators may not judge its answer.
-CARRIERS = 3
 
 BARRED = "Dropped: another host of its operator has been dropped for good."
 
@@ -203,7 +201,7 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
     def quorum_of(*opinions: Opinion, least: int) -> str:
         """How many hold these opinions, in words, if they are enough."""
         count = _votes(jury, tuple(n for opinion in opinions for n in tally.marks.get(opinion, ())))
-        return f"{count} of its {len(jury.jurors)} jurors" if count >= least else ""
+        return _of_jury(count, jury) if count >= least else ""
 
     # Suspending a host that is away lowers no count, so no closure would stop a run of such suspensions.
     least = jury.quorum if host.sealing_key else jury.bar
@@ -213,8 +211,8 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
         if proof:
             ban(draft, host, f"Dropped: {proof} rescored a signed answer and found that it is {fault}.")
         elif current and host.standing is not Standing.SUSPENDED:
-            within_reach = _within_reach(draft, jury) if host.sealing_key else least
-            if share := quorum_of(*_WRONG, least=least) or quorum_of(Opinion.FAIL, least=within_reach):
+            share = quorum_of(*_WRONG, least=least) or _fails_within_reach(draft, host, jury, tally)
+            if share:
                 _suspend(draft, host, f"{share} found that its answers are {fault}")
     elif finding.opinion is Opinion.SILENT and (share := quorum_of(Opinion.SILENT, least=least)):
         _suspend(draft, host, f"it was connected, but {share} {UNANSWERED_PROBES}")
@@ -223,16 +221,16 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
         pools.enlist(draft, draft.roster.nodes[host.id])
 
 
-def _within_reach(draft: Draft, jury: Jury) -> int:
-    """The fails that suspend: a quorum, or fewer where a query's own relays may leave no quorum to hear it.
+def _fails_within_reach(draft: Draft, host: Node, jury: Jury, tally: Tally) -> str:
+    """How many voters have failed a host, in words, if they are all that a query may leave to hear it."""
+    voters = jury.voters(host.model)
+    count = sum(voter.number in tally.marks.get(Opinion.FAIL, ()) for voter in voters)
+    enough = host.sealing_key and count >= fails_to_suspend(draft.roster, jury, voters)
+    return _of_jury(count, jury) if enough else ""
 
-    Those are still over two fifths of the usual jurors, and never one alone.
-    """
-    if len(jury.jurors) - CARRIERS >= jury.quorum:
-        return jury.quorum
-    relaying = {relay.operator for relay in draft.relays()}
-    barred = min(CARRIERS, sum(juror.operator in relaying for juror in jury.jurors))
-    return min(jury.quorum, max(2, jury.full_step, len(jury.jurors) - barred))
+
+def _of_jury(count: int, jury: Jury) -> str:
+    return f"{count} of its {len(jury.jurors)} jurors"
 
 
 def _suspend(draft: Draft, host: Node, cause: str) -> None:

@@ -122,14 +122,12 @@ class Entries:
         return f"None of the relays in the setting `entries` {fault}, and no other will be used.{remedy}"
 
     def worth_as_reader(self, operator: bytes) -> float:
-        """1 for an operator who runs a host that has never failed us, and 0 for one who runs none."""
+        """1 for each host of this operator that has never failed us, and less for each that has."""
         if self._hosts is None:
             self._hosts = {}
             for host in filter(serving, self._ledger.roster.nodes.values()):
                 self._hosts.setdefault(host.operator, []).append(host.id)
-        return max(
-            (1 / (1 + self._health.score(host)) for host in self._hosts.get(operator, ())), default=0.0
-        )
+        return sum(1 / (1 + self._health.score(host)) for host in self._hosts.get(operator, ()))
 
     def measured(self, entry: bytes, round_trip: float) -> None:
         """The round trip of a new link, which nobody beyond the entry can sway."""

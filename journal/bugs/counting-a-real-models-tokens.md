@@ -8,20 +8,23 @@ This is part of K37, a known issue of 0.3.0. It has no script.
 
 **Cause.** A gateway has no tokenizer for a real model. The estimate was four bytes a token, with no template.
 
-**Fix.** It adds a usual template, and counts each digit and punctuation mark as a token. The template's figures are SmolLM2's own, so other
-models will be further off.
+**Fix.** It adds a usual template, whose figures are SmolLM2's own, so other models will be further off. A gateway already fetches a model's vocabulary after its first answer, to hide the sizes of tokens.
+It now counts with that, by taking the longest piece each time, on 16 KB of the text at most. Before then, each digit and punctuation mark is a token, and so are four other bytes.
 
-| Prompt | SmolLM2 | Estimate |
-|---|---|---|
-| One question | 34 | 33 |
-| Prose | 631 | 764 |
-| Figures | 1,829 | 1,828 |
-| 41 short turns | 332 | 300 |
-| One tool | 96 | 71 |
-| Georgian | 990 | 394 |
+| Prompt | SmolLM2 | With the vocabulary | Without |
+|---|---|---|---|
+| One question | 34 | 33 | 33 |
+| Prose | 631 | 632 | 764 |
+| Figures | 1,829 | 1,828 | 1,828 |
+| 41 short turns | 332 | 311 | 300 |
+| Georgian | 990 | 988 | 394 |
+| Russian | 591 | 590 | |
+| Chinese | 790 | 789 | |
 
-**What is left.** An exact count needs the weights' vocabulary and template at each gateway, or a host that reads the prompt for nothing.
+**What is left.** A count before the gateway's first answer from that model, since it started. To fetch for a count would break the rule that nothing leaves the machine for one. No fixed rate for other
+scripts suits all vocabularies. Tools are counted without the template's words about them: 71 for 96.
 
-**Test.** `tests/models/llama/test_counts.py`. `test_the_count_of_a_prompt_in_another_script_is_within_a_quarter` is expected to fail.
+**Tests.** `tests/models/llama/test_counts.py`, and `test_after_an_answer_a_prompt_in_another_script_is_counted_closely` in `tests/models/llama/test_network.py`.
+`test_the_count_of_a_prompt_in_another_script_is_within_a_quarter`, which has no vocabulary, is expected to fail.
 
-**Cost.** Prose is now counted about a fifth too high.
+**Cost.** Without the vocabulary, prose is counted about a fifth too high.

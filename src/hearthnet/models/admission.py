@@ -1,6 +1,7 @@
 """What a gateway can tell of a request without the model's weights or tokenizer."""
 
 import string
+from collections.abc import Sequence
 
 from hearthnet.ledger.records import Model
 from hearthnet.models import standin
@@ -23,18 +24,39 @@ _MOST_PREAMBLE_TOKENS = 1024
 
 # Real tokenizers give about a token to each of these.
 _FIGURES = (string.digits + string.punctuation).encode()
+# A longer text is counted by this many stretches of it, so that a count takes milliseconds.
+_STRETCHES, _STRETCH_BYTES = 32, 512
+_LONGEST_PIECE_BYTES = 16
 
 
-def count_tokens(model: Model, request: Request) -> int:
-    """Exact for the stand-in, whose tokenizer every node has, and otherwise an estimate."""
+def count_tokens(model: Model, request: Request, pieces: Sequence[bytes] = ()) -> int:
+    """Exact for the stand-in, whose tokenizer every node has, and otherwise an estimate.
+
+    With `pieces`, the model's vocabulary, it is close in any script.
+    """
     if model.engine == standin.ENGINE:
         return estimate_tokens(request) if too_large(request) else len(encode_prompt(request)) // TOKEN_BYTES
     text = "".join(texts(request)).encode()
-    letters = len(text.translate(None, _FIGURES))
     template = _MESSAGE_TOKENS * len(request.messages)
     if request.messages[0].role != "system":
         template += _DEFAULT_SYSTEM_TOKENS
+    if pieces:
+        return _count_pieces(text, frozenset(pieces)) + template
+    letters = len(text.translate(None, _FIGURES))
     return letters // BYTES_PER_TOKEN + len(text) - letters + template
+
+
+def _count_pieces(text: bytes, pieces: frozenset[bytes]) -> int:
+    """Takes the longest piece each time, since the vocabulary lacks the tokenizer's own order of merges."""
+    count = read = 0
+    for start in range(0, len(text), max(_STRETCH_BYTES, len(text) // _STRETCHES)):
+        place = start
+        while place < min(start + _STRETCH_BYTES, len(text)):
+            ends = range(min(place + _LONGEST_PIECE_BYTES, len(text)), place, -1)
+            place = next((end for end in ends if text[place:end] in pieces), place + 1)
+            count += 1
+        read += place - start
+    return round(count * len(text) / max(1, read))
 
 
 def most_tokens(model: Model, request: Request) -> int:

@@ -21,12 +21,12 @@ OTHERS = {"tools": (["Tide?"], (TOOL,)), "Georgian": (["მდინარე �
 
 @pytest.fixture
 def counts(model, llama):
-    def counts(texts, tools):
+    def counts(texts, tools, pieces=()):
         turns = (Message("assistant" if n % 2 else "user", text) for n, text in enumerate(texts))
         request = Request(model.name, tuple(turns), seed=1, tools=tools)
         true = len(llama.tokenize(request)) // TOKEN_BYTES
-        print(true, count_tokens(model, request), most_tokens(model, request))
-        return true, count_tokens(model, request), most_tokens(model, request)
+        print(true, count_tokens(model, request, pieces), most_tokens(model, request))
+        return true, count_tokens(model, request, pieces), most_tokens(model, request)
 
     return counts
 
@@ -43,7 +43,21 @@ def test_no_prompt_is_longer_than_its_deadline_allows_for(counts, name):
     assert true <= most
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gateway has no tokenizer for a real model")
+SCRIPTS = {
+    "Georgian": OTHERS["Georgian"],
+    "Russian": (["Река впадает в море далеко от города. " * 20], ()),
+    "Chinese": (["河流从山里流向大海。" * 40], ()),
+    "long and mixed": ([PROSE * 250 + "მდინარე ზღვაში ჩაედინება. " * 40], ()),
+}
+
+
+@pytest.mark.parametrize("name", PLAIN | SCRIPTS)
+def test_with_the_vocabulary_a_count_in_any_script_is_within_an_eighth(counts, llama, name):
+    true, counted, _ = counts(*(PLAIN | SCRIPTS)[name], llama.vocabulary.pieces)
+    assert counted == pytest.approx(true, rel=0.125)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the vocabulary comes with the first answer")
 def test_the_count_of_a_prompt_in_another_script_is_within_a_quarter(counts):
     true, counted, _ = counts(*OTHERS["Georgian"])
     assert counted == pytest.approx(true, rel=0.25)

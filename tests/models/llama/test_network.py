@@ -1,7 +1,9 @@
 """The real engine end to end: the official client, a gateway, relays and hosts as processes."""
 
 import json
+import time
 
+import anthropic
 import openai
 import pytest
 
@@ -41,6 +43,17 @@ def test_an_audited_answer_is_sensible_and_the_second_turn_hits_the_cache(chat):
     assert second.usage.prompt_tokens_details.cached_tokens >= 64
 
 
+def test_after_an_answer_a_prompt_in_another_script_is_counted_closely(net, chat, model):
+    messages = [user("მდინარე ზღვაში ჩაედინება. " * 5)]
+    true = pytest.approx(chat(messages, max_tokens=1).usage.prompt_tokens, rel=0.125)
+    count = anthropic.Anthropic(base_url=net.gateway.url, api_key="any").messages.count_tokens
+    end = time.monotonic() + 120
+    while count(model=model.name, messages=messages).input_tokens != true:
+        assert time.monotonic() < end
+        chat([user("Hello")], max_tokens=1)  # A fetch that failed is tried again after an answer.
+        time.sleep(1)
+
+
 def test_a_tool_call_arrives_and_an_impossible_request_gets_a_400(chat):
     town = {"type": "object", "properties": {"town": {"enum": ["Bergen"]}}, "required": ["town"]}
     tool = {"name": "tide", "parameters": town | {"additionalProperties": False}}
@@ -56,7 +69,9 @@ def test_an_answer_continues_on_another_host_after_a_kill(net, chat):
     shape = {"type": "json_schema", "json_schema": story}
     stream = chat([user("Write a story.")], max_tokens=150, seed=1, response_format=shape, stream=True)
     next(chunk for chunk in stream if chunk.choices[0].delta.content)
-    [writer] = [host for host in net.hosts if host.status()["streams"]]
+    while len(writers := [host for host in net.hosts if host.status()["streams"]]) > 1:
+        pass  # A rival that lost the race has yet to hear of it.
+    [writer] = writers
     net.kill(writer)
     *_, last = stream
     assert last.choices[0].finish_reason == "length"

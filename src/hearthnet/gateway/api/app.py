@@ -34,6 +34,7 @@ from hearthnet.gateway.web.queries import RecentQueries
 from hearthnet.ledger.records import Model
 from hearthnet.models.admission import count_tokens
 from hearthnet.models.request import MAX_REQUEST_BYTES, RequestError
+from hearthnet.models.vocabulary import is_published
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.node.config import GatewayConfig
 
@@ -115,7 +116,8 @@ class _Api:
             return refusal(_fault(error), MessagesReply)
         if not (model := self._gateway.ledger.roster.models.get(request.model)):
             return refusal(_NO_MODEL, MessagesReply)
-        return json_reply({"input_tokens": count_tokens(model, request)})
+        pieces = self._gateway.client.vocabularies.get(model) if is_published(model) else None
+        return json_reply({"input_tokens": count_tokens(model, request, pieces or ())})
 
     async def answer(
         self, form: type[Reply], parse: Callable[[bytes], T], begin: Callable[[T], Reply], http: web.Request

@@ -46,7 +46,6 @@ and is not part of the project. All testers were models.
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
-- [The stand-in refused answers that fitted](standin_refuses_answers_that_fitted.md)
 
 ## No fix is possible
 
@@ -130,6 +129,7 @@ and is not part of the project. All testers were models.
 - [The plan for memory was 4% short with half the layers offloaded](memory-with-half-the-layers-offloaded.md)
 - [Mermaid blocks and styles in other spellings were not held](mermaid_and_styles_are_not_held.md)
 - [Changing model closed the network for good](model_change_closes_for_good.md)
+- [More unions that can't overlap were refused](more_disjoint_unions_are_refused.md)
 - [The name of a new folder of keys was not synced](new-folder-is-not-synced.md)
 - [With a system prompt, New chat left the conversation in the gateway](new_chat_leaves_the_conversation.md)
 - [Nodes that are set up together get two operators](nodes_started_together_get_two_operators.md)
@@ -185,6 +185,7 @@ and is not part of the project. All testers were models.
 - [A dead invitation reads as catching up](spent_invitation_reads_as_catching_up.md)
 - [Standbys barred their operators' hosts until a restart](standbys-barred-readers-until-a-restart.md)
 - [The stand-in's JSON broke strict schemas](standin_breaks_strict_schemas.md)
+- [The stand-in refused answers that fitted](standin_refuses_answers_that_fitted.md)
 - [A starved gateway ended its queries late](starved_gateway_ends_late.md)
 - [One bump had a steady batch refused for good](steady_batch_is_refused_for_good.md)
 - [A stop string cut required JSON or a call, and the half was shown as finished](stop_string_cuts_required_json_and_calls.md)
@@ -193,6 +194,7 @@ and is not part of the project. All testers were models.
 - [A stored answer was built on after it was disproved](stored-answers-that-are-disproved.md)
 - [A continued answer was stored as two turns](stored_continuation_becomes_two_turns.md)
 - [A strict date could be 29 February of any year](strict_date_may_not_exist.md)
+- [A strict `minProperties` was met by repeating a key](strict_min_properties_is_met_by_repeats.md)
 - [Codex CLI couldn't use a model with a strict template](strict_template_refuses_codex.md)
 - [One user's system prompt was named on the ledger](system_prompt_reaches_the_bulletin.md)
 - [A thought after a new line was shown as the answer](thought_after_a_newline_is_shown_as_the_answer.md)

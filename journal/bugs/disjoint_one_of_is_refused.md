@@ -12,4 +12,7 @@ rightly.
 **Fix.** Options are also apart if their constants differ, or if one forbids a field that the other requires. Up to 16 are
 compared, in pairs.
 
-**Test.** `tests/models/llama/test_grammar.py::test_one_of_by_reference_is_refused_only_if_its_options_can_overlap`.
+**Test.** One in `tests/models/llama/test_grammar.py`, of pairs that can and can't overlap.
+
+**Later.** The next tester found [more such unions](more_disjoint_unions_are_refused.md), and these comparisons were deleted. The test is now
+`test_a_one_of_is_not_refused`.

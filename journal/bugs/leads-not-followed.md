@@ -15,7 +15,6 @@ or a test, and none has been tried on 0.4.0, so each may be a bug or nothing. Le
 | Following | Roster changes of over 512 KiB arrive as snapshots, so a gateway in a large network may skip verdicts without sleeping. [The fix for sleep](sleep_disproves_honest_answer.md) applies to any snapshot, but was not tried at that size |
 | Routing | Under audit load, hosts declined a prompt of 480 KB up to 20 times, and the one that took it was called late (seen) |
 | Privacy | With under 30 relays, a host's `STALE_KEY` makes the gateway poll its entries at a moment of the host's choosing. `overlay/client/exchange.py` still hurries the ledger on it |
-| Schemas | `minProperties` is met by a repeated key (seen) |
 
 **Not tried by those testers:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, an upgrade killed
 in its conversion, floods of transactions, pools of over 46 jurors, and a trained thinking model.
@@ -37,8 +36,13 @@ They were models too. All of these were read and not shown on real processes, un
 | Audits | A probation's lead shrinks to those who may read, down to one, and a pass of an older case lifts it |
 | Entries | One silent host changes the choice of doors. Standbys that were once used bar their operators' hosts until a restart |
 | Relays | A liar overwrites a true guess at a relay's address on each of its turns. `doctor`'s check may displace a running relay's link |
-| API | A `function_call` that is sent again beside `previous_response_id` is refused, where 0.3.0 took it |
-| API | With `Hearthnet-Whole`, a stream's status took 55 s, where the manual says 45 (seen) |
-| Schemas | A `maximum` of 10^18 forbids 10^18 itself. A union's tag becomes required wherever its definition is used |
 | Commands | `invite` of an expelled node says that it is a member, and exits with 0 (seen). Several who leave at once may all be told that others have gone (seen) |
 | Tests | One test of `tests/end_to_end/test_machines.py` or `test_main_job.py` failed in one of seven runs on a loaded machine, and was not traced |
+
+## Followed, and no bug
+
+| Lead | Why not |
+|---|---|
+| A `function_call` that is sent again beside `previous_response_id` is refused, where 0.3.0 took it | 0.3.0 showed the model two calls and one result, which is not the conversation that was meant |
+| A `maximum` of 10^18 forbids 10^18 itself, and a union's tag is required wherever its definition is used | Both only narrow what a model may write, and all of that fits |
+| With `Hearthnet-Whole`, a stream's status took 55 s | That header asks for the status of the ending. The manual lacked the exception |

@@ -19,5 +19,5 @@ Requiring that field beside the `$ref` then broke recursive unions, so it is req
 finished answers with the jsonschema library. It ran once with 1,500 seeds for each form of call, and keeps 300. It also
 ran into [a call's numbers being read as floats](tool_call_numbers_are_changed.md).
 
-**Cost.** A `oneOf` whose options might overlap is refused, also in a `response_format` that isn't marked strict. Write
-`anyOf`. Values within about 2,000 of a 64-bit limit can't be written.
+**Cost.** At first a `oneOf` whose options might overlap was refused. Now [the gateway checks the answer](more_disjoint_unions_are_refused.md) in its place.
+Values within about 2,000 of a 64-bit limit can't be written.

@@ -10,7 +10,7 @@ didn't fit, and jurors passed it.
 **Cause.** The writer lets an option's keywords replace those beside it, and looks at one keyword where several apply.
 
 **Fix.** Its answers may never change, so the writer can't be mended. The gateway, and `hearthnet reference`, work out the
-answer and check it with `models/standin/fitting.py`. If it isn't known to fit, the request is refused.
+answer and check it with `models/fitting.py`. If it isn't known to fit, the request is refused.
 
 **What was rejected.** Refusing such keywords in the writer, as the tester proposed. Inside an option or a tool, that makes it
 try the next one, which changes a released answer. It would also refuse requests that had right answers, and mend only the

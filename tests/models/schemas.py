@@ -13,8 +13,11 @@ from hearthnet.gateway.display import Display
 from hearthnet.gateway.outcome import AuditState, Completion
 from hearthnet.ledger.records import Model
 from hearthnet.models.engine import Answer, Finish
-from hearthnet.models.request import Message, Request, Tool
+from hearthnet.models.request import Message, Request, Tool, ToolCall
+from hearthnet.models.tool_calls import ToolCallParser
 
+STANDARD = jsonschema.Draft202012Validator
+WITHOUT_ONE_OF = jsonschema.validators.extend(STANDARD, {"oneOf": STANDARD.VALIDATORS["anyOf"]})
 LARGE = 1234567890123456789
 LEAVES = [
     {"type": "integer"},
@@ -80,6 +83,10 @@ def draw_request(seed: int, **fields: Any) -> Request:
     return Request("m", (Message("user", "Write a note."), *begun), seed, stop=stop, **fields)
 
 
+def valid(value: Any, schema: Any, validator: Any = STANDARD) -> bool:
+    return validator(schema, format_checker=jsonschema.FormatChecker(["email", "date"])).is_valid(value)
+
+
 def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -> None:
     """Assert that what a gateway would show as finished fits the schema, and count what the case had."""
     if answer.finish is not Finish.STOP:
@@ -91,10 +98,20 @@ def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -
     reply = Collector(ParsedRequest(request, False, False, True, {}), lambda: None)
     reply.on_text(display.text)
     reply.on_complete(Completion(answer.finish, (), 1, 0, 1, AuditState.PASSED, display.renderer.stop))
-    assert isinstance(reply.ending, Completion), (display.text, request)
+    schema = request.schema or request.tools[0].parameters
+    if not isinstance(reply.ending, Completion):
+        # Only what no grammar can see may fail, and only if it is wrong.
+        assert reply.ending.code == "invalid_answer"
+        said = [part.arguments for part in ToolCallParser().feed(display.text) if isinstance(part, ToolCall)]
+        texts = [reply.text] if request.schema else said
+        assert not all(valid(json.loads(text), json.loads(schema)) for text in texts), (display.text, request)
+        assert all(valid(json.loads(text), json.loads(schema), WITHOUT_ONE_OF) for text in texts), (
+            display.text
+        )
+        tally["failed"] += 1
+        return
     texts = [reply.text] if request.schema else [call.arguments for call in reply.calls]
     assert texts, (display.text, request)
-    for text in texts:
-        jsonschema.validate(json.loads(text), json.loads(request.schema or request.tools[0].parameters))
+    assert all(valid(json.loads(text), json.loads(schema)) for text in texts), (display.text, request)
     had = {"finished": True, "stops": request.stop, "thoughts": reply.thought, "handed over": answer.start}
     tally.update(name for name, value in had.items() if value)

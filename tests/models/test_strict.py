@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter
+from contextlib import nullcontext
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,10 @@ from hearthnet.models.admission import check_request
 from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.request import Message, RequestError, Tool
 from hearthnet.models.standin import STANDIN, reference
+from hearthnet.models.standin.draft import Draft
 from hearthnet.models.standin.examples import rehearse
+from hearthnet.models.standin.tokenizer import encode_prompt
+from hearthnet.models.standin.weights import advance
 from tests.models.schemas import draw_request, judge
 from tests.models.support import TIDE, ask, text_of
 
@@ -24,7 +28,7 @@ def test_every_finished_answer_fits_its_schema():
             assert refusal.param in ("response_format", "tools", "tool_choice", "stop")
             continue
         judge(STANDIN, request, reference(STANDIN, request), tally)
-    assert tally["finished"] > 400 and tally["stops"] > 50
+    assert tally["finished"] > 400 and tally["stops"] > 50 and not tally["failed"]
 
 
 def test_a_tool_that_is_not_strict_keeps_the_answer_that_it_had():
@@ -45,21 +49,17 @@ def test_a_number_that_some_seeds_could_not_print_is_refused_before_a_host_begin
     [
         {"type": "object", "properties": {"a": {"type": "string"}}, "unevaluatedProperties": False},
         {"type": "number", "minimum": 0, "maximum": 1, "exclusiveMinimum": True},
-        pytest.param(
-            {"oneOf": [{"const": "auto"}, {"type": "string", "pattern": "^#"}]},
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="patterns are not checked"),
-        ),
+        {"oneOf": [{"const": "auto"}, {"type": "string", "pattern": "^#"}]},
     ],
     ids=["unevaluated", "draft 4", "pattern"],
 )
 def test_an_answer_that_fits_is_not_refused(schema):
-    refused = []
+    """The number falls on its exclusive bound for some seeds, and only those are refused."""
     for seed in range(10):
-        try:
-            check_request(STANDIN, ask(schema=json.dumps(schema), seed=seed))
-        except RequestError:
-            refused.append(seed)
-    assert len(refused) < 10
+        request = ask(schema=json.dumps(schema), seed=seed)
+        written = Draft(STANDIN, request, advance(0, encode_prompt(request))).script
+        with pytest.raises(RequestError) if written == b"0" else nullcontext():
+            check_request(STANDIN, request)
 
 
 BEGUN = [

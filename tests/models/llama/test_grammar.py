@@ -142,18 +142,13 @@ def test_a_matcher_keeps_few_states_and_yet_follows_a_long_string_with_a_limit(s
     assert grammar._matcher is not first and grammar.restrict(smol.logits)[smol.vocabulary.eos] < 0
 
 
-def test_options_of_a_strict_one_of_must_exclude_each_other(smol):
+def test_the_tag_of_a_strict_one_of_is_required(smol):
     def kind(name):
         return {"type": "object", "properties": {"kind": {"const": name}}}
 
     apart = {"$defs": {"cat": kind("cat")}, "oneOf": [{"$ref": "#/$defs/cat"}, kind("dog"), {"type": "null"}]}
     assert smol.allows(ask(schema=json.dumps(apart)), '{"kind": "cat"}')
     assert not smol.allows(ask(schema=json.dumps(apart)), "{}")
-    overlapping = json.dumps({"oneOf": [{"required": ["email"]}, {"required": ["phone"]}]})
-    assert smol.allows(ask(tools=(Tool("note", "", overlapping),)), "Hello.")
-    for fields in {"schema": overlapping}, {"tools": (Tool("note", "", overlapping, strict=True),)}:
-        with pytest.raises(RequestError, match="oneOf"):
-            smol.after(ask(**fields), [])
 
 
 def test_bounds_that_a_float_cannot_hold_are_kept_or_refused(smol):
@@ -198,17 +193,13 @@ def closed(field):
         (closed("cat"), closed("dog"), '{"dog": 1}'),
         ({"enum": ["cat", "dog"]}, {"type": "null"}, '"cat"'),
         ({"enum": ["cat", "dog"]}, {"const": "eel"}, '"eel"'),
-        ({"enum": ["cat", "dog"]}, {"type": "string"}, None),
-        ({"enum": [1]}, {"const": 1.0}, None),
-        (closed("cat"), {"type": "object"}, None),
-        (closed("cat") | {"patternProperties": {"^d": {}}}, {"type": "object", "required": ["dog"]}, None),
+        ({"type": "integer", "maximum": 5}, {"type": "integer", "minimum": 10}, "12"),
+        ({"type": "string", "format": "date"}, {"const": "never"}, '"never"'),
+        ({"type": "object", "required": ["cat"]}, {"type": "object", "required": ["dog"]}, '{"dog": 1}'),
+        ({"type": "null"}, {"type": "array", "items": {"$ref": "#/oneOf/0"}}, "[null]"),
     ],
 )
-def test_one_of_by_reference_is_refused_only_if_its_options_can_overlap(any_form, first, second, value):
+def test_a_one_of_is_not_refused(any_form, first, second, value):
     options = [{"$ref": "#/$defs/a"}, {"$ref": "#/$defs/b"}]
     request = ask(schema=json.dumps({"oneOf": options, "$defs": {"a": first, "b": second}}))
-    if value:
-        assert any_form.allows(request, value)
-    else:
-        with pytest.raises(RequestError):
-            any_form.after(request, [])
+    assert any_form.allows(request, value)

@@ -1,4 +1,4 @@
-"""A real model's finished answers fit their strict schemas, or else their requests are refused."""
+"""A real model's finished answers fit their strict schemas, or else they fail or are refused."""
 
 from collections import Counter
 from contextlib import closing
@@ -43,3 +43,4 @@ def test_every_finished_answer_fits_its_schema(driver, tmp_path, text):
             assert driver.weigh(llama, request, whole).grade(model.tolerances) is Grade.PASS
             judge(model, request, whole, tally)
     assert min(tally[kind] for kind in ("stops", "thoughts", "handed over")) >= 15, tally
+    assert 0 < tally["failed"] < tally["finished"] / 4, tally

@@ -8,9 +8,13 @@ from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.gateway.refusals import DEADLINE
 from hearthnet.models.engine import Finish
+from hearthnet.models.fitting import Unsupported, fits
 from hearthnet.models.request import ToolCall
 from hearthnet.models.text import Thoughts
 from hearthnet.models.tool_calls import ToolCallParser, format_call
+
+# The steps that checking one answer against its schemas may take, which is a few tenths of a second.
+_CHECK_STEPS = 200_000
 
 
 class TextBuffer:
@@ -45,6 +49,9 @@ class Collector:
         self.thinking, self.saying = TextBuffer(), TextBuffer()
         self.calls: list[ToolCall] = []
         self.ending: Completion | Failure | None = None
+        self._misfit = False
+        """Whether a call broke its strict schema. It is not shown."""
+        self._steps = _CHECK_STEPS
 
     @property
     def thought(self) -> str:
@@ -64,7 +71,8 @@ class Collector:
         if self._parser:
             self.saying.add(self._parser.flush(cut))
         self.ending = completion
-        if not cut and ((unmet := self._unmet_demand()) or self._thoughts.open):
+        unmet = "tools" if self._misfit else None if cut else self._unmet_demand()
+        if unmet or (self._thoughts.open and not cut):
             fault = f"does not follow '{unmet}'" if unmet else "ended inside its thought"
             message = f"The answer {fault}. Ask again."
             self.ending = Failure(503, "invalid_answer", message, unmet, retry_after=0)
@@ -82,24 +90,34 @@ class Collector:
 
     def _add(self, thought: str, text: str) -> None:
         self.thinking.add(thought if self._parsed.show_thoughts else "")
+        request = self._parsed.request
         for part in self._parser.feed(text) if self._parser else [text]:
             if isinstance(part, str):
                 self.saying.add(part)
-            elif all(tool.name != part.name for tool in self._parsed.request.tools):
+            elif not (tool := next((each for each in request.tools if each.name == part.name), None)):
                 self.saying.add(format_call(part))
-            elif not (self._parsed.request.one_call and self.calls):
-                self.calls.append(part)
+            elif not (request.one_call and self.calls):
+                self._misfit |= tool.strict and not self._follows(part.arguments, tool.schema)
+                self.calls += [] if self._misfit else [part]
 
     def _unmet_demand(self) -> str | None:
-        """Engines enforce these. A host that skips that may not be drawn for an audit, so look here too."""
+        """Engines enforce most of these, but a host that skips that may not be drawn for an audit."""
         request = self._parsed.request
         if self.calls:
             return None
         if request.must_call:
             return "tool_choice"
-        if request.schema:
-            try:
-                json.loads(self.text)
-            except (ValueError, RecursionError):
-                return "response_format"
-        return None
+        return "response_format" if request.schema and not self._follows(self.text, request.schema) else None
+
+    def _follows(self, text: str, schema: str) -> bool:
+        """What can't be checked is left to the host's grammar, unless it may hide a broken `oneOf`."""
+        try:
+            fit = fits(json.loads(text), json.loads(schema), self._look)
+        except (ValueError, RecursionError):
+            return False
+        return '"oneOf"' not in schema if fit is None else fit
+
+    def _look(self, steps: int) -> None:
+        self._steps -= steps
+        if self._steps < 0:
+            raise Unsupported("it takes too long to check")

@@ -1,13 +1,19 @@
-"""From a JSON schema to llguidance's rule for it. Whatever a strict one's rule allows fits the schema."""
+"""From a JSON schema to llguidance's rule for it.
+
+Whatever a strict one's rule allows fits the schema, but for two things that no such grammar can see, and that
+the gateway checks: a value that fits several options of a `oneOf`, and a key that is repeated.
+"""
 
 import json
 from collections.abc import Iterator
-from itertools import combinations, islice
+from contextlib import suppress
+from itertools import islice
 from math import inf, ulp
 from sys import float_info
 from typing import Any
 
 from hearthnet.models.brackets import nesting
+from hearthnet.models.fitting import Unsupported, resolve
 from hearthnet.models.request import RequestError
 
 MAX_NESTING = 100
@@ -18,9 +24,6 @@ _EXACT = 2**53
 _BOUNDS = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
 # References let a small schema be looked at again and again, so only this many fields are tried as a tag.
 _MAX_FIELDS = 32
-# Options are compared in pairs, so a union with more is told apart only by a tag.
-_MAX_OPTIONS = 16
-_TYPES = {dict: "object", list: "array", str: "string", bool: "boolean", type(None): "null"}
 _BY_NAME = ("properties", "patternProperties", "$defs", "definitions")
 _VALUES = ("const", "enum", "default", "examples")
 # llguidance gives every February 29 days. Before any two final zeros, a leap year ends in one of these.
@@ -38,7 +41,7 @@ def json_rule(schema: str, param: str, strict: bool = True, **defaults: str) -> 
         root = json.loads(schema)
         for node in list(_schemas_in(root)):
             _adapt(node, root, param, strict)
-        style = {"x-guidance": _STYLE | {"lenient": not strict, "coerce_one_of": not strict}}
+        style = {"x-guidance": _STYLE | {"lenient": not strict, "coerce_one_of": True}}
         return "%json " + json.dumps(defaults | root | style)
     except (ValueError, TypeError) as error:
         raise RequestError(f"A schema in '{param}' is not a JSON object.", param) from error
@@ -67,8 +70,8 @@ def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:
             del node[keyword]
     if strict:
         node |= _inner_bounds(node, param)
-        if "oneOf" in node and "anyOf" not in node:
-            _separate(node, root)
+        if "oneOf" in node:
+            _require_tag(node["oneOf"], root)
         if node.get("format") in ("date", "date-time"):
             node["allOf"] = [*node.get("allOf", ()), {"pattern": _REAL_DATE}]
 
@@ -93,70 +96,25 @@ def _inner_bounds(node: Node, param: str) -> Node:
     return moved
 
 
-def _separate(union: Node, root: Node) -> None:
-    """Make a `oneOf` an `anyOf`, if its options differ in type, constants, fields or a tag.
+def _require_tag(options: list[Node], root: Node) -> None:
+    """A tag with a default is optional, and an object without it might fit several options of a `oneOf`.
 
-    llguidance refuses any other whose options it can't tell apart, and it follows no reference to try.
+    It is required in the definition, since a keyword beside a recursive reference can't be compiled.
     """
-    try:
-        targets = [_target(option, root) for option in union["oneOf"]]
+    with suppress(Unsupported, LookupError, TypeError, ValueError, AttributeError):
+        targets = [_target(option, root) for option in options]
         objects = [target for target in targets if target.get("type") == "object"]
-        tag = _tag(objects) if len(objects) > 1 else None
-        # Tagged objects need only be told from the other options, and all have one type.
-        others = [target for target in targets if tag is None or target.get("type") != "object"]
-        others += [] if tag is None else [{"type": "object"}]
-        if len(others) > _MAX_OPTIONS or not all(_apart(*pair) for pair in combinations(others, 2)):
-            return
-        for target in objects if tag is not None else ():
-            # A tag with a default is optional, and a value without it might fit several options.
-            if tag not in islice(required := target.get("required", ()), _MAX_FIELDS):
-                target["required"] = list(dict.fromkeys([tag, *required]))
-    except (LookupError, TypeError, AttributeError):
-        return
-    union["anyOf"] = union.pop("oneOf")
+        if len(objects) > 1 and (tag := _tag(objects)) is not None:
+            for target in objects:
+                if tag not in islice(required := target.get("required", ()), _MAX_FIELDS):
+                    target["required"] = list(dict.fromkeys([tag, *required]))
 
 
-def _target(option: Node, root: Node) -> Node:
+def _target(option: Node, root: Node) -> Any:
     """A schema that every value of the option fits."""
     if "$ref" not in option or "type" in option:
         return option
-    base, *path = option["$ref"].split("/")
-    if base != "#":
-        raise LookupError
-    for name in path:
-        root = root[name.replace("~1", "/").replace("~0", "~")]
-    return root
-
-
-def _apart(one: Node, other: Node) -> bool:
-    """Whether it is certain that no value fits both."""
-    if not (shared := _types(one) & _types(other)):
-        return True
-    if (ours := _constants(one)) and (theirs := _constants(other)):
-        return not any(value in theirs for value in ours)
-    return shared == {"object"} and (_forbids(one, other) or _forbids(other, one))
-
-
-def _constants(schema: Node) -> list[Any]:
-    """All that it allows, if those are few."""
-    values: list[Any] = [schema["const"]] if "const" in schema else schema.get("enum", [])
-    return values if len(values) <= _MAX_FIELDS else []
-
-
-def _types(schema: Node) -> set[str]:
-    if values := _constants(schema):
-        return {_TYPES.get(type(value), "number") for value in values}
-    every = [*_TYPES.values(), "number"]
-    names = schema.get("type", every)
-    names = [names] if isinstance(names, str) else names if len(names) <= len(every) else every
-    return {name.replace("integer", "number") for name in names}
-
-
-def _forbids(one: Node, other: Node) -> bool:
-    """Whether `one` forbids a field that `other` requires."""
-    closed = one.get("additionalProperties") is False and "patternProperties" not in one
-    required = islice(other.get("required", ()), _MAX_FIELDS)
-    return closed and any(name not in one.get("properties", ()) for name in required)
+    return resolve(root, option["$ref"], lambda steps: None)
 
 
 def _tag(objects: list[Node]) -> str | None:

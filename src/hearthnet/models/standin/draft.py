@@ -10,8 +10,7 @@ from hearthnet.models.engine import Answer, Token
 from hearthnet.models.prefixes import TOKEN_BYTES
 from hearthnet.models.request import Request, RequestError, answer_limit, check_features
 from hearthnet.models.standin import sampler
-from hearthnet.models.standin.examples import rehearse, structured
-from hearthnet.models.standin.fitting import check_fit
+from hearthnet.models.standin.examples import check_fit, rehearse, structured
 from hearthnet.models.standin.sampler import NOISE_POSITIONS
 from hearthnet.models.standin.tokenizer import END, encode_prompt, encode_tokens, tokenize
 from hearthnet.models.standin.weights import CANDIDATES, LOGIT_ROWS, MODULUS, advance, weights_of

@@ -13,8 +13,9 @@ from typing import Any, NoReturn
 
 import msgspec
 
+from hearthnet.models.fitting import Unsupported, fits, resolve
 from hearthnet.models.request import Request, RequestError, Tool, ToolCall
-from hearthnet.models.tool_calls import format_call
+from hearthnet.models.tool_calls import ToolCallParser, format_call
 
 # These three shape answers. The first is the values and characters in one example.
 MAX_WORK = 5000
@@ -45,10 +46,6 @@ _FORMATS = {
     "ipv6": "2001:db8::1",
     "uuid": "00000000-0000-4000-8000-000000000000",
 }
-
-
-class Unsupported(Exception):
-    """The stand-in can't write a value for this schema."""
 
 
 class Budget:
@@ -98,6 +95,25 @@ def structured(request: Request, word: Callable[[], str]) -> str:
         ) from error
 
 
+def check_fit(request: Request, answer: str) -> None:
+    """Raise RequestError unless `answer`, a call or JSON, is known to fit what is strict.
+
+    The writer looks at only some of the keywords at once.
+    """
+    schema, param = request.schema, "response_format"
+    if answer.startswith("<"):
+        call = ToolCallParser().feed(answer)[0]
+        if not isinstance(call, ToolCall):
+            return
+        tool = next(tool for tool in request.tools if tool.name == call.name)
+        schema, param, answer = tool.schema if tool.strict else "{}", "tools", call.arguments
+    with suppress(ValueError, RecursionError):
+        if fits(msgspec.json.decode(answer), msgspec.json.decode(schema), Budget(request).take):
+            return
+    message = f"The stand-in model can't follow a schema in '{param}'. Simplify it, or use a real model."
+    raise RequestError(message, param)
+
+
 def _candidates(request: Request) -> tuple[Tool, ...]:
     """A tool's result is answered without a call."""
     return request.tools[:MAX_TOOLS_TRIED] if request.must_call or request.messages[-1].role != "tool" else ()
@@ -113,16 +129,6 @@ def _example(schema: str, word: Callable[[], str], budget: Budget) -> str:
         return msgspec.json.encode(_Writer(root, word, budget).value(root, 0, "object")).decode()
     except (ValueError, TypeError, LookupError, AttributeError, ArithmeticError, RecursionError) as error:
         raise Unsupported("it is not a well-formed JSON schema") from error
-
-
-def resolve(root: Any, reference: str, look: Callable[[int], None]) -> Any:
-    look(len(reference))
-    base, *path = reference.split("/")
-    if base != "#":
-        raise Unsupported("it refers to another document")
-    for name in path:
-        root = root[name.replace("~1", "/").replace("~0", "~")]
-    return root
 
 
 class _Writer:
@@ -152,7 +158,9 @@ class _Writer:
         return self._typed(kind[0] if isinstance(kind, list) else kind, schema, depth)
 
     def _combined(self, schema: Any, keyword: str, depth: int) -> Any:
-        options = [resolve(self._root, schema[keyword], self._look)] if keyword == "$ref" else schema[keyword]
+        options = schema[keyword]
+        if keyword == "$ref":  # Released answers follow no reference into a list.
+            options = [resolve(self._root, options, self._look, into_lists=False)]
         if keyword == "allOf" and len(options) > 1:
             raise Unsupported('it uses "allOf" with several schemas')
         self._look(len(options))

@@ -1,0 +1,46 @@
+"""The gateway shows no answer as finished that breaks its strict schema, whatever the host wrote."""
+
+import json
+from http.client import IncompleteRead
+
+import pytest
+
+from hearthnet.models.engine import Finish
+from hearthnet.models.request import ToolCall
+from hearthnet.models.tool_calls import format_call
+from tests.gateway.api.front import complete
+
+EITHER = {"oneOf": [{"required": ["email"]}, {"required": ["phone"]}]}
+# Each level looks at the next twice.
+DOUBLING = {f"{n}": {"allOf": [{"$ref": f"#/$defs/{n + 1}"}] * 2} for n in range(40)} | {"40": {}}
+COSTLY = {"$ref": "#/$defs/0", "$defs": DOUBLING}
+CASES = [
+    (EITHER, '{"email":1}', True),
+    (EITHER, '{"email":1,"phone":2}', False),
+    ({"minProperties": 2}, '{"a":1,"b":2}', True),
+    ({"minProperties": 2}, '{"a":1,"a":2}', False),
+    ({"properties": {"a": {"type": "string"}}}, '{"a":1}', False),
+    (COSTLY, "{}", True),
+    (COSTLY | EITHER, '{"email":1,"phone":2}', False),
+]
+
+
+@pytest.mark.parametrize(("schema", "text", "fit"), CASES)
+def test_json_is_finished_only_if_it_fits(front, schema, text, fit):
+    front.play(text, complete())
+    form = {"type": "json_schema", "json_schema": {"name": "x", "schema": schema}}
+    reply = json.load(front.chat(response_format=form))
+    assert reply.get("error", {}).get("code") == (None if fit else "invalid_answer")
+
+
+@pytest.mark.parametrize("finish", [Finish.STOP, Finish.LENGTH])
+@pytest.mark.parametrize("strict", [True, False])
+@pytest.mark.parametrize(("schema", "text", "fit"), CASES)
+def test_a_strict_call_is_sent_only_if_it_fits(front, schema, text, fit, strict, finish):
+    front.play(format_call(ToolCall("note", text)), complete(finish))
+    tool = {"type": "function", "function": {"name": "note", "parameters": schema, "strict": strict}}
+    try:
+        reply = front.chat(tools=[tool], stream=True).read().decode()
+    except IncompleteRead as broken:
+        reply = broken.partial.decode()
+    assert ("arguments" in reply, "invalid_answer" in reply) == (fit or not strict, strict and not fit)

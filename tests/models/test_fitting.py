@@ -1,0 +1,66 @@
+"""The check of a value against a schema agrees with a validator that isn't ours, and keeps to its budget."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+
+from hearthnet.models.fitting import Unsupported, fits
+from tests.models.schemas import draw_object, draw_schema, valid
+
+SIMPLE = [None, True, 0, 1, 1.0, 3, 6, 7, 0.1, -0.5, 49, "", "ab", "cat", "dog", "a@b", "a,b", "2024-05-17"]
+EXTRA = [
+    {"minProperties": 2},
+    {"patternProperties": {"^[bc]": {"type": "integer"}}, "additionalProperties": False},
+    {"patternProperties": {"a": {"type": "string"}}},
+    {"format": "date"},
+    {"multipleOf": 0.5},
+    {"not": {"pattern": "o"}},
+]
+
+
+def draw_value(lot, depth=2):
+    match lot.randrange(4) if depth else None:
+        case 0:
+            return [draw_value(lot, depth - 1) for _ in range(lot.randrange(3))]
+        case 1:
+            return {name: draw_value(lot, depth - 1) for name in lot.sample("aabbc", lot.randrange(3))}
+    return lot.choice(SIMPLE)
+
+
+def test_it_agrees_with_another_validator():
+    lot, tally = Random(1), Counter()
+    for _ in range(1500):
+        schema = lot.choice([{}, *[draw_schema(lot)] * 3]) | lot.choice([{}] * 6 + EXTRA)
+        schema["$defs"] = {"base": draw_object(lot, 1)}
+        for value in [draw_value(lot) for _ in range(6)]:
+            assert fits(value, schema, lambda steps: None) is valid(value, schema), (value, schema)
+            tally[valid(value, schema)] += 1
+    assert min(tally.values()) > 1500
+
+
+def test_a_decimal_is_a_multiple_as_it_is_written():
+    assert [fits(each, {"multipleOf": 0.01}, lambda steps: None) for each in (19.99, 19.995)] == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("pattern", "text", "fit"),
+    [
+        ("^(a+)+$", "a" * 5000 + "!", False),
+        (r"^\s$", "\u00a0", None),
+        ("(?<=a)b", "ab", None),
+        (r"\p{L}{1000}", "a", None),
+        ("[ab]{900}c", "a" * 100_000, None),
+    ],
+    ids=["backtracking", "a space that RE2 lacks", "look-behind", "large", "slow"],
+)
+def test_a_pattern_is_checked_within_the_budget_or_left_open_and_is_never_logged(pattern, text, fit, capfd):
+    left = 100_000
+
+    def look(steps):
+        nonlocal left
+        if (left := left - steps) < 0:
+            raise Unsupported
+
+    assert fits(text, {"pattern": pattern}, look) is fit
+    assert capfd.readouterr().err == ""

@@ -14,8 +14,9 @@ from hearthnet.lab.faults import Fault
 from hearthnet.lab.history import History
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.lab.usage import Sending
-from hearthnet.lab.witness import Read, Reader
+from hearthnet.lab.witness import NAME_DIGITS, Read, Reader, Witness
 from hearthnet.ledger.records import Parameters
+from hearthnet.models.request import Request
 from hearthnet.node.errors import SetupError
 
 SIZES = {"relay": 5, "host": 3, "gateway": 2}
@@ -102,6 +103,28 @@ def noted(reader, seed, spoiled=False):
     return add(Read(260, tuple([seed] * (kind is reader) for kind in Reader), [seed] * spoiled))
 
 
+def taken(cheat, seed):
+    return add(Read(260, tuple([] for _ in Reader), taken={ID[cheat][:NAME_DIGITS]: [seed]}))
+
+
+def woke_with_a_query(sent):
+    """The cheat stands still from 20 s to 55 s, and then reads a query that another host has answered."""
+    return (
+        add(Fault("pause", (CHEAT,), 20, 55, "minor")),
+        status(CHEAT, 55, 300, queries=13),
+        reply(sent, seed=7),
+        taken(CHEAT, 7),
+    )
+
+
+def forgot(node, *faults):
+    return status(node, 150, 200, verdicts=0, ready=False), add(*faults)
+
+
+# The cheat is dropped at 10 s, and this answer completes at 60 s.
+LATE_AND_WRONG = reply(5, wrong(CHEAT, FREE_CHEAT), seconds=55, deadline=60)
+
+
 def without_jury(cause, *more):
     """Two of the three hosts are away from 150 s, and refusals give `cause` from 180 s."""
     return (
@@ -139,6 +162,12 @@ DOCTORED = {
     ),
     "cut by a polite stop": ("one_ending", reply(30, LOST), add(Fault("stop", (GATEWAY,), 30.3, 31))),
     "late": ("within_deadline", reply(50, seconds=30.3)),
+    "late by less than a pause that was long over": (
+        "within_deadline",
+        reply(5, seconds=33),
+        add(Fault("pause", (GATEWAY,), 6, 10)),
+    ),
+    "late after waking": ("within_deadline", reply(5, seconds=36), add(Fault("pause", (GATEWAY,), 6, 39))),
     "never ends": ("within_deadline", reply(50, BROKE_OFF, outcome="never_ended", deadline=0)),
     "wrong text": ("right_answers", reply(50, wrong(HOST))),
     "partial shown complete": ("right_answers", reply(50, outcome="wrong")),
@@ -151,6 +180,24 @@ DOCTORED = {
     "no host": ("right_answers", reply(50, hosts=())),
     "junk continued": ("right_answers", reply(5, wrong(CHEAT, HOST))),
     "junk completed after its verdict": ("right_answers", reply(5, wrong(CHEAT, FREE_CHEAT), seconds=20)),
+    **{
+        f"junk completed long after its verdict, and a {fault.kind} of {fault.end - fault.start} s": (
+            "right_answers",
+            LATE_AND_WRONG,
+            add(fault),
+        )
+        for fault in (
+            Fault("pause", (GATEWAY,), 11, 12),
+            Fault("pause", (GATEWAY,), 11, 59),
+            Fault("cut", (GATEWAY,), 11, 12),
+            Fault("home_link", (GATEWAY,), 0, 260, rate=250_000),
+        )
+    },
+    "junk completed 13 s after a short cut": (
+        "right_answers",
+        reply(5, wrong(CHEAT, FREE_CHEAT), seconds=20),
+        add(Fault("cut", (GATEWAY,), 11, 12)),
+    ),
     "junk passed its audit": ("held_answers", reply(5, wrong(CHEAT), held=True)),
     "prompt in a log": ("nothing_on_disk", change(Closed, lambda _: True, leaks=("relay/log",))),
     "text at a relay": ("private_views", change(Searched, lambda _: True, leaks=("a relay held text",))),
@@ -175,9 +222,13 @@ DOCTORED = {
         remove(lambda e: isinstance(e, Listing) and e.node == RELAY and e.at > 60),
     ),
     "ready without a verdict": ("verdicts_survive", status(HOST, 50, 51, verdicts=1)),
+    "an unready relay forgot": ("verdicts_survive", *forgot(RELAY)),
+    "an unready host forgot": ("verdicts_survive", *forgot(HOST)),
+    "a relay forgot in a crash": ("verdicts_survive", *forgot(RELAY, Fault("kill", (RELAY,), 149.7, 150))),
     "no recorder finished": ("verdicts_survive", remove(lambda e: isinstance(e, Closed))),
     "banned host reached": ("bans_hold", status(CHEAT, 42, 300, queries=13)),
     "reached after its restart": ("bans_hold", status(CHEAT, 42, 300, queries=1)),
+    "reached as it woke": ("bans_hold", *woke_with_a_query(sent=45)),
     "banned host answers": ("bans_hold", reply(45, hosts=hosts(CHEAT, HOST))),
     "answers before its pardon": ("bans_hold", *pardoned_by_fast_clocks(answers_at=148)),
     "its operator returns": ("bans_hold", reply(45, hosts=hosts("new")), add(Named(CHEAT, ID["new"]))),
@@ -201,6 +252,7 @@ DOCTORED = {
         remove(lambda e: isinstance(e, Status) and e.node == ID[GATEWAY] and 61 < e.at < 90),
     ),
     "served without a majority": ("outages_refuse", reply(90)),
+    "begun without a majority, and ended with one": ("outages_refuse", reply(90, seconds=15)),
     "refusal hides its cause": ("outages_refuse", reply(90, NO_LEDGER, outcome="oops")),
     "another fault hides the cause": (
         "outages_refuse",
@@ -253,6 +305,12 @@ DOCTORED = {
         noted(Reader.CORRUPT_HOST, 7),
     ),
     "disproved as another host is banned": ("completions", reply(11, DISPROVED), noted(Reader.HOST, 7)),
+    "disproved as another cheat is banned": (
+        "completions",
+        reply(11, DISPROVED),
+        noted(Reader.CORRUPT_HOST, 7),
+        taken(FREE_CHEAT, 7),
+    ),
     "starved by another gateway": ("completions", *beside_overload(failed=6)),
 }
 
@@ -260,7 +318,18 @@ ALLOWED = {
     "a cheat before its verdict": (reply(5, wrong(HOST, CHEAT)),),
     "a cheat that broke off": (reply(5, BROKE_OFF, shown="wrong"),),
     "a cheat disproved before it strayed": (reply(50, DISPROVED), noted(Reader.CORRUPT_HOST, 7, True)),
-    "a cheat banned in an honest answer": (reply(11, DISPROVED), noted(Reader.CORRUPT_HOST, 7)),
+    "a cheat banned in an honest answer": (reply(11, DISPROVED), taken(CHEAT, 7)),
+    "a cheat that reads late what was sent in time": woke_with_a_query(sent=21),
+    "junk completed while its verdict was kept away": (
+        reply(5, wrong(CHEAT, FREE_CHEAT), seconds=25),
+        add(Fault("deaf", (GATEWAY,), 9, 28)),
+    ),
+    "a relay that lost its disk": forgot(RELAY, Fault("empty_disk", (RELAY,), 149.7, 150, "minor")),
+    "a host that starts from an older roster": forgot(HOST, Fault("kill", (HOST,), 149.7, 150, "minor")),
+    "a query that was sent to a sleeping gateway": (
+        reply(5, seconds=35),
+        add(Fault("pause", (GATEWAY,), 4, 11)),
+    ),
     "no majority beside no host": (add(Fault("cut", (HOST, CHEAT, FREE_CHEAT), 85, 95, "no_host")),),
     "no relays beside no jury": without_jury("no_relays", Fault("kill", (RELAY, BYZANTINE), 150, 190)),
     "the last host fell off the roster": (
@@ -274,7 +343,7 @@ ALLOWED = {
     "a node behind after losing its disk": (change(Listing, lambda e: 30 < e.at < 33, added=()),),
     "the gateway was killed": (reply(30, LOST), add(Fault("kill", (GATEWAY,), 30.3, 31))),
     "the gateway had stopped": (reply(30, LOST, shown=""), add(Fault("stop", (GATEWAY,), 29, 31))),
-    "the gateway stood still": (reply(5, seconds=35), add(Fault("pause", (GATEWAY,), 5.3, 39))),
+    "the gateway stood still": (reply(5, seconds=34.2), add(Fault("pause", (GATEWAY,), 5.3, 39))),
     "a few lost to another gateway": beside_overload(failed=4),
 }
 
@@ -315,6 +384,17 @@ def test_colluders_may_pass_under_1_in_10_000_of_their_own_held_answers(passed, 
         Record(n, 0, "", 10, 0, (), "wrong" if n < passed else "complete", held=True) for n in range(1000)
     ]
     assert held_answers(History([[Planned(1, plan, 0), *written(answers)]])).violations == violations
+
+
+def test_a_colluders_notes_say_which_queries_it_was_asked_to_answer():
+    notes = bytearray()
+    for name, reader in ((HOST, Reader.HOST), (CHEAT, Reader.CORRUPT_HOST)):
+        witness = Witness(notes.extend, *hosts(name), reader)
+        for seed, as_juror in ((1, False), (2, True), (3, True), (3, False)):
+            witness.saw(Request("standin", (), seed), as_juror)
+    read = Read.of(0, bytes(notes))
+    assert read.taken == {ID[CHEAT][:NAME_DIGITS]: [1, 3]}
+    assert read.seeds == ([1], [2, 3], [], [2, 3], [1])
 
 
 def test_a_benchmarks_records_are_judged_with_its_watch_files():

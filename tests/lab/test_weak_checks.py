@@ -10,50 +10,10 @@ from hearthnet.lab.faults import Fault
 from hearthnet.lab.routesim.simulation import Simulation, Trouble
 from hearthnet.lab.scenario import Load, Scenario
 from hearthnet.ledger.records import Parameters
-from tests.lab.test_checks import (
-    CHEAT,
-    FREE_CHEAT,
-    GATEWAY,
-    RELAY,
-    add,
-    broken,
-    doctored,
-    reply,
-    status,
-    wrong,
-)
 
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-# The cheat is dropped at 10 s, and this answer completes at 60 s.
-LATE_AND_WRONG = reply(5, wrong(CHEAT, FREE_CHEAT), seconds=55, deadline=60)
-# Each has a check, a broken promise, and a circumstance that doesn't explain it.
-BREACHES = {
-    "short_pause": ("right_answers", LATE_AND_WRONG, add(Fault("pause", (GATEWAY,), 11, 12))),
-    "short_partition": ("right_answers", LATE_AND_WRONG, add(Fault("cut", (GATEWAY,), 11, 12))),
-    "home_link": ("right_answers", LATE_AND_WRONG, add(Fault("home_link", (GATEWAY,), 0, 260, rate=250_000))),
-    "unready_relay": (
-        "verdicts_survive",
-        status(RELAY, 150, 200, verdicts=0),
-        status(RELAY, 150, 200, ready=False),
-    ),
-}
-
-
-@pytest.mark.parametrize("name", BREACHES)
-def test_a_breach_alone_is_noticed(name):
-    check, breach, _ = BREACHES[name]
-    assert check in broken(doctored([breach]))
-
-
-@known("the check excuses it")
-@pytest.mark.parametrize("name", BREACHES)
-def test_a_breach_is_noticed_beside_what_does_not_explain_it(name):
-    check, *doctors = BREACHES[name]
-    assert check in broken(doctored(doctors))
 
 
 @known("its limit was set on seed 5, and seed 1 takes 4.3 s")

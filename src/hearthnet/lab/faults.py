@@ -26,7 +26,8 @@ Kind = Literal[
     "overload",
     "fuzz",
 ]
-KILLS: tuple[Kind, ...] = ("kill", "old_disk", "empty_disk", "new_key")
+LOSSES: tuple[Kind, ...] = ("old_disk", "empty_disk", "new_key")
+KILLS: tuple[Kind, ...] = ("kill", *LOSSES)
 DOWN: tuple[Kind, ...] = (*KILLS, "stop")
 PARTITIONS: tuple[Kind, ...] = ("cut", "mute", "deaf")
 SKEWS: dict[Kind, float] = {"clock_ahead": 3600.0, "clock_behind": -3600.0}
@@ -131,7 +132,7 @@ class Director:
         for node in self._ours(fault) if fault.kind in DOWN else ():
             if self._stage.stop(node, politely=False):
                 self._write(Fault("kill", (node,), now, now, fault.impact))
-            if fault.kind in KILLS and fault.kind != "kill":
+            if fault.kind in LOSSES:
                 self._stage.alter(node, fault.kind)
         self._apply(fault)
 

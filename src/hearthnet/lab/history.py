@@ -5,6 +5,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -16,7 +17,7 @@ from hearthnet.lab.bench.records import COMPLETE, WRONG, Record, Run
 from hearthnet.lab.events import ID_DIGITS, Event, Status, Verdict
 from hearthnet.lab.faults import Fault, Kind
 from hearthnet.lab.usage import Sending, Usage
-from hearthnet.lab.witness import Read
+from hearthnet.lab.witness import NAME_DIGITS, Read
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import reading
 
@@ -215,6 +216,19 @@ class History:
     def next_answer(self, node: str, after: float) -> float:
         status = self.next_status(node, after)
         return status.at if status else math.inf
+
+    def taken_by(self, cheat: str) -> list[Query]:
+        """The queries that reached the cheat with this id as their host, by its own notes."""
+        seeds = (seed for read in self.run.reads for seed in read.taken.get(cheat[:NAME_DIGITS], ()))
+        return [query for seed in dict.fromkeys(seeds) if (query := self._by_seed.get(seed))]
+
+    @cached_property
+    def _by_seed(self) -> dict[int, Query | None]:
+        """A seed that several queries happen to have names none."""
+        found: dict[int, Query | None] = {}
+        for query in self.queries:
+            found[query.record.seed] = None if query.record.seed in found else query
+        return found
 
     def sent_between(self, start: float, end: float) -> list[Query]:
         first, last = (bisect_left(self.queries, at, key=lambda query: query.sent) for at in (start, end))

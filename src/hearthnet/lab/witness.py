@@ -7,6 +7,7 @@ import contextlib
 import struct
 from collections.abc import Callable
 from enum import IntEnum
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -46,6 +47,9 @@ class Reader(IntEnum):
 
 # In place of a `Reader`, this marks a request that its host set out to answer with wrong tokens.
 _SPOILED = len(Reader)
+# These come as a pair: the start of a colluding host's id, and a request that it was asked to answer.
+_NAME, _TAKEN = _SPOILED + 1, _SPOILED + 2
+NAME_DIGITS = 8
 
 
 class Read(msgspec.Struct, frozen=True, tag="read"):
@@ -55,13 +59,18 @@ class Read(msgspec.Struct, frozen=True, tag="read"):
     seeds: tuple[list[int], ...]
     """A list for each `Reader`."""
     spoiled: list[int] = []
+    taken: dict[str, list[int]] = {}
+    """Those that each colluder was asked to answer, by the first NAME_DIGITS of its id."""
 
     @classmethod
     def of(cls, at: float, notes: bytes) -> "Read":
-        seeds: tuple[list[int], ...] = tuple([] for _ in range(_SPOILED + 1))
-        for reader, seed in _NOTE.iter_unpack(notes):
+        seeds: tuple[list[int], ...] = tuple([] for _ in range(_TAKEN + 1))
+        taken: dict[str, list[int]] = {}
+        for (before, host), (reader, seed) in pairwise([(0, 0), *_NOTE.iter_unpack(notes)]):
             seeds[reader].append(seed)
-        return cls(at, seeds[:_SPOILED], seeds[_SPOILED])
+            if (before, reader) == (_NAME, _TAKEN):
+                taken.setdefault(f"{host:0{NAME_DIGITS}x}", []).append(seed)
+        return cls(at, seeds[:_SPOILED], seeds[_SPOILED], taken)
 
 
 class Notebook:
@@ -88,16 +97,21 @@ class Notebook:
 class Witness:
     """One host's notes."""
 
-    def __init__(self, write: Callable[[bytes], object], as_host: Reader) -> None:
+    def __init__(self, write: Callable[[bytes], object], host: bytes, as_host: Reader) -> None:
         self._write = write
+        self._name = b"" if as_host is Reader.HOST else _NOTE.pack(_NAME, int(host.hex()[:NAME_DIGITS], 16))
         self._as_host = as_host
         self._as_juror = Reader.JUROR if as_host is Reader.HOST else Reader.COLLUDING_JUROR
         self._noted: LRUCache[int, None] = LRUCache(_REMEMBERED)
 
     def saw(self, request: Request, as_juror: bool) -> None:
-        if 0 <= request.seed < _SEEDS and request.seed not in self._noted:
+        if not 0 <= request.seed < _SEEDS:
+            return
+        if request.seed not in self._noted:
             self._noted[request.seed] = None
             self._write(_NOTE.pack(self._as_juror if as_juror else self._as_host, request.seed))
+        if self._name and not as_juror:
+            self._write(self._name + _NOTE.pack(_TAKEN, request.seed))
 
     def spoils(self, request: Request) -> None:
         if 0 <= request.seed < _SEEDS:

@@ -17,5 +17,5 @@ def witnessed_host(
     """A host, honest or not, that tells `write` which prompts it reads."""
     host = CheatingHost(cheat, colluders, *parts) if cheat else WitnessedHost(*parts)
     colluder = Reader.CORRUPT_HOST if cheat and parse(cheat).flaw is not Flaw.NONE else Reader.COLLUDING_HOST
-    host.juror.witness = Witness(write, colluder if cheat else Reader.HOST)
+    host.juror.witness = Witness(write, host.key.id, colluder if cheat else Reader.HOST)
     return host

@@ -1,18 +1,19 @@
 """Promise 1: how queries end, and what they show."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 
 from hearthnet.lab.bench.records import CANCELLED, CONNECTION_LOST, ENDED_TWICE, NEVER_ENDED, WRONG
 from hearthnet.lab.checks.result import Result
-from hearthnet.lab.checks.verdicts import Ban, bans_by_host, cheat_in_service
+from hearthnet.lab.checks.verdicts import BAN_SECONDS, Ban, bans_by_host, cheat_in_service
 from hearthnet.lab.faults import DOWN, KILLS, PARTITIONS
 from hearthnet.lab.history import History, Query
 
 REFUSALS = (429, 503, 504)
 # Colluders on a jury must pass less than this share of their own wrong answers.
 COLLUDERS_PASS = 1e-4
-# A gateway with an open query has heard of a verdict by then.
+# A gateway with an open query has heard of a verdict by then, once nothing keeps it from the relays.
 NEWS_SECONDS = 10.0
 
 
@@ -40,18 +41,25 @@ def _gateway_was_down(history: History, query: Query) -> bool:
 
 
 def within_deadline(history: History) -> Result:
-    """No query stays open past its deadline, the time that its own gateway stood still aside."""
+    """No query stays open past its deadline. A gateway that stands still reads it or ends it as it wakes."""
     result = Result(len(history.queries))
     worst = 0.0
     for query in history.queries:
-        pauses = history.hits(query.gateway, ("pause",), query.sent, query.ended)
-        due = max([query.sent, *(pause.end for pause in pauses)]) + query.record.deadline
+        due = _awake_at(history, query.gateway, query.sent) + query.record.deadline
+        due = _awake_at(history, query.gateway, due)
         late = query.ended - due if query.record.deadline else 0.0
         worst = max(worst, late)
         if late > history.tolerance or query.record.outcome == NEVER_ENDED:
             result.violate(f"{query}: {late:.2f} s after its deadline")
     result.figures = {"worst_overrun_seconds": round(worst, 3)}
     return result
+
+
+def _awake_at(history: History, gateway: str, at: float) -> float:
+    for pause in history.hits(gateway, ("pause",), at, math.inf):
+        if pause.start <= at + history.tolerance:
+            at = max(at, pause.end)
+    return at
 
 
 def right_answers(history: History) -> Result:
@@ -89,7 +97,9 @@ def right_answers(history: History) -> Result:
 def _known_drops(history: History, query: Query, banned: dict[str, list[Ban]]) -> Iterator[Ban]:
     for ban in (ban for host in query.hosts for ban in banned.get(host, ())):
         apart = history.hits(query.gateway, ("pause", "home_link", *PARTITIONS), ban.start, query.ended)
-        if ban.dropped and query.ended > ban.seen + NEWS_SECONDS and not apart:
+        heard = max([ban.seen, *(fault.end for fault in apart)]) + NEWS_SECONDS
+        # One that is kept from the news for longer has no fresh head, and may complete nothing.
+        if ban.dropped and query.ended > min(heard, ban.seen + BAN_SECONDS):
             yield ban
 
 

@@ -13,7 +13,6 @@ from hearthnet.lab.checks.result import Figure, Result
 from hearthnet.lab.checks.verdicts import BAN_SECONDS, bans
 from hearthnet.lab.faults import DOWN, PARTITIONS, Fault, Impact, Kind
 from hearthnet.lab.history import SLACK, History, Query
-from hearthnet.lab.witness import Reader
 
 RECOVERY_SECONDS = 15.0
 COMPLETION = 0.999
@@ -51,10 +50,9 @@ def outages_refuse(history: History) -> Result:
         for query in history.sent_between(fault.start + SLACK, fault.end):
             record = query.record
             due = query.sent >= fault.start + SLACK + graces[fault.impact]
-            unaudited = (
-                fault.impact == "no_jury" and record.held and query.finished and _alone(history, fault)
-            )
-            if query.ended >= fault.end or not (due or unaudited):
+            passed = record.held and query.finished and query.ended < fault.end
+            unaudited = fault.impact == "no_jury" and passed and _alone(history, fault)
+            if (query.first_text or query.ended) >= fault.end or not (due or unaudited):
                 continue
             result.cases += 1
             if record.shown or query.finished:
@@ -190,15 +188,18 @@ def _led_astray(history: History) -> Callable[[Query], bool]:
     host that ends an answer early gives the first of those, and one that cheats now and then the second.
     """
     spoiled = {seed for read in history.run.reads for seed in read.spoiled}
-    taken = {seed for read in history.run.reads for seed in read.seeds[Reader.CORRUPT_HOST]}
-    verdicts = [ban.start for ban in bans(history) if history.cheats(ban.host)]
+    overtaken = {
+        query
+        for ban in bans(history)
+        for query in history.taken_by(ban.host)
+        if query.sent - BAN_SECONDS <= ban.start <= query.ended
+    }
 
     def led_astray(query: Query) -> bool:
         record = query.record
         if (record.shown, record.outcome) != ("right", "answer_disproved"):
             return record.shown == "wrong"
-        banned = any(query.sent - BAN_SECONDS <= at <= query.ended for at in verdicts)
-        return record.seed in spoiled or (record.seed in taken and banned)
+        return record.seed in spoiled or query in overtaken
 
     return led_astray
 

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
@@ -11,7 +11,7 @@ from hearthnet.lab.bench.records import WRONG
 from hearthnet.lab.checks.leases import BLOCK_LEAD_SECONDS
 from hearthnet.lab.checks.result import Result
 from hearthnet.lab.events import Status, Verdict
-from hearthnet.lab.faults import PARTITIONS
+from hearthnet.lab.faults import DOWN, LOSSES, PARTITIONS
 from hearthnet.lab.history import SLACK, History, Query
 
 BAN_SECONDS = 30.0
@@ -149,13 +149,17 @@ def honest_committee(history: History) -> Result:
 def verdicts_survive(history: History) -> Result:
     """When the run ends, every honest node lists each verdict that any node listed well before.
 
-    At all times, so does each that says it is ready. A large run, whose end no one marks, shows only that.
+    At all times, so does each that says it is ready, and one that isn't keeps what it had. A large run, whose
+    end no one marks, shows only that.
     """
     result = Result()
     first_seen = sorted(seen for seen, _ in saved(history))
     for node, statuses in history.statuses.items():
-        for status in (each for each in statuses if each.ready and not history.cheats(node)):
-            due = bisect_right(first_seen, status.asked - history.lease - BLOCK_LEAD_SECONDS)
+        for status, due in (
+            zip(statuses, _kept(history, node), strict=True) if not history.cheats(node) else ()
+        ):
+            if status.ready:
+                due = max(due, bisect_right(first_seen, status.asked - history.lease - BLOCK_LEAD_SECONDS))
             result.cases += bool(due) * (1 + status.alike)
             if status.verdicts < due:
                 result.violate(f"{node} held {status.verdicts} of {due} at {history.time(status.asked)}")
@@ -178,6 +182,22 @@ def verdicts_survive(history: History) -> Result:
     return result
 
 
+def _kept(history: History, node: str) -> Iterator[int]:
+    """For each status of `node`, how many of the verdicts that it has shown before it must still hold."""
+    statuses, kept = history.statuses[node], 0
+    relay = node in history.with_role("relay")
+    for place, status in enumerate(statuses):
+        for fault in history.hits(node, DOWN, statuses[place - 1].asked, status.at) if place else ():
+            # Only a relay writes down each block. A crash may take the last, which its disk had yet to sync.
+            full = history.hits(node, ("full_disk",), fault.start - SLACK, fault.start)
+            synced = min([fault.start, *(each.start for each in full)]) - SLACK
+            before = history.statuses_around(node, synced, synced)[0]
+            intact = relay and fault.kind not in LOSSES and before.asked < synced
+            kept = min(kept, before.verdicts) if intact else 0
+        yield kept
+        kept = max(kept, status.verdicts)
+
+
 def bans_hold(history: History) -> Result:
     """From 30 s after its verdict, no query reaches a banned host, and no answer names it.
 
@@ -194,13 +214,17 @@ def bans_hold(history: History) -> Result:
         for before, after in pairwise(statuses):
             # The counter starts again with the process.
             rose = after.queries > (before.queries if after.queries >= before.queries else 0)
-            # A host that stood still or was cut off reads late what was sent to it in time.
+            # A host that stood still or was cut off reads late what was sent to it in time. Its notes, below,
+            # tell which queries those were.
             late = history.hits(ban.name, ("pause", *PARTITIONS), before.asked - SLACK, after.at)
             if rose and not any(fault.start < ban.start + BAN_SECONDS for fault in late):
                 last = max(last, before.asked)
                 if ban.covers(before.asked):
                     result.violate(f"{ban.name} got a query {last - ban.start:.1f} s after its verdict")
         lags.append(last - ban.start)
+        for query in history.taken_by(ban.host):
+            if ban.covers(query.sent) and query.ended < ban.end:
+                result.violate(f"{query}: reached {ban.name}, banned at {history.time(ban.start)}")
     by_name = defaultdict(list)
     for ban in bans(history):
         by_name[ban.name].append(ban)

@@ -25,9 +25,20 @@ Kind = Literal[
     "clock_behind",
     "overload",
     "fuzz",
+    "restore",
+    "move",
+    "new_model",
+    "join",
+    "recovery",
+    "add_model",
+    "retire_model",
 ]
-LOSSES: tuple[Kind, ...] = ("old_disk", "empty_disk", "new_key")
-KILLS: tuple[Kind, ...] = ("kill", *LOSSES)
+LOSSES: tuple[Kind, ...] = ("old_disk", "empty_disk", "new_key", "restore")
+ALTERATIONS: tuple[Kind, ...] = (*LOSSES, "move", "new_model", "join", "recovery")
+KILLS: tuple[Kind, ...] = ("kill", *ALTERATIONS)
+VOTES: tuple[Kind, ...] = ("add_model", "retire_model")
+# Only the simulated world can play these.
+SIMULATED: tuple[Kind, ...] = ("fuzz", "restore", "move", "new_model", "join", "recovery", *VOTES)
 DOWN: tuple[Kind, ...] = (*KILLS, "stop")
 PARTITIONS: tuple[Kind, ...] = ("cut", "mute", "deaf")
 SKEWS: dict[Kind, float] = {"clock_ahead": 3600.0, "clock_behind": -3600.0}
@@ -81,7 +92,7 @@ class Stage(Protocol):
     def copy_disk(self, node: str) -> None: ...
 
     def alter(self, node: str, kind: Kind) -> None:
-        """Give a node that is down its copied disk, an empty one, or an empty one and a new key."""
+        """Do one of the ALTERATIONS to a node that is down, such as giving it its copied disk."""
 
     def start(self, node: str) -> None:
         """Nothing happens if it is running."""
@@ -132,7 +143,7 @@ class Director:
         for node in self._ours(fault) if fault.kind in DOWN else ():
             if self._stage.stop(node, politely=False):
                 self._write(Fault("kill", (node,), now, now, fault.impact))
-            if fault.kind in LOSSES:
+            if fault.kind in ALTERATIONS:
                 self._stage.alter(node, fault.kind)
         self._apply(fault)
 

@@ -217,6 +217,12 @@ class History:
         status = self.next_status(node, after)
         return status.at if status else math.inf
 
+    def unlisted(self, query: Query) -> bool:
+        """Whether its model may have been off the roster: it was retired, or had yet to be added."""
+        if query.record.model in (model.name for model in self.plan.models):
+            return any(each.kind == "retire_model" and each.start <= query.ended for each in self.faults)
+        return any(each.kind == "add_model" and query.sent <= each.end for each in self.faults)
+
     def taken_by(self, cheat: str) -> list[Query]:
         """The queries that reached the cheat with this id as their host, by its own notes."""
         seeds = (seed for read in self.run.reads for seed in read.taken.get(cheat[:NAME_DIGITS], ()))

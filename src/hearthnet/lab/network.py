@@ -1,7 +1,9 @@
 """Whole gateways, relays and hosts in a simulated world."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway.core import Gateway
@@ -54,6 +56,7 @@ class Network:
     """`build` picks each node's class, by role and index. Hosts serve the `models` in turn.
 
     With `shared_operators` each host's operator runs a relay too. Otherwise every node has its own.
+    Hosts can judge the `later_models` too, which the genesis lacks.
     """
 
     def __init__(
@@ -66,6 +69,7 @@ class Network:
         profile: str = "peak",
         parameters: Parameters | None = None,
         models: tuple[Model, ...] = (STANDIN,),
+        later_models: tuple[Model, ...] = (),
         shared_operators: bool = False,
         build_relay: Callable[[int], Callable[..., Relay]] = lambda index: Relay,
         build_host: Callable[[int], Callable[..., Host]] = lambda index: Host,
@@ -77,11 +81,14 @@ class Network:
         self.hosts: dict[bytes, Host] = {}
         self.gateways: dict[bytes, Gateway] = {}
         self._starters: dict[bytes, Callable[[], None]] = {}
+        self._latecomers: set[bytes] = set()
         self.applications: dict[bytes, Application] = {}
+        self.keys: dict[bytes, SigningKey] = {}
         self._operators: dict[bytes, SigningKey] = {}
         self._relay_operators: list[SigningKey] = []
         self._profile = profile
         self._models = models
+        self._later_models = later_models
         for index in range(relays):
             self._add_relay(index, build_relay(index))
         for index in range(hosts):
@@ -98,8 +105,9 @@ class Network:
 
     def start(self) -> "Network":
         """Start every node, and run until each is ready and the gateways know all the keys."""
-        for start in self._starters.values():
-            start()
+        for node, start in self._starters.items():
+            if node not in self._latecomers:
+                start()
         for _ in range(int(START_SECONDS * 2)):
             self.world.run(0.5)
             nodes: list[Relay | Host | Gateway] = [
@@ -113,6 +121,21 @@ class Network:
             ):
                 return self
         raise TimeoutError("the simulated network did not become ready")
+
+    def leave_out(self, nodes: Collection[bytes]) -> None:
+        """Before the start, take these out of the genesis. Only `restart` starts them."""
+        founders = {node: each for node, each in self.applications.items() if node not in nodes}
+        old = self.genesis
+        self.genesis = found(old.name, old.time, old.parameters, old.models, founders)
+        self._latecomers = set(nodes)
+
+    def move(self, relay: bytes) -> None:
+        """Copy a stopped relay's disk to a machine with another address, where it will start."""
+        number = len(self.world.machines)
+        old, new = self.machines[relay], self.world.machine(f"10.5.{number // 250}.{number % 250 + 1}")
+        new.store.replace(old.store.synced)
+        self.machines[relay] = new
+        self.applications[relay] = replace(self.applications[relay], address=f"{new.ip}:{RELAY_PORT}")
 
     def restart(self, node: bytes) -> None:
         self.machines[node].crash()
@@ -137,6 +160,7 @@ class Network:
 
     def _new_node(self, subnet: int, index: int) -> tuple[SigningKey, Machine]:
         key = self._new_key()
+        self.keys[key.id] = key
         machine = self.machines[key.id] = self.world.machine(f"10.{subnet}.{index // 250}.{index % 250 + 1}")
         return key, machine
 
@@ -147,10 +171,11 @@ class Network:
         key, machine = self._new_node(1, index)
         address = f"{machine.ip}:{RELAY_PORT}"
         self._relay_operators.append(operator := self._new_key())
-        application = self.applications[key.id] = Application.for_relay(key, operator, address)
+        self.applications[key.id] = Application.for_relay(key, operator, address)
 
         def start() -> None:
-            self.relays[key.id] = build(machine, self.genesis, machine.store, key, application, address)
+            now_on, stated = self.machines[key.id], self.applications[key.id]
+            self.relays[key.id] = build(now_on, self.genesis, now_on.store, key, stated, stated.address)
 
         self._starters[key.id] = start
 
@@ -159,11 +184,12 @@ class Network:
         profile, model = host_profile(self._profile, index), self._models[index % len(self._models)]
         speed = StandinEngine(machine, model, profile).speed
         operator = self._operators[key.id] = operator or self._new_key()
-        application = self.applications[key.id] = Application.for_host(key, operator, model.name, speed)
+        self.applications[key.id] = Application.for_host(key, operator, model.name, speed)
 
         def start() -> None:
-            engines = {each.name: StandinEngine(machine, each, profile) for each in self._models}
-            own = engines[model.name]
+            application, models = self.applications[key.id], (*self._models, *self._later_models)
+            engines = {each.name: StandinEngine(machine, each, profile) for each in models}
+            own = engines[application.model]
             self.hosts[key.id] = build(
                 machine,
                 self.genesis,

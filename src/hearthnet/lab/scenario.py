@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hearthnet.lab.bench.traffic import SHAPES, Traffic
 from hearthnet.lab.bench.workload import Said, Shard, Turn, prose
 from hearthnet.lab.cheats.adversary import WORDS
-from hearthnet.lab.faults import BUSIEST_HOST, Fault
+from hearthnet.lab.faults import BUSIEST_HOST, SIMULATED, VOTES, Fault, Kind
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.lab.launch.start import check_plan
 from hearthnet.ledger.records import Parameters
@@ -26,6 +26,13 @@ MARKER = "quillwort"
 _MARK = re.compile(MARKER.encode() + rb" (\S+) ")
 _PREFIXES = 8
 _PREFIX_TOKENS = 100
+
+# The roles that can suffer a fault, if not all.
+_ONLY: dict[Kind, tuple[str, ...]] = {
+    **dict.fromkeys(("new_key", "new_model"), ("host",)),
+    **dict.fromkeys(("move", "recovery"), ("relay",)),
+    **dict.fromkeys(("join", *VOTES), ("relay", "host")),
+}
 
 _Positive = Annotated[float, msgspec.Meta(gt=0)]
 _Count = Annotated[int, msgspec.Meta(ge=1)]
@@ -73,6 +80,8 @@ class Load(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
     """Whether answers differ in length, and some are whole, stopped, abandoned or given too little time."""
     abandoned: float = 0.02
     """The share of `varied` queries whose client hangs up."""
+    new_model: bool = False
+    """Whether it asks for the model that an `add_model` brings."""
 
     def turns_of(self, gateway: str, seed: int, seconds: float) -> Iterator[Turn]:
         name = f"{self.name}.{seed}.{gateway}"
@@ -165,8 +174,8 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, fo
 
     @property
     def needs_the_world(self) -> bool:
-        aimed_or_fuzzed = any(BUSIEST_HOST in each.nodes or each.kind == "fuzz" for each in self.faults)
-        return self.tapped or self.shared_operators or aimed_or_fuzzed
+        simulated = any(BUSIEST_HOST in each.nodes or each.kind in SIMULATED for each in self.faults)
+        return self.tapped or self.shared_operators or simulated
 
     def check(self) -> None:
         """Raises SetupError if it can't be run."""
@@ -181,20 +190,28 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, fo
         for fault in self.faults:
             if BUSIEST_HOST in fault.nodes and fault.kind == "old_disk":
                 raise SetupError(f"an old disk is copied before the fault, so it can't name {BUSIEST_HOST}")
-            if not 0 <= fault.start < fault.end or (
-                fault.kind == "new_key" and not all(n.startswith("host") for n in fault.nodes)
-            ):
-                raise SetupError(f"{fault} must end after it starts, and only a host can take a new key")
+            if not 0 <= fault.start < fault.end:
+                raise SetupError(f"{fault} must end after it starts")
+            if (roles := _ONLY.get(fault.kind)) and not all(node.startswith(roles) for node in fault.nodes):
+                raise SetupError(f"{fault} can name only a {' or '.join(roles)}")
+            if fault.kind == "join" and fault.start:
+                raise SetupError(f"{fault} must start at 0, since its nodes first run when it ends")
+        if any(load.new_model for load in self.loads) and not self.adds_a_model:
+            raise SetupError("a load asks for the new model, but no fault is an add_model")
 
-    def turns(self, gateways: Sequence[str]) -> Iterator[Turn]:
-        """Those of these gateways, in order of time."""
+    @property
+    def adds_a_model(self) -> bool:
+        return any(fault.kind == "add_model" for fault in self.faults)
+
+    def turns(self, gateways: Sequence[str], new_model: bool = False) -> Iterator[Turn]:
+        """Those of these gateways for one model, in order of time."""
         streams: list[Iterable[Turn]] = [
             load.turns_of(gateway, self.seed, self.seconds)
             for load in self.loads
             for gateway in gateways
-            if gateway in (load.gateways or gateways)
+            if gateway in (load.gateways or gateways) and load.new_model == new_model
         ]
-        for gateway in gateways if self.traffic else ():
+        for gateway in gateways if self.traffic and not new_model else ():
             streams.append(self._traffic_of(gateway))
         return heapq.merge(*streams, key=lambda turn: turn.at)
 

@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from hearthnet.cli import bench, options
-from hearthnet.lab import search
+from hearthnet.lab import changes, search
 from hearthnet.lab.backends import processes
 from hearthnet.lab.backends.simulated import simulate
 from hearthnet.lab.bench.report import Figures
@@ -25,7 +25,7 @@ from hearthnet.node.errors import SetupError
 from hearthnet.node.files import make_folder, read_json, write_json
 from hearthnet.node.lock import Lock
 
-_NAMED = {"random": search.draw, **SCENARIOS}
+_NAMED = {"random": search.draw, **SCENARIOS, **changes.SCENARIOS}
 
 
 def register(parser: argparse.ArgumentParser) -> None:

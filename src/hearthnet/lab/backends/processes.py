@@ -82,7 +82,9 @@ def play(
     The network runs while `network` is entered. Its folders are searched afterwards.
     """
     if scenario.needs_the_world:
-        raise SetupError("only the simulated world can tap, fuzz, aim or share operators; leave out --dir")
+        raise SetupError(
+            "only the simulated world can play this scenario's taps, aims or faults; leave out --dir"
+        )
     raise_file_limit()
     with contextlib.ExitStack() as closing:
         with network:

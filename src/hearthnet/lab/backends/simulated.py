@@ -7,6 +7,7 @@ scenario says otherwise, the committee signs with a cheap stand-in for BLS.
 from collections.abc import Callable
 from contextlib import nullcontext
 from functools import lru_cache, partial
+from itertools import cycle
 from random import Random
 from unittest.mock import patch
 
@@ -17,12 +18,13 @@ from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Completion, Failure, Listener, Options
 from hearthnet.host.core import Host
 from hearthnet.lab import byzantine, cheats, events, usage
+from hearthnet.lab.backends.operators import Operators
 from hearthnet.lab.backends.recorder import STATUS_SECONDS, VERDICTS_SECONDS
 from hearthnet.lab.bench.player import Player
 from hearthnet.lab.bench.records import CONNECTION_LOST
 from hearthnet.lab.delays import SLOW_RELAY_DELAY, link_delay
 from hearthnet.lab.events import ID_DIGITS, Event
-from hearthnet.lab.faults import BUSIEST_HOST, Condition, Director, Kind
+from hearthnet.lab.faults import BUSIEST_HOST, VOTES, Condition, Director, Fault, Kind
 from hearthnet.lab.fuzz.fuzzer import STEP_SECONDS, Fuzzer
 from hearthnet.lab.launch.plan import ROLES
 from hearthnet.lab.ledgersim.cheap import CHEAP
@@ -35,7 +37,7 @@ from hearthnet.lab.world import START_OF_TIME, Machine
 from hearthnet.ledger import records
 from hearthnet.ledger.follow.committee import BLS
 from hearthnet.models.request import Request
-from hearthnet.models.standin import STANDIN
+from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 from hearthnet.net.runtime import Timer
 from hearthnet.node.verdicts import verdict_json
 from hearthnet.relay.core import Relay
@@ -132,6 +134,7 @@ class Simulation:
             scenario.seed,
             *(plan.sizes[role] for role in ROLES),
             parameters=plan.parameters,
+            later_models=(STANDIN_SMALL,) * any(fault.kind == "new_model" for fault in scenario.faults),
             shared_operators=scenario.shared_operators,
             build_relay=lambda index: relay if places["relay"][index].cheat else Relay,
             build_host=lambda index: self._build_host(places["host"][index].cheat),
@@ -142,6 +145,11 @@ class Simulation:
             for place, key in zip(plan.places(), network.machines, strict=True)
         }
         self._colluders.update(node.key for node in self._nodes.values() if node.cheat)
+        late = [self._nodes[name] for each in scenario.faults if each.kind == "join" for name in each.nodes]
+        network.leave_out([node.key for node in late])
+        for node in late:
+            node.running = False
+        self._operators = Operators(network)
         if scenario.link_delay:
             slow = {self._nodes[place.name].machine for place in places["relay"] if plan.is_slow(place)}
             self._world.delay = lambda one, other: (
@@ -159,7 +167,7 @@ class Simulation:
         with signatures, self.fuzzer.tampering() if fuzzed else nullcontext():
             return self._finish(*self._begin())
 
-    def _begin(self) -> tuple[Player, float]:
+    def _begin(self) -> tuple[list[Player], float]:
         """Start the nodes and set all that is to come. Gives the load, and the Unix time of its start."""
         if self._scenario.tapped:
             self._recording = Recording(self.network)
@@ -176,15 +184,27 @@ class Simulation:
         self._every(STEP_SECONDS, self._fuzz)
         for at, cue in Director(self, list(self._nodes), self._clock, write).cues(self._scenario.faults):
             world.at(world.time + at, cue)
-        turns = self._scenario.turns([name for name, node in self._nodes.items() if node.role == "gateway"])
-        player = Player(world.machine("10.4.0.1"), STANDIN, turns, self._nodes.__getitem__)
-        player.start()
-        return player, began
+        for vote in (fault for fault in self._scenario.faults if fault.kind in VOTES):
+            world.at(world.time + vote.start, partial(self._vote, vote))
+        gateways, players = [name for name, node in self._nodes.items() if node.role == "gateway"], []
+        for model in (STANDIN, STANDIN_SMALL):
+            turns = self._scenario.turns(gateways, new_model=model is STANDIN_SMALL)
+            players.append(Player(world.machine("10.4.0.1"), model, turns, self._nodes.__getitem__))
+            players[-1].start()
+        return players, began
 
-    def _finish(self, player: Player, began: float) -> list[Event]:
+    def _vote(self, vote: Fault) -> None:
+        """A founder needs only its key, and an honest relay that runs."""
+        relays = [
+            each for each in self._nodes.values() if each.role == "relay" and each.running and not each.cheat
+        ]
+        for name, relay in zip(vote.nodes, cycle(relays)):
+            relay.call(partial(self._operators.vote, vote.kind, self._nodes[name].key, relay.key))
+
+    def _finish(self, players: list[Player], began: float) -> list[Event]:
         world = self._world
         world.run(max([self._scenario.seconds, *(fault.end for fault in self._scenario.faults)]))
-        while not player.done:
+        while not all(player.done for player in players):
             world.run(1.0)
         for node in self._nodes.values():
             self._read_verdicts(node)
@@ -196,7 +216,8 @@ class Simulation:
         if self._recording:
             requests = [request for node in self._nodes.values() for request in node.requests]
             self._events += views.search(self._recording, requests)
-        queries = [events.Asked(replace(record, due=began + record.due)) for record in player.records]
+        played = (record for player in players for record in player.records)
+        queries = [events.Asked(replace(record, due=began + record.due)) for record in played]
         read = Read.of(self._clock(), bytes(self._notes))
         return [*self._events, *queries, read, events.Closed(self._clock(), tuple(leaks))]
 
@@ -220,15 +241,29 @@ class Simulation:
         self._nodes[node].old_disk = dict(self._nodes[node].machine.store.synced)
 
     def alter(self, node: str, kind: Kind) -> None:
-        victim = self._nodes[node]
-        victim.machine.lose_disk(self.network.genesis, victim.old_disk if kind == "old_disk" else {})
+        victim, network = self._nodes[node], self.network
+        machine = victim.machine
+        match kind:
+            case "restore":
+                self._operators.restore(victim.key)
+            case "move":
+                network.move(victim.key)
+            case "new_model":
+                self._operators.change_model(victim.key)
+            case "join":
+                self._operators.invite(victim.key)
+            case "recovery":
+                down = (each for each in self._nodes.values() if not each.running and each is not victim)
+                self._operators.recover(victim.key, [each.key for each in down if each.role == "relay"])
+            case _:
+                machine.lose_disk(network.genesis, victim.old_disk if kind == "old_disk" else {})
         if kind == "new_key":
-            victim.key = self.network.join(self._build_host(victim.cheat), operator_of=victim.key)
+            victim.key = network.join(self._build_host(victim.cheat), operator_of=victim.key)
             victim.machine.crash()
-            if self._recording:
-                self._recording.watch_machine(victim.machine)
             self._colluders.update([victim.key] if victim.cheat else [])
             self._events.append(events.Named(node, victim.id))
+        if self._recording and victim.machine is not machine:
+            self._recording.watch_machine(victim.machine)
 
     def start(self, node: str) -> None:
         if not self._nodes[node].running:

@@ -180,6 +180,7 @@ class Player:
             seed=seed,
             follows=conversation.first_seed,
             gateway_number=self.number_of(turn.gateway or turn.user),
+            model=self._model.name,
         )
         conversation.first_seed = conversation.first_seed or seed
         self.check_seconds += thread_time() - began

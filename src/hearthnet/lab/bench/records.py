@@ -75,6 +75,7 @@ class Record(msgspec.Struct, array_like=True, gc=False):
     """The seed of its conversation's first query, if that is another."""
     gateway_number: int = 0
     """Which of the benchmark's gateways took it. Modulo the number of shards, it is the shard's."""
+    model: str = ""
 
 
 class Run(msgspec.Struct, kw_only=True):

@@ -131,7 +131,8 @@ def service_returns(history: History) -> Result:
             continue
         # A long query may be refused because of the next fault, which says nothing of this one.
         following = min((other.start for other in serious if other.start >= limit), default=math.inf)
-        after = history.sent_between(fault.end, limit + 10 * RECOVERY_SECONDS)
+        sent = history.sent_between(fault.end, limit + 10 * RECOVERY_SECONDS)
+        after = [query for query in sent if not history.unlisted(query)]
         telling = [query for query in after if query.finished or query.ended < following]
         for gateway in sorted({query.gateway for query in after if query.sent < limit}):
             result.cases += 1
@@ -160,7 +161,7 @@ def completions(history: History) -> Result:
         felt = [
             fault for fault in near if query.gateway in fault.nodes or not gateways.issuperset(fault.nodes)
         ]
-        if any(fault.impact != "minor" for fault in felt):
+        if any(fault.impact != "minor" for fault in felt) or history.unlisted(query):
             continue
         kinds = {str(fault.kind) for fault in felt if query.sent <= fault.end} or {"calm"}
         if not query.finished and led_astray(query):

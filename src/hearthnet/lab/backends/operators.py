@@ -1,0 +1,72 @@
+"""What founders and volunteers do to a simulated network on purpose, each as its command does it."""
+
+from collections.abc import Collection
+from itertools import cycle
+
+from msgspec.structs import replace
+
+from hearthnet.lab.faults import Kind
+from hearthnet.lab.network import Network
+from hearthnet.ledger.consensus import recovery
+from hearthnet.ledger.consensus.replica import Replica
+from hearthnet.ledger.follow import checkpoints, disk, marks
+from hearthnet.ledger.follow.messages import Loss
+from hearthnet.ledger.state.transactions import (
+    AddModel,
+    Decree,
+    Invite,
+    Order,
+    RetireModel,
+    encode_transaction,
+)
+from hearthnet.models.standin import STANDIN, STANDIN_SMALL
+
+_ORDERS: dict[Kind, Order] = {"add_model": AddModel(STANDIN_SMALL), "retire_model": RetireModel(STANDIN.name)}
+
+
+class Operators:
+    """All but `vote` act on a node that is stopped."""
+
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._inviters = cycle(founder.id for founder in network.genesis.founders)
+
+    def vote(self, kind: Kind, founder: bytes, relay: bytes) -> None:
+        network, ledger = self._network, self._network.relays[relay].ledger
+        decree = Decree(ledger.time, _ORDERS[kind])
+        ledger.submit(encode_transaction(network.genesis.network(), network.keys[founder], decree))
+
+    def change_model(self, host: bytes) -> None:
+        applications = self._network.applications
+        applications[host] = replace(applications[host], model=STANDIN_SMALL.name)
+
+    def invite(self, node: bytes) -> None:
+        """Founders take turns."""
+        network = self._network
+        inviter = network.keys[next(self._inviters)]
+        invitation = encode_transaction(network.genesis.network(), inviter, Invite(node))
+        network.applications[node] = replace(network.applications[node], invitation=invitation)
+        self._give_link(node)
+
+    def restore(self, node: bytes) -> None:
+        """Leave it its keys and a new join link."""
+        lost = {disk.MARK: marks.pack(marks.Mark(Loss.BLOCKS))} if node in self._network.relays else {}
+        self._network.machines[node].store.replace(lost)
+        self._give_link(node)
+
+    def recover(self, relay: bytes, gone: Collection[bytes]) -> None:
+        network = self._network
+        genesis, ledger, machine = network.genesis, network.relays[relay].ledger, network.machines[relay]
+        draft = recovery.propose(genesis, ledger.roster, ledger.height, gone, int(1000 * machine.wall()))
+        signers = [founder.id for founder in genesis.founders if founder.id not in gone]
+        for founder in signers[: ledger.roster.founders.threshold]:
+            draft = recovery.signed(genesis, draft, network.keys[founder])
+        recovery.install(genesis, machine.store, draft)
+        machine.store.replace(machine.store.items)
+
+    def _give_link(self, node: bytes) -> None:
+        network, store = self._network, self._network.machines[node].store
+        ledger = max((relay.ledger for relay in network.relays.values()), key=lambda each: each.height)
+        assert isinstance(ledger, Replica)
+        checkpoints.trust(network.genesis, store, checkpoints.pack(ledger.head, ledger.roster))
+        store.replace(store.items)

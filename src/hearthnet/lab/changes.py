@@ -10,10 +10,11 @@ from hearthnet.lab.peak import COLLUDING
 from hearthnet.lab.scenario import Load, Scenario
 from hearthnet.lab.scenes import BLOCKING_SHARE, MINOR_SECONDS, REST_SECONDS, Script
 from hearthnet.ledger.records import Parameters
+from hearthnet.ledger.state.epochs import OPEN_SECONDS
 
 EPOCH_SECONDS = 20.0
-# A host with another model waits four whole epochs, and then takes its challenge.
-CHANGE_SECONDS = 5 * EPOCH_SECONDS + RECOVERY_SECONDS
+# A host with another model waits until its last answers can't be judged, and then takes its challenge.
+CHANGE_SECONDS = OPEN_SECONDS + 2 * EPOCH_SECONDS + RECOVERY_SECONDS
 # A vote has carried by then, and every gateway has heard of it.
 VOTE_SECONDS = 12.0
 RESTART_SECONDS = 2.0

@@ -19,6 +19,7 @@ from hearthnet.ledger.state.transactions import (
     RetireModel,
     encode_transaction,
 )
+from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 
 _ORDERS: dict[Kind, Order] = {"add_model": AddModel(STANDIN_SMALL), "retire_model": RetireModel(STANDIN.name)}
@@ -32,9 +33,16 @@ class Operators:
         self._inviters = cycle(founder.id for founder in network.genesis.founders)
 
     def vote(self, kind: Kind, founder: bytes, relay: bytes) -> None:
-        network, ledger = self._network, self._network.relays[relay].ledger
-        decree = Decree(ledger.time, _ORDERS[kind])
-        ledger.submit(encode_transaction(network.genesis.network(), network.keys[founder], decree))
+        """Unless it is counted already. One is lost if its founder casts another on the same block."""
+        network, ledger, order = self._network, self._network.relays[relay].ledger, _ORDERS[kind]
+        roster = ledger.roster
+        done = (
+            STANDIN_SMALL.name in roster.models if kind == "add_model" else STANDIN.name not in roster.models
+        )
+        if not (done or roster.founders.operator_of(founder) in roster.voters_for(order_digest(order))):
+            ledger.submit(
+                encode_transaction(roster.network, network.keys[founder], Decree(ledger.time, order))
+            )
 
     def change_model(self, host: bytes) -> None:
         applications = self._network.applications

@@ -185,7 +185,8 @@ class Simulation:
         for at, cue in Director(self, list(self._nodes), self._clock, write).cues(self._scenario.faults):
             world.at(world.time + at, cue)
         for vote in (fault for fault in self._scenario.faults if fault.kind in VOTES):
-            world.at(world.time + vote.start, partial(self._vote, vote))
+            for at in (vote.start, (vote.start + vote.end) / 2):  # The command tries twice.
+                world.at(world.time + at, partial(self._vote, vote))
         gateways, players = [name for name, node in self._nodes.items() if node.role == "gateway"], []
         for model in (STANDIN, STANDIN_SMALL):
             turns = self._scenario.turns(gateways, new_model=model is STANDIN_SMALL)

@@ -4,6 +4,7 @@ import pytest
 
 from hearthnet.lab.network import Network
 from hearthnet.ledger.records import Parameters
+from hearthnet.ledger.roster import offering
 from hearthnet.overlay.client.entries import KEPT, STANDBYS
 
 
@@ -31,3 +32,22 @@ def test_dials_thin_out_while_no_relay_answers(network):
     machine.dial = lambda *arguments: dials.append(arguments) or dial(*arguments)
     network.world.run(64)
     assert 24 < len(dials) < 2 * 64
+
+
+@pytest.mark.parametrize("after", [0, 7, 14, 21])
+def test_a_host_whose_doors_have_all_moved_finds_them_before_it_is_withdrawn(after):
+    network = Network(1, relays=16, hosts=6).start()
+    network.world.run(after)
+    host = next(iter(network.hosts.values()))
+    roster, withdrawn = network.gateway.ledger.roster, []
+    doors = [door.id for door in roster.doors(roster.nodes[host.key.id])]
+    witness = next(relay.ledger for key, relay in network.relays.items() if key not in doors)
+    witness.watch(lambda _: withdrawn.append(not offering(witness.roster.nodes[host.key.id])))
+    for door in doors:
+        network.machines[door].crash()
+        network.move(door)
+        network.restart(door)
+    network.world.run(15)
+    assert host.doors.linked == len(doors)
+    network.world.run(15)
+    assert withdrawn and not any(withdrawn)

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from itertools import islice
 
 from hearthnet.crypto.hashing import shuffled
+from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.runtime import Link, PeerError, Runtime
@@ -41,31 +42,47 @@ class LedgerLinks:
 
 
 class Scouts:
-    """Anonymous links to random relays that carry the ledger and never a query. A lease closes them."""
+    """Anonymous links to random relays that carry the ledger and never a query. A lease closes them.
 
-    def __init__(self, runtime: Runtime, follower: Follower, linked: Callable[[], bool]) -> None:
+    A node that is `on_call` can't wait for its lease to run out, since the ledger withdraws it meanwhile. It
+    looks whenever none of its usual relays is `linked`, as when they have all moved.
+    """
+
+    def __init__(
+        self, runtime: Runtime, follower: Follower, linked: Callable[[], bool], on_call: bool = False
+    ) -> None:
         self._runtime = runtime
+        self._on_call = on_call
         self._follower = follower
         self._linked = linked
         self._relay_links = RelayLinks(runtime, None, LedgerLinks(follower))
+        self._resting = False
         self._waited = 0.0
         self._round_ends = 0.0
         self._lost_rounds = 0
         self._witness: list[bytes] = []
         """A relay kept from an earlier round, since its link shows that the fault is not this machine's."""
-        runtime.call_later(_CHECK_SECONDS, self._check)
+        self._next_check = Alarm(runtime, self._check)
+        self._next_check.set(_CHECK_SECONDS)
+
+    def wake(self) -> None:
+        """The last of the usual links is lost."""
+        if self._resting:
+            self._resting = False
+            self._next_check.set(_CHECK_SECONDS)
 
     def _check(self) -> None:
-        if self._follower.following():
+        self._resting = self._follower.following() and (self._linked() or not self._on_call)
+        if self._resting:
             self._waited = self._round_ends = self._lost_rounds = 0
             self._relay_links.want({})
-            self._runtime.call_later(_LEASED_CHECK_SECONDS, self._check)
+            self._next_check.set(_LEASED_CHECK_SECONDS)
             return
         self._waited += _CHECK_SECONDS
         overdue = self._waited >= (LINKED_SECONDS if self._linked() else UNLINKED_SECONDS)
         if overdue and self._waited >= self._round_ends:
             self._begin_round()
-        self._runtime.call_later(_CHECK_SECONDS, self._check)
+        self._next_check.set(_CHECK_SECONDS)
 
     def _begin_round(self) -> None:
         count, seconds = SCOUTS, ROUND_SECONDS

@@ -31,7 +31,7 @@ def test_a_scenario_with_whole_numbers_replays_as_its_saved_file_does():
         gateways=1,
         seconds=20,
         parameters=Parameters(epoch_seconds=30, audit_rate=1),
-        loads=(Load(name="chat", rate=2, start=1),),
+        loads=(Load(name="chat", rate=2, start=1), Load(name="batch", rate=6, start=2, end=3, lanes=2)),
         faults=(Fault("kill", ("host-0",), 2, 4, "minor"),),
     )
     assert simulate(made) == simulate(msgspec.json.decode(msgspec.json.encode(made), type=Scenario))

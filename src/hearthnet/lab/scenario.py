@@ -166,11 +166,14 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, fo
             cheats=dict(Counter(self.cheats)),
             byzantine=self.byzantine,
             usurping=self.usurping,
-            # As a file gives them: 30 and 30.0 would make different networks, and so different runs.
-            parameters=msgspec.convert(msgspec.to_builtins(self.parameters), Parameters),
+            parameters=self._as_saved().parameters,
             link_delay=self.link_delay,
             faultable=True,
         )
+
+    def _as_saved(self) -> "Scenario":
+        """With its numbers as a file gives them: 30 and 30.0 would make other networks and requests."""
+        return msgspec.convert(msgspec.to_builtins(self), Scenario)
 
     @property
     def needs_the_world(self) -> bool:
@@ -207,7 +210,7 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, fo
         """Those of these gateways for one model, in order of time."""
         streams: list[Iterable[Turn]] = [
             load.turns_of(gateway, self.seed, self.seconds)
-            for load in self.loads
+            for load in self._as_saved().loads
             for gateway in gateways
             if gateway in (load.gateways or gateways) and load.new_model == new_model
         ]

@@ -94,9 +94,8 @@ def moves(seed: int) -> Scenario:
 def growth(seed: int) -> Scenario:
     """Invited hosts double the network and relays add a third. Later a tenth of all are killed."""
     founded = _network(seed)
-    parameters = replace(founded.parameters, founder_quota=4)
     relays, hosts = founded.relays * 4 // 3, 2 * founded.hosts
-    script = Script(scenario := replace(founded, relays=relays, hosts=hosts, parameters=parameters))
+    script = Script(scenario := replace(founded, relays=relays, hosts=hosts))
     span = script.random.choice((0, 2 * EPOCH_SECONDS))
     for node in script.some("relay", 1 - founded.relays / relays) + script.some("host", 0.5):
         script.faults.append(

@@ -8,7 +8,6 @@ and is not part of the project. All testers were models.
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
-- [The lab's checks excuse what the promises don't](checks-excuse-too-much.md)
 - [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
@@ -76,6 +75,7 @@ and is not part of the project. All testers were models.
 - [`hearthnet chat` joined up an image that was not held](chat_joins_up_an_unheld_image.md)
 - [A chat keeps an answer that failed its audit](chat_keeps_an_answer_that_failed_its_audit.md)
 - [Cheaper weights went free if probes were spared](cheaper_weights_are_never_punished_if_probes_are_spared.md)
+- [The lab's checks excused what the promises don't](checks-excuse-too-much.md)
 - [A choosy cheat outlived its audits among five people](choosy_cheat_outlives_five_people.md)
 - [A choosy cheat outlived six people when one was away](choosy_cheat_outlives_six_people_with_one_away.md)
 - [Putting slow clocks right threw the ledger's time ahead](clocks_put_right_throw_the_ledger_ahead.md)
@@ -106,6 +106,7 @@ and is not part of the project. All testers were models.
 - [A held answer hung in a halt](held_answer_hangs_in_a_halt.md)
 - [A held answer hung in a closed network](held_answer_hangs_when_closed.md)
 - [A home link stayed full long after hosts had died](home_link_collapses_after_hosts_die.md)
+- [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A huge number in a schema jammed stand-in hosts](huge_number_in_schema_jams_hosts.md)
 - [An idle chat misses a ban](idle_chat_misses_a_ban.md)
 - [An image that began in the text to be continued was not held](image_split_across_a_continuation.md)

@@ -20,9 +20,9 @@ we ran seeds 1 to 12, each for both the traffic and the network. Every query of 
 
 | The rest of K39 | Today |
 |---|---|
-| The limit on an agent's audits went from 4.5 times the host's reading to 6 | It is now 8, with [a lead of six](../a-lead-of-six.md). It was scaled, and not set to a measured figure |
+| The limit on an agent's audits went from 4.5 times the host's reading to 6 | Put back: with the three jurors that it was set for, the test holds 4.5. With [a lead of six](../a-lead-of-six.md#limits-that-moved) its limits are the measured figures |
 | `test_juries_drop_again_after_a_crowd_has_gone_by_decree_or_in_two_weeks` went from 20 hosts left to 30 | Still 30. We did not try 20 again |
-| The life simulator's referee counted only seated jurors | Mended. It also counts members without seats, and demands that a served host can be convicted |
-| `fixup` was left out of the cheats' test by name | It runs, and is expected to fail: [the cheat still passes](forgery-that-looks-like-noise.md) |
+| The life simulator's referee counted only seated jurors | Mended. It had gained the rule, but no schedule reached it: with the product's own rule switched off, 35 schedules all passed. In `tests/lab/test_life.py` newcomers now go before they have seats, and the referee notices that switch on each of three seeds |
+| `fixup` was left out of the cheats' test by name | Put back. It has the other cheats' assertion, and is expected to fail, as a known issue of the product: [the cheat still passes](forgery-that-looks-like-noise.md) |
 | Five safety mutants aren't run by the tests | Unchanged. They are `RARE` in `tests/lab/test_ledgersim.py`, and take `hearthnet lab ledgersim --mutant all` |
 | The simulator's adversary was weakened until K1 and K3 passed | New stories play restores, and recoveries with stragglers, each with mutants that they catch. We did not check that they cover all that was taken out. [K1](recovery_loses_a_saved_verdict.md) and [K3](old_disks_overwrite_a_saved_verdict.md) are only partly fixed |

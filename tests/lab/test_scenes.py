@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.lab import search
+from hearthnet.lab import changes, search
 from hearthnet.lab.faults import Fault
 from hearthnet.lab.scenario import Scenario
 from hearthnet.lab.scenes import SCENARIOS, long, with_scenes
@@ -42,7 +42,8 @@ def test_a_hundred_seeds_draw_every_kind_of_fault_and_load():
     for scenario in scenarios:
         scenario.check()
     kinds = msgspec.inspect.type_info(Fault).fields[0].type.values
-    assert {fault.kind for each in scenarios for fault in each.faults} == set(kinds)
+    changed = {fault.kind for draw in changes.SCENARIOS.values() for fault in draw(1).faults} - {"kill"}
+    assert {fault.kind for each in scenarios for fault in each.faults} == set(kinds) - changed
     assert len({load.name for each in scenarios for load in each.loads}) == 11
 
 

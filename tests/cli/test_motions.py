@@ -13,6 +13,7 @@ from hearthnet.ledger.roster import Judged, Listed, Roster, Voted
 from hearthnet.ledger.state.book import genesis_image
 from hearthnet.ledger.state.transactions import AddFounder, AddModel, Expel
 from hearthnet.ledger.state.votes import order_digest
+from hearthnet.models import vocabulary
 from hearthnet.node.errors import SetupError
 
 GENESIS = Plan(seed="s", sizes={"relay": 4, "host": 5, "gateway": 0}, first_port=2000).genesis()
@@ -69,3 +70,10 @@ def test_files_that_order_a_model_s_keys_otherwise_cast_one_vote(roster, tmp_pat
         (tmp_path / keys).write_bytes(msgspec.json.encode(with_keys(keys)))
         digests.add(order_digest(meant(votes._add_model, roster, model=str(tmp_path / keys))))
     assert digests == {order_digest(AddModel(with_keys("bca" if opened else "abc")))}
+
+
+def test_a_vote_for_a_built_in_model_that_the_first_release_opened_is_joined_by_name(roster):
+    opened = bytes.fromhex("2fa449bee78e2119956340a6f580734a99674057027f1a87d2bf0d44f8e4f012")
+    assert vocabulary.is_published(meant(votes._add_model, roster, model="smollm2-360m").model)
+    roster.apply([Voted(GENESIS.founders[0].operator, (Aye(opened, "", 0),))])
+    assert order_digest(meant(votes._add_model, roster, model="smollm2-360m")) == opened

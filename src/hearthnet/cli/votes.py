@@ -27,6 +27,7 @@ from hearthnet.ledger.state.transactions import (
     Shrink,
 )
 from hearthnet.ledger.state.votes import order_digest
+from hearthnet.models import vocabulary
 from hearthnet.node.errors import SetupError
 from hearthnet.node.listed import is_member
 from hearthnet.node.visit import Visit, visit
@@ -82,11 +83,12 @@ def _add_model(args: argparse.Namespace) -> Callable[[Roster], Order]:
 def _in_one_spelling(model: Model, roster: Roster) -> Order:
     """A vote names an order by its bytes, which show the order of a file's keys.
 
-    An open vote on the same model is joined. Otherwise the keys are sorted.
+    An open vote on the same model is joined, even if it names no vocabulary. Otherwise keys are sorted.
     """
     spellings = islice(permutations(sorted(model.tolerances.items())), _MAX_SPELLINGS)
     orders = [AddModel(replace(model, tolerances=dict(each))) for each in spellings]
-    return max([*orders, AddModel(model)], key=lambda order: len(roster.voters_for(order_digest(order))))
+    orders += [AddModel(model), AddModel(vocabulary.unpublished(model))]
+    return max(orders, key=lambda order: len(roster.voters_for(order_digest(order))))
 
 
 def _grant_quota(args: argparse.Namespace) -> Order:

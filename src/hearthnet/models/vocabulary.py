@@ -6,6 +6,8 @@ The model's record on the ledger names the vocabulary's digest, so any host may 
 import zlib
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.records import Model
 from hearthnet.net.wire import Codec, encode
@@ -24,6 +26,11 @@ def feature(pieces: Sequence[bytes]) -> str:
 
 def is_published(model: Model) -> bool:
     return any(each.startswith(_PREFIX) for each in model.features)
+
+
+def unpublished(model: Model) -> Model:
+    """As 0.1.0 described it."""
+    return replace(model, features=tuple(each for each in model.features if not each.startswith(_PREFIX)))
 
 
 def pages(pieces: Sequence[bytes]) -> list[bytes]:

@@ -110,7 +110,7 @@ def without_the_relay_that_committed(release):
 @pytest.mark.parametrize("release", RELEASES)
 def test_an_upgrade_waits_for_the_one_relay_that_committed_the_last_block(release):
     network, late = without_the_relay_that_committed(release)
-    network.world.run(90)
+    network.world.run(300)
     assert network.ledger.height == network.moment["height"] - 1
     assert "until 6 do" in network.ledger.obstacle()
     network.restart(late)
@@ -118,6 +118,22 @@ def test_an_upgrade_waits_for_the_one_relay_that_committed_the_last_block(releas
     count, chain = network.moment["verdicts"]
     for node in (*network.relays.values(), network.gateway):
         assert reduce(extend_verdict_chain, network.verdicts_at(node)[:count], b"") == chain
+
+
+@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("name", ["conviction, proposed", "conviction, finalized by votes"])
+def test_a_network_whose_power_fails_again_and_again_in_its_first_blocks_keeps_its_verdicts(release, name):
+    network = Resumed(release, name)
+    for seconds in (0.001, 0.3, 0.7, 1, 1.5, 2, 2.5, 3):
+        network.world.run(seconds)
+        for node, machine in network.machines.items():
+            machine.crash()
+            network.restart(node)
+    assert network.world.run_until(lambda: network.gateway.ready, 60)
+    count, chain = network.moment["verdicts"]
+    for node in (*network.relays.values(), network.gateway):
+        assert reduce(extend_verdict_chain, network.verdicts_at(node)[:count], b"") == chain
+    assert isinstance(network.ending(), Completion)
 
 
 def test_founders_can_end_an_upgrades_wait_for_a_relay_that_is_gone():

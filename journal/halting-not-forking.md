@@ -9,7 +9,7 @@ which may have lost a verdict halts and says so, and that each such halt has a w
 |---|---|---|
 | The checkpoint, once an epoch (0.3.0) | The whole roster, every ten minutes | Stores up to an epoch old, and the first epoch |
 | The checkpoint, at each verdict too | The whole roster, every 12 s at the peak, where 300 hosts join an hour | Forks of blocks without verdicts, which strand followers. A block's work grows with the roster |
-| **A mark, at every block** | A head, a count of verdicts and a certificate: a few hundred bytes | Old copies of whole folders |
+| **A mark, at every block** | A head, a count of verdicts and a certificate: a few hundred bytes | Disks that are rolled back. [Copied folders](bugs/old_disks_overwrite_a_saved_verdict.md) show in the file's times |
 
 The mark is the file `floor`. It names the checkpoint that it goes on from, so a join link that takes a relay off a false chain makes it lapse with no further rule.
 It holds the block's certificate, so a relay that lacks only that block still tells the roll call that the height is decided.

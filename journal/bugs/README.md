@@ -15,9 +15,7 @@ and is not part of the project. All testers were models.
 - [The large runs failed, and were not repeated](large-runs-were-not-repeated.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
-- [A longer branch does not stop the recovered one](longer_branch_does_not_stop_the_recovered_one.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
-- [A past committee's keys can show a returning node a false history](old-keys-show-a-false-history.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
@@ -38,7 +36,6 @@ and is not part of the project. All testers were models.
 - [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
 - [Documents that disagreed with each other](documents-that-disagree.md)
 - [Forgery that looks like noise](forgery-that-looks-like-noise.md)
-- [Founders with old node keys found nothing](founders_with_old_keys_found_nothing.md)
 - [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
@@ -50,13 +47,17 @@ and is not part of the project. All testers were models.
 
 - [A cheat returns under new keys](a-cheat-returns-under-new-keys.md)
 - [Nights and `hours` together close a network](nights-and-hours-close-a-network.md)
+- [A past committee's keys can show a returning node a false history](old-keys-show-a-false-history.md)
 - [The stand-in refuses Codex CLI's first request](standin_refuses_codex_first_request.md)
 - [A streamed plain completion fails strict validation](streamed-completions-and-strict-validation.md)
 - [A user's own system prompt misses the cache](system_prompt_before_a_document_is_not_cached.md)
 
 ## Fixed
 
+- [A block was lost if the power failed within one sync of its commit](a-block-is-lost-within-one-sync.md)
 - [Over HTTP/1.0, a broken stream ended cleanly](a-broken-stream-over-http-1-0.md)
+- [A damaged `floor` overwrote the store's good copy](a-damaged-floor-spoils-the-store.md)
+- [Any failing address let a node start its old network](a-failing-address-starts-the-old-network.md)
 - [A probation ended too easily](a-probation-ends-too-easily.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
@@ -65,6 +66,7 @@ and is not part of the project. All testers were models.
 - [`add-founder` makes a founder whom no one can vote as](add_founder_makes_a_phantom.md)
 - [An afresh recovery that was applied twice never committed](afresh_recovery_applied_twice_never_commits.md)
 - [An empty turn of the user's was dropped](an-empty-turn-is-dropped.md)
+- [A vote for a model that 0.1.0 opened could not be joined by name](an-old-vote-for-a-model-is-not-joined.md)
 - [An answer that began with the thought's tag came back empty](answer_that_begins_with_think_is_emptied.md)
 - [Answers completed while their model was refused](answers_complete_while_their_model_is_refused.md)
 - [Anthropic's tool loop was refused at its first request](anthropic_tool_runner_is_refused.md)
@@ -100,6 +102,7 @@ and is not part of the project. All testers were models.
 - [One flipped bit in SQLite's log lost commits unnoticed](flipped-bit-in-the-log.md)
 - [A founder restored from its keys was refused](founder_restored_from_keys_is_refused.md)
 - [A founder restored from its keys started a second ledger](founder_restored_from_keys_starts_second_ledger.md)
+- [Founders with old node keys found nothing](founders_with_old_keys_found_nothing.md)
 - [A halt reads as a lost connection](halt-reads-as-cut-off.md)
 - [A halt hid a short jury](halt_hides_a_short_jury.md)
 - [Hanging up sent later prompts to six jurors](hanging_up_sends_later_prompts_to_six_jurors.md)
@@ -124,6 +127,7 @@ and is not part of the project. All testers were models.
 - [A tool that wasn't strict was refused for a long id](lenient_tool_with_a_long_id_is_refused.md)
 - [A lone tool result was read as the first call's](lone_tool_result_is_read_as_the_first_calls.md)
 - [No host could continue a long answer](long_answer_is_not_continued.md)
+- [A longer branch does not stop the recovered one](longer_branch_does_not_stop_the_recovered_one.md)
 - [A lost operator key is replaced in silence](lost_operator_key_is_replaced_in_silence.md)
 - [Lost relays were called lost hosts](lost_relays_were_called_lost_hosts.md)
 - [Requests of many messages made other queries late](many_messages_make_other_queries_late.md)
@@ -154,6 +158,7 @@ and is not part of the project. All testers were models.
 - [`--proxy none` still downloaded through `HTTPS_PROXY`](proxy_none_still_uses_https_proxy.md)
 - [A disk that turned read-only killed a relay without a word](read_only_disk_kills_a_relay.md)
 - [Real models broke a strict schema's oneOf and large bounds](real_model_breaks_strict_schemas.md)
+- [`recover` counted verdicts, and did not compare them](recover-miscounts-another-branch.md)
 - [On a full disk, applying a recovery saved nothing](recover_apply_on_a_full_disk_saves_nothing.md)
 - [A recovery waited for a relay that had left](recovery_waits_for_a_relay_that_left.md)
 - [A relay could not get its genesis back](relay_cannot_get_its_genesis_back.md)
@@ -204,6 +209,7 @@ and is not part of the project. All testers were models.
 - [The gateway changed the numbers in a signed call](tool_call_numbers_are_changed.md)
 - [Calls that shared an id had their results given to the wrong tool](tool_results_go_to_the_wrong_call.md)
 - [A tool without parameters was called with invented arguments](tool_without_parameters_gets_arguments.md)
+- [Branches that had unlisted each other never met](two_branches_meet_and_neither_stops.md)
 - [Two who leave together stop the network](two_leaves_stop_the_network.md)
 - [Two pauses lost every answer with tools](two_pauses_lose_answers_with_tools.md)
 - [Two short pauses ended queries early](two_short_pauses_end_queries_early.md)

@@ -7,10 +7,6 @@ or a test, and none has been tried on 0.4.0, so each may be a bug or nothing. Le
 
 | Part | Lead |
 |---|---|
-| Upgrade | A vote for `add-model smollm2-360m` that 0.1.0 opened can't be completed by name afterwards (seen once) |
-| Ledger | Relays that turned an epoch on a second ledger may not rejoin by deleting `state/` |
-| Ledger | [Relays that return after a recovery](returning_relays_keep_a_second_ledger.md), with colluders among them |
-| Ledger | [Many failed views](failed_views_end_a_recovery_for_good.md) outside a recovery. The fix bounds every proposal, so it should cover this |
 | Following | Roster changes of over 512 KiB arrive as snapshots, so a gateway in a large network may skip verdicts without sleeping. [The fix for sleep](sleep_disproves_honest_answer.md) applies to any snapshot, but was not tried at that size |
 | Routing | Under audit load, hosts declined a prompt of 480 KB up to 20 times, and the one that took it was called late (seen) |
 | Privacy | With under 30 relays, a host's `STALE_KEY` makes the gateway poll its entries at a moment of the host's choosing. `overlay/client/exchange.py` still hurries the ledger on it |
@@ -24,12 +20,6 @@ They were models too. All of these were read and not shown on real processes, un
 
 | Part | Lead |
 |---|---|
-| Ledger | `seen_by` counts forfeited verdicts (seen), and compares only counts |
-| Ledger | A damaged `floor` overwrites the store's good mark |
-| Ledger | Two thirds of a committee of the last few hundred blocks can stop the ledger by signing a rival block, until the founders recover it |
-| Ledger | Set-aside and damaged stores have no limit, and no test covers the guard "today's founders" in `contradicts` |
-| Ledger | The founder guide's step that compares `/verdicts` meets a 503, since a forked node has no lease |
-| Joining | Any failing `https` address lets a joined node start its old network, with a note |
 | Juries | A member that never takes its new model's challenge judges for good (in the book's rig) |
 | Juries | `test_any_host_that_is_served_could_be_convicted` lets a query's carriers vote, so it can't see [what they cost](choosy_cheat_outlives_six_people_with_one_away.md) |
 | Audits | A probation's lead shrinks to those who may read, down to one, and a pass of an older case lifts it |
@@ -45,3 +35,9 @@ They were models too. All of these were read and not shown on real processes, un
 | A `function_call` that is sent again beside `previous_response_id` is refused, where 0.3.0 took it | 0.3.0 showed the model two calls and one result, which is not the conversation that was meant |
 | A `maximum` of 10^18 forbids 10^18 itself, and a union's tag is required wherever its definition is used | Both only narrow what a model may write, and all of that fits |
 | With `Hearthnet-Whole`, a stream's status took 55 s | That header asks for the status of the ending. The manual lacked the exception |
+| Many failed views end the ledger outside a recovery too | `test_no_message_grows_with_the_views_that_have_failed` fails over 150 views with and without one, and the ledger goes on |
+| Relays that return after a recovery fork it with a colluder's help | Within reach of an honest survivor they follow it. Out of reach the colluder only counts towards [the known two thirds](returning_relays_keep_a_second_ledger.md) |
+| A recent committee can stop the ledger by signing a rival block | True, and needed: that block is all that a real second branch can show. It takes twice the seats that can halt or fork the ledger anyway |
+| Set-aside and damaged stores have no limit | Each may be the last copy of a block, so none is deleted. Peers can cause one in a run, and any other takes a fault of the disk or a link from the operator |
+| No test covers "today's founders" in `contradicts` | The guard was right, and `test_an_old_recovery_stops_no_one_once_its_founders_have_changed` now covers it |
+| The guide's step that compares `/verdicts` meets a 503 | A forked relay lists the verdicts that it has, and answers 503 only at their end. The guide now says so |

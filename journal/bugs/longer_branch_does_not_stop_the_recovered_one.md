@@ -1,6 +1,6 @@
 # A longer branch does not stop the recovered one
 
-Status: open
+Status: fixed
 
 **Script:** `longer_branch_does_not_stop_the_recovered_one`. Found by a tester of this release's fixes, a model. It came with
 [the fix for one returning relay](one_returning_relay_stops_a_recovered_ledger.md).
@@ -12,9 +12,14 @@ but only after about as long as the founders had taken to draft: 379 s, where it
 **Cause.** `branches.contradicts` refuses a head above our own height before it asks `_outlives_recovery`, and the old
 branch's blocks from after the draft are all higher.
 
-**Why it is open.** Asking `_outlives_recovery` first makes the test pass, and `tests/ledger/test_branches.py` still does. It
-was not kept. A committee's digest is of its keys alone, so if the same relays sit again after a recovery, our own later
-blocks would look like rivals to a relay that is behind (read, not run). The fix must tell those apart. The old fault, in
-which one returning relay stopped everyone, was worse, so its fix stays.
+**What failed.** Simply asking `_outlives_recovery` first. A committee's digest is of its keys alone, so if the same relays
+sit again after a recovery, our own later blocks look like rivals to a relay that is behind.
 
-**Test.** `tests/ledger/test_longer_branch.py` is expected to fail for the longer lead.
+**Fix.** Ledger time only goes forward. So a block that is higher than our newest, and no later, is of another branch. The old
+branch stops at the meeting and ours goes on, so its last block is such a one within a heartbeat or two.
+
+The same relays sitting again showed a second slip: a given-up block counted as a rival once our chain reached its height.
+A block from before the draft now never counts.
+
+**Tests.** `tests/ledger/test_longer_branch.py` has the long lead, the relay that is behind, and the given-up block. The
+simulator's story `partings` demands both that a running branch stops the survivors, and that a dead one doesn't.

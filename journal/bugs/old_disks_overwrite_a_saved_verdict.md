@@ -11,13 +11,19 @@ Script `old_disks_overwrite_a_saved_verdict`. Found by an independent tester, a 
 **Fix.** The floor [rises at every block](../halting-not-forking.md), so the five wait, and take the ban back from the sixth. A relay that has lost its store says so in the roll call.
 That also covers a log that SQLite cuts short without a word.
 
-**What is left.** If whole folders are old copies, `floor` is old too, and their relays are in the very state that they were once rightly in. No rule that let them
-go on then can stop them now, unless it waits for every seat at every restart. If a relay with the lost blocks returns within 128 to 256 blocks, both branches now stop and say so.
-There is also a window of one disk sync: a block that its leader has shown, but not yet marked, is decided anew if all its finalizers lose their stores then. Marking each finalize vote
-would close that, for two more syncs before the vote. It was not built.
+**Whole folders.** In an old copy `floor` is old too, and we first thought that nothing could show it. But no program that
+copies files can set their time of last change of status. So `floor` holds the time of its writing, and a file that changed
+over 5 s later counts as a copy. Its relay vouches for no votes, and the ledger waits for every seat. On real processes five
+copied folders waited, and took the ban back from the sixth. An inode's number was rejected, since copying over a file keeps it.
 
-**Tests.** `tests/ledger/test_restarts.py::test_relays_that_lose_their_stores_in_the_first_epoch_wait_for_the_one_that_has_the_verdict`. For what is left,
-`tests/ledger/test_branches.py::test_old_copies_of_whole_folders_start_no_second_ledger` and
-`tests/ledger/test_restarts.py::test_a_block_survives_when_its_voters_lose_their_stores_in_the_instant_that_it_commits` are expected to fail.
+**What is left.** A disk or machine that is rolled back to a snapshot is in the very state that it was once rightly in, and so
+is a committee whose every seat is a copy. A rule that stops the first must wait for every seat at every restart, so that one dead
+relay and a power cut would need the founders. Nothing can stop the second. If a relay with the lost blocks returns within 128 to
+256 blocks, both branches stop and say so. [The window of one sync](a-block-is-lost-within-one-sync.md) is closed.
 
-**Cost.** If no relay has the marked blocks any more, the ledger halts until the founders recover it.
+**Tests.** `tests/ledger/test_restarts.py::test_relays_that_lose_their_stores_in_the_first_epoch_wait_for_the_one_that_has_the_verdict`,
+and `tests/node/test_marks.py`. For what is left,
+`tests/ledger/test_branches.py::test_old_copies_of_whole_folders_start_no_second_ledger` is expected to fail.
+
+**Cost.** If no relay has the marked blocks any more, the ledger halts until the founders recover it. So it does if a seat is dead
+and about half of the folders were copied, or given a new owner, while it was stopped.

@@ -1,10 +1,9 @@
 """A relay whose folder holds only its two keys again."""
 
-import os
 import shutil
-import subprocess
-import sys
 from pathlib import Path
+
+import pytest
 
 from hearthnet.lab.devnet import Devnet, wait_for
 from hearthnet.node.folder import Folder
@@ -64,26 +63,20 @@ def test_the_only_founding_relay_starts_no_ledger_when_it_is_restored_from_its_k
                 path.unlink()
 
 
-def test_a_card_from_old_keys_says_how_to_found_and_that_way_works(tmp_path):
-    person, old, new = Person(tmp_path, Devnet(tmp_path)), tmp_path / "relay", tmp_path / "new"
+@pytest.mark.parametrize("card_first", [True, False])
+def test_old_keys_found_a_network_only_if_their_card_is_older_than_it(tmp_path, card_first):
+    person, relay, network = Person(tmp_path, Devnet(tmp_path)), tmp_path / "relay", tmp_path / "n.json"
     card = ("card", "relay", "--address", person.address)
-    person.run(*card)
-    (old / "config.toml").unlink()
-    said = subprocess.run(
-        [sys.executable, "-m", "hearthnet", *card, "--dir", old],
-        env=os.environ | {"HEARTHNET_HOME": str(tmp_path)},
-        capture_output=True,
-        text=True,
-        check=True,
-    )
-    assert "empty --dir" in said.stderr
-    (tmp_path / "card").write_text(person.run(*card, "--dir", new, "--operator", old / "operator.key"))
-    network = tmp_path / "n.json"
-    person.run("network", "create", "--name", "n", "--model", "standin", "--out", network, tmp_path / "card")
-    shutil.rmtree(old)
-    new.rename(old)
+    (tmp_path / "card").write_text(person.run(*card))
+    (relay / "config.toml").unlink()
+    create = ("network", "create", "--name", "n", "--model", "standin", "--out", network, tmp_path / "card")
+    for words in (card, create) if card_first else (create, card):
+        person.run(*words)
     with person.start("relay", "--join", network, "--http", person.http) as process:
         try:
-            wait_for(lambda: person.status()["height"], 60, "the first block")
+            wait_for(
+                lambda: person.status()["height"] or "lost their" in person.status()["progress"], 90, "news"
+            )
+            assert bool(person.status()["height"]) == card_first
         finally:
             process.kill()

@@ -189,7 +189,6 @@ def test_a_recovery_that_is_drafted_afresh_gets_past_a_decided_block_that_no_sur
     assert rig.world.run_until(lambda: all(node.ledger.leased() for node in survivors), 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block is shown before its mark is on disk")
 def test_a_block_survives_when_its_voters_lose_their_stores_in_the_instant_that_it_commits():
     rig = Rig(4, followers=0).start().run(9)
     backups, height = [dict(node.machine.store.synced) for node in rig.relays], rig.referee.height + 1
@@ -201,4 +200,18 @@ def test_a_block_survives_when_its_voters_lose_their_stores_in_the_instant_that_
     rig.on_start = lambda *_: None
     put_back(rig, rig.relays, [backups[0], {}, {}, {}])
     rig.run(30)
-    assert rig.relays[0].ledger.chain.archive.head(height) in (None, rig.referee.heads[height])
+    assert rig.relays[0].ledger.chain.archive.head(height) is None
+    assert "draft --afresh" in rig.relays[0].ledger.obstacle()
+    show(rig, drafted(rig, [], afresh=True))
+    assert rig.world.run_until(lambda: all(node.ledger.leased() for node in rig.relays), 20)
+
+
+def test_a_relay_that_is_catching_up_does_not_answer_for_a_height_at_which_it_has_voted():
+    rig, answers = Rig(4, followers=0).start().run(8), []
+    leader = power_cut_after_one_commit(rig)
+    voter = next(node for node in rig.relays if node is not leader)
+    rig.meddle = lambda by, _, sent: answers.append(sent) if isinstance(sent, Present) else sent
+    put_back(rig, [voter], [{}])
+    for height, answered in ((rig.referee.height, False), (rig.referee.height + 1, True)):
+        rig.run(0.1).deliver(leader, voter, MESSAGES.encode(RollCall(bytes(32), height, 0)))
+        assert bool(answers) == answered

@@ -134,6 +134,17 @@ def test_a_download_takes_the_environments_proxy_unless_the_setting_is_none(monk
     assert dialled == ["proxy:1", "far", "proxy:1"]
 
 
+def test_a_member_starts_without_its_download_only_if_that_address_has_worked(monkeypatch, dialled):
+    def unreachable(*_, **__):
+        raise OSError("no route")
+
+    prepare("gateway", "--join", "https://far/")
+    monkeypatch.setattr(AbstractHTTPHandler, "do_open", unreachable)
+    assert prepare("gateway", "--join", "https://far/").genesis == GENESIS
+    with pytest.raises(SetupError, match="can't fetch"):
+        prepare("gateway", "--join", "https://another-network/")
+
+
 def test_a_given_or_restored_operator_key_is_the_next_nodes_too(home, tmp_path):
     mine = files.ensure_key(tmp_path / "mine.key").id
     prepare("relay", "--join", LINK, "--address", "127.0.0.1:7", "--operator", tmp_path / "mine.key")

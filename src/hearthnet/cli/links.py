@@ -6,15 +6,18 @@ are trusted as the sender is: one gives the genesis, and the ledger is followed 
 
 import asyncio
 import contextlib
+import os
 
 from msgspec.structs import replace
 
 from hearthnet.cli.terminal import note
+from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.wire import Digest, Id, Record
 from hearthnet.node import system
 from hearthnet.node.errors import SetupError, UnreachableError
+from hearthnet.node.files import read_bytes, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import LINK_PREFIX, JoinFile, pack_link, parse_join_file, read_source, unpack_link
 from hearthnet.node.visit import Visit
@@ -45,7 +48,8 @@ def read_offer(source: str, folder: Folder) -> JoinFile:
     """`folder` says how to connect.
 
     A node that is in the network already starts from its folder if nothing can be fetched. `--join` may be in
-    the command of every start, and a halted ledger may be waiting for this very node.
+    the command of every start, and a halted ledger may be waiting for this very node. An address that has
+    never worked here may be meant for another network.
     """
     link = None
     try:
@@ -55,11 +59,27 @@ def read_offer(source: str, folder: Folder) -> JoinFile:
         link = unpack_link(text.removeprefix(_PREFIX), _Link)
         return system.run(_fetch(link, folder))
     except UnreachableError as error:
-        if not folder.genesis_path.exists() or (link and link.network != folder.genesis.network()):
+        if not folder.genesis_path.exists():
+            raise
+        if link.network != folder.genesis.network() if link else not _has_worked(source, folder):
             raise
         cause = str(error).splitlines()[0]
         note(f"Starting from what {folder.path} holds, since --join brought nothing newer: {cause}")
         return replace(JoinFile.of(folder.genesis), invitation=link.invitation if link else b"")
+
+
+def note_source(source: str, folder: Folder) -> None:
+    """It has given a file of the folder's network. Only its digest is kept, since it may hold a password."""
+    if "https://" in source and not _has_worked(source, folder):
+        write_file(folder.source_path, _name(source))
+
+
+def _has_worked(source: str, folder: Folder) -> bool:
+    return folder.source_path.exists() and read_bytes(folder.source_path) == _name(source)
+
+
+def _name(source: str) -> bytes:
+    return digest(b"join source", os.fsencode(source))
 
 
 async def _fetch(link: _Link, folder: Folder) -> JoinFile:

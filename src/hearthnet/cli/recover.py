@@ -21,7 +21,8 @@ from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.recovery import RecoveryError
 from hearthnet.ledger.follow.blocks import Recovery
 from hearthnet.ledger.follow.committee import BLS, signatures_lacking
-from hearthnet.ledger.records import Node
+from hearthnet.ledger.follow.messages import PAGE_VERDICTS
+from hearthnet.ledger.records import Node, Verdict
 from hearthnet.ledger.roster import Roster
 from hearthnet.net.wire import encode
 from hearthnet.node.errors import SetupError
@@ -30,6 +31,7 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.seen import seen_by
 from hearthnet.node.service import wait_until
 from hearthnet.node.state import open_state
+from hearthnet.node.verdicts import page_after
 from hearthnet.node.visit import CATCH_UP_BLOCKS, RELAYS_ASKED, Visit, visit
 from hearthnet.relay.checkup import answers
 
@@ -47,6 +49,8 @@ class _Halt(NamedTuple):
 
     height: int
     roster: Roster
+    verdicts: Sequence[Verdict] = ()
+    """Its last page of them, if the relays give that. Another branch may have others under their numbers."""
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -171,7 +175,11 @@ async def _look(visitor: Visit, blocks: int) -> _Halt | None:
         if ledger.height == checkpoint and early.linked:
             await early.wait(lambda: not early.ledger.leaping, _LEAP_SECONDS)
             ledger = early.ledger
-        return _Halt(ledger.height, ledger.roster) if own.linked or early.linked else None
+        if not (own.linked or early.linked):
+            return None
+        count = ledger.roster.verdict_count
+        page = await page_after(ledger, max(0, count - PAGE_VERDICTS)) if count else None
+        return _Halt(ledger.height, ledger.roster, page or ())
 
 
 async def _some_survivors(visitor: Visit) -> dict[bytes, str]:
@@ -199,18 +207,19 @@ def _check_current(visitor: Visit, halt: _Halt, draft: Recovery) -> None:
 
 def _check_losses(args: argparse.Namespace, used: Folder, halt: _Halt, forfeits: int) -> None:
     """Say what this machine's nodes have seen beyond the halt, and lose no more verdicts than agreed."""
-    kept = halt.roster.verdict_count
+    kept, theirs = halt.roster.verdict_count, {verdict.seq: verdict for verdict in halt.verdicts}
     for folder in options.folders(args.dir):
         if not folder.genesis_path.exists() or folder.genesis.network() != used.genesis.network():
             continue
-        seen = seen_by(folder, kept)
-        lost = seen.verdict_count - kept
-        if seen.height > halt.height or lost > 0:
+        seen = seen_by(folder, kept - len(theirs))
+        others = [verdict for verdict in seen.verdicts if verdict != theirs.get(verdict.seq)]
+        lost = max(0, seen.verdict_count - kept) + sum(verdict.seq <= kept for verdict in others)
+        if seen.height > halt.height or lost:
             print(
-                f"The surviving relays end at block {halt.height}. The node in {folder.path} has seen later "
-                f"blocks, with {max(0, lost)} verdicts, which a recovery gives up."
+                f"The surviving relays end at block {halt.height}. The node in {folder.path} has seen other "
+                f"blocks, with {lost} verdicts, which a recovery gives up."
             )
-        for verdict in seen.verdicts:
+        for verdict in others:
             print(f"  Verdict {verdict.seq}: {verdict.host.hex()} is {verdict.standing.name.lower()}")
         # Guard: test_a_recovery_refuses_to_lose_a_verdict_that_the_signers_node_has_seen
         if lost > forfeits:

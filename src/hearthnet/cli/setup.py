@@ -12,8 +12,8 @@ from typing import Any, TypeVar
 import msgspec
 
 from hearthnet.cli import options
-from hearthnet.cli.links import read_offer
-from hearthnet.ledger.follow import marks
+from hearthnet.cli.links import note_source, read_offer
+from hearthnet.ledger.follow.marks import Mark
 from hearthnet.ledger.follow.messages import Loss
 from hearthnet.net.dialling import DIRECT
 from hearthnet.net.runtime import Runtime
@@ -21,12 +21,12 @@ from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import Store
 from hearthnet.node.config import KINDS, Config, GatewayConfig, HostConfig, RelayConfig, describe, make_config
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import ensure_key, exists, make_folder, read_key, write_file, write_key
+from hearthnet.node.files import ensure_key, exists, make_folder, read_key, write_key
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import check_join_file, join
 from hearthnet.node.process import run_nodes
 from hearthnet.node.service import Service
-from hearthnet.node.state import open_state
+from hearthnet.node.state import open_state, write_mark
 
 C = TypeVar("C", GatewayConfig, HostConfig, RelayConfig)
 
@@ -43,9 +43,6 @@ _ARGUMENTS: dict[type, dict[str, Any]] = {
     float: {"type": float, "metavar": "N"},
     tuple: {"nargs": "*", "metavar": "TEXT"},
 }
-_RESTORED = """\
-{folder} has a node's key but no settings, so it counts as a relay restored from a backup. Such relays can't
-found a network. To found one, make the card in an empty --dir, and give your operator.key with --operator."""
 _NEW_OPERATOR = """\
 Making a new operator key, which stands for you as one person. If you have a relay or host elsewhere, delete
 {folder} and {key}, and give that node's operator.key with --operator."""
@@ -100,6 +97,7 @@ def prepare(args: argparse.Namespace, kind: type[C], needs_network: bool = True)
     folder.change_config(**changes)
     if offer:
         join(folder, offer, role)
+        note_source(args.join, folder)
     assert isinstance(folder.config, kind)
     return folder, folder.config
 
@@ -116,9 +114,8 @@ def _establish(folder: Folder, args: argparse.Namespace, restrictions: dict[str,
         return
     if config.role == "relay" and exists(folder.key_path) and not folder.mark:
         # Keys without settings come from a backup, so this relay may have voted before.
-        write_file(folder.mark_path, marks.pack(marks.Mark(Loss.BLOCKS)))
-        if not args.join:
-            print(_RESTORED.format(folder=folder.path), file=sys.stderr)
+        # Only a card can come before the network, so only its mark is dated.
+        write_mark(folder, Mark(Loss.BLOCKS), dated=not args.join)
     ensure_key(folder.key_path)
     needed = {"address": config.address} if isinstance(config, RelayConfig) else {}
     folder.write_config(make_config({"role": config.role} | needed | restrictions, "options"))

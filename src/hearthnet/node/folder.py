@@ -5,6 +5,7 @@
     network        its id, by which an edit of the genesis is noticed
     checkpoint     the newest ledger that the node has been given or has seen
     floor          a relay's newest block, below which it never votes
+    source         a digest of the last address that `--join` fetched a file from
     node.key       the node's identity
     operator.key   shared by all of one operator's relays and hosts
     invitation     makes a relay or host a member
@@ -67,6 +68,7 @@ class Folder:
         self.network_path = path / "network"
         self.checkpoint_path = path / "checkpoint"
         self.mark_path = path / "floor"
+        self.source_path = path / "source"
         self.key_path = path / "node.key"
         self.operator_path = path / "operator.key"
         self.invitation_path = path / "invitation"

@@ -22,9 +22,9 @@ from hearthnet.ledger.state.transactions import Invite, decode_transaction
 from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT, proxy_for
 from hearthnet.net.runtime import PeerError
 from hearthnet.node.errors import SetupError, UnreachableError
-from hearthnet.node.files import MAX_FILE_BYTES, read_text, write_file, write_json
+from hearthnet.node.files import MAX_FILE_BYTES, read_text, write_file, write_json, writing
 from hearthnet.node.folder import Folder, network_name
-from hearthnet.node.state import has_bypassed
+from hearthnet.node.state import has_bypassed, newest_block
 
 T = TypeVar("T")
 
@@ -163,6 +163,11 @@ def join(folder: Folder, offer: JoinFile, role: str) -> None:
 
 def _keep_genesis(folder: Folder, offer: JoinFile) -> None:
     if not folder.genesis_path.exists():
+        mark = marks.read(folder.mark)
+        # Old keys whose card is older than the network have lost nothing of it.
+        if not mark.block and 0 < mark.written < offer.genesis.time and not folder.store_path.exists():
+            with writing(folder.mark_path):
+                folder.mark_path.unlink()
         write_file(folder.network_path, f"{offer.network}\n".encode())
         write_json(folder.genesis_path, offer.genesis)
 
@@ -176,9 +181,7 @@ def _take_checkpoint(folder: Folder, offer: JoinFile, role: str) -> None:
     head, roster = checkpoints.read(offer.genesis, offer.checkpoint)
     given, mark = folder.path / "joined", f"{head.date}\n"
     with suppress(PeerError):
-        own = checkpoints.read(offer.genesis, folder.checkpoint)[0]
-        if newest := marks.read(folder.mark).above(own):
-            own = newest.head
+        own = newest_block(folder, offer.genesis).head
         # A recovery may have given up its block since.
         if folder.checkpoint and given.exists() and read_text(given) == mark:
             return

@@ -1,18 +1,22 @@
 """How far a node, running or not, has seen the ledger go. A recovery must not lose that unawares."""
 
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
 
-from hearthnet.ledger.follow import checkpoints, disk, marks
+from hearthnet.ledger.follow import checkpoints, disk
+from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.follow.history import ENTRY
 from hearthnet.ledger.records import Verdict
+from hearthnet.ledger.roster import Roster, extend_verdict_chain
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sqlite_file import StoreError, read_values
 from hearthnet.node.client import fetch
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
+from hearthnet.node.state import newest_block
 
 _LOCAL_SECONDS = 3.0
 
@@ -36,16 +40,29 @@ def seen_by(folder: Folder, after: int) -> Seen:
     """`after` is the number of the last verdict that isn't wanted."""
     try:
         rows = read_values(folder.store_path, disk.VERDICTS.key(after + 1), disk.VERDICTS.key(2**63))
-        verdicts = [ENTRY.decode(row)[1] for row in rows]
-        head, roster = checkpoints.read(folder.genesis, folder.checkpoint)
+        verdicts = _on_own_branch(
+            map(ENTRY.decode, rows), *checkpoints.read(folder.genesis, folder.checkpoint)
+        )
+        block = newest_block(folder, folder.genesis)
     except (StoreError, PeerError) as error:
         raise SetupError(f"can't tell what the node in {folder.path} has seen: {error}") from error
-    reports = [(head.height, roster.verdict_count), *((0, verdict.seq) for verdict in verdicts)]
-    if block := marks.read(folder.mark).above(head):
-        reports.append((block.head.height, block.verdicts))
+    reports = [(block.head.height, block.verdicts), *((0, verdict.seq) for verdict in verdicts)]
     with suppress(OSError, msgspec.DecodeError):
         reply = fetch(f"http://{folder.config.http}/status", _LOCAL_SECONDS, folder.config.api_key)
         if (status := msgspec.json.decode(reply, type=_Status)).id == folder.key.id.hex():
             reports.append((status.height, status.verdicts))
     height, count = map(max, zip(*reports, strict=True))
     return Seen(height, count, verdicts)
+
+
+def _on_own_branch(entries: Iterable[tuple[bytes, Verdict]], head: Head, roster: Roster) -> list[Verdict]:
+    """A store keeps the verdicts of a branch that its node has left, until others take their numbers."""
+    chain, verdicts = roster.verdict_chain, []
+    for before, verdict in reversed(list(entries)):
+        if verdict.seq > roster.verdict_count:
+            if verdict.time > head.time:
+                verdicts.append(verdict)
+        elif extend_verdict_chain(before, verdict) == chain:
+            chain = before
+            verdicts.append(verdict)
+    return verdicts[::-1]

@@ -1,11 +1,17 @@
 """Opening a node's `state` folder, with errors that name the remedy."""
 
 import asyncio
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 
-from hearthnet.ledger.follow import checkpoints, disk
+from msgspec.structs import replace
+
+from hearthnet.ledger.follow import checkpoints, disk, marks
+from hearthnet.ledger.follow.marks import Mark, Reached
+from hearthnet.ledger.follow.messages import Loss
+from hearthnet.ledger.records import Genesis
 from hearthnet.net.runtime import PeerError, Runtime
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.sqlite_file import StoreError, damage
@@ -15,6 +21,9 @@ from hearthnet.node import system
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import write_file
 from hearthnet.node.folder import Folder
+
+# A mark's file is in place this soon after its date. One that changed later was put there by someone else.
+WRITING_SECONDS = 5.0
 
 
 @contextmanager
@@ -28,8 +37,8 @@ def open_state(folder: Folder, runtime: Runtime) -> Iterator[Store]:
         raise SetupError(f"can't make {folder.store_path.parent}: {error.strerror}") from error
     try:
         trust_checkpoint(folder, store)
-        if mark := folder.mark:
-            store.write({disk.MARK: mark})
+        if folder.mark:
+            store.write({disk.MARK: marks.pack(_trusted_mark(folder, store))})
         yield store
     except disk.ForeignStateError as error:
         raise SetupError(f"{folder.path}: {error}") from error
@@ -72,10 +81,33 @@ def trust_checkpoint(folder: Folder, store: Store) -> None:
         raise SetupError(f"{folder.checkpoint_path} is damaged; --join again with a new link") from error
 
 
+def newest_block(folder: Folder, genesis: Genesis) -> Reached:
+    """By the files beside the keys. Raises PeerError if the checkpoint is damaged."""
+    return marks.read(folder.mark).newest(genesis, *checkpoints.read(genesis, folder.checkpoint))
+
+
+def write_mark(folder: Folder, mark: Mark, dated: bool = True) -> None:
+    write_file(folder.mark_path, marks.pack(replace(mark, written=int(1000 * time.time()) if dated else 0)))
+
+
+def _trusted_mark(folder: Folder, store: Store) -> Mark:
+    """The file's, or the store's if that is damaged. A copy may be old, so it vouches for no votes.
+
+    No program that copies files can set the time of their last change of status.
+    """
+    mark = marks.unpack(folder.mark)
+    if not mark:
+        mark = marks.read(store.get(disk.MARK) or folder.mark)
+    elif folder.mark_path.stat().st_ctime < mark.written / 1000 + WRITING_SECONDS:
+        return mark
+    return replace(mark, loss=max(mark.loss, Loss.VOTES))
+
+
 def _copy_beside_keys(folder: Folder, batch: Batch) -> None:
-    for key, path in ((disk.CHECKPOINT, folder.checkpoint_path), (disk.MARK, folder.mark_path)):
-        if data := batch.get(key):
-            try:
-                write_file(path, data)
-            except SetupError as error:
-                raise OSError(str(error)) from error
+    try:
+        if checkpoint := batch.get(disk.CHECKPOINT):
+            write_file(folder.checkpoint_path, checkpoint)
+        if mark := batch.get(disk.MARK):
+            write_mark(folder, marks.read(mark))
+    except SetupError as error:
+        raise OSError(str(error)) from error

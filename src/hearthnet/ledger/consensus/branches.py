@@ -7,7 +7,7 @@ Blocks that a recovery gave up are no evidence, unless their committee went on a
 """
 
 from hearthnet.ledger.consensus.chain import Chain
-from hearthnet.ledger.follow.blocks import recovery_in
+from hearthnet.ledger.follow.blocks import Head, recovery_in
 from hearthnet.ledger.follow.committee import check_proof
 from hearthnet.ledger.follow.messages import Branch, Heartbeat
 from hearthnet.net.runtime import PeerError
@@ -15,12 +15,12 @@ from hearthnet.net.runtime import PeerError
 
 def contradicts(chain: Chain, rival: Branch) -> bool:
     head, archive, settled = rival.head, chain.archive, chain.archive.recovered
-    if not 0 < head.height <= chain.head.height or (settled and head.height < settled.head.height):
+    if not head.height or (settled and head.height < settled.head.height):
         return False
     if _outlives_recovery(chain, rival):
         return True
     # Guard: test_a_relay_that_returns_with_given_up_blocks_stops_no_other
-    if settled and head.height == settled.head.height and not recovery_in(head, rival.proof):
+    if head.height > chain.head.height or _is_given_up(chain, rival):
         return False
     if own := archive.head(head.height):
         differs = own != head
@@ -37,10 +37,27 @@ def contradicts(chain: Chain, rival: Branch) -> bool:
     return differs
 
 
+def _is_given_up(chain: Chain, rival: Branch) -> bool:
+    """Whether our last recovery took this block's place, or was drafted after it."""
+    head, settled = rival.head, chain.archive.recovered
+    recovery = settled and recovery_in(settled.head, settled.proof)
+    if not (settled and recovery) or recovery_in(head, rival.proof):
+        return False
+    return head.height == settled.head.height or head.date <= recovery.time
+
+
+def _may_be_ours(chain: Chain, head: Head) -> bool:
+    """Ledger time only goes forward, so a higher block of our branch is later than our newest."""
+    # Guard: test_a_relay_that_is_behind_takes_no_later_block_of_its_own_branch_for_a_rival
+    if head.height > chain.head.height:
+        return head.time > chain.head.time
+    return chain.archive.head(head.height) == head
+
+
 def _outlives_recovery(chain: Chain, rival: Branch) -> bool:
     """Whether the committee that our last recovery replaced committed this after the founders' draft."""
     head, archive, settled = rival.head, chain.archive, chain.archive.recovered
-    if not (settled and archive.head(settled.head.height)) or archive.head(head.height) == head:
+    if not (settled and archive.head(settled.head.height)) or _may_be_ours(chain, head):
         return False
     recovery = recovery_in(settled.head, settled.proof)
     if recovery is None or head.date <= recovery.time:

@@ -5,11 +5,13 @@ and gives up a chain that doesn't contain it. So relays whose stores are lost or
 again from the past. Only the founders' recovery takes a floor down.
 """
 
+from msgspec.structs import replace
+
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.restart import RECOVER
 from hearthnet.ledger.follow import checkpoints, disk, marks
-from hearthnet.ledger.follow.blocks import Head, Recovery
-from hearthnet.ledger.follow.marks import Mark, Reached
+from hearthnet.ledger.follow.blocks import Certificate, Head, Recovery
+from hearthnet.ledger.follow.marks import Finalizing, Mark, Reached
 from hearthnet.ledger.follow.messages import Loss
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
@@ -24,6 +26,8 @@ class Floor:
         self._store = store
         self._chain = chain
         self._kept = {key: store.get(key) for key in disk.BESIDE_KEYS}
+        self._patient_until = runtime.now() + CONTACTS_ONLY_SECONDS
+        """Giving up a chain doesn't renew this, since the relay may be shown the same one again and again."""
         self.restore()
 
     @property
@@ -43,15 +47,11 @@ class Floor:
         """Call this when the store has been erased."""
         if lost := {key: value for key, value in self._kept.items() if value != self._store.get(key)}:
             self._store.write(lost)
-        chain = self._chain
-        self._checkpoint, roster = checkpoints.read(
-            chain.committee.genesis, self._kept[disk.CHECKPOINT] or b""
-        )
+        chain, genesis = self._chain, self._chain.committee.genesis
+        self._checkpoint, roster = checkpoints.read(genesis, self._kept[disk.CHECKPOINT] or b"")
         mark = marks.read(self._kept[disk.MARK])
-        committee = chain.committee.of(roster.epoch, roster.founders.amendments).digest
-        self.block = mark.above(self._checkpoint) or Reached(
-            self._checkpoint, committee, roster.verdict_count
-        )
+        self.block = mark.newest(genesis, self._checkpoint, roster)
+        self._finalizing = mark.finalizing if mark.goes_on_from(self._checkpoint) else None
         self._addresses = {relay.id: relay.address for relay in roster.relays()}
         self._strangers_from = self._runtime.now() + CONTACTS_ONLY_SECONDS
         self._objectors: set[bytes] = set()
@@ -63,7 +63,7 @@ class Floor:
         elif not (mark.block or chain.head.height or self.reached):
             self.loss = Loss.BLOCKS
         if self.loss != mark.loss:
-            self._save(Mark(self.loss, mark.checkpoint, mark.block))
+            self._store.write(self._keep(replace(mark, loss=self.loss)))
 
     def rise(self, with_checkpoint: bool) -> None:
         """Up to the chain's head."""
@@ -72,6 +72,20 @@ class Floor:
             and self._chain.head.height > (self._checkpoint if with_checkpoint else self.head).height
         ):
             self._move(with_checkpoint)
+
+    def bind(self, height: int, notarization: Certificate) -> dict[bytes, bytes]:
+        """The writes that must be durable before a vote to finalize this block leaves."""
+        if self._finalizing and self._finalizing.height > height:
+            return {}
+        self._finalizing = Finalizing(height, notarization)
+        return self._keep(self._mark())
+
+    def certificates(self, height: int) -> tuple[Certificate, ...]:
+        """What the mark shows of a height that the chain lacks, whatever the store has lost."""
+        if height == self.head.height and isinstance(self.block.proof, Certificate):
+            return (self.block.proof,)
+        bound = self._finalizing
+        return (bound.notarization,) if bound and bound.height == height else ()
 
     def give_way(self, recovery: Recovery | None) -> None:
         """Come down, if the founders have given up the blocks above our chain's head and their verdicts."""
@@ -103,7 +117,7 @@ class Floor:
         )
 
     def obstacle(self) -> str | None:
-        if self.reached or self._runtime.now() < self._strangers_from:
+        if self.reached or self._runtime.now() < self._patient_until:
             return None
         return (
             f"It has seen block {self.head.height}, but has only block {self._chain.head.height}, and can't "
@@ -115,12 +129,18 @@ class Floor:
         chain, head = self._chain, self._chain.head
         proof = chain.archive.proof(head.height)
         self.block = Reached(head, chain.committee.digest, chain.roster.verdict_count, proof)
+        self._patient_until = self._runtime.now() + CONTACTS_ONLY_SECONDS
+        if self._finalizing and self._finalizing.height != head.height + 1:
+            self._finalizing = None
         if with_checkpoint:
             self._checkpoint = head
-        mark = Mark(self.loss, self._checkpoint.digest(), self.block)
-        self._save(mark, checkpoints.pack(head, chain.roster) if with_checkpoint else None)
+        checkpoint = checkpoints.pack(head, chain.roster) if with_checkpoint else None
+        self._store.write(self._keep(self._mark(), checkpoint))
 
-    def _save(self, mark: Mark, checkpoint: bytes | None = None) -> None:
+    def _mark(self) -> Mark:
+        return Mark(self.loss, self._checkpoint.digest(), self.block, self._finalizing)
+
+    def _keep(self, mark: Mark, checkpoint: bytes | None = None) -> dict[bytes, bytes]:
         batch = ({disk.CHECKPOINT: checkpoint} if checkpoint else {}) | {disk.MARK: marks.pack(mark)}
         self._kept |= batch
-        self._store.write(batch)
+        return batch

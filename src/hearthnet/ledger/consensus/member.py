@@ -10,7 +10,7 @@ Invariants:
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, MutableMapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
@@ -102,6 +102,9 @@ class Owner(Protocol):
     def send(self, relay: bytes, message: bytes) -> None: ...
 
     def decided(self, commit: Commit, outcome: Outcome | None) -> None: ...
+
+    def bind(self, height: int, notarization: Certificate) -> Mapping[bytes, bytes]:
+        """The writes that keep a vote to finalize beside the relay's keys."""
 
     def leased(self) -> bool: ...
 
@@ -386,10 +389,12 @@ class Member:
         if self._over:
             return
         effects = self.core.take_effects()
+        batch = self._journal.batch(effects.journal, self._candidates)
         for entry in effects.journal:
             if isinstance(entry, Certificate) and entry.kind is Kind.NOTARIZE:
                 self._note_haste(entry.view)
-        batch = self._journal.batch(effects.journal, self._candidates)
+                if self.core.has_voted(entry.view, Kind.FINALIZE):
+                    batch |= self._owner.bind(self.height, entry)
         votes = [(seat, message) for seat, message in effects.sends if isinstance(message, Vote)]
         if votes:
             self._persist_then(batch, partial(self._release, votes))

@@ -24,6 +24,7 @@ from hearthnet.ledger.consensus.floor import Floor
 from hearthnet.ledger.consensus.member import Member, Voter
 from hearthnet.ledger.consensus.mempool import Inbox
 from hearthnet.ledger.consensus.offers import Offers
+from hearthnet.ledger.consensus.outcasts import Outcasts
 from hearthnet.ledger.consensus.pulse import Pulse
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import Certificate, Commit, Head, Manifest, Proof, Recovery, recovery_in
@@ -113,6 +114,7 @@ class Replica(Tracker):
         self._source: bytes | None = None
         self._lost_at = self._last_heard = runtime.now()
         self._floor = Floor(runtime, store, self.chain)
+        self._outcasts = Outcasts(store, self.chain)
         self._next_stranger = 0.0
         self._review_rival(BRANCH.decode(rival) if (rival := store.get(disk.RIVAL)) else None)
         runtime.call_later(0, self._start)
@@ -141,7 +143,7 @@ class Replica(Tracker):
             self._pulse.lose(link.peer)
 
     def contacts(self) -> dict[bytes, str]:
-        return self._floor.contacts
+        return self._outcasts.addresses | self._floor.contacts
 
     def leased(self) -> bool:
         return self._floor.reached and super().leased()
@@ -185,6 +187,9 @@ class Replica(Tracker):
         self._commit(commit, outcome)
         self._begin_height()
 
+    def bind(self, height: int, notarization: Certificate) -> Mapping[bytes, bytes]:
+        return self._floor.bind(height, notarization)
+
     def behind(self) -> None:
         if not self._misses:
             self._poll()
@@ -220,6 +225,10 @@ class Replica(Tracker):
         for relay, beat in self._pulse.beats().items():
             for message in (MESSAGES.encode(beat), *encoded):
                 self.send(relay, message)
+        recovered = self.chain.archive.recovered
+        # Guard: test_branches_that_have_unlisted_each_other_meet_and_the_old_one_rejoins_with_a_link
+        if recovered and self.leased() and (outcast := self._outcasts.next()):
+            self.send(outcast, MESSAGES.encode(recovered))
         if self.member:
             self.member.reconsider()
 
@@ -315,6 +324,10 @@ class Replica(Tracker):
 
     def _answer_roll(self, link: Link, call: RollCall) -> None:
         answer = self.present(call.nonce)
+        # It must catch up first, or its answer would hide the vote that its mark holds.
+        # Guard: test_a_relay_that_is_catching_up_does_not_answer_for_a_height_at_which_it_has_voted
+        if answer.height < call.height and self._floor.certificates(call.height):
+            return
         if answer.height == call.height:
             # Only a member has read the votes at this height, which the answer vouches for.
             # Guard: test_a_relay_answers_no_roll_call_before_it_has_read_its_votes
@@ -391,6 +404,7 @@ class Replica(Tracker):
         outcome = outcome or self.chain.outcome(commit)
         head, changes = commit.head, outcome.plan.changes
         self._record(changes)  # First, so that no power cut leaves a block without its verdicts.
+        self._outcasts.before(commit)
         self.chain.commit(commit, outcome)
         self._inbox, self._next_inbox = self._next_inbox, Inbox()
         self._offers.outbox.on_block(head.height, self.chain.capacity.roomy, self.chain.relay_count)
@@ -468,8 +482,9 @@ class Replica(Tracker):
         self.member = self.member_type(self._runtime, self._store, self.chain, self.voter, self._inbox, self)
         for (relay, _), message in early.items():
             self._runtime.call_later(0, partial(self._replay, relay, message))
-        if not floor.reached and isinstance(floor.block.proof, Certificate):
-            self._replay(self.voter.id, Certified(floor.head.height, (floor.block.proof,)))
+        # Guard: test_a_block_survives_when_its_voters_lose_their_stores_in_the_instant_that_it_commits
+        if certificates := floor.certificates(self.height + 1):
+            self._replay(self.voter.id, Certified(self.height + 1, certificates))
 
     def _replay(self, relay: bytes, message: Consensus) -> None:
         with suppress(PeerError):

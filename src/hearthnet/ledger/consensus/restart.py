@@ -65,9 +65,9 @@ class Roll:
         if len(self.present) >= needed:
             lost = sum(answer.loss is not Loss.NONE for answer in self.present.values())
             return (
-                f"Of the committee's {self._seats} relays, {lost} have lost their stores, so a verdict may "
-                "be lost, and this one can't vote. If the ledger runs elsewhere, --join with a new link. If "
-                f"not, start the other relays. {RECOVER}"
+                f"Of the committee's {self._seats} relays, {lost} have lost their stores or run from copies, "
+                "so a verdict may be lost, and this one can't vote. If the ledger runs elsewhere, --join "
+                f"with a new link. If not, start the other relays. {RECOVER}"
             )
         why = " Any of them may have committed a block as the last release was stopped." * self._unsettled
         return (

@@ -12,6 +12,7 @@ MARK = b"ledger/floor"
 BESIDE_KEYS = (CHECKPOINT, MARK)
 RECOVERY = b"ledger/caretakers"
 RECOVERED = b"ledger/recovered"
+OUTCASTS = b"ledger/outcasts"
 RIVAL = b"ledger/rival"
 VERDICTS_COMPLETE = b"ledger/linked"
 KEY_COUNT = b"ledger/key count"

@@ -2,11 +2,15 @@
 
 A checkpoint holds a whole roster, so it is written once an epoch. The mark is written at every block. It
 names the checkpoint that it goes on from, and its block lapses once a join link has replaced that.
+It is also written before each vote to finalize, since a block is committed before any voter knows it.
 """
 
 from hearthnet.crypto.hashing import digest
-from hearthnet.ledger.follow.blocks import DigestOrEmpty, Head, Proof
+from hearthnet.ledger.follow.blocks import Certificate, DigestOrEmpty, Head, Proof
+from hearthnet.ledger.follow.committee import BLS, committee_of
 from hearthnet.ledger.follow.messages import Loss
+from hearthnet.ledger.records import Genesis
+from hearthnet.ledger.roster import Roster
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.wire import Codec, Count, Digest, Record, encode
 
@@ -21,15 +25,30 @@ class Reached(Record):
     proof: Proof | None = None
 
 
+class Finalizing(Record):
+    """A block that the relay has voted to finalize, and that others may therefore have committed."""
+
+    height: Count
+    notarization: Certificate
+
+
 class Mark(Record):
     loss: Loss = Loss.NONE
     checkpoint: DigestOrEmpty = b""
     """The digest of the checkpoint's head."""
     block: Reached | None = None
+    finalizing: Finalizing | None = None
+    written: Count = 0
+    """When its file was written, in milliseconds on the node's own clock."""
 
-    def above(self, checkpoint: Head) -> Reached | None:
-        """Its block, unless that has lapsed."""
-        return self.block if self.checkpoint == checkpoint.digest() else None
+    def goes_on_from(self, checkpoint: Head) -> bool:
+        return self.checkpoint == checkpoint.digest()
+
+    def newest(self, genesis: Genesis, checkpoint: Head, roster: Roster) -> Reached:
+        """Its block, or the checkpoint's if it has none or that has lapsed."""
+        if self.block and self.goes_on_from(checkpoint):
+            return self.block
+        return Reached(checkpoint, committee_of(BLS, genesis, roster).digest, roster.verdict_count)
 
 
 _MARK: Codec[Mark] = Codec(Mark)
@@ -42,10 +61,13 @@ def pack(mark: Mark) -> bytes:
 
 def read(data: bytes | None) -> Mark:
     """A relay whose mark is damaged no longer knows what it has committed."""
-    if not data:
-        return Mark()
+    return (unpack(data) or Mark(Loss.BLOCKS)) if data else Mark()
+
+
+def unpack(data: bytes) -> Mark | None:
+    """None if it is damaged."""
     try:
         saved, checksum = _SEALED.decode(data)
-        return _MARK.decode(saved) if checksum == digest(b"mark", saved) else Mark(Loss.BLOCKS)
+        return _MARK.decode(saved) if checksum == digest(b"mark", saved) else None
     except PeerError:
-        return Mark(Loss.BLOCKS)
+        return None

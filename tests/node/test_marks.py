@@ -1,0 +1,122 @@
+"""What a folder's files say that its node has seen, also when they are damaged, copied or outdated."""
+
+import shutil
+import time
+from argparse import Namespace
+from functools import reduce
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.cli import recover
+from hearthnet.ledger.follow import checkpoints, disk, marks
+from hearthnet.ledger.follow.history import History
+from hearthnet.ledger.follow.marks import Mark
+from hearthnet.ledger.follow.messages import Loss
+from hearthnet.ledger.records import Standing, Verdict
+from hearthnet.ledger.roster import Judged, extend_verdict_chain
+from hearthnet.node import seen, state
+from hearthnet.node.config import GatewayConfig
+from hearthnet.node.errors import SetupError
+from hearthnet.node.folder import Folder
+from hearthnet.node.state import open_state
+from tests.ledger.cluster_rig import Rig, restart
+from tests.node.test_checkpoint import GENESIS, RUNTIME, joined
+
+HEAD, ROSTER = checkpoints.read(GENESIS, b"")
+MARK = Mark(Loss.NONE, HEAD.digest(), Mark().newest(GENESIS, replace(HEAD, height=9), ROSTER))
+
+
+def marked(path) -> Folder:
+    path.mkdir(exist_ok=True)
+    with open_state(folder := joined(path, role="relay"), RUNTIME) as store:
+        store.write({disk.MARK: marks.pack(MARK)})
+    return folder
+
+
+def mark_at_start(folder: Folder) -> Mark:
+    with open_state(folder, RUNTIME) as store:
+        return replace(marks.read(store.get(disk.MARK)), written=0)
+
+
+@pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2])
+def test_a_folder_that_was_copied_back_vouches_for_no_votes(tmp_path, monkeypatch, copy):
+    with monkeypatch.context() as a_minute_ago:
+        a_minute_ago.setattr(state, "time", SimpleNamespace(time=lambda: time.time() - 60))
+        marked(tmp_path / "backup")
+    restored = Folder(shutil.copytree(tmp_path / "backup", tmp_path / "relay", copy_function=copy))
+    assert mark_at_start(restored) == mark_at_start(restored) == replace(MARK, loss=Loss.VOTES)
+
+
+def test_a_folder_that_was_only_renamed_has_lost_nothing(tmp_path):
+    marked(tmp_path / "old").path.rename(tmp_path / "new")
+    assert mark_at_start(Folder(tmp_path / "new")) == MARK
+
+
+def test_relays_that_know_their_folders_to_be_copies_wait_for_the_seat_that_has_the_verdict():
+    rig = Rig(6, followers=0).start().run(8)
+    backups = {node: dict(node.machine.store.synced) for node in rig.relays[:5]}
+    rig.convict()
+    rig.run(3).relays[5].crash()
+    for node, backup in backups.items():
+        restart(
+            node, backup | {disk.MARK: marks.pack(replace(marks.read(backup[disk.MARK]), loss=Loss.VOTES))}
+        )
+    assert not rig.serves_within(60)
+    rig.relays[5].start()
+    assert rig.serves_within(15) and all(map(rig.lists_all_verdicts, rig.relays))
+
+
+def test_a_damaged_floor_is_written_again_from_the_store(tmp_path):
+    (folder := marked(tmp_path)).mark_path.write_bytes(b"damaged")
+    assert mark_at_start(folder) == replace(MARK, loss=Loss.VOTES)
+    folder.mark_path.write_bytes(b"damaged")
+    shutil.rmtree(folder.store_path.parent)
+    assert mark_at_start(folder) == Mark(Loss.BLOCKS)
+
+
+def ban(seq: int, host: int, seconds: int) -> Verdict:
+    return Verdict(seq, bytes([host]) * 32, Standing.DROPPED, 0, HEAD.time + 1000 * seconds, "dropped")
+
+
+def roster_with(verdicts: list[Verdict]):
+    roster = checkpoints.read(GENESIS, b"")[1]
+    roster.apply([Judged(verdict) for verdict in verdicts])
+    assert roster.verdict_chain == reduce(extend_verdict_chain, verdicts, b"")
+    return roster
+
+
+FIRST, OURS, THEIRS = ban(1, 1, 10), ban(2, 2, 20), ban(2, 3, 30)
+
+
+@pytest.mark.parametrize(
+    ("checkpoint", "kept", "lost"),
+    [
+        pytest.param([], [FIRST, OURS], False, id="the same"),
+        pytest.param([], [FIRST], True, id="one more"),
+        pytest.param([], [FIRST, THEIRS], True, id="another under its number"),
+        pytest.param([FIRST, OURS], [FIRST, THEIRS, ban(3, 4, 40)], True, id="fewer, on another branch"),
+        pytest.param([FIRST], [FIRST], False, id="forfeited"),
+        pytest.param([FIRST, THEIRS], [FIRST, THEIRS], False, id="forfeited, and its number is taken"),
+    ],
+)
+def test_a_recovery_counts_as_lost_the_verdicts_of_the_nodes_own_branch(
+    tmp_path, monkeypatch, checkpoint, kept, lost
+):
+    """The node has stored FIRST and OURS. A checkpoint with verdicts is later than all of them."""
+
+    def stopped(*_):
+        raise OSError
+
+    monkeypatch.setattr(seen, "fetch", stopped)
+    (folder := joined(tmp_path)).write_config(GatewayConfig())
+    with open_state(folder, RUNTIME) as store:
+        History(RUNTIME, store, ROSTER, print, bool).record(b"", [FIRST, OURS])
+        if checkpoint:
+            checkpoints.save(store, replace(HEAD, height=9, time=HEAD.time + 60_000), roster_with(checkpoint))
+    check = (Namespace(dir=tmp_path), folder, recover._Halt(9, roster_with(kept), kept))
+    if lost:
+        with pytest.raises(SetupError, match="--forfeit 1"):
+            recover._check_losses(*check, 0)
+    recover._check_losses(*check, int(lost))

@@ -7,7 +7,7 @@ from hearthnet.lab.ledgersim.mutants import IN_OUTAGES, MUTANTS
 from hearthnet.lab.ledgersim.schedule import STORIES, Schedule
 
 # These can take hundreds of seeds to show, so `hearthnet lab ledgersim --mutant all` looks for them.
-# tests/ledger plays the schedule that each of them needs by hand.
+# test_rare_mutants.py and test_replication.py in tests/ledger run each on the schedule that it needs.
 RARE = (
     "simple-majority",
     "roll-of-bare-quorum",

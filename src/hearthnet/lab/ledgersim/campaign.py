@@ -14,8 +14,10 @@ from hearthnet.lab.ledgersim.schedule import Outcome, Schedule
 MAX_REPORTED = 20
 # Of each hundred seeds, how many go to each story. The long ones get fewer.
 MIX = {
-    "storm": 26,
+    "storm": 20,
     "restores": 6,
+    "ruins": 4,
+    "partings": 2,
     "stragglers": 2,
     "life": 14,
     "absence": 12,

@@ -9,12 +9,13 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from hearthnet.ledger import jury
-from hearthnet.ledger.consensus import replica
+from hearthnet.ledger.consensus import branches, replica
 from hearthnet.ledger.consensus.answers import Answers
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.floor import Floor
 from hearthnet.ledger.consensus.journal import Journal
 from hearthnet.ledger.consensus.member import Member
+from hearthnet.ledger.consensus.outcasts import Outcasts
 from hearthnet.ledger.consensus.pulse import Pulse
 from hearthnet.ledger.consensus.restart import Roll
 from hearthnet.ledger.consensus.simplex import Simplex
@@ -117,6 +118,10 @@ def _forfeit_all(original: Callable[..., None], floor: Floor, recovery: Recovery
     original(floor, recovery and replace(recovery, forfeits=2**32))
 
 
+def _trust_higher(original: Callable[..., bool], chain: Chain, head: Head) -> bool:
+    return head.height > chain.head.height or original(chain, head)
+
+
 def _trust_if_higher(genesis: Genesis, store: Store, data: bytes) -> None:
     if checkpoints.read(genesis, data)[0].height > checkpoints.load(genesis, store)[0].height:
         store.write({disk.CHECKPOINT: data})
@@ -207,6 +212,10 @@ MUTANTS = {name: Mutant("storm", mutation) for name, mutation in _IN_STORMS.item
     "no-floor": Mutant("growth", lambda: patch.object(Floor, "rise", lambda *_, **__: None)),
     "lost-disks-vouch": Mutant("restores", lambda: patch.object(Roll, "_remembers", lambda _: True)),
     "upgrade-voids-votes": Mutant("restores", lambda: _wrap(Journal, "__init__", _empty_journal)),
+    "votes-lie-only-in-the-store": Mutant("ruins", lambda: patch.object(Floor, "bind", lambda *_: {})),
+    "branches-go-on": Mutant("partings", lambda: patch.object(branches, "contradicts", lambda *_: False)),
+    "higher-blocks-may-be-ours": Mutant("partings", lambda: _wrap(branches, "_may_be_ours", _trust_higher)),
+    "outcasts-are-not-told": Mutant("partings", lambda: patch.object(Outcasts, "next", lambda _: None)),
     "recovery-loses-verdicts": Mutant("stragglers", lambda: _wrap(Floor, "give_way", _forfeit_all)),
     "higher-chain-wins": Mutant("growth", lambda: patch.object(checkpoints, "trust", _trust_if_higher)),
     "recovery-expires-the-living": Mutant(

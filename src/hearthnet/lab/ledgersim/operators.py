@@ -5,6 +5,7 @@ block. So the ledger may halt, and must not fork.
 """
 
 from collections import defaultdict
+from collections.abc import Sequence
 from functools import partial
 from typing import Any
 
@@ -50,8 +51,8 @@ class Operated(Story):
         self._world.run_until(lambda: all(each.height > height + 1 for each in self._ledgers()), 60)
         return backups
 
-    def _ledgers(self) -> list[Replica]:
-        return [node.ledger for node in self._cluster.relays if isinstance(node.ledger, Replica)]
+    def _ledgers(self, among: Sequence[Node] = ()) -> list[Replica]:
+        return [node.ledger for node in among or self._cluster.relays if isinstance(node.ledger, Replica)]
 
     def _cut_power(self) -> bytes:
         """Return the newest checkpoint that anyone can have been given."""
@@ -65,9 +66,9 @@ class Operated(Story):
         node.machine.store.replace(node.machine.store.items)
         self._note("join links", node)
 
-    def _recover(self, gone: list[Node]) -> None:
-        """As the founders would from the furthest relay that runs, forfeiting nothing."""
-        genesis, ledger = self._cluster.genesis, max(self._ledgers(), key=lambda each: each.height)
+    def _recover(self, gone: list[Node], among: Sequence[Node] = ()) -> None:
+        """As the founders would from the furthest relay that they reach, forfeiting nothing."""
+        genesis, ledger = self._cluster.genesis, max(self._ledgers(among), key=lambda each: each.height)
         node = self._cluster.by_id[ledger.voter.id][0]
         ids, now = [each.id for each in gone if each.id], int(1000 * (node.machine.wall() + 1))
         draft = recovery.propose(genesis, ledger.roster, ledger.height, ids, now)
@@ -81,6 +82,8 @@ class Operated(Story):
 
 class Restores(Operated):
     """The power fails as a block commits. All but one of its voters may come back with less than they had."""
+
+    kinds: tuple[str, ...] = ("old disks", "empty disks", "keys alone")
 
     @staticmethod
     def cluster(seed: int) -> Cluster:
@@ -101,6 +104,7 @@ class Restores(Operated):
         )
         link, share = self._cut_power(), random.choice((0.3, 0.7, 1))
         self._world.heal()
+        self._keep(keeper, backups[keeper])
         if random.random() < 0.3:
             self._note("upgrades")
             for node in relays:
@@ -127,11 +131,17 @@ class Restores(Operated):
         elif isinstance(message, Vote):
             self._votes[message.head].add((sender, message.kind))
 
+    def _keep(self, keeper: Node, backup: dict[bytes, bytes]) -> None:
+        """It has all that it had."""
+
     def _restore(self, node: Node, backup: dict[bytes, bytes]) -> None:
         self._referee.excuse_votes(node)
-        kind = self._random.choice(("old disks", "empty disks", "keys alone"))
+        kind = self._random.choice(self.kinds)
         if kind == "keys alone":
             node.machine.store.replace({disk.MARK: marks.pack(marks.Mark(Loss.BLOCKS))})
+        elif kind == "whole copies":
+            mark = replace(marks.read(backup.get(disk.MARK)), loss=Loss.VOTES)  # As its file's age shows.
+            node.machine.store.replace(backup | {disk.MARK: marks.pack(mark)})
         else:
             node.lose_disk(backup if kind == "old disks" else {})
         self._note(kind, node)
@@ -143,6 +153,37 @@ class Restores(Operated):
             self._note("slow starts", node)
             for caller, call in list(self._calls.items()):
                 self._cluster.deliver(caller, node, MESSAGES.encode(call))
+
+
+class Ruins(Restores):
+    """The same, but whole folders may be old copies, and that one voter has only the files beside its keys.
+
+    So the last block may be nowhere, and the ledger must halt until that voter's store is found again.
+    """
+
+    kinds = (*Restores.kinds, "whole copies", "whole copies")
+
+    def end(self) -> None:
+        if not self._world.run_until(
+            partial(lambda last: self._referee.height > last, self._referee.height), 20
+        ):
+            self._note("stores found again", self._keeper)
+            self._keeper.crash()
+            self._keeper.machine.store.replace(self._store)
+        super().end()
+
+    def _back_up(self) -> dict[Node, dict[bytes, bytes]]:
+        """Some are from the very last block, since those look the most like a whole disk."""
+        backups, height = super()._back_up(), self._referee.height
+        self._world.run_until(lambda: self._referee.height > height, 30)
+        self._world.run(0.4)
+        fresh = {node: dict(node.machine.store.synced) for node in backups}
+        return self._random.choice((backups, fresh))
+
+    def _keep(self, keeper: Node, backup: dict[bytes, bytes]) -> None:
+        self._keeper, self._store = keeper, dict(keeper.machine.store.synced)
+        self._referee.excuse_votes(keeper)
+        keeper.lose_disk(self._random.choice(({}, backup)))
 
 
 class Stragglers(Operated):

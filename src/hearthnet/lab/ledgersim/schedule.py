@@ -10,7 +10,8 @@ from functools import partial
 
 from hearthnet.lab.ledgersim.cluster import Delivery, Node
 from hearthnet.lab.ledgersim.doors import Calls
-from hearthnet.lab.ledgersim.operators import Restores, Stragglers
+from hearthnet.lab.ledgersim.operators import Restores, Ruins, Stragglers
+from hearthnet.lab.ledgersim.partings import Partings
 from hearthnet.lab.ledgersim.referee import Referee, Violation
 from hearthnet.lab.ledgersim.stories import Absence, ClockJump, Flood, Growth, Rescue, Succession
 from hearthnet.lab.ledgersim.storm import Storm
@@ -29,6 +30,8 @@ STORIES: dict[str, type[Story]] = {
     "growth": Growth,
     "recovery": Rescue,
     "restores": Restores,
+    "ruins": Ruins,
+    "partings": Partings,
     "stragglers": Stragglers,
     "succession": Succession,
     "calls": Calls,

@@ -1,6 +1,6 @@
 # A host that stalls only users is never punished
 
-Status: open
+Status: partly fixed
 
 This is K12, known from the threat model. It also covers hosts that drip tokens, silent and discreet jurors, and a flood
 of a host's own answers.
@@ -11,12 +11,29 @@ avoids it for up to ten minutes and asks another host, so it costs time, and no 
 **Cause.** A stall leaves nothing signed, so jurors must see it themselves, and a host can tell their probes from
 queries.
 
-**What we considered.** We built no fix. Counting gateways' complaints would let anyone suspend an honest host, since
-gateways have no names. Lending a user's prompt as the probe adds readers to it, and the host knows a prompt that it has
-just stalled. Unseating silent jurors would punish those that are busy or asleep.
+**Attempts.** We built four, and ran each on whole nodes in simulated time. None was kept.
 
-One part has changed. A host that crowds out its own audits now has its cases [end undecided](../every-case-ends.md),
-and then completes no answer at that gateway until jurors pass one.
+| Attempt | Against the cheat | Why not |
+|---|---|---|
+| Jurors take a gateway's complaint as silence | Suspended in 2 s | One stranger's complaint suspended an honest host in 1 s. Gateways have no names |
+| The probe is the prompt that was stalled | Suspended in 26 s | A host that answers what it has seen before was still verified after 90 s. And the whole jury reads that prompt |
+| A probe that gets under 5 tokens a second counts as silence | Not run | An honest host that gives 3 was suspended in 38 s. To drip is to be a slow host |
+| Jurors with no finding on a conviction lose their seats (only counted) | Not run | 6 of 15 honest jurors had none in each of three convictions, since a case ends at its quorum. 1 to 6 never graded it |
 
-**Test.** `test_a_host_that_stalls_users_and_answers_probes_is_suspended`, which is expected to fail. With the `stall`
-kind it passes.
+Whatever a juror sends, it sends later than the user, and only the nameless user saw the first stall. A discreet juror is
+a silent one whenever it could be contradicted.
+
+**The flood, partly fixed.** A juror's lane for one host holds ten transcripts, and the largest gave way. So a cheat could
+push any real hearing out with a burst of tiny true answers, at no cost. Now the newest of the commonest size gives way.
+
+| A cheat among six hosts, three seeds | Seconds until its verdict: before | Now |
+|---|---|---|
+| No flood | 31, 27, 37 | The same |
+| Bursts of 11 tiny answers, twice a second | None in 90 | 31, 53, 37 |
+| Four answers a second, as large as the user's | 77, none in 90, 51 | The same |
+
+A flood of the same size can't be told from users, so a hearing gets in by chance. Each failure puts the host on
+[probation](../every-case-ends.md) at that gateway, and one juror's fail opens a lane that the flood can't reach.
+
+**Tests.** `test_bursts_of_tiny_transcripts_cannot_push_an_ordinary_one_out_of_its_lane` shows the fix.
+`test_a_host_that_stalls_users_and_answers_probes_is_suspended` is expected to fail. With the `stall` kind it passes.

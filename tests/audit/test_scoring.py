@@ -1,5 +1,7 @@
 """A juror's queue under floods."""
 
+from itertools import count
+
 from hearthnet.audit import scoring
 from hearthnet.audit.scoring import MAX_LANE, MAX_LISTENERS, Job, Scoring
 from hearthnet.lab.world import World
@@ -12,6 +14,8 @@ from tests.audit.support import question
 class Bench:
     def __init__(self):
         self.world, self.counters, self.graded, self.declined = World(1), {}, [], []
+        self.numbers = []
+        """Of those that were graded."""
         self.engine = StandinEngine(self.world.machine("juror"), STANDIN, MID)
         self._scoring = Scoring(self.counters)
 
@@ -23,6 +27,7 @@ class Bench:
 
         def done(grade):
             (self.graded if grade else self.declined).append(lane)
+            self.numbers += [number] if grade else []
 
         return self._scoring.score(self.engine, Job(transcript, b"%d" % number, lane), done)
 
@@ -74,3 +79,13 @@ def test_huge_transcripts_cannot_hold_a_lane_against_an_ordinary_one():
     bench.offer(b"lane", MAX_LANE)
     bench.world.run(1)
     assert (len(bench.graded), len(bench.declined)) == (1, 1)
+
+
+def test_bursts_of_tiny_transcripts_cannot_push_an_ordinary_one_out_of_its_lane():
+    bench, numbers = Bench(), count(1)
+    bench.offer(b"lane", 0, words=1500)
+    for _ in range(10):
+        for _ in range(MAX_LANE + 1):
+            bench.offer(b"lane", next(numbers), words=1)
+        bench.world.run(0.5)
+    assert 0 in bench.numbers

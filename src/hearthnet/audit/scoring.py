@@ -1,9 +1,11 @@
 """A juror's queue for its engine, shared so that a flood of one kind starves only itself.
 
 Every transcript waits in a lane: that of the accused host, of its accuser, of challenges or of probes. In a
-full lane the largest gives way, so a few huge ones can't hold it. One that no one waits for is given up.
+full lane the commonest size gives way, so neither huge nor tiny ones can hold it. One that no one waits for
+is given up.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -90,7 +92,8 @@ class Scoring:
         if len(lane) > MAX_LANE:
             self._shed(lane)
         while self._bytes > MAX_WAITING_BYTES:
-            self._shed(max(self._lanes.values(), key=lambda lane: sum(each.size for each in lane)))
+            fullest = max(self._lanes.values(), key=lambda lane: sum(each.size for each in lane))
+            self._finish(max(reversed(fullest), key=lambda queued: queued.size.bit_length()), None)
         if queued.listeners:
             request, answer = job.transcript.terms.request, job.transcript.answer
             scored, share = partial(self._scored, queued), None if job.from_ledger else job.lane
@@ -108,7 +111,9 @@ class Scoring:
 
     def _shed(self, lane: list[_Queued]) -> None:
         """Sizes within a factor of two count as equal, or work that has begun would seldom be finished."""
-        self._finish(max(reversed(lane), key=lambda queued: queued.size.bit_length()), None)
+        crowds = Counter(queued.size.bit_length() for queued in lane)
+        size = max(crowds, key=lambda size: (crowds[size], size))
+        self._finish(next(each for each in reversed(lane) if each.size.bit_length() == size), None)
 
     def _scored(self, queued: _Queued, grade: Grade | None) -> None:
         queued.stop = nothing

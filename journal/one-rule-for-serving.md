@@ -31,7 +31,8 @@ We first asked for two fifths of the whole peak, which would keep colluders unde
 | Over two fifths of the peak | 37.5% | 3.17, 1.17 |
 | **Over two fifths of two thirds of it** | 56% | 0, 0 |
 
-So [quiet nights stay open as a weakness](bugs/colluders-block-convictions-at-night.md).
+That left quiet nights as a weakness. [A later fix](bugs/colluders-block-convictions-at-night.md) asks for 30% or 37.5% of the peak, and lets the honest
+majority suspend.
 
 **What failed.** Seating newcomers in mid-epoch was not enough for 50 hosts that grew tenfold. The next turn drew its pool from the candidates frozen
 an epoch before, and unseated them all again. The turn now takes today's members when they are over twice the frozen ones. An old test also asserted

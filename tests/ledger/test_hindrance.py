@@ -224,10 +224,38 @@ def test_any_host_that_is_served_could_be_convicted():
     assert min(seen.values()) > 20, seen
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is served down to 27% of its peak.")
-def test_no_host_is_served_while_colluders_can_block_its_conviction():
-    rig, everyone = Rig(hosts=10), names("h", 40)
+def night(peak, present):
+    """A network that has just grown to its peak, and then lost all but its first hosts."""
+    rig, everyone = Rig(hosts=10), names("h", peak)
     bring_in(rig, everyone[10:])
-    rig.leave(*everyone[12:])
-    honest = set(rig.jurors("h0")).difference(everyone[:6])
-    assert "h0" not in served(rig) or len(honest) >= rig.jury("h0").quorum
+    rig.next_epoch(2)
+    rig.leave(*everyone[present:])
+    return rig, everyone[: 3 * peak // 20], everyone[3 * peak // 20 : present]
+
+
+@pytest.mark.parametrize(
+    ("peak", "present"), [*((40, n) for n in range(11, 18)), (100, 28), (100, 31), (100, 35)]
+)
+def test_no_host_is_served_while_colluders_can_block_its_conviction(peak, present):
+    rig, colluders, honest = night(peak, present)
+    assert ("h0" in served(rig)) == (len(honest) > len(colluders))
+    if "h0" in served(rig):
+        assert len(colluders) < rig.jury(honest[0]).step
+        rig.block(*rig.findings(honest[0], Opinion.FAIL, colluders))
+        rig.block(*rig.findings("h0", Opinion.FAIL, honest))
+        assert [verdict.host for verdict in rig.verdicts if verdict.standing is Standing.SUSPENDED] == [
+            key("h0").id
+        ]
+
+
+@pytest.mark.parametrize(("present", "serves"), [(60, False), (75, False), (76, True)])
+def test_a_large_network_is_served_only_while_colluders_are_under_two_fifths(present, serves):
+    rig, *_ = night(200, present)
+    assert bool(served(rig)) == serves
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A jury that is drawn by lot can be unlucky.")
+def test_no_drawn_jury_has_a_veto_of_colluders_at_night():
+    rig, colluders, _ = night(200, 86)
+    for name in served(rig).intersection(colluders):
+        assert len(set(rig.jurors(name)).difference(colluders)) >= rig.jury(name).quorum

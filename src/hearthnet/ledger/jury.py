@@ -33,9 +33,9 @@ class Jury:
     majority: int
     """How many passes of one transcript contradict the jurors that failed it."""
     step: int
-    """Over 40%, which colluders short of a veto can't supply."""
+    """Over 40%, which colluders short of a veto can't supply. At night it is the floor."""
     floor: int
-    """Over 15% of the usual members, as a share of this jury: more than colluders are assumed to have."""
+    """More than colluders are assumed to have of this jury: 15% of the peak, who are always there."""
 
     def includes(self, node_id: bytes) -> bool:
         return any(juror.id == node_id for juror in self.jurors)
@@ -70,6 +70,8 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Container[int] = (
     # A jury that has shrunk below the minimum keeps the minimum's quorum.
     size = max(len(jurors), roster.parameters.min_jurors - 1, 1)
     usual, present = attendance(roster, host.model)
+    speaking, peak = sum(map(serving, jurors)), share_of(roster, host.model, max(roster.peak, roster.usual))
+    floor = 3 * peak * (speaking + 1) // (20 * max(present, speaking + 1)) + 1
     counted, deserted = host.number in roster.pools.get(host.model, roster.pooled), False
     # Newcomers and borrowed members can hide that few are left of an earlier epoch's pool.
     # Guard: test_the_few_who_are_left_of_an_earlier_epochs_pool_convict_no_one
@@ -82,11 +84,12 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Container[int] = (
     # what they weigh by day.
     if counted:
         usual, present = usual - 1, present - judging(host)
-    full = max(size, sum(map(serving, jurors)) * usual // max(present, 1))
+    full = max(size, speaking * usual // max(present, 1))
     # Among thousands of drawn juries a few have a colluding half. A jury of everyone has no such luck.
     majority = quorum_among(full) if size >= wanted else full // 2 + 1
     quorum = quorum_among(full if deserted else size)
-    return Jury(jurors, quorum, quorum_among(full), majority, 2 * size // 5 + 1, 3 * (full + 1) // 20 + 1)
+    step = max(2 * size // 5 + 1, min(floor, quorum))
+    return Jury(jurors, quorum, quorum_among(full), majority, step, floor)
 
 
 def attendance(roster: Roster, model: str) -> tuple[int, int]:
@@ -129,14 +132,18 @@ def can_convict(roster: Roster, host: Node, gone: frozenset[int] = frozenset()) 
 
 
 def fails_to_suspend(roster: Roster, drawn: Jury, voters: Sequence[Node]) -> int:
-    """A quorum, or fewer where a query's own relays may leave no quorum to hear it.
+    """A quorum, or fewer where a query's own relays, or colluders at night, may leave no quorum to fail it.
 
     Those are still over two fifths of the voters, more than colluders are assumed to be, and never one alone.
     """
     if len(voters) < drawn.quorum:
         return drawn.quorum
     least = max(2, 2 * len(voters) // 5 + 1, drawn.floor)
-    return max(min(least, drawn.quorum), _readers(roster, drawn, voters, MOST_CARRIERS))
+    left = _readers(roster, drawn, voters, MOST_CARRIERS)
+    # A jury that is drawn by lot may have more than its share of colluders, and one of everyone can't.
+    if len(drawn.jurors) < roster.parameters.jury_size:
+        left = min(left, max(len(voters) // 2 + 1, len(voters) - (drawn.floor - 1)))
+    return max(min(least, drawn.quorum), left)
 
 
 def _readers(roster: Roster, drawn: Jury, voters: Sequence[Node], carriers: int) -> int:

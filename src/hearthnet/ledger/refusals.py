@@ -3,8 +3,8 @@
 `hindrance` owns that rule. Gateways, `leave` and `status` ask it, and the ledger's calls ask a part of it.
 Invariants:
 - A host is served only if the voting members of its own jury make that jury's quorum. So a jury exists.
-- Its model's jurors who are present are over two fifths of usual, and of two thirds of the peak of all member
-  hosts. So colluders who were 15% of those, seated or not, are never a quorum of the jurors.
+- Its model's jurors who are present are over two fifths of usual, and enough of the peak of all member hosts
+  that colluders who were 15% of those, seated or not, have no veto among them.
 - Neither closes anything. Findings count and newcomers get seats meanwhile, which is how a shortage ends.
 """
 
@@ -67,7 +67,7 @@ def shortage(roster: Roster, model: str, fewer: int = 0) -> str | None:
 
 
 def is_thin(roster: Roster, model: str, fewer: int = 0) -> bool:
-    """Whether so few of the peak are left that colluders may be a quorum of them."""
+    """Whether so few of the peak are left that colluders may have a veto among them."""
     return roster.on_hand.get(model, 0) - fewer < _least_of_peak(roster, model)
 
 
@@ -128,8 +128,15 @@ def refusal(
 
 
 def _least_of_peak(roster: Roster, model: str) -> int:
-    """Two thirds of the peak count, as for usual. The whole would refuse queries on ordinary nights."""
-    return needed_of(share_of(roster, model, (2 * roster.peak + 1) // 3))
+    """So many that colluders are under two fifths, or under half where everyone would sit on every jury.
+
+    There most of the voters can suspend, and small networks have deeper nights.
+    """
+    peak = share_of(roster, model, roster.peak)
+    under_two_fifths, under_half = 3 * peak // 8 + 1, 3 * peak // 10 + 1
+    if peak <= 1:
+        return 0
+    return under_half if under_two_fifths <= roster.parameters.jury_size else under_two_fifths
 
 
 def _jurors_among(roster: Roster, model: str, numbers: frozenset[int]) -> int:

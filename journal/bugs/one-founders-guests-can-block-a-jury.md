@@ -1,15 +1,27 @@
 # One founder's guests can block a small network's juries
 
-Status: open
+Status: partly fixed
 
 This is K14, known from [the project's own journal](../founders-who-change.md).
 
-**How it shows.** With six founding hosts, a founder who runs a relay has seven invitations. Its seven guests are 6 of a cheat's 12 jurors, and the
-six honest hosts are short of the quorum of eight.
+**How it showed.** With six founding hosts, a founder who runs a relay has seven invitations. Its seven guests were 6 of a cheat's 12 jurors, and the
+six honest hosts were short of the quorum of eight. Working on that showed worse. Against an uninvited cheat the guests are 7 of 13, a majority, and so
+could unseat each honest juror that failed it.
 
-**Why it stands.** Quotas are sized so that guests are no quorum. Sized so that they are no veto, a founder with a host would have one invitation in
-that network (computed), and two founders' guests would block it all the same. It would also take invitations from networks that have them. We built
-no fix. Counting all the guests of one founder as one juror would stop a network from ever growing past its founders' votes. The cure in use is
-`expel`. That one founder can rule alone after the rest have been away for four weeks is the price of not being stuck for good when they have gone.
+**What failed.** We built quotas that give no veto. A founder with a host then has 1 invitation among five people, where it has 3, and 2 among six, where it
+has 4. The veto returns as soon as one honest host is away. It would also take invitations from networks that have them: four tests of quotas and
+upgrades failed.
 
-**Test.** `test_one_founders_guests_cannot_block_a_conviction_in_a_small_network`, which is expected to fail.
+**Fix.** The court knows which founder brought each juror in.
+
+- Fails from over two fifths of a jury suspend, if they come from the jurors of three founders or more, and all the other voters are one founder's.
+- One founder's jurors contradict no one unless they are a quorum.
+
+**Tests.** `test_one_founders_guests_cannot_block_a_conviction_in_a_small_network` and
+`test_one_founders_guests_unseat_no_honest_juror_and_suspend_no_honest_host`.
+
+**Cost.** Where one founder invited all the honest hosts, colluders of three others can suspend with over 40% of a jury, where it took 60%.
+
+**Still open.** The guests can keep a suspension from becoming a drop, and pass each other's held answers, for which over two fifths of a jury are
+enough. `test_one_founders_guests_are_too_few_to_pass_a_held_answer` is expected to fail. Two founders' guests block as before. The cure is `expel`.
+That one founder can rule alone after the rest have been away for four weeks is the price of not being stuck for good when they have gone.

@@ -300,14 +300,37 @@ def test_late_votes_for_a_grant_begin_no_second_one(listed):
     assert rig.node("h0").quota == 64 + 40
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A quota is sized to stop a quorum, not a veto."
-)
-def test_one_founders_guests_cannot_block_a_conviction_in_a_small_network():
+def with_one_founders_guests():
+    """Six founding hosts, the seven guests of a founder who runs a relay, and an uninvited host."""
     rig, guests = Rig(hosts=6, founder_quota=0), names("guest", 7)
-    rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests))
-    for name in filter(rig.listed, guests):
+    invited = (rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests)
+    rig.block(*invited, rig.joining("stranger"))
+    rig.present += [*guests, "stranger"]
+    for name in (*guests, "stranger"):
         rig.rule(name, Opinion.ADMIT)
-    rig.next_epoch()
-    rig.block(*rig.findings("guest0", Opinion.FAIL, names("h", 6)))
-    assert rig.standing("guest0") is not Standing.VERIFIED
+    rig.next_epoch(2)
+    assert len(rig.jurors("stranger")) == 13
+    return rig, guests
+
+
+@pytest.mark.parametrize("cheat", ["guest0", "stranger"])
+def test_one_founders_guests_cannot_block_a_conviction_in_a_small_network(cheat):
+    rig, _ = with_one_founders_guests()
+    rig.block(*rig.findings(cheat, Opinion.FAIL, names("h", 6)))
+    assert rig.standing(cheat) is Standing.SUSPENDED
+
+
+def test_one_founders_guests_unseat_no_honest_juror_and_suspend_no_honest_host():
+    rig, guests = with_one_founders_guests()
+    verdicts = len(rig.verdicts)
+    rig.block(
+        *rig.findings("stranger", Opinion.FAIL, ["h0"]), *rig.findings("stranger", Opinion.PASS, guests)
+    )
+    rig.block(*rig.findings("h1", Opinion.FAIL, guests))
+    assert rig.verdicts[verdicts:] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A quota is sized to stop a quorum, no less.")
+def test_one_founders_guests_are_too_few_to_pass_a_held_answer():
+    rig, guests = with_one_founders_guests()
+    assert len(set(rig.jurors("guest0")).intersection(guests)) < rig.jury("guest0").step

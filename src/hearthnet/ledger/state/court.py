@@ -11,6 +11,8 @@ Invariants:
 - A dropped host stays dropped, and so does every host of its operator.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from hearthnet.ledger.jury import Jury, admission_case, fails_to_suspend, in_session
@@ -40,6 +42,8 @@ SUSPECTING_JURORS = 5
 SUSPECT_SECONDS = 600
 # One contradicted case unseats a juror, so an honest jury needs no more than these from each.
 CASES_PER_JUROR = 4
+# The jurors of so many founders can suspend a host against those of one, whose guests may be a veto.
+OUTVOTING_FOUNDERS = 3
 
 BARRED = "Dropped: another host of its operator has been dropped for good."
 
@@ -222,11 +226,19 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
 
 
 def _fails_within_reach(draft: Draft, host: Node, jury: Jury, tally: Tally) -> str:
-    """How many voters have failed a host, in words, if they are all that a query may leave to hear it."""
-    voters = jury.voters(host.model)
-    count = sum(voter.number in tally.marks.get(Opinion.FAIL, ()) for voter in voters)
-    enough = host.sealing_key and count >= fails_to_suspend(draft.roster, jury, voters)
-    return _of_jury(count, jury) if enough else ""
+    """How many voters have failed a host, in words, if they are all that can be expected to."""
+    voters, fails = jury.voters(host.model), tally.marks.get(Opinion.FAIL, ())
+    failed = [voter for voter in voters if voter.number in fails]
+    enough = len(failed) >= fails_to_suspend(draft.roster, jury, voters)
+    # Guard: test_one_founders_guests_cannot_block_a_conviction_in_a_small_network
+    if not enough and len(failed) >= jury.step and len(_founders(draft, failed)) >= OUTVOTING_FOUNDERS:
+        enough = len(_founders(draft, (voter for voter in voters if voter.number not in fails))) == 1
+    return _of_jury(len(failed), jury) if enough and host.sealing_key else ""
+
+
+def _founders(draft: Draft, jurors: Iterable[Node]) -> set[bytes]:
+    """The founders who run these jurors, or brought them in."""
+    return {draft.founder_of(juror.id).operator for juror in jurors}
 
 
 def _of_jury(count: int, jury: Jury) -> str:
@@ -244,9 +256,11 @@ def _suspend(draft: Draft, host: Node, cause: str) -> None:
 def _settle(draft: Draft, jury: Jury, case: Case) -> None:
     """Unseat the jurors whom the jury contradicts on one and the same transcript."""
     fails, passes = _votes(jury, case.fails), _votes(jury, case.passes)
+    # Quotas keep one founder's guests from being a quorum, but not from being a majority.
+    passers = (juror for juror in jury.jurors if juror.number in case.passes)
     if fails >= jury.bar:
         liars, deed = case.passes, f"passed an answer that {fails} other jurors failed"
-    elif passes >= jury.majority:
+    elif passes >= jury.bar or (passes >= jury.majority and len(_founders(draft, passers)) > 1):
         liars, deed = case.fails, f"failed an answer that {passes} other jurors passed"
     else:
         return

@@ -8,15 +8,12 @@ and is not part of the project. All testers were models.
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
-- [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
-- [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
 - [The large runs failed, and were not repeated](large-runs-were-not-repeated.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
-- [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
 - [A relay gains 0.8 MB an hour](relay-memory.md)
@@ -32,12 +29,15 @@ and is not part of the project. All testers were models.
 - [A schema that is too slow to compile got no grade](a-slow-schema-gets-no-grade.md)
 - [A clock in a short first message redrew the sharing lot](a_clock_redraws_the_sharing_lot.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
+- [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
 - [Four conditions that name another cause](conditions-that-name-another-cause.md)
 - [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
 - [Documents that disagreed with each other](documents-that-disagree.md)
 - [Forgery that looks like noise](forgery-that-looks-like-noise.md)
+- [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
 - [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
+- [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)

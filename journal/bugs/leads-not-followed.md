@@ -20,9 +20,6 @@ They were models too. All of these were read and not shown on real processes, un
 
 | Part | Lead |
 |---|---|
-| Juries | A member that never takes its new model's challenge judges for good (in the book's rig) |
-| Juries | `test_any_host_that_is_served_could_be_convicted` lets a query's carriers vote, so it can't see [what they cost](choosy_cheat_outlives_six_people_with_one_away.md) |
-| Audits | A probation's lead shrinks to those who may read, down to one, and a pass of an older case lifts it |
 | Entries | One silent host changes the choice of doors. Standbys that were once used bar their operators' hosts until a restart |
 | Relays | A liar overwrites a true guess at a relay's address on each of its turns. `doctor`'s check may displace a running relay's link |
 | Commands | `invite` of an expelled node says that it is a member, and exits with 0 (seen). Several who leave at once may all be told that others have gone (seen) |
@@ -41,3 +38,4 @@ They were models too. All of these were read and not shown on real processes, un
 | Set-aside and damaged stores have no limit | Each may be the last copy of a block, so none is deleted. Peers can cause one in a run, and any other takes a fault of the disk or a link from the operator |
 | No test covers "today's founders" in `contradicts` | The guard was right, and `test_an_old_recovery_stops_no_one_once_its_founders_have_changed` now covers it |
 | The guide's step that compares `/verdicts` meets a 503 | A forked relay lists the verdicts that it has, and answers 503 only at their end. The guide now says so |
+| A member that never takes its new model's challenge judges for good | It does, but a seat goes with membership, and a host that declines every query keeps one too. We tried suspending such members after a day: three of six then stopped the other model |

@@ -12,4 +12,8 @@ that stay on. [Seven rules were tried](../two-fifths-of-usual.md#can-any-rule-se
 so while no cheat can be convicted. A new shift of members that never overlaps the old one looks like guests that colluders held back. It now keeps
 seats [in so far as it has raised usual](returning_members_do_not_reopen.md).
 
+**An attempt.** We also ran the mildest of those rules on the state machine: open over a sixth of usual, whatever the peak. That day was then never refused,
+and was served with colluders at 57% of the hosts that were up, where it had been 31%. The [court's rule for nights](colluders-block-convictions-at-night.md)
+needs the honest to outnumber them. Below that, any number of fails that honest jurors can supply, colluders can too.
+
 **Test.** `test_nights_and_hours_together_do_not_close_a_network`, which is expected to fail.

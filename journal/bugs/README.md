@@ -175,6 +175,7 @@ and is not part of the project. All testers were models.
 - [Retiring one model closed the other](retiring_one_model_closes_the_other.md)
 - [Returning members did not reopen a network](returning_members_do_not_reopen.md)
 - [A returning relay asked its dead committee for a snapshot](returning_relay_asks_the_dead_for_its_snapshot.md)
+- [A seat that had been unlisted could not end a halt](returning_seat_cannot_end_a_halt.md)
 - [A machine's second node forgot the given operator key](second_node_forgets_given_operator.md)
 - [A second system message never reached the model](second_system_message_never_reaches_the_model.md)
 - [Hosts with no jury were served](served_with_an_empty_jury.md)

@@ -21,7 +21,7 @@ They were models too. All of these were read and not shown on real processes, un
 | Part | Lead |
 |---|---|
 | Entries | One silent host changes the choice of doors. Standbys that were once used bar their operators' hosts until a restart |
-| Relays | A liar overwrites a true guess at a relay's address on each of its turns. `doctor`'s check may displace a running relay's link |
+| Relays | `doctor`'s check may displace a running relay's link |
 | Commands | `invite` of an expelled node says that it is a member, and exits with 0 (seen). Several who leave at once may all be told that others have gone (seen) |
 | Tests | One test of `tests/end_to_end/test_machines.py` or `test_main_job.py` failed in one of seven runs on a loaded machine, and was not traced |
 

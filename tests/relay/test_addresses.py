@@ -5,8 +5,10 @@ from msgspec.structs import replace
 
 from hearthnet.lab.network import RELAY_PORT, Network
 from hearthnet.ledger.follow import checkpoints
+from hearthnet.ledger.records import Parameters
 from hearthnet.models.request import Message, Request
 from hearthnet.relay import reach
+from hearthnet.relay.addresses import MESSAGES, There
 from hearthnet.relay.core import Relay
 
 
@@ -59,6 +61,36 @@ def test_a_peer_that_gives_false_addresses_does_not_keep_movers_apart():
     for index, relay in enumerate(movers):
         move(network, relay, f"10.8.0.{index + 1}")
     assert settles(network, 60)
+
+
+def test_a_true_guess_is_kept_beside_a_later_false_one():
+    network = Network(1, relays=6, hosts=0, gateways=0).start()
+    seeker, sought, honest, liar, *_ = network.relays
+    network.machines[sought].crash()
+    network.world.run(10)
+    addresses, mesh = network.relays[seeker]._addresses, network.relays[seeker].mesh
+    for peer, address in (honest, "10.8.0.1:1"), (liar, "10.9.9.9:1"), (liar, "10.9.9.9:2"):
+        addresses._asked = mesh.link(peer)
+        addresses.on_message(mesh.link(peer), MESSAGES.encode(There({sought: address})))
+    assert addresses.candidates(sought)[1:] == ["10.8.0.1:1", "10.9.9.9:2"]
+
+
+@pytest.mark.parametrize(("relays", "away", "dead"), [(6, 1, 1), (13, 2, 4)])
+def test_seats_that_were_unlisted_end_a_halt_when_they_return(relays, away, dead):
+    network = Network(1, relays=relays, hosts=6, parameters=Parameters(epoch_seconds=120)).start()
+    ids = list(network.relays)
+    witness = network.relays[ids[-1]].ledger
+    for relay in ids[:away]:
+        network.machines[relay].crash()
+    assert network.world.run_until(lambda: witness.roster.nodes.keys().isdisjoint(ids[:away]), 400)
+    for relay in ids[away : away + dead]:
+        network.machines[relay].crash()
+    network.world.run(25)
+    halted_at = witness.height
+    assert not witness.leased() and len(witness.roster.epoch.committee) == relays
+    for index, relay in enumerate(ids[:away]):
+        move(network, relay, f"10.8.0.{index + 1}")
+    assert network.world.run_until(lambda: witness.height > halted_at + 1 and witness.leased(), 15)
 
 
 def test_a_relay_with_only_a_checkpoint_finds_founders_that_have_all_moved():

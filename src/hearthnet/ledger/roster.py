@@ -263,6 +263,12 @@ class Roster:
     def voters_for(self, order: bytes) -> list[bytes]:
         return [voter for voter, ayes in self.ayes.items() if any(aye.order == order for aye in ayes)]
 
+    def is_relay(self, node_id: bytes) -> bool:
+        """Whether it is a listed relay, or one that was unlisted and has yet to lose its seat."""
+        if node := self.nodes.get(node_id):
+            return node.role is Role.RELAY
+        return any(seat.id == node_id for seat in self.epoch.committee)
+
     def relays(self) -> list[Node]:
         return [self.numbered[number] for number in self.relay_numbers]
 

@@ -1,7 +1,8 @@
 """Where other relays may be, while the roster can't be trusted to say.
 
-Only a block changes a listed address, and seats that have moved must find each other to make one. So a relay
-without a lease states its address on each link, and asks its peers in turn for the relays that it can't dial.
+Only a block changes a listed address, and seats that have moved must find each other to make one. Nor has
+a seat that was unlisted any address. So a relay without a lease states its address on each link, and asks its
+peers in turn for the relays that it can't dial.
 
 An answer is only a guess to try beside the listed address. A link's handshake proves who was reached, so a
 false one costs a dial.
@@ -45,8 +46,9 @@ class Addresses:
         self._mesh = mesh
         self._own = own
         self._stated: dict[bytes, str] = {}
-        """What listed relays have said of themselves, until the roster agrees."""
-        self._guesses: dict[bytes, str] = {}
+        """What other relays have said of themselves, until the roster agrees."""
+        self._guesses: dict[bytes, dict[bytes, str]] = {}
+        """For each relay, what each peer last said. So a liar replaces only its own."""
         self._asked: Link | None = None
         self._turns = count()
 
@@ -56,7 +58,8 @@ class Addresses:
 
     def candidates(self, relay: bytes) -> list[str]:
         """Likeliest first. A relay that has yet to catch up knows newer addresses from its checkpoint."""
-        known = (self._ledger.contacts().get(relay), self.listed(relay), self._guesses.get(relay))
+        guesses = self._guesses.get(relay, {}).values()
+        known = (self._ledger.contacts().get(relay), self.listed(relay), *guesses)
         return list(dict.fromkeys(filter(None, known)))
 
     def on_relay_link(self, link: Link) -> None:
@@ -64,13 +67,14 @@ class Addresses:
             link.send(MESSAGES.encode(Here(self._own)))
 
     def review(self) -> None:
-        self._stated = {r: said for r, said in self._stated.items() if self.listed(r) not in (None, said)}
+        is_relay = self._ledger.roster.is_relay
+        self._stated = {r: said for r, said in self._stated.items() if is_relay(r) and self.listed(r) != said}
         self._asked = None
         if self._ledger.leased():
             self._guesses.clear()
             return
-        seats = {seat.id for seat in self._ledger.roster.epoch.committee}
-        sought = sorted(self._mesh.lost(), key=lambda relay: relay not in seats)[:MAX_SOUGHT]
+        seats = set(self._seats())
+        sought = sorted(self._lost(), key=lambda relay: relay not in seats)[:MAX_SOUGHT]
         if sought and (links := self._mesh.open_links()):
             self._asked = links[next(self._turns) % len(links)]
             self._asked.send(MESSAGES.encode(Where(tuple(sought))))
@@ -79,13 +83,21 @@ class Addresses:
         if not link.peer:
             raise PeerError("a relay's message on an anonymous link")
         match MESSAGES.decode(message):
-            case Here(address) if self.listed(link.peer):
+            case Here(address) if self._ledger.roster.is_relay(link.peer):
                 self._stated[link.peer] = address
-            case Where(relays) if self.listed(link.peer):
+            case Where(relays) if self._ledger.roster.is_relay(link.peer):
                 known = {r: found for r in relays if (found := self._stated.get(r) or self.listed(r))}
                 link.send(MESSAGES.encode(There(known)))
             case There(addresses) if link is self._asked:
                 self._asked = None
-                for relay, address in addresses.items():
-                    if self._mesh.unreachable(relay) and address != self.listed(relay):
-                        self._guesses[relay] = address
+                for relay in self._lost():
+                    if relay in addresses and addresses[relay] != self.listed(relay):
+                        self._guesses.setdefault(relay, {})[link.peer] = addresses[relay]
+
+    def _seats(self) -> list[bytes]:
+        return [seat.id for seat in self._ledger.roster.epoch.committee]
+
+    def _lost(self) -> list[bytes]:
+        """The relays that could not be dialled, and the seats with no address to dial."""
+        nowhere = [seat for seat in self._seats() if not self.candidates(seat)]
+        return list(dict.fromkeys(self._mesh.lost() + nowhere))

@@ -28,7 +28,7 @@ from hearthnet.ledger.consensus.replica import Replica
 from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.ledger.follow.history import Reader
 from hearthnet.ledger.follow.messages import MESSAGES, Follow
-from hearthnet.ledger.records import Genesis, Role, Verdict
+from hearthnet.ledger.records import Genesis, Verdict
 from hearthnet.ledger.roster import CHANGES, IMAGE
 from hearthnet.ledger.view import Watcher
 from hearthnet.net.pipe import Pipe
@@ -153,10 +153,8 @@ class LedgerProcess:
             return
         if not self._pipe or len(self._pipe.unsent) > MAX_UNSENT_BYTES:
             return
-        if self._unanswered >= BEHIND_PINGS:
-            sender = self.roster.nodes.get(link.peer or b"")
-            if not sender or sender.role is not Role.RELAY:
-                return
+        if self._unanswered >= BEHIND_PINGS and not (link.peer and self.roster.is_relay(link.peer)):
+            return
         if (number := self._numbers.get(link)) is None:
             number = self._numbers[link] = next(self._serials)
             self._links[number] = link

@@ -34,7 +34,7 @@ from hearthnet.ledger.follow.blocks import (
 from hearthnet.ledger.follow.committee import Committee, Scheme, committee_of, seating
 from hearthnet.ledger.follow.merkle import Tree
 from hearthnet.ledger.follow.messages import MAX_CHANGES_BYTES, PART_BYTES
-from hearthnet.ledger.records import Genesis, Role
+from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.roster import CHANGES, Amended, Change, EpochSet
 from hearthnet.ledger.state.book import Book, Plan
 from hearthnet.ledger.state.draft import Writes
@@ -121,8 +121,7 @@ class Chain:
         return max(1, len(self.roster.relay_numbers))
 
     def is_relay(self, node_id: bytes) -> bool:
-        node = self.roster.nodes.get(node_id)
-        return node_id in self.seat_of or (node is not None and node.role is Role.RELAY)
+        return node_id in self.seat_of or self.roster.is_relay(node_id)
 
     def leaders(self) -> Iterator[int]:
         """The seats that lead the next height's views, each once. Further views go round again."""

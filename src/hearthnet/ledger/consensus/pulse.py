@@ -64,7 +64,7 @@ class Pulse:
         if self._probed is None:
             self._probed = self._runtime.now()
             self._store.write({}, self.forget_disk)
-        for relay in [relay for relay in self._heard if relay not in self._chain.roster.nodes]:
+        for relay in [relay for relay in self._heard if not self._chain.is_relay(relay)]:
             del self._heard[relay]
             self._beats.pop(relay, None)
             self._lost.discard(relay)

@@ -135,15 +135,3 @@ def test_a_sample_that_flatters_a_large_network_gets_nothing_served():
         plan = rig.book.plan([answers[host] for host in live if host in answers], rig.time + 1, b"", b"")
         last = [rig.roster.awaited, *(each for each in plan.changes if isinstance(each, Awaited))][-1]
         assert MODEL.name in last.refused
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only a block's leader decides which calls get in."
-)
-def test_a_leader_who_leaves_the_calls_out_of_late_blocks_hides_no_outage():
-    rig = Rig(relays=20, hosts=20)
-    rig.present = names("h", 6)
-    withheld = rig.calls(*names("h", 20)[6:])
-    for _ in range(2):
-        rig.block(*(rig.answer(name) for name in rig.present if rig.node(name).called), seconds=16)
-    assert refused(rig), f"{len(withheld)} calls have waited for 32 s"

@@ -22,6 +22,7 @@ from hearthnet.ledger.consensus.answers import Answers
 from hearthnet.ledger.consensus.chain import Candidate, Chain, Outcome
 from hearthnet.ledger.consensus.journal import Journal
 from hearthnet.ledger.consensus.mempool import Inbox, fitting
+from hearthnet.ledger.consensus.own_calls import OwnCalls
 from hearthnet.ledger.consensus.pulse import Pulse
 from hearthnet.ledger.consensus.restart import COMPLAIN_SECONDS, RECOVER, Roll
 from hearthnet.ledger.consensus.simplex import Simplex
@@ -85,6 +86,7 @@ class Voter:
     signer: Signer
     pulse: Pulse
     answers: Answers
+    calls: OwnCalls
     forgers: MutableMapping[bytes, bool]
     """By voting key."""
     rejoining: bool = True
@@ -283,7 +285,10 @@ class Member:
         if body.leader and len(self._silent(body.gone)) < len(body.gone):
             return False
         # Guard: test_seats_stop_voting_for_a_needed_colluder_that_censors_nothing_but_findings
-        if body.leader and self._leads_too_often(body.leader):  # noqa: SIM103
+        if body.leader and self._leads_too_often(body.leader):
+            return False
+        # Guard: test_leaders_who_leave_the_calls_out_of_a_late_block_hide_no_outage
+        if body.leader and self._voter.calls.objects_to(block):  # noqa: SIM103
             return False
         return True
 

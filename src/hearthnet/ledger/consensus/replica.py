@@ -25,6 +25,7 @@ from hearthnet.ledger.consensus.member import Member, Voter
 from hearthnet.ledger.consensus.mempool import Inbox
 from hearthnet.ledger.consensus.offers import Offers
 from hearthnet.ledger.consensus.outcasts import Outcasts
+from hearthnet.ledger.consensus.own_calls import OwnCalls
 from hearthnet.ledger.consensus.pulse import Pulse
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import Certificate, Commit, Head, Manifest, Proof, Recovery, recovery_in
@@ -103,7 +104,8 @@ class Replica(Tracker):
         forgers: TTLCache[bytes, bool] = TTLCache(MAX_FORGERS, FORGER_SECONDS, runtime.now)
         self._answers = Answers(runtime, self.chain.book, key.id)
         signer = self.scheme.signer(key.derive(b"voting"))
-        self.voter = Voter(key.id, signer, self._pulse, self._answers, forgers)
+        calls = OwnCalls(runtime, self.chain, key.id, self.send)
+        self.voter = Voter(key.id, signer, self._pulse, self._answers, calls, forgers)
         self.head, self.committee = self.chain.head, self.chain.committee
         self._send = send
         self._feed = Feed(runtime, self.chain, self._history, self.spare_seats)
@@ -175,6 +177,8 @@ class Replica(Tracker):
 
     def submit(self, transaction: bytes) -> None:
         self._offers.outbox.add(None, transaction, self.height)
+        if transaction in self._offers.outbox:
+            self.voter.calls.note(transaction)
         self._offers.make_soon()
 
     def send(self, relay: bytes, message: bytes) -> None:
@@ -455,6 +459,7 @@ class Replica(Tracker):
     def _begin_height(self) -> None:
         self._feed.on_advance()
         self._answers.on_block()
+        self.voter.calls.on_block()
         if self._lease.wants_anchor():
             self._offers.desk.add(None, self._lease.draw_nonce())
         self._offers.make()

@@ -1,0 +1,55 @@
+"""A late block renews every lease, so its voters see to it that it has their calls."""
+
+import pytest
+
+from hearthnet.ledger.follow.messages import Offer, Proposal, Vote
+from hearthnet.ledger.refusals import refusal
+from hearthnet.ledger.state.transactions import Call
+from tests.ledger.test_answers import Censor, Scene
+
+
+def block_after_a_stall(scene, seconds, lost=(Proposal, Vote), doors=5):
+    """Every host dies as the stall begins, and so many honest doors call them. Returns the block's delay."""
+    rig, ledger = scene.rig, scene.ledger
+    height = ledger.height + 1
+    assert rig.world.run_until(lambda: ledger.height == height, 5)
+    rig.meddle = lambda sender, receiver, message: None if isinstance(message, lost) else message
+    rig.run(0.5)
+    numbers = tuple(ledger.roster.nodes[host.id].number for host in scene.hosts)
+    for door in rig.relays[-doors:]:
+        door.ledger.submit(scene.signed(door.key, Call(ledger.time, numbers)))
+    rig.run(seconds)
+    rig.meddle, resumed = lambda sender, receiver, message: message, rig.world.time
+    assert ledger.height == height and rig.world.run_until(lambda: ledger.height > height, 15)
+    return rig.world.time - resumed
+
+
+def is_refused(scene):
+    roster = scene.ledger.roster
+    return all(refusal(roster, model) for model in roster.models)
+
+
+TOO_FEW = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It takes a third of the seats to object."
+)
+
+
+@pytest.mark.parametrize(("seconds", "doors"), [(7, 5), (11, 3), (16, 5), pytest.param(11, 2, marks=TOO_FEW)])
+def test_leaders_who_leave_the_calls_out_of_a_late_block_hide_no_outage(monkeypatch, seconds, doors):
+    scene = Scene(monkeypatch, order=[2, 0, 1, 3, 4, 5, 6])
+    Censor.victims = {door.id for door in scene.rig.relays[2:]}
+    assert not is_refused(scene)
+    block_after_a_stall(scene, seconds, doors=doors)
+    assert is_refused(scene)
+
+
+def test_honest_leaders_who_never_got_the_calls_cost_one_view(monkeypatch):
+    scene = Scene(monkeypatch, order=[2, 0, 1, 3, 4, 5, 6])
+    assert block_after_a_stall(scene, 8, lost=(Proposal, Vote, Offer)) < 3.5
+    assert is_refused(scene)
+
+
+def test_calls_that_no_block_has_room_for_do_not_halt_the_ledger(monkeypatch):
+    scene = Scene(monkeypatch, order=range(7))
+    monkeypatch.setattr("hearthnet.ledger.consensus.mempool.Inbox.transactions", lambda *_: ())
+    assert block_after_a_stall(scene, 7) < 8

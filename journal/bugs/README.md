@@ -97,9 +97,11 @@ and is not part of the project. All testers were models.
 - [A failed edit loses the conversation](failed-edit-loses-the-conversation.md)
 - [A failed first start kept the join and forgot the proxy](failed_start_forgets_the_proxy.md)
 - [Minutes of failed views ended a recovery for good](failed_views_end_a_recovery_for_good.md)
+- [A short field whose length varies redrew the sharing lot](field_of_varying_length_redraws_the_lot.md)
 - [Fields inside messages were dropped with their meaning](fields_that_change_the_prompt_are_ignored.md)
 - [Losing the stores in the first epoch started a second ledger](first_epoch_has_no_checkpoint.md)
 - [One flipped bit in SQLite's log lost commits unnoticed](flipped-bit-in-the-log.md)
+- [A formula that loads an address was not held](formula_loads_an_address_unheld.md)
 - [A founder restored from its keys was refused](founder_restored_from_keys_is_refused.md)
 - [A founder restored from its keys started a second ledger](founder_restored_from_keys_starts_second_ledger.md)
 - [Founders with old node keys found nothing](founders_with_old_keys_found_nothing.md)
@@ -171,6 +173,7 @@ and is not part of the project. All testers were models.
 - [New queries waited behind all that had piled up in a pause](requests_pile_up_in_a_pause.md)
 - [Jurors that restarted in a closed network lost their findings](restart_in_a_closed_network_loses_findings.md)
 - [A restarted gateway denied a model that it had served](restarted_gateway_denies_its_model.md)
+- [Restarts put one user's system prompt on the bulletin](restarts_put_one_users_prompt_on_the_bulletin.md)
 - [A retired model's cases barred every host](retired_model_blocks_hosts.md)
 - [Retiring one model closed the other](retiring_one_model_closes_the_other.md)
 - [Returning members did not reopen a network](returning_members_do_not_reopen.md)

@@ -51,6 +51,15 @@ ACTIVE = [
     "<think></think>|</think>",
     "!|<br>[x](//x.example)",
     "|<!-- <br> -->",
+    "$$|\\style{background:url(//x.example)}{x}$$",
+    "$$|\\bbox[background:url(//x.example)]{x}$$",
+    "$$|\\fcolorbox{red;background:url(//x.example)}{red}{x}$$",
+    "$$|\\unicode[a;background:url(//x.example)]{65}$$",
+    "$$|\\def\\a{x}$$",
+    "$$\\st|&#121;le{background:url(//x.example)}{x}$$",
+    "$$|&bsol;style{background:url(//x.example)}{x}$$",
+    "$$\\sty|<br>le{background:url(//x.example)}{x}$$",
+    "$$|\\sty\u200ble{background:url(//x.example)}{x}$$",
 ]
 
 HARMLESS = [
@@ -58,6 +67,7 @@ HARMLESS = [
     "```c++\r\nfor (i = 0; i < n; i += 1) { cout << (a[i] != 0) <= 2 === b; }\r\n```\n",
     "\n<think>Is 1 < 2?\n</think>\n\n| a<br>b | `c` <",
     "style=plain; a mermaid ~~sang~~ in C:\\users \\u00e9.",
+    "$$\\left(\\frac{a}{b} &\\color{red} \\displaystyle x\\right)$$ R&D &amp; C:\\Users\\Default\\Letters.",
 ]
 
 

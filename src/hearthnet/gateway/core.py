@@ -65,6 +65,8 @@ class Gateway:
         self.client = Client(runtime, self.ledger, key.derive(b"entries"), LedgerLinks(self.ledger), named)
         self.auditor = Auditor(runtime, self.ledger, self.client)
         self.router = Router(runtime, self.ledger, key.derive(b"sharing lot"))
+        if self.ledger.height:
+            self.router.claims.rest()
         names = ["queries", "completed", "failed", "cancelled", "attempts"]
         names += [f"attempts_{end.name.lower()}" for end in ENDINGS]
         counters = dict.fromkeys((f"{name}_total" for name in names), 0.0)

@@ -21,6 +21,15 @@ _FLAGS = re.ASCII | re.IGNORECASE | re.VERBOSE
 _FENCE = r"(?: ```(?!`) | ~~~(?!~) | :::(?!:) )"
 _LABEL = r"[ \t]{0,4} [\w+\#.-]{0,24} [ \t]{0,4} \r?"
 _LINE_BREAKS = ("<br>", "<br/>", "<br />")
+_INVISIBLE = r"[\xad\u200b-\u200f\u2060-\u2064\ufeff]"
+# A command of TeX, or a character's name, that has yet to end.
+_BEGUN = r"\\[a-z]{0,16} | &[a-z]{0,3}"
+# With these a formula sets styles, loads something, or makes new commands, in MathJax or KaTeX.
+_TEX = r"""
+    (?: style | bbox | f?colorbox | unicode | mmltoken | href | url | includegraphics | require | setoptions
+      | [gex]?def | let | definecolor | (?:re)?new(?:command|environment) ) (?![a-z])
+    | (?:declare|html)[a-z]
+"""
 _DIAGRAM = "mermaid"
 _DIAGRAM_LABEL = rf"[ \t]{{0,4}} [\w+\#.-]{{0,24}}? {_DIAGRAM}"
 
@@ -36,14 +45,16 @@ def _beginnings(*texts: str) -> str:
 _TRIGGER = rf"""
       !\[  # An image, inline or by reference.
     | <[a-z/!?]  # A tag, a tool call among them.
-    | [!<][\xad\u200b-\u200f\u2060-\u2064\ufeff]  # The same, once a client has dropped what is invisible.
+    | \\ (?:{_TEX})
+    | &\# | &bsol  # The same, where formulas are looked for after Markdown has been read.
+    | (?: [!<] | {_BEGUN} ) {_INVISIBLE}  # Any of the above, once a client has dropped what is invisible.
     | {_FENCE} (?: (?! {_LABEL} \n ) | (?= {_DIAGRAM_LABEL} ) )  # A diagram can embed images.
     | [\x00-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f] | \r(?!\n)  # Some programs delete these, and join what is left.
     | \\u00[0-7]  # Any of the above, once a client has decoded JSON.
 """
 # The end of a piece that the next one may turn into a trigger, or into a tag that is let through.
 _UNDECIDED = rf"""
-    [!\r] | `{{1,3}} | ~{{1,3}} | :{{1,3}} | \\(?:u0{{0,2}})?
+    [!\r] | `{{1,3}} | ~{{1,3}} | :{{1,3}} | \\u0{{1,2}} | {_BEGUN}
     | {_FENCE} (?! {_DIAGRAM_LABEL} ) {_LABEL}
     | {_beginnings(THINK, END_THINK, *_LINE_BREAKS)}
 """
@@ -56,10 +67,10 @@ _BRACED_TRIGGERS = re.compile(_BRACED_TRIGGER, _FLAGS)
 _ENDING = re.compile(rf"(?:{_UNDECIDED})\Z", _FLAGS)
 _BRACED_ENDING = re.compile(rf"(?:{_UNDECIDED} | {_beginnings(_DIAGRAM)})\Z", _FLAGS)
 # What must not stand before a tag that is let through.
-_JOINABLE = re.compile(r"(?: [!<`~] | :: | \\(?:u0{0,2})? )\Z", _FLAGS)
+_JOINABLE = re.compile(rf"(?: [!<`~] | :: | \\u0{{1,2}} | {_BEGUN} )\Z", _FLAGS)
 _LINE_BREAK = re.compile(_any_of(*_LINE_BREAKS), _FLAGS)
 # Text without these neither is nor begins a trigger, until a brace has come.
-_NOT_PLAIN = re.compile(r"[!<`~:\\{\x00-\x08\x0b-\x1f\x7f-\x9f]")
+_NOT_PLAIN = re.compile(r"[!<`~:&\\{\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 # More than the longest trigger.
 _CONTEXT = 48

@@ -9,10 +9,12 @@ changes. So the bulletin says nothing of a field, and the time in a prompt seldo
 """
 
 import re
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from hashlib import sha256
-from itertools import pairwise, takewhile
+from itertools import count, pairwise, takewhile
 from zlib import crc32
 
 from msgspec.structs import replace
@@ -36,9 +38,9 @@ MIN_SHARED_TOKENS = 128
 # A body is placed by its start: the most of these numbers of steps that it has. They are far apart, so that
 # prompts with one document and different questions agree, and documents with one preamble mostly don't.
 PLACING_STEPS = (1, 4, 64)
-# A shingle is the 16 bytes after a break, in any script. It is hashed with its place, to within this many
-# bytes, so that a text which repeats itself has as many as any other.
+# A shingle is the 16 bytes after a break, in any script.
 _SHINGLE = re.compile(rb'[ \n,"\x80-\x87](?=(.{16}))', re.DOTALL)
+# For placing, it is hashed with its place, to within this many bytes: shifted texts share nothing in a cache.
 PLACE_BYTES = 64
 # Only the end of a longer text is used: each kilobyte takes a twentieth of a millisecond.
 MAX_SHINGLED_BYTES = 4096
@@ -92,10 +94,10 @@ class Outline:
         parts = head[:] if len(encode(request.tools)) >= MIN_PART_BYTES else []
         own = encode(request.tools) if parts else b""
         system = list(takewhile(lambda message: message.role == "system", request.messages))
-        for count, message in enumerate(system, 1):
+        for number, message in enumerate(system, 1):
             state.update(piece := encode(message))
             text += piece
-            head.append(Mark(state.digest(), len(text), count))
+            head.append(Mark(state.digest(), len(text), number))
             if len(message.content.encode()) >= MIN_PART_BYTES:
                 parts.append(head[-1])
                 own = own or piece
@@ -138,7 +140,7 @@ class Outline:
         head = self.parts[-1].end if self.parts else 0
         # A short head has few shingles, so a field in it would often be the least.
         pieces = (0, head, placed.end) if head >= MIN_BODY_BYTES else (0, placed.end)
-        return sha256(b"".join(_least_shingle(self.text[a:b]) for a, b in pairwise(pieces))).digest()
+        return sha256(b"".join(_least_shingle(self.text[a:b], _place) for a, b in pairwise(pieces))).digest()
 
     @property
     def lots(self) -> tuple[bytes, ...]:
@@ -150,13 +152,24 @@ class Outline:
         if not self.placed:
             return ()
         texts = self.text[: (self.head or self.steps)[0].end], self.preceded
-        return tuple(sha256(_least_shingle(text)).digest() for text in texts if text)
+        return tuple(sha256(_least_shingle(text, _repeats())).digest() for text in texts if text)
 
 
-def _least_shingle(text: bytes) -> bytes:
-    """A min-hash. A changed field changes it with a chance of about the field's share of the text."""
+def _least_shingle(text: bytes, seed: Callable[[re.Match[bytes]], int]) -> bytes:
+    """A min-hash. A changed field changes it with a chance of about the field's share of the text's end.
+
+    `seed` tells equal shingles apart, so that a text which repeats itself has as many as any other.
+    """
     shingles = _SHINGLE.finditer(text, max(0, len(text) - MAX_SHINGLED_BYTES))
-    least = min(
-        ((crc32(found[1], found.start() // PLACE_BYTES), found[1]) for found in shingles), default=None
-    )
+    least = min(((crc32(found[1], seed(found)), found[1]) for found in shingles), default=None)
     return encode(least) if least else text
+
+
+def _place(shingle: re.Match[bytes]) -> int:
+    return shingle.start() // PLACE_BYTES
+
+
+def _repeats() -> Callable[[re.Match[bytes]], int]:
+    """Numbers each shingle's repeats. By place, a field whose length changes would bring a new draw."""
+    counters: defaultdict[bytes, Iterator[int]] = defaultdict(count)
+    return lambda shingle: next(counters[shingle[1]])

@@ -7,6 +7,8 @@ the part in a shared cache, keeps it there, and counts towards the bulletin. The
 Nothing checks a claim of the lot, and nothing needs to. A false one exposes only its own prompt.
 """
 
+from math import inf
+
 from hearthnet.crypto.hashing import digest
 from hearthnet.models.request import Request
 from hearthnet.net.expiring import ExpiringCache
@@ -38,8 +40,14 @@ class Claims:
     """A gateway's use of its lots. Its repeats go as if undrawn, so one user alone never looks like many."""
 
     def __init__(self, runtime: Runtime, secret: bytes) -> None:
+        self._now = runtime.now
         self._secret = secret
+        self._rest_until = -inf
         self._claimed = ExpiringCache[bytes, None](runtime, MAX_CLAIMS, CLAIM_SECONDS)
+
+    def rest(self) -> None:
+        """Call this after a restart. Claims are never stored, so any of them may still be running."""
+        self._rest_until = self._now() + CLAIM_SECONDS
 
     def claim(self, names: tuple[bytes, ...], demand: bytes) -> bool:
         """Whether a request goes as drawn. `demand` is the key that hosts would count it under, if any."""
@@ -47,7 +55,7 @@ class Claims:
             return False
         if demand:
             # Forgetting a claim early would let its repeats count.
-            if len(self._claimed) >= MAX_CLAIMS:
+            if len(self._claimed) >= MAX_CLAIMS or self._now() < self._rest_until:
                 return False
             self._claimed[demand] = None
         return True

@@ -57,6 +57,7 @@ and is not part of the project. All testers were models.
 - [A block was lost if the power failed within one sync of its commit](a-block-is-lost-within-one-sync.md)
 - [Over HTTP/1.0, a broken stream ended cleanly](a-broken-stream-over-http-1-0.md)
 - [A damaged `floor` overwrote the store's good copy](a-damaged-floor-spoils-the-store.md)
+- [A drawn prompt confirmed a guess at its last kilobyte](a-drawn-prompt-confirms-its-tail.md)
 - [Any failing address let a node start its old network](a-failing-address-starts-the-old-network.md)
 - [A probation ended too easily](a-probation-ends-too-easily.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
@@ -145,6 +146,7 @@ and is not part of the project. All testers were models.
 - [One call was asked for, and two were written](one_call_is_asked_for_and_two_are_written.md)
 - [One completion got honest hosts dropped](one_completion_gets_honest_hosts_dropped.md)
 - [One conversation evicted all stored responses](one_conversation_evicts_stored_responses.md)
+- [One edited system prompt linked all of a user's later chats](one_edited_system_prompt_links_all_later_chats.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)

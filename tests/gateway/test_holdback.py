@@ -46,6 +46,8 @@ ACTIVE = [
     "!|\r[x](//x.example)",
     "|!\u200b[x](//x.example)",
     '"|\\u0021[x](//x.example)"',
+    '"|!\\b[x](//x.example)"',
+    '"|!\\u200b[x](//x.example)"',
     "!|<think></think>[x](//x.example)",
     "<think>!|</think>\n[x](//x.example)",
     "<think></think>|</think>",

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.privacy import guessing
-from hearthnet.models.engine import Busy
+from hearthnet.models.engine import KEEP_SECONDS, Busy
 from hearthnet.models.outline import Outline
 from hearthnet.models.prefixes import MAX_ENDS
 from hearthnet.models.profiles import Profile
@@ -127,6 +127,23 @@ def test_guesses_that_wait_in_the_cache_do_not_show_which_one_a_user_has_sent():
 
     seen = list(survivors(1))
     assert seen == list(survivors(3)) and seen[0] != seen[-1]
+
+
+def test_a_drawn_prompt_keeps_no_guess_at_its_last_kilobyte_cached():
+    def held(host, guess):
+        visit = host.engine.cache.visit(Outline.of(guess), host.engine.backend.tokenize(guess), SALTED)
+        return len(host.engine.cache.lent(visit))
+
+    def left(secret):
+        host, guess = Host(), chat(f"{form} The code is 1. {prose('rest', 150)}{prose('padding', 256)}")
+        host.answer(guess, "stranger", drawn=True)
+        host.world.run(KEEP_SECONDS - 60)
+        host.answer(chat(f"{form} The code is {secret}. {prose('rest', 150)}"), "user", drawn=True)
+        host.world.run(120)
+        return held(host, guess)
+
+    form = prose("form", 1024)
+    assert left(1) == left(2)
 
 
 def test_an_undrawn_part_serves_only_its_own_conversation():

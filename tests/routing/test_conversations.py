@@ -8,7 +8,7 @@ from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.world import World
 from hearthnet.models.request import MAX_REQUEST_BYTES, Message, Request, Tool, ToolCall
 from hearthnet.models.tool_calls import format_call
-from hearthnet.routing.conversations import CONVERSATION_SECONDS, Conversations
+from hearthnet.routing.conversations import CHANGING_SECONDS, CONVERSATION_SECONDS, Conversations
 from hearthnet.routing.prompt import Prompt
 
 HOST = b"host"
@@ -138,6 +138,21 @@ def test_a_whole_system_prompt_links_nothing_even_after_a_branch_beyond_it():
     gateway, head = Gateway(), system(LONG)
     assert gateway.ask(head, *EXAMPLES, user("One")) == gateway.ask(head, *EXAMPLES, user("Two"))
     assert len({gateway.ask(head, user(f"Topic {n}")) for n in range(4)}) == 4
+
+
+@pytest.mark.parametrize("edited_first", [False, True])
+def test_one_edited_system_prompt_does_not_link_the_later_chats_with_the_usual_one(edited_first):
+    gateway, usual, edited = Gateway(), system(f"{LONG} In English."), system(f"{LONG} In French.")
+    for head in (edited, usual) if edited_first else (usual, edited):
+        gateway.ask(head, user("Hi"))
+    gateway.world.run(CHANGING_SECONDS * edited_first)
+    assert len({gateway.ask(usual, user(f"Topic {n}")) for n in range(4)}) == 4
+
+
+def test_a_long_schema_links_nothing():
+    conversations, schema = Gateway().conversations, f'{{"description": "{LONG}"}}'
+    conversations.sent(Prompt.of(Request("m", (user("Hi"),), 1, schema=schema), False), b"salt", HOST)
+    assert not conversations.find(Prompt.of(Request("m", (user("Yes"),), 1, schema=schema), False))
 
 
 @pytest.mark.parametrize("shape", ["questions on a document", "the time, each twice"])

@@ -50,11 +50,11 @@ _TRIGGER = rf"""
     | (?: [!<] | {_BEGUN} ) {_INVISIBLE}  # Any of the above, once a client has dropped what is invisible.
     | {_FENCE} (?: (?! {_LABEL} \n ) | (?= {_DIAGRAM_LABEL} ) )  # A diagram can embed images.
     | [\x00-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f] | \r(?!\n)  # Some programs delete these, and join what is left.
-    | \\u00[0-7]  # Any of the above, once a client has decoded JSON.
+    | \\u00[0-7] | [!<]\\[bfru]  # Any of the above, once a client has decoded JSON.
 """
 # The end of a piece that the next one may turn into a trigger, or into a tag that is let through.
 _UNDECIDED = rf"""
-    [!\r] | `{{1,3}} | ~{{1,3}} | :{{1,3}} | \\u0{{1,2}} | {_BEGUN}
+    [!\r] | [!<]\\ | `{{1,3}} | ~{{1,3}} | :{{1,3}} | \\u0{{1,2}} | {_BEGUN}
     | {_FENCE} (?! {_DIAGRAM_LABEL} ) {_LABEL}
     | {_beginnings(THINK, END_THINK, *_LINE_BREAKS)}
 """

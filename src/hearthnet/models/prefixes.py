@@ -144,7 +144,9 @@ class PrefixCache:
 
     def visit(self, outline: Outline, prompt: bytes, placement: Placement) -> Visit:
         """Find the prompt's shared parts. That changes nothing."""
-        keys = {mark.key for mark in (*outline.parts, *outline.steps)}
+        # A drawn prompt keeps what it finds cached, which would confirm a guess at its tail.
+        steps = outline.steps[: outline.body] if placement.drawn else outline.steps
+        keys = {mark.key for mark in (*outline.parts, *steps)}
 
         def matches(node: Node) -> Iterator[Node]:
             yield node

@@ -7,6 +7,7 @@ text says as much:
 """
 
 from collections.abc import Callable, Iterable
+from math import inf
 from typing import NamedTuple
 
 from hearthnet.models.outline import BYTES_PER_TOKEN, Mark
@@ -20,6 +21,8 @@ MAX_BEGINNINGS = 65_536
 CONVERSATION_SECONDS = 3600.0
 # A shorter text may well be another conversation's too, and costs little to read again.
 MIN_OWN_TOKENS = 256
+# A system message that is a branch of another, as when it has a clock, is the user's own text for this long.
+CHANGING_SECONDS = 60.0
 
 
 class Home(NamedTuple):
@@ -35,19 +38,20 @@ class _Sent(NamedTuple):
     salt: bytes
     host: bytes
     pending: bool
-    public: frozenset[bytes]
-    """The marks of its head, less any that differ from those of the request it branched off."""
 
 
 class Conversations:
     def __init__(self, runtime: Runtime, popular: Callable[[bytes], bool] = lambda key: False) -> None:
         """`popular` says whether many users send the shared part that has this placing key."""
+        self._now = runtime.now
         self._popular = popular
         self._exchanges = ExpiringCache[bytes, tuple[Home, bool]](
             runtime, MAX_EXCHANGES, CONVERSATION_SECONDS
         )
         """With each home, whether the exchange is too short to tell one conversation from another."""
         self._beginnings = ExpiringCache[bytes, _Sent](runtime, MAX_BEGINNINGS, CONVERSATION_SECONDS)
+        self._public_from = ExpiringCache[bytes, float](runtime, MAX_BEGINNINGS, CONVERSATION_SECONDS)
+        """For each mark of a head that was sent, when it began to count as an application's text."""
 
     def find(self, prompt: Prompt) -> Home | None:
         turn = next(filter(None, map(self._exchanges.get, prompt.exchanges)), None)
@@ -61,11 +65,13 @@ class Conversations:
             # Guard: test_conversations_with_the_same_greeting_and_answer_share_no_salt
             if (turn := self._exchanges.get(exchange)) and turn[1]:
                 del self._exchanges[exchange]
-        public = frozenset(mark.key for mark in prompt.head)
+        public_from = self._now()
         if (nearest := self._nearest(prompt)) and nearest[0].salt == salt:
-            public &= nearest[0].public
+            public_from += CHANGING_SECONDS
             pending &= nearest[0].pending or nearest[0].host != host
-        sent = _Sent(salt, host, pending, public)
+        for mark in prompt.head:
+            self._public_from[mark.key] = self._public_from.get(mark.key, public_from)
+        sent = _Sent(salt, host, pending)
         for beginning in prompt.beginnings:
             self._beginnings[beginning.digest] = sent
 
@@ -86,7 +92,7 @@ class Conversations:
         if not (nearest := self._nearest(prompt)):
             return None
         sent, tokens = nearest
-        public = (mark for mark in prompt.head if mark.key in sent.public)
+        public = (mark for mark in prompt.head if self._public_from.get(mark.key, inf) <= self._now())
         if tokens - self._common(prompt, public) < MIN_OWN_TOKENS:
             return None
         return Home(sent.salt, sent.host, tokens, sent.pending)
@@ -94,4 +100,4 @@ class Conversations:
     def _common(self, prompt: Prompt, public: Iterable[Mark]) -> int:
         """The leading tokens that others are likely to send too: a popular part, or an application's own."""
         popular = prompt.key and self._popular(prompt.key)
-        return max([prompt.keyed if popular else 0, *(mark.tokens for mark in public)])
+        return max([prompt.keyed if popular else prompt.schema, *(mark.tokens for mark in public)])

@@ -31,18 +31,22 @@ class Draft:
         self._gumbel = sampler.scaled_gumbel(request.temperature)
         self._counts = Counter[int]() if request.penalised else None
         """How often each token is in the answer. It is replaced when it changes, so a draft can be copied."""
-        self.script = b""
-        """The whole answer, if it is a tool call or JSON."""
+        self._script = b""
         if request.tools or request.schema:
             words = copy(self)
             text = structured(request, lambda: words.write(1)[0].text.strip(b" .,").decode())
-            self.script = text.encode()
+            self._script = text.encode()
+
+    @property
+    def script(self) -> bytes:
+        """The whole answer, if it is a tool call or JSON."""
+        return self._script
 
     def write(self, count: int) -> list[Token]:
         """The next `count` tokens, which become part of the context. They may run past the answer's end."""
-        if self.script:
+        if self._script:
             tokens = tokenize(
-                self.script[self.position * TOKEN_BYTES : (self.position + count) * TOKEN_BYTES]
+                self._script[self.position * TOKEN_BYTES : (self.position + count) * TOKEN_BYTES]
             )
             tokens += [END] * (count - len(tokens))
             self.read(tokens)
@@ -107,12 +111,12 @@ def check_request(model: Model, request: Request) -> None:
 def _checked_draft(model: Model, request: Request, prompt: bytes) -> Draft:
     """An answer is the same in every release. So one that was wrong is refused, and never put right."""
     draft = Draft(model, request, advance(0, prompt))
-    if draft.script:
-        written = draft.script[: answer_limit(model, request, len(prompt) // TOKEN_BYTES) * TOKEN_BYTES]
+    if script := draft.script:
+        written = script[: answer_limit(model, request, len(prompt) // TOKEN_BYTES) * TOKEN_BYTES]
         if any(stop.encode() in written for stop in request.stop):
             message = "A stop string is in the stand-in's JSON or call. Leave it out, or use a real model."
             raise RequestError(message, "stop")
-        check_fit(request, draft.script.decode())
+        check_fit(request, script.decode())
     return draft
 
 

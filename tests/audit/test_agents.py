@@ -121,19 +121,18 @@ def test_a_silent_kept_juror_is_waited_for_once():
     assert took[0] > 4 and max(took[1:]) < 1.5
 
 
-def test_jurors_are_kept_only_for_one_conversation_host_and_epoch():
-    planner, host = Planner(World(1).machine("gateway")), bytes(32)
-    first = planner.held(step(0), CONVERSATION, host, 1)
-    assert planner.held(step(1), CONVERSATION, host, 1).seed == first.seed
+def test_jurors_are_kept_only_for_one_conversation_and_epoch():
+    planner = Planner(World(1).machine("gateway"))
+    first = planner.held(step(0), CONVERSATION, 1)
+    assert planner.held(step(1), CONVERSATION, 1).seed == first.seed
     others = [
-        planner.held(step(1), Placement(salt=b"another"), host, 1),
-        planner.held(step(1), CONVERSATION, bytes([1]) * 32, 1),
-        planner.held(step(1), CONVERSATION, host, 2),
-        Planner(World(2).machine("gateway")).held(step(1), CONVERSATION, host, 1),
+        planner.held(step(1), Placement(salt=b"another"), 1),
+        planner.held(step(1), CONVERSATION, 2),
+        Planner(World(2).machine("gateway")).held(step(1), CONVERSATION, 1),
     ]
     assert first.seed not in {other.seed for other in others}
     assert first.lead == 6
-    single = planner.held(replace(step(0), tools=()), CONVERSATION, host, 1)
+    single = planner.held(replace(step(0), tools=()), CONVERSATION, 1)
     assert (single.lead, single.placement.salt) == (HELD_LEAD, b"")
 
 
@@ -141,7 +140,7 @@ def test_fresh_jurors_read_about_as_much_as_is_new_however_long_the_conversation
     planner = Planner(World(1).machine("gateway"))
     for context, share in ((400, 0.1), (8000, 0.05), (100_000, 0.02)):
         request = step(1, context, new=400)
-        fresh = sum(bool(planner.held(request, CONVERSATION, bytes(32), 1).fresh) for _ in range(3000))
+        fresh = sum(bool(planner.held(request, CONVERSATION, 1).fresh) for _ in range(3000))
         assert 0.7 * share < fresh / 3000 < 1.3 * share
 
 
@@ -160,6 +159,38 @@ def test_slow_jurors_are_each_asked_once_and_few_more_are_asked():
     assert results == [Result.PASSED]
     assert len({juror for juror, _ in heard}) == len(heard) <= HELD_LEAD + 8
     assert town.total("audit_scorings") == HELD_LEAD
+
+
+def test_no_more_jurors_are_asked_while_all_are_about_equally_slow():
+    town = Town(hosts=20)
+    slow_down(town, 9)
+    heard = overhear(town)
+    results = town.confirm(town.signed_answer(town.honest[0], question(1)))
+    town.world.run(15)
+    assert results == [Result.PASSED] and len(heard) == HELD_LEAD
+
+
+def test_a_juror_that_is_far_slower_than_other_slow_ones_is_not_waited_for():
+    town = Town(hosts=20)
+    host, heard = town.honest[0], overhear(town)
+    town.confirm(town.signed_answer(host, step(0)), CONVERSATION)
+    town.world.run(2)
+    slow_down(town, 2)
+    town.hosts[heard[0][0]].engine.score = lambda *job: nothing
+    results = town.confirm(town.signed_answer(host, step(0, context=61)), CONVERSATION)
+    town.world.run(14)
+    assert results == [Result.PASSED] and len(heard) == 2 * HELD_LEAD + 2
+
+
+def test_a_conversation_that_moves_to_another_host_keeps_the_jurors_that_both_have(monkeypatch):
+    monkeypatch.setattr(plan, "FRESH_SHARES", (0, 0))
+    town = Town(hosts=20)
+    heard = overhear(town)
+    for number, host in enumerate(town.honest[:4]):
+        town.confirm(town.signed_answer(host, step(number)), CONVERSATION)
+        town.world.run(2)
+    # A host is not its own juror, so the seventh may be needed.
+    assert len(heard) == 4 * HELD_LEAD and len({juror for juror, _ in heard}) <= HELD_LEAD + 1
 
 
 def test_a_host_whose_jurors_are_behind_is_skipped_but_worth_waiting_for():

@@ -6,6 +6,10 @@ from statistics import median
 import pytest
 
 from hearthnet.gateway.outcome import Options
+from hearthnet.lab.bench.player import Player
+from hearthnet.lab.bench.traffic import SHAPES, Traffic
+from hearthnet.lab.bench.workload import Shard
+from hearthnet.models.standin import STANDIN
 from hearthnet.routing import core
 from tests.gateway.rig import tool_request, town
 from tests.gateway.test_overload import documents, done, load
@@ -37,3 +41,22 @@ def test_light_users_are_served_beside_a_modified_gateway_that_claims_to_be_ligh
     load(network, 10, 10, documents(60, 20_000), [heavy])
     network.finish(*(readings := load(network, 2, 2, documents(2000, 20), [light])))
     assert all(map(done, readings))
+
+
+class Unchecked(Player):
+    def compare(self, request, text, finish):
+        return True, True
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Six jurors a call take all of the hosts' time")
+def test_the_peak_is_served_with_a_fifth_of_conversations_calling_tools():
+    network = town(hosts=16, relays=7, gateways=4, profile="peak", audit_rate=0.025, tick_seconds=0.8)
+    gateways = list(network.gateways.values())
+    turns = Traffic(SHAPES["peak"], 16, 20, 50, 801, tools=0.2).turns(Shard())
+    player = Unchecked(
+        network.world.machine("load"), STANDIN, turns, lambda user: gateways[int(user[1:]) % 4]
+    )
+    player.start()
+    while not player.done:
+        network.world.run(1)
+        assert "overloaded" not in {record.outcome for record in player.records}

@@ -144,7 +144,7 @@ class Auditor:
         """
         roster, terms = self._ledger.roster, transcript.terms
         if held:
-            plan = self._planner.held(terms.request, placement, terms.host, roster.epoch.number)
+            plan = self._planner.held(terms.request, placement, roster.epoch.number)
         else:
             plan = self._planner.on_probation(shown)
         return partial(self._release, self._open(transcript, exposure, plan, decided), user_left=True)

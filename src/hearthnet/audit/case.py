@@ -8,7 +8,8 @@
 """
 
 from collections.abc import Callable
-from statistics import median_high
+from math import inf
+from statistics import median_high, median_low
 
 from hearthnet.audit.escalation import JurorState, Result, Stage, contradicts, on_plain_text, stage
 from hearthnet.audit.messages import PETITIONS, Disagreement, Hearing, case_digest, opinion_on
@@ -28,6 +29,10 @@ from hearthnet.overlay.wire.transcript import Transcript
 # The wait for a juror before others are asked too: these seconds, plus so many of a median juror's prefills.
 PATIENCE_SECONDS = 4.0
 PATIENCE_PREFILLS = 4
+# A juror that is late is still counted on until it has taken this many times as long as half of the others,
+# or so many such waits. When all are slow they are busy, and asking more would make them slower.
+PACE_FACTOR = 4
+PACE_WAITS = 3
 # How many such waits make a case overdue: enough for two jurors in a row to have let it wait.
 OVERDUE_FACTOR = 2
 # A case is stalled after this long without a finding on its way, or after so many waits in all, since a juror
@@ -91,6 +96,8 @@ class Case:
         # Only those barred by now are passed over. Colluding relays could have others barred, by failing.
         self._barred = {juror.id for juror in jurors if not exposure.may_read(juror)}
         self._fresh = b""
+        self._in_pace: set[bytes] = set()
+        """The late jurors that were still counted on at the last step."""
         self._states: list[JurorState] = []
         """Of those who may read it, at the last step."""
         # Ties go by a lot apart from the order's, or those asked first would not be equally likely.
@@ -164,10 +171,8 @@ class Case:
             return
         its_jury = jury(roster, self._epoch, host)
         order = self._in_order(its_jury.jurors)
-        states = self._states = [
-            summons.state if (summons := self.summonses.get(juror.id)) else JurorState.UNASKED
-            for juror in order
-        ]
+        self._in_pace = self._keeping_pace()
+        states = self._states = [self._state_of(juror) for juror in order]
         fails = self._findings(its_jury, JurorState.FAIL)
         self._accusation = fails[0] if fails else None
         now = stage(states, its_jury, self.plan.lead)
@@ -235,6 +240,8 @@ class Case:
         # Guard: test_a_case_that_no_juror_can_grade_ends_and_its_host_is_used_again
         if not self.stalled and (self._idle >= IDLE_SECONDS or self._spent >= LONGEST_WAITS * self.patience):
             self._stall()
+        elif self._in_pace and self._in_pace != self._keeping_pace():
+            self.advance()
 
     def _stall(self) -> None:
         self.stalled = True
@@ -242,6 +249,19 @@ class Case:
             self._changed(self)
         else:
             self.close()
+
+    def _state_of(self, juror: Node) -> JurorState:
+        if juror.id in self._in_pace:
+            return JurorState.AWAITED
+        return summons.state if (summons := self.summonses.get(juror.id)) else JurorState.UNASKED
+
+    def _keeping_pace(self) -> set[bytes]:
+        heard = {juror: each for juror, each in self.summonses.items() if each.waited is not None}
+        if len(heard) < 2 or self.disputed or not self.plan.held:
+            return set()
+        usual = median_low(each.seconds if each.finding else inf for each in heard.values())
+        longest = min(PACE_FACTOR * usual, PACE_WAITS * self.patience)
+        return {juror for juror, each in heard.items() if each.late and (each.waited or 0) < longest}
 
     def _may_ask(self, states: list[JurorState]) -> int:
         """How many more jurors an undisputed case may ask now.

@@ -1,8 +1,8 @@
 """Which jurors hear an answer, and by how many its passes must outnumber the other jurors asked.
 
-A conversation that is likely to go on keeps its jurors until its host or the epoch changes. They cache it, so
-a step costs what is new in it. The price is that a host whose kept jurors all collude is safe at every step.
-So some steps also wait for a juror that the host can't know of.
+A conversation that is likely to go on keeps its order of jurors until the epoch changes, also at a new host.
+They cache it, so a step costs what is new in it. The price is that a host whose kept jurors all collude is
+safe at every step. So some steps also wait for a juror that the host can't know of.
 """
 
 from dataclasses import dataclass
@@ -58,13 +58,13 @@ class Planner:
     def on_probation(self, shown: bool) -> Plan:
         return Plan(self._runtime.random(32), HELD_LEAD, plain=True, shown=shown)
 
-    def held(self, request: Request, placement: Placement, host: bytes, epoch: int) -> Plan:
+    def held(self, request: Request, placement: Placement, epoch: int) -> Plan:
         """The salt of `placement` names the conversation."""
         lot = self._runtime.random(32)
         turns = [place for place, message in enumerate(request.messages) if message.role == "assistant"]
         if not placement.salt or not (turns or request.tools):
             return Plan(lot, HELD_LEAD)
-        seed = digest(b"kept jurors", self._secret, placement.salt, host, u64(epoch))
+        seed = digest(b"kept jurors", self._secret, placement.salt, u64(epoch))
         if turns:
             new = len(encode(request.messages[turns[-1] + 1 :])) / len(encode(request))
             if uniform(self._runtime) < min(max(new, FRESH_SHARES[0]), FRESH_SHARES[1]):

@@ -65,6 +65,13 @@ class Summons:
         return self.at_work or bool(self._hearing and self.state is JurorState.AWAITED)
 
     @property
+    def waited(self) -> float | None:
+        """How long the juror has had its hearing, while that is open or once it has given a finding."""
+        if self.finding:
+            return self.seconds
+        return self._client.stopwatch.now() - self._reached if self._hearing and self._reached < inf else None
+
+    @property
     def unsent(self) -> bool:
         """Whether the juror is counted on, and has yet to get its hearing."""
         return self.state is JurorState.AWAITED and self._reached == inf

@@ -1,6 +1,6 @@
 # Some tests are weaker than their targets
 
-Status: open
+Status: partly fixed
 
 Known as K39. It has no script.
 
@@ -16,12 +16,13 @@ we ran seeds 1 to 12, each for both the traffic and the network. Every query of 
 | 8 | 3.41 | **3.06** |
 | The other eight | 2.70 to 3.50 | 2.60 to 2.95 |
 
-`tests/lab/test_weak_checks.py::test_a_flash_crowd_is_served_as_quickly_on_another_seed` runs seed 1, and is expected to fail.
+`tests/lab/test_weak_checks.py::test_a_flash_crowd_is_served_as_quickly_on_another_seed` runs seed 1. Since
+[crowds are routed better](a_flash_crowd_piles_up.md) all twelve keep both limits, with at most 3.08 s and 2.81.
 
 | The rest of K39 | Today |
 |---|---|
 | The limit on an agent's audits went from 4.5 times the host's reading to 6 | Put back: with the three jurors that it was set for, the test holds 4.5. With [a lead of six](../a-lead-of-six.md#limits-that-moved) its limits are the measured figures |
-| `test_juries_drop_again_after_a_crowd_has_gone_by_decree_or_in_two_weeks` went from 20 hosts left to 30 | Still 30. We did not try 20 again |
+| `test_juries_drop_again_after_a_crowd_has_gone_by_decree_or_in_two_weeks` went from 20 hosts left to 30 | 20 is back in `test_a_fifth_of_a_crowd_drops_hosts_again_by_decree_and_never_by_waiting`, where a decree gives the old result. Waiting no longer does, by design: 20 of 100 could be mostly the colluders, who must not reopen a network |
 | The life simulator's referee counted only seated jurors | Mended. It had gained the rule, but no schedule reached it: with the product's own rule switched off, 35 schedules all passed. In `tests/lab/test_life.py` newcomers now go before they have seats, and the referee notices that switch on each of three seeds |
 | `fixup` was left out of the cheats' test by name | Put back. It has the other cheats' assertion, and is expected to fail, as a known issue of the product: [the cheat still passes](forgery-that-looks-like-noise.md) |
 | Five safety mutants aren't run by the tests | Unchanged. They are `RARE` in `tests/lab/test_ledgersim.py`, and take `hearthnet lab ledgersim --mutant all` |

@@ -1,7 +1,6 @@
 """Where the lab's checks and targets are weaker than what they stand for."""
 
 import msgspec
-import pytest
 
 from hearthnet.lab.backends.simulated import simulate
 from hearthnet.lab.bench.traffic import SHAPES, Traffic
@@ -12,11 +11,6 @@ from hearthnet.lab.scenario import Load, Scenario
 from hearthnet.ledger.records import Parameters
 
 
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("its limit was set on seed 5, and seed 1 takes 4.3 s")
 def test_a_flash_crowd_is_served_as_quickly_on_another_seed():
     turns = Traffic(SHAPES["flash"], 30, 36, 40, 1, 1.0).turns(Shard())
     figures = Simulation(30, 1, turns, 40, Trouble()).run()[1]

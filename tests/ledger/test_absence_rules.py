@@ -340,6 +340,16 @@ def test_juries_drop_again_after_a_crowd_has_gone_by_decree_or_in_two_weeks(decr
     assert rig.jury("h0").bar == 18
 
 
+def test_a_fifth_of_a_crowd_drops_hosts_again_by_decree_and_never_by_waiting():
+    """Three quarters of them could be the crowd's colluders."""
+    rig = grown(epoch_seconds=3600)
+    rig.leave(*HOSTS[20:])
+    rig.next_epoch(14 * 24)
+    assert rig.jury("h0").bar > 19 and closure(rig.roster)
+    rig.decree(Shrink(hosts=20))
+    assert rig.jury("h0").bar == 12 and not closure(rig.roster)
+
+
 def test_the_few_who_are_left_of_an_earlier_epochs_pool_convict_no_one():
     rig, ring, earlier = grown(after=1), HOSTS[:3], 0
     rig.leave(*HOSTS[3:10])

@@ -59,7 +59,7 @@ def test_whatever_is_said_a_search_keeps_its_invariants_and_leaves_nothing_behin
             if luck < 0.3 and choice.tolerates < Crowding.SWAMPED:
                 passes += 1
                 assert passes <= 2
-                route.turned_away(host, lots.choice([Crowding.BUSY, Crowding.SWAMPED]))
+                route.turned_away(host)
             elif luck < 0.85:
                 busy = any_decline(lots, choice)
                 first, lied = readers.get(host.id, (world.time, None))

@@ -32,7 +32,7 @@ def runners(route):
 def test_a_first_choice_has_no_rival_even_after_doors_have_turned_it_away(text):
     route = Network([host_record(n, "m", 2500) for n in range(30)]).route(chat(text))
     (first,) = runners(route)
-    route.turned_away(first.host, Crowding.SWAMPED)
+    route.turned_away(first.host)
     assert len(runners(route)) == 1
     assert at_home()[1].rival() is None
 

@@ -61,7 +61,10 @@ class Network:
             choices.append(choice)
             if not (said := reply(choice)):
                 break
-            (route.declined if isinstance(said, Busy) else route.turned_away)(choice.host, said)
+            if isinstance(said, Busy):
+                route.declined(choice.host, said)
+            else:
+                route.turned_away(choice.host)
         return choices
 
 
@@ -151,6 +154,16 @@ def test_a_popular_part_is_spread_evenly_over_its_slots_and_keeps_them_as_it_wid
         drawn = Counter(network.first(chat(DOCUMENT)) for _ in range(100 * width))
         assert len(drawn) == width and max(drawn.values()) < 140 and earlier <= drawn.keys()
         earlier = set(drawn)
+
+
+def test_a_prompt_that_doors_keep_from_a_parts_only_slot_goes_to_any_host():
+    network = Network(fleet(3000))
+    slot = network.first(chat(DOCUMENT))
+
+    def doors(choice):
+        return choice.host == slot and choice.tolerates < Crowding.BUSY
+
+    assert len({network.search(network.route(chat(DOCUMENT)), doors)[-1].host for _ in range(100)}) > 90
 
 
 def test_a_crowd_goes_past_slots_whose_doors_find_them_swamped():

@@ -14,7 +14,6 @@ from hearthnet.models.request import Request
 from hearthnet.overlay.client.attempt import Attempt, End
 from hearthnet.overlay.client.core import Client
 from hearthnet.overlay.client.health import Outcome
-from hearthnet.overlay.wire.cells import Crowding
 from hearthnet.overlay.wire.messages import Declined
 from hearthnet.routing.core import Choice, NoRoom, Route, Router
 
@@ -151,7 +150,7 @@ class Search:
                 said = attempt.declined
                 self.route.declined(host, Busy(said.wait, min(said.reading, said.wait), said.tokens))
             case Blame.CROWDED:
-                self.route.turned_away(host, Crowding.BUSY if end is End.HOST_BUSY else Crowding.SWAMPED)
+                self.route.turned_away(host)
             case Blame.NONE:
                 self.route.failed(host, heard=False, blamed=False)
             case Blame.SKIP | Blame.DOUBT:

@@ -24,8 +24,9 @@ LOTS = 8
 EVERYWHERE_SHARE = 0.3
 # A host is passed over if it would read this much longer than a median host.
 SLOW_SECONDS = 0.8
-# Spares whose times differ by less count as equal, and the order of their lots decides.
-EQUAL_SECONDS = 0.05
+# Spares whose times differ by less count as equal, and the order of their lots decides. Any less, and those
+# that are fastest, or say so, would get nearly all that others decline, and be as slow for their queues.
+EQUAL_SECONDS = 0.5
 
 
 class Offer(NamedTuple):
@@ -55,10 +56,10 @@ class Lots:
     def everywhere(self) -> bool:
         return self._width > 1 and self._width >= EVERYWHERE_SHARE * len(self._pool)
 
-    def first(self, tokens: int) -> Node | None:
-        """A slot (any host, if nothing is shared) that is not slow for so many tokens, or the quickest."""
+    def first(self, tokens: int, anywhere: bool) -> Node | None:
+        """A slot, or a host from `anywhere`, that is not slow for so many tokens, or the quickest."""
         best = None
-        for host in self._slots() if self._prompt.key else self._others():
+        for host in self._others() if anywhere else self._slots():
             if self._fits(host, tokens):
                 return host
             if not best or self._pool.speed(host) > self._pool.speed(best):

@@ -5,7 +5,6 @@ and is not part of the project. All testers were models.
 
 ## Open
 
-- [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
@@ -19,15 +18,14 @@ and is not part of the project. All testers were models.
 - [A relay gains 0.8 MB an hour](relay-memory.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
-- [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
-- [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 
 ## Partly fixed
 
 - [A host's wait showed whether another's prompt hit](a-named-wait-shows-a-hit.md)
 - [A schema that is too slow to compile got no grade](a-slow-schema-gets-no-grade.md)
 - [A clock in a short first message redrew the sharing lot](a_clock_redraws_the_sharing_lot.md)
+- [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
 - [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
 - [Four conditions that name another cause](conditions-that-name-another-cause.md)
@@ -42,6 +40,9 @@ and is not part of the project. All testers were models.
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
+- [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
+- [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
+- [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 
 ## No fix is possible
 
@@ -59,6 +60,7 @@ and is not part of the project. All testers were models.
 - [A damaged `floor` overwrote the store's good copy](a-damaged-floor-spoils-the-store.md)
 - [A drawn prompt confirmed a guess at its last kilobyte](a-drawn-prompt-confirms-its-tail.md)
 - [Any failing address let a node start its old network](a-failing-address-starts-the-old-network.md)
+- [A long prompt was declined again and again, and its host called late](a-long-prompt-among-audits-was-late.md)
 - [A probation ended too easily](a-probation-ends-too-easily.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
@@ -68,6 +70,7 @@ and is not part of the project. All testers were models.
 - [An afresh recovery that was applied twice never committed](afresh_recovery_applied_twice_never_commits.md)
 - [An empty turn of the user's was dropped](an-empty-turn-is-dropped.md)
 - [A vote for a model that 0.1.0 opened could not be joined by name](an-old-vote-for-a-model-is-not-joined.md)
+- [A heavy user's overload outlasted its end, two times in five](an-overload-outlasted-its-end.md)
 - [An answer that began with the thought's tag came back empty](answer_that_begins_with_think_is_emptied.md)
 - [Answers completed while their model was refused](answers_complete_while_their_model_is_refused.md)
 - [Anthropic's tool loop was refused at its first request](anthropic_tool_runner_is_refused.md)

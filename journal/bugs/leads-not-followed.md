@@ -7,8 +7,6 @@ or a test, and none has been tried on 0.4.0, so each may be a bug or nothing. Le
 
 | Part | Lead |
 |---|---|
-| Following | Roster changes of over 512 KiB arrive as snapshots, so a gateway in a large network may skip verdicts without sleeping. [The fix for sleep](sleep_disproves_honest_answer.md) applies to any snapshot, but was not tried at that size |
-| Routing | Under audit load, hosts declined a prompt of 480 KB up to 20 times, and the one that took it was called late (seen) |
 | Privacy | With under 30 relays, a host's `STALE_KEY` makes the gateway poll its entries at a moment of the host's choosing. `overlay/client/exchange.py` still hurries the ledger on it |
 
 **Not tried by those testers:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, an upgrade killed
@@ -20,7 +18,6 @@ They were models too. All of these were read and not shown on real processes, un
 
 | Part | Lead |
 |---|---|
-| Entries | One silent host changes the choice of doors. Standbys that were once used bar their operators' hosts until a restart |
 | Relays | `doctor`'s check may displace a running relay's link |
 | Commands | `invite` of an expelled node says that it is a member, and exits with 0 (seen). Several who leave at once may all be told that others have gone (seen) |
 | Tests | One test of `tests/end_to_end/test_machines.py` or `test_main_job.py` failed in one of seven runs on a loaded machine, and was not traced |
@@ -39,3 +36,4 @@ They were models too. All of these were read and not shown on real processes, un
 | No test covers "today's founders" in `contradicts` | The guard was right, and `test_an_old_recovery_stops_no_one_once_its_founders_have_changed` now covers it |
 | The guide's step that compares `/verdicts` meets a 503 | A forked relay lists the verdicts that it has, and answers 503 only at their end. The guide now says so |
 | A member that never takes its new model's challenge judges for good | It does, but a seat goes with membership, and a host that declines every query keeps one too. We tried suspending such members after a day: three of six then stopped the other model |
+| Roster changes of over 512 KiB arrive as snapshots, so a gateway may skip verdicts without sleeping | With that limit lowered, a drop in a snapshot fails its host's answer and no other: `tests/gateway/test_large_changes.py` |

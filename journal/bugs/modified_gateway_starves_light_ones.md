@@ -11,10 +11,21 @@ others are refused.
 gateway may name it, so a host can't count its queries. Entries limit an address's rate, but few queries fill a network
 if each is long.
 
-**What we considered.** We built no fix. Entries could state the tier from an address's open circuits, but it would be a
-relay's unchecked word, users behind one address would share it, and more addresses defeat it. Anonymous tokens would
-work, but need an issuer and a new primitive. Interrupting the longest stream for any newcomer would cost honest long
-answers a further reader each time.
+**The attempt.** We let any newcomer interrupt a stream that had run for 20 s, as a least-attained-service scheduler does,
+and had gateways forgive that. Five simulated hosts, and ten light queries:
+
+| The modified gateway | Today | Interrupting old streams |
+|---|---|---|
+| Sends 100 answers of 20,000 tokens | None served | All served, in a median of 10 s |
+| Sends 8 answers of 700 tokens a second, and is patient enough to fill the hosts' queues | Not run | None served |
+
+So it would pass the test, and stop no one who can change two more numbers. It would also move every long answer on a
+full network to a new reader each 20 s, and let a host abandon any of them without blame. It was not kept.
+
+**Why hosts can't fix it.** A gateway with k open queries can send exactly what k light gateways would, since nothing that
+leaves a gateway names it. So any rule of a host's treats a light user's query like each of those k. Only entries see the
+address. A modified gateway can use every relay as an entry, and look light to each, unless relays pool the addresses of their
+users, which is what entries exist to prevent. Anonymous tokens would work, but need an issuer and a new primitive.
 
 **Test.** `test_light_users_are_served_beside_a_modified_gateway_that_claims_to_be_light`, which is expected to fail.
 With an unmodified gateway it passes.

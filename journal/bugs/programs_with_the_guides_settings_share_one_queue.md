@@ -21,7 +21,14 @@ says. Anthropic's key, in `X-Api-Key`, was not looked at.
 
 **Test.** `tests/gateway/api/test_programs.py`.
 
-**What is left.** Two programs with the same library, key and settings still share a turn, and so may one that meets a batch of varied settings.
-Different keys part them. `test_two_programs_with_the_same_library_key_and_settings_take_turns` is expected to fail.
+**Programs that look just alike.** Nothing in their requests parts them, but their timing often does. A batch that gets
+others refused is one that sent far more at once than it can be served, and a question comes later, alone. So a query that
+comes a second after the last, and finds 32 of its kind waiting, goes first, as a sparse flow does in FQ-CoDel. Only one at a time
+may, so a slow batch whose own queries come that way loses one stream at most. Behind 900 queries such a question was
+refused, and now waits for one answer to end. `test_a_lone_question_does_not_wait_behind_a_burst_of_its_own_flow` shows it.
+
+**What is left.** Two such programs still share a turn while both are busy, or while the batch keeps sending, and so may one that meets a batch of varied settings.
+Different keys part them. `test_two_programs_with_the_same_library_key_and_settings_take_turns` is expected to fail. Its two
+clients differ only in their connections, as a batch's own queries do, so no rule can part them and not those.
 
 **Cost.** One program can have four turns, and its queries keep their order only within each.

@@ -125,6 +125,17 @@ def test_an_overload_is_shed_and_leaves_nothing_behind(times):
     assert {(each.code, 0 < each.retry_after <= 60) for each in refused} == {("overloaded", True)}
 
 
+def test_trying_again_whether_an_overload_is_a_batch_job_adds_little_to_its_queue():
+    """What it adds is still there if the overload ends just then."""
+    hosts, longest = Hosts(), 0
+    hosts.free = 0
+    hosts.load(2, 25)
+    for _ in range(200):
+        hosts.load(2, 0.5)
+        longest = max(longest, len(hosts.queue))
+    assert longest <= 2 * OVERLOAD_WAIT_SECONDS + 3
+
+
 def test_a_light_user_loses_nothing_to_a_passing_hold_up():
     hosts = Hosts()
     hosts.free = 0
@@ -132,6 +143,43 @@ def test_a_light_user_loses_nothing_to_a_passing_hold_up():
     hosts.free = STREAMS
     hosts.world.run(3)
     assert all(job.waited for job in jobs)
+
+
+def test_a_light_users_queue_stays_short_for_as_long_as_an_overload_lasts():
+    hosts = Hosts()
+    hosts.free = 0
+    hosts.load(0.4, 40)
+    for _ in range(20):
+        hosts.load(0.4, 5)
+        assert len(hosts.queue) <= 3
+    hosts.free = STREAMS
+    hosts.load(0.4, 15)
+    hosts.free = 0
+    jobs = hosts.load(0.4, 12)
+    assert not any(job.failure for job in jobs)
+
+
+def test_a_lone_question_does_not_wait_behind_a_burst_of_its_own_flow():
+    hosts = Hosts()
+    for _ in range(900):
+        Job(hosts)
+    for _ in range(3):
+        hosts.world.run(3)
+        question = Job(hosts, seconds=40)
+        hosts.world.run(2 * ANSWER_SECONDS + 1)
+        assert question.waited and question.waited < ANSWER_SECONDS + 1
+
+
+def test_a_slow_batch_has_only_one_query_at_a_time_go_out_of_order():
+    hosts = Hosts()
+    hosts.free = 0
+    for _ in range(100):
+        Job(hosts)
+    hosts.world.run(2)
+    _, *later = hosts.load(0.5, 8)
+    hosts.free = STREAMS
+    hosts.world.run(ANSWER_SECONDS)
+    assert not any(job.waited for job in later)
 
 
 def test_short_prompts_go_on_while_hosts_have_no_room_for_long_ones():

@@ -3,17 +3,21 @@
 - Only a window of queries may be looking for a host or uploading at once. Each that a host accepts widens
   it, and each that finds no room halves it and pauses the queue. Hosts that have no room for a long prompt
   may have some for a short one, so those go on.
-- The next to go is the oldest query of the client that has the fewest under way.
+- The next to go is the oldest query of the client that has the fewest under way. But a query that comes
+  alone, after a burst that seems to be its client's, is likely another's. One at a time may go first.
 - A queue that is long but steady is a batch job, whose queries wait for up to half of their time. One that
-  is slow and still growing is an overload. Until it has emptied, or is steady again, queries are refused
-  after a short wait, so that little is left to work off when the overload ends.
+  is slow and still growing is an overload. Until refusals have stopped, or it is long and steady again,
+  queries are refused after a short wait, so that little is left to work off when the overload ends.
 """
 
 from collections import deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field, replace
 from functools import partial
+from math import inf
 from typing import Protocol
+
+from cachetools import LRUCache
 
 from hearthnet.gateway import refusals
 from hearthnet.gateway.outcome import Failure
@@ -32,6 +36,12 @@ OVERLOAD_QUERIES = 8
 # Refusals keep an overload's queue steady too, and only stopping them tells. If it then grows again, the next
 # try comes twice as late, up to this.
 LONGEST_STEADY_SECONDS = 20.0
+# Refusals empty a light user's queue again and again, so an overload outlasts the last of them by this long.
+LINGER_SECONDS = 10.0
+MAX_IDLE_FLOWS = 64
+# A query comes alone if none has come for this long, and so many wait that one more ahead delays them little.
+LONE_SECONDS = 1.0
+BURST_QUERIES = 32
 # The official clients ignore a longer Retry-After.
 LONGEST_RETRY_SECONDS = 60.0
 
@@ -70,26 +80,67 @@ class _Flow:
     steady_since: float = 0.0
     steady_for: float = OVERLOAD_WAIT_SECONDS
     """How long it must stay near that to be overloaded no more."""
+    most: int = 0
+    """The most that were open in the second half of that time."""
     overloaded: bool = False
+    arrived_at: float = -inf
+    ahead: Waiter | None = None
+    """The open query that went before its turn."""
+    refused_at: float = -inf
+    """When it last lost a query to the overload."""
     cause: Failure | None = None
     """What it last had to wait for."""
 
-    def note_arrival(self, now: float) -> None:
+    @property
+    def _oldest(self) -> float:
+        in_order = (query for query in self.waiting if query is not self.ahead)
+        return next(in_order, self.waiting[0]).waiting_since
+
+    def lingers(self, now: float) -> bool:
+        return self.overloaded and self.open < OVERLOAD_QUERIES and now < self.refused_at + LINGER_SECONDS
+
+    def add(self, query: Waiter, now: float) -> None:
+        self._note_arrival(now)
+        lone, self.arrived_at = now >= self.arrived_at + LONE_SECONDS, now
+        if lone and not self.ahead and len(self.waiting) >= BURST_QUERIES:
+            self.ahead = query
+            self.waiting.appendleft(query)
+        else:
+            self.waiting.append(query)
+
+    def _note_arrival(self, now: float) -> None:
         self.open += 1
         if not self.waiting:
-            self.overloaded, self.cause, self.steady_for = False, None, OVERLOAD_WAIT_SECONDS
+            self.cause = None
+        # Guard: test_a_light_users_queue_stays_short_for_as_long_as_an_overload_lasts
+        if self.lingers(now):
+            return
+        if not self.waiting:
+            self.overloaded, self.steady_for = False, OVERLOAD_WAIT_SECONDS
         moved = abs(self.open - self.usual) >= OVERLOAD_QUERIES
         if self.overloaded:
             if moved:
-                self.usual, self.steady_since = self.open, now
+                self._begin_overload(now)
+            if now > self.steady_since + self.steady_for / 2:
+                self.most = max(self.most, self.open)
             # Guard: test_a_batch_job_is_refused_only_briefly_after_a_bump
             if now > self.steady_since + self.steady_for:
                 self.overloaded, self.usual = False, self.open
                 self.steady_for = min(2 * self.steady_for, LONGEST_STEADY_SECONDS)
-        elif not self.waiting or now - self.waiting[0].waiting_since <= OVERLOAD_WAIT_SECONDS:
+        elif self._grows_again(now):
+            self._begin_overload(now)
+        elif not self.waiting or now - self._oldest <= OVERLOAD_WAIT_SECONDS:
             self.usual = self.open
         elif moved and self.open > self.usual:
-            self.overloaded, self.usual, self.steady_since = True, self.open, now
+            self._begin_overload(now)
+
+    def _grows_again(self, now: float) -> bool:
+        """A batch job never has more open than it has workers. On the first try, some may be asleep."""
+        tried_before = self.steady_for > 2 * OVERLOAD_WAIT_SECONDS
+        return tried_before and self.open > self.most and now < self.refused_at + LINGER_SECONDS
+
+    def _begin_overload(self, now: float) -> None:
+        self.overloaded, self.usual, self.most, self.steady_since = True, self.open, 0, now
 
 
 class Queue:
@@ -98,6 +149,8 @@ class Queue:
         self._runtime = runtime
         self._clock = clock
         self._flows: dict[Hashable, _Flow] = {}
+        self._idle = LRUCache[Hashable, _Flow](MAX_IDLE_FLOWS)
+        """Overloaded flows that have no query open."""
         self._opening: set[Waiter] = set()
         self._window: float = FIRST_WINDOW
         self._paused_until = {True: 0.0, False: 0.0}
@@ -110,9 +163,9 @@ class Queue:
         return sum(len(flow.waiting) for flow in self._flows.values())
 
     def add(self, query: Waiter) -> None:
-        flow = self._flows.setdefault(query.flow, _Flow())
-        flow.note_arrival(self._clock())
-        flow.waiting.append(query)
+        if query.flow not in self._flows:
+            self._flows[query.flow] = self._idle.pop(query.flow, _Flow())
+        self._flows[query.flow].add(query, self._clock())
         self._wake()
 
     def put_back(self, query: Waiter) -> None:
@@ -157,8 +210,12 @@ class Queue:
         elif query in flow.waiting:
             flow.waiting.remove(query)
         flow.open -= 1
+        if flow.ahead is query:
+            flow.ahead = None
         if not flow.open:
             del self._flows[query.flow]
+            if flow.overloaded:
+                self._idle[query.flow] = flow
         self.release(query)
 
     def _wake(self) -> None:
@@ -196,5 +253,7 @@ class Queue:
                 if late and flow.cause and not query.under_way:
                     # Spread out, so that those refused together don't return together.
                     retry = min(LONGEST_RETRY_SECONDS, waited * (1 + 2 * uniform(self._runtime)))
+                    if flow.overloaded:
+                        flow.refused_at = self._clock()
                     query.fail(replace(flow.cause, retry_after=retry))
         self._wake()

@@ -20,7 +20,6 @@ They were models too. All of these were read and not shown on real processes, un
 |---|---|
 | Relays | `doctor`'s check may displace a running relay's link |
 | Commands | `invite` of an expelled node says that it is a member, and exits with 0 (seen). Several who leave at once may all be told that others have gone (seen) |
-| Tests | One test of `tests/end_to_end/test_machines.py` or `test_main_job.py` failed in one of seven runs on a loaded machine, and was not traced |
 
 ## Followed, and no bug
 

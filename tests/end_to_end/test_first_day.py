@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from hearthnet.lab.devnet import wait_for
+from tests.end_to_end.folders import contents
 from tests.end_to_end.namespaces import Internet, why_not
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -68,8 +69,8 @@ def test_a_community_goes_from_nothing_to_an_audited_answer(tmp_path):
         leave(stranger, user)
         recover(relays, hosts, user)
         secrets = [QUESTION.encode(), user.address.encode()]
-        files = [path for path in tmp_path.rglob("*") if path.is_file()]
-        assert not [path for path in files if any(secret in path.read_bytes() for secret in secrets)]
+        files = contents(tmp_path)
+        assert not [path for path, data in files.items() if any(secret in data for secret in secrets)]
 
 
 def found(relays, hosts):

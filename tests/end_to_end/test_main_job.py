@@ -10,6 +10,7 @@ import openai
 import pytest
 
 from hearthnet.lab.devnet import Devnet, wait_for
+from tests.end_to_end.folders import contents
 from tests.ports import out_of_the_way
 
 
@@ -71,9 +72,9 @@ def test_no_prompt_or_answer_reaches_a_log_or_a_disk(net):
     body = request(net, "a-secret-that-stays-in-memory " * 10)
     reply = client_of(net).chat.completions.create(**body, extra_headers={"Hearthnet-Audit": "always"})
     secrets = [b"a-secret-that-stays-in-memory", reply.choices[0].message.content[:40].encode()]
-    files = [path for path in net.folder.rglob("*") if path.is_file()]
+    files = contents(net.folder)
     assert len(files) > len(net.listing.nodes)
-    assert not [path for path in files if any(secret in path.read_bytes() for secret in secrets)]
+    assert not [path for path, data in files.items() if any(secret in data for secret in secrets)]
 
 
 def test_a_swap_host_is_dropped_on_real_traffic_and_gets_no_query_30_s_later(tmp_path):

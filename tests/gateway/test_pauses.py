@@ -153,3 +153,12 @@ def test_jurors_decide_on_a_host_that_skipped_verdicts_have_suspended(honest):
         assert completed(network, reading).audit is AuditState.PASSED
     else:
         assert failed(network, reading).code == "answer_disproved"
+
+
+def test_an_answer_whose_deadline_passes_in_a_pause_does_not_blame_the_committee():
+    network = town()
+    reading = network.ask(request(max_tokens=20), Options(deadline=30, audit_always=True))
+    assert network.world.run_until(lambda: reading.query.state is State.CHECKING, 5)
+    network.world.run(0.05)  # The hearings have left, so findings are the first thing that it reads.
+    pause(network, 60)
+    assert failed(network, reading).code == "deadline_exceeded"

@@ -92,6 +92,7 @@ and is not part of the project. All testers were models.
 - [Damaged weights were never mended](damaged-weights-are-never-mended.md)
 - [A damaged verdict made `/verdicts` overflow the stack](damaged_verdict_overflows_the_stack.md)
 - [A gateway kept its dead entries for 25 minutes](dead_entries_are_kept.md)
+- [A query that outlasts its deadline in a pause blames the committee](deadline-in-a-pause-blames-the-committee.md)
 - [A prompt of figures got a third of its deadline](default_deadline_is_a_third_of_the_documented_one.md)
 - [A `oneOf` whose options can't overlap was refused](disjoint_one_of_is_refused.md)
 - [A disproved answer said to ask again, and forbade it](disproved_answer_is_not_retryable.md)
@@ -184,6 +185,7 @@ and is not part of the project. All testers were models.
 - [Returning members did not reopen a network](returning_members_do_not_reopen.md)
 - [A returning relay asked its dead committee for a snapshot](returning_relay_asks_the_dead_for_its_snapshot.md)
 - [A seat that had been unlisted could not end a halt](returning_seat_cannot_end_a_halt.md)
+- [A test fails when a relay renames a file under it](search-of-folders-meets-a-draft.md)
 - [A machine's second node forgot the given operator key](second_node_forgets_given_operator.md)
 - [A second system message never reached the model](second_system_message_never_reaches_the_model.md)
 - [Hosts with no jury were served](served_with_an_empty_jury.md)

@@ -9,17 +9,20 @@ new scenario `moves` showed it on its second seed.
 their new addresses. But six of the seven hosts had no door left at an old address, and heard nothing. Their doors called
 them, the ledger withdrew them, and the network was closed until 35 s after the move.
 
+Once hosts were mended, seed 118 showed the same in a gateway. All twelve of its entries and spares had moved, and it refused queries for 35 s.
+
 **Cause.** A follower looked for other relays only once its lease had run out, and a leased one looked at its lease
 only every 30 s. That is up to 54 s, and a called host has 6.
 
-**Fix.** A host looks as soon as it has had no door for 4 s, whatever its lease says, and the loss of its last door
-starts that clock. It keeps those links until it has a door again. In the same run no query is refused later than 15 s
-after the move.
+**Fix.** A host that has had no door for 4 s looks, whatever its lease says. So does a gateway that has no entry, but only once it is
+asked something. Each keeps up to three of the relays that it finds until its own are back, and dials no others meanwhile. Both runs
+now serve within 15 s.
 
-**Cost.** In an outage of relays, or of its own connection, a host begins its rounds of dials 20 to 50 s sooner. They
-still thin out. A host that reaches other relays, but none of its doors, now answers calls at once. It used to be withdrawn, and
-to return with its next scout. Gateways are as before: they have entries to spare, and a scout shows their address to one
-more relay.
+**Cost.** In an outage of relays, or of its own connection, a node may begin its rounds of dials 20 to 50 s sooner. They
+still thin out. For a gateway that is [a leak](branches-and-scouts-show-a-gateway.md), since more relays see its address, which is why an idle one
+waits as before. Whoever can cut it off could wait for that too. A host that reaches other relays, but none of its doors, now answers calls
+at once. It used to be withdrawn, and to return with its next scout.
 
-**Test.** `tests/overlay/test_scouts.py::test_a_host_whose_doors_have_all_moved_finds_them_before_it_is_withdrawn` fails without the fix at each of
-its four moments. `tests/lab/test_changes.py::test_relays_move_alone_and_together` is the run that found it.
+**Test.** In `tests/overlay/test_scouts.py`, `test_a_host_whose_doors_have_all_moved_finds_them_before_it_is_withdrawn` fails without the fix at each of
+its four moments, and so does `test_a_gateway_whose_entries_have_all_moved_finds_them_once_it_is_asked`. A third shows that an idle gateway
+dials no one new. `tests/lab/test_changes.py::test_relays_move_alone_and_together` is the run that found it.

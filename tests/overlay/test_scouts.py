@@ -2,9 +2,11 @@
 
 import pytest
 
+from hearthnet.gateway.outcome import Completion
 from hearthnet.lab.network import Network
 from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.roster import offering
+from hearthnet.models.request import Message, Request
 from hearthnet.overlay.client.entries import KEPT, STANDBYS
 
 
@@ -51,3 +53,28 @@ def test_a_host_whose_doors_have_all_moved_finds_them_before_it_is_withdrawn(aft
     assert host.doors.linked == len(doors)
     network.world.run(15)
     assert withdrawn and not any(withdrawn)
+
+
+def test_a_gateway_whose_entries_have_all_moved_finds_them_once_it_is_asked():
+    network = Network(1, relays=13, hosts=6).start()
+    entries = list(network.gateway.client.entries._candidates)
+    assert len(entries) == len(network.relays) - 1
+    for relay in entries:
+        network.machines[relay].crash()
+        network.move(relay)
+        network.restart(relay)
+    for _ in range(15):
+        reading = network.ask(Request("standin", (Message("user", "Hello"),), 1, 5))
+        network.world.run(1)
+    network.finish(reading)
+    assert isinstance(reading.endings[0], Completion)
+
+
+def test_a_leased_gateway_that_no_one_asks_dials_only_its_entries(network):
+    gateway, dialled = network.start().gateway, set()
+    entries, dial = set(gateway.client.entries._candidates), gateway.runtime.dial
+    gateway.runtime.dial = lambda address, relay, *rest: dialled.add(relay) or dial(address, relay, *rest)
+    for relay in entries:
+        network.machines[relay].crash()
+    network.world.run(12)
+    assert dialled and dialled <= entries

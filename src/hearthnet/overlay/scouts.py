@@ -42,21 +42,14 @@ class LedgerLinks:
 
 
 class Scouts:
-    """Anonymous links to random relays that carry the ledger and never a query. A lease closes them.
+    """Anonymous links to random relays that carry the ledger and never a query. A lease closes them."""
 
-    A node that is `on_call` can't wait for its lease to run out, since the ledger withdraws it meanwhile. It
-    looks whenever none of its usual relays is `linked`, as when they have all moved.
-    """
-
-    def __init__(
-        self, runtime: Runtime, follower: Follower, linked: Callable[[], bool], on_call: bool = False
-    ) -> None:
+    def __init__(self, runtime: Runtime, follower: Follower, linked: Callable[[], bool]) -> None:
         self._runtime = runtime
-        self._on_call = on_call
         self._follower = follower
         self._linked = linked
         self._relay_links = RelayLinks(runtime, None, LedgerLinks(follower))
-        self._resting = False
+        self._urged = False
         self._waited = 0.0
         self._round_ends = 0.0
         self._lost_rounds = 0
@@ -65,18 +58,19 @@ class Scouts:
         self._next_check = Alarm(runtime, self._check)
         self._next_check.set(_CHECK_SECONDS)
 
-    def wake(self) -> None:
-        """The last of the usual links is lost."""
-        if self._resting:
-            self._resting = False
+    def urge(self) -> None:
+        """Until one of the usual relays is linked, look whatever the lease says. They may all have moved."""
+        if not (self._urged or self._linked()):
+            self._urged = True
             self._next_check.set(_CHECK_SECONDS)
 
     def _check(self) -> None:
-        self._resting = self._follower.following() and (self._linked() or not self._on_call)
-        if self._resting:
+        self._urged &= not self._linked()
+        following, found = self._follower.following(), list(self._relay_links.open)
+        if following and (found or not self._urged):
             self._waited = self._round_ends = self._lost_rounds = 0
-            self._relay_links.want({})
-            self._next_check.set(_LEASED_CHECK_SECONDS)
+            self._relay_links.want(dict.fromkeys(found[:SCOUTS] if self._urged else (), ""))
+            self._next_check.set(_CHECK_SECONDS if self._urged else _LEASED_CHECK_SECONDS)
             return
         self._waited += _CHECK_SECONDS
         overdue = self._waited >= (LINKED_SECONDS if self._linked() else UNLINKED_SECONDS)

@@ -263,3 +263,18 @@ def test_twelve_people_get_tool_calls_with_any_one_node_down(seed, role):
     for number in range(10):  # From the first moment, until the ledger has long withdrawn a host.
         reading = network.ask(tool_request(seed=number))
         assert completed(network, reading).audit is AuditState.PASSED
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Two fifths of the jury are all of its readers."
+)
+def test_one_lying_juror_whose_own_host_is_not_used_fails_no_tool_call_among_six_people():
+    liar = cheat("honest+frame")
+    network = Network(
+        1, 6, 6, profile="instant", shared_operators=True, build_host=lambda index: Host if index else liar
+    ).start()
+    auditor, own = network.gateway.auditor, next(iter(network.hosts))
+    auditor.usable = lambda host, usable=auditor.usable: host.id != own and usable(host)
+    calls = [network.ask(tool_request(seed=seed)) for seed in range(10)]
+    network.finish(*calls)
+    assert all(isinstance(each.endings[0], Completion) for each in calls)

@@ -6,7 +6,6 @@ and is not part of the project. All testers were models.
 ## Open
 
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
-- [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
 - [The large runs failed, and were not repeated](large-runs-were-not-repeated.md)
@@ -18,7 +17,6 @@ and is not part of the project. All testers were models.
 - [A relay gains 0.8 MB an hour](relay-memory.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
-- [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
 
 ## Partly fixed
 
@@ -41,12 +39,14 @@ and is not part of the project. All testers were models.
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
+- [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
 - [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 
 ## No fix is possible
 
 - [A cheat returns under new keys](a-cheat-returns-under-new-keys.md)
+- [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
 - [Nights and `hours` together close a network](nights-and-hours-close-a-network.md)
 - [A past committee's keys can show a returning node a false history](old-keys-show-a-false-history.md)
 - [The stand-in refuses Codex CLI's first request](standin_refuses_codex_first_request.md)

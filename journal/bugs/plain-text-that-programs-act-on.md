@@ -8,7 +8,18 @@ This is what is left of K32, a known issue of 0.3.0. It has no script. JSON esca
 also stream a command in the plain-text syntax of an agent such as aider.
 
 **Why it stays.** Both are plain Markdown, which we decided to stream. An agent's syntax is whatever its prompt defines, so only holding every
-answer covers it. Links could be held, but apps also make links of bare domain names, which look like file names and code. We did not try it.
+answer covers it.
+
+**The attempt.** We added triggers for links, and asked linkify-it-py which of seven spellings it makes a link of. With no public answers at hand, the cost is the share of
+388 pieces of Python's own reference, of 1,200 characters each, that is held.
+
+| Also held | Links that get through | Pieces held |
+|---|---|---|
+| Nothing | 7 | 11% |
+| `://`, `www.` and Markdown's links | 4, such as `example.com/a` | 13% |
+| Any dot before two letters too | None | 45% |
+
+The middle rule stops no cheat, who picks the spelling. The last holds nearly all text about code or files, and colluders read 68% of held prompts. Neither was kept.
 `audit_always` with `whole_answers` holds everything.
 
 **Test.** Both tests of `tests/gateway/test_unheld.py` are expected to fail.

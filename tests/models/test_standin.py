@@ -161,8 +161,8 @@ def test_calls_and_json_are_the_same_in_every_release():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The stand-in opens a new turn after it")
-def test_a_final_assistant_message_is_continued():
-    request = ask(temperature=0, max_tokens=8)
+def test_a_raw_prompt_is_continued():
+    request = replace(ask(temperature=0, max_tokens=8), messages=(Message("assistant", "Once"),))
     whole = say(request)
-    begun = replace(request, messages=(*request.messages, Message("assistant", whole[:16])), max_tokens=4)
+    begun = replace(request, messages=(Message("assistant", "Once" + whole[:16]),), max_tokens=4)
     assert say(begun) == whole[16:]

@@ -157,6 +157,18 @@ def test_the_stand_in_refuses_what_its_released_answers_ignored(parse, fields, p
     assert caught.value.param == param
 
 
+@pytest.mark.parametrize(
+    ("path", "name"), [("chat/completions", "messages"), ("messages", "messages"), ("responses", "input")]
+)
+def test_the_stand_in_refuses_to_continue_a_turn_but_takes_a_raw_prompt(front, path, name):
+    turns = [{"role": "user", "content": "Name a town."}, {"role": "assistant", "content": "Ber"}]
+    body = {name: turns} | ({"max_tokens": 9} if path == "messages" else {})
+    assert front.send(f"/v1/{path}", body | {"model": MODEL}).status == 200
+    refusal = front.send(f"/v1/{path}", body | {"model": "standin"})
+    assert refusal.status == 400 and "can't continue" in refusal.read().decode()
+    assert front.send("/v1/completions", {"model": "standin", "prompt": "Ber"}).status == 200
+
+
 @pytest.mark.parametrize("stream", [False, True])
 def test_anthropic_s_tool_loop_goes_on_without_a_thread(front, stream):
     @sdk.beta_tool

@@ -4,7 +4,7 @@ import secrets
 from dataclasses import dataclass
 
 from hearthnet.gateway.api.fields import Fields, checked_text, compact, harmless, load, wrong_type
-from hearthnet.gateway.api.released import needs_real_model
+from hearthnet.gateway.api.released import asks_standin, needs_real_model
 from hearthnet.gateway.api.tools import ToolChoice, read_tools
 from hearthnet.gateway.api.unused import NEVER_EMPTY
 from hearthnet.models.request import (
@@ -46,6 +46,7 @@ def read_request(
     stop_field: str = "stop",
 ) -> ParsedRequest:
     """The keywords are what each API spells in its own way. -1 means what it does on local servers."""
+    standin = asks_standin(body)
     tools, namespaces = read_tools(body, choice)
     seed = body.integer("seed", -(2**63), 2**63 - 1)
     repetition = body.number("repeat_penalty", 0.5, 2, default=1.0)
@@ -68,6 +69,10 @@ def read_request(
         thinking=thinking,
         one_call=bool(tools) and (choice.named or not choice.parallel),
     )
+    # The stand-in's released answers open a new turn. Raw completions, which are one message, have no turns.
+    if request.continues and len(messages) > 1 and standin:
+        complaint = "ends in an assistant's message, which the stand-in can't continue. Use a real model."
+        raise body.error("messages", complaint, "unsupported_parameter")
     # Penalties count all of the answer's tokens, so a window on them matters only if there is one.
     body.refuse({"repeat_last_n": (-1,) if request.penalised else None})
     stream_options = body.child("stream_options")

@@ -15,11 +15,27 @@ on relaying. No founder can certify a verdict alone.
 |---|---|
 | One seat for each operator | Operator keys cost nothing. |
 | Size quotas by the relays too | It cuts the invitations of running networks, most of which go to hosts. |
-| Hold a founder under a third of the seats | Where one organiser invites everyone, the committee would stay at seven seats, five of them the first founders' machines. |
-| **Hold it under a quorum** | Chosen. The others were reasoned and not built. |
+| Always hold a founder under a third of the seats | Where one organiser invites everyone, the committee would stay at seven seats, five of them the first founders' machines. |
+| **Hold it under a quorum** | Chosen first. |
 
 **Test.** `test_one_founders_invitations_buy_no_quorum_of_the_committee`.
 
-**What remains.** A third of the seats can halt the ledger, or fork it with a changed program:
-`test_one_founders_invitations_buy_no_third_of_the_committee` is expected to fail. Networks that set `founder_quota`, as all those of 0.1.0 and 0.2.0
-did, have no such limit. Where one organiser invites everyone, the committee has at most three times the other founders' seats.
+**A third.** That many seats can halt the ledger, or fork it with a changed program. So we built the third option too, wherever five seats
+are other founders'. Each row is 400 draws, with 15% of the relays colluding at random.
+
+| Relays by founder | Seats, under a quorum | Seats, each under a third | Draws in which colluders then get a third |
+|---|---|---|---|
+| 5 and five of 1 | 10 | 7 | None |
+| 11 and five of 1 | 15 | 7 | None |
+| 50, 50, 5 and 1 | 106 | 16 | 0.8% |
+| 40, 20 and four of 1 | 64 | 10 | 2.8% |
+| Three of 30 | 90 | 7, and one founder has 3 | 3.0% |
+
+Under a quorum they got a third in none. With several large founders each is held back in turn, and colluders would draw a third every few hours.
+So the rule that was kept holds only the largest founder under a third, and only if that leaves no other with one. It changes the first two rows.
+`test_one_founders_invitations_buy_no_third_of_the_committee` shows it with six and nine founders.
+
+**What remains.** With five founders that test is expected to fail: the committee could never outgrow five seats, of which two losses halt it.
+Nor does the rule hold in the last three rows. Networks that set `founder_quota`, as all those of 0.1.0 and 0.2.0 did, have no limit at all.
+
+**Cost.** Where one of six founders invites everyone, the committee stays at seven seats and survives two losses, where fifteen survived four.

@@ -118,24 +118,35 @@ def test_new_relays_that_stay_all_have_seats_after_two_epochs():
 
 @pytest.mark.parametrize("own_key", [True, False])
 def test_one_founders_invitations_buy_no_quorum_of_the_committee(own_key):
-    rig, guests = Rig(hosts=60, founder_quota=0), names("relay new", 20)
+    rig, guests = Rig(relays=5, hosts=60, founder_quota=0), names("relay new", 20)
     rig.present += guests
     for name, inviter, quota in zip(guests, ["r0", *guests], range(19, -1, -1), strict=False):
         invitation = rig.invitation(inviter, name, quota)
         rig.block(rig.joining(name, operator="operator of r0" * own_key, invitation=invitation))
-    assert len(rig.roster.relays()) == 26
+    assert len(rig.roster.relays()) == 25
     for _ in range(4):
         rig.next_epoch()
         assert 3 * len(seats(rig).intersection(["r0", *guests])) <= 2 * len(seats(rig))
-    assert len(seats(rig)) == 15
+    assert len(seats(rig)) == 12
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A founder is held under a quorum, not a third."
-)
-def test_one_founders_invitations_buy_no_third_of_the_committee():
-    rig, guests = Rig(founder_quota=0), names("relay new", 4)
+FEW_OTHERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is only held under a quorum")
+
+
+@pytest.mark.parametrize("founders", [pytest.param(5, marks=FEW_OTHERS), 6, 9])
+def test_one_founders_invitations_buy_no_third_of_the_committee(founders):
+    rig, guests = Rig(relays=founders, hosts=20, founder_quota=0), names("relay new", 4)
     for name in guests:
         invite(rig, name)
     rig.next_epoch(2)
     assert 3 * len(seats(rig).intersection(["r0", *guests])) < len(seats(rig))
+    assert len(seats(rig)) > founders
+
+
+def test_two_founders_who_invite_many_relays_keep_a_large_committee():
+    rig = Rig(hosts=60, founder_quota=0)
+    for inviter in ("r0", "r1"):
+        rig.present += (guests := names(f"relay of {inviter} ", 8))
+        rig.block(*(rig.joining(name, invitation=rig.invitation(inviter, name)) for name in guests))
+    rig.next_epoch(3)
+    assert len(seats(rig)) == 22

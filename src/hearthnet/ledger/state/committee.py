@@ -3,10 +3,11 @@
 Invariants:
 - A quorum never depends on untried relays. Nothing calls a relay, so one that was started once and stopped
   looks present for over an epoch.
-- Where quotas are sized to the network, invitations give no founder a quorum. They are sized by its hosts,
-  and can be spent on relays.
+- Where quotas are sized to the network, invitations give no founder a quorum, nor a third if the other seats
+  are well spread. They are sized by its hosts, and can be spent on relays.
 """
 
+import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from itertools import islice
@@ -17,6 +18,8 @@ from hearthnet.ledger.state.draft import Draft
 
 # Beside fewer seats of other founders, holding one founder's back would leave too few to survive a loss.
 LEAST_OTHER_SEATS = 3
+# Beside this many, a committee in which it has under a third still survives two losses.
+AMPLE_OTHER_SEATS = 5
 
 
 def draw(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int]) -> tuple[Seat, ...]:
@@ -46,14 +49,24 @@ def _untried(draft: Draft, seats: Sequence[Node], sitting: set[bytes]) -> Node |
 
 
 def _excess(draft: Draft, seats: Sequence[Node], founders: Mapping[bytes, bytes]) -> Node | None:
-    """The last relay that one founder brought in, directly or not, if its relays are a quorum."""
-    if draft.parameters.founder_quota or not seats:
+    """The last relay that one founder brought in, directly or not, if its relays have too many seats."""
+    counts = Counter(founders[relay.id] for relay in seats).most_common(2)
+    if draft.parameters.founder_quota or len(counts) < 2:
         return None
-    [(founder, count)] = Counter(founders[relay.id] for relay in seats).most_common(1)
-    if not _is_quorum(count, seats) or len(seats) - count < LEAST_OTHER_SEATS:
+    (founder, count), (_, second) = counts
+    if count <= _most_seats(len(seats) - count, second):
         return None
     guests = (relay for relay in reversed(seats) if founders[relay.id] == founder)
     return next((relay for relay in guests if draft.accounts[relay.id].inviter), None)
+
+
+def _most_seats(others: int, second: int) -> float:
+    """What one founder may have beside so many seats of the others, `second` of which are one's."""
+    under_a_third = (others - 1) // 2
+    # Holding back each of a few large founders in turn would leave a committee that colluders can draw.
+    if others >= AMPLE_OTHER_SEATS and 3 * second < others + under_a_third:
+        return under_a_third
+    return 2 * others if others >= LEAST_OTHER_SEATS else math.inf
 
 
 def _is_quorum(count: int, seats: Sequence[Node]) -> bool:

@@ -14,7 +14,7 @@ Script `returning_relays_keep_a_second_ledger`. Found by an independent tester, 
 **What was rejected.** Treating every long halt as a restart would need three quarters of the seats to end it, where two thirds do now. A quorum of all caretakers would take more colluders to fork a recovery,
 but let any one of them veto it. It was not built.
 
-**What is left.** A quorum that reaches no survivor can't tell a recovery from the survivors' death, which it must outlast. It forks, and stops when [the two meet](two_branches_meet_and_neither_stops.md).
+**What is left.** A quorum that reaches no survivor can't tell a recovery from the survivors' death, which it must outlast. It forks, and stops when [the two meet](branches-that-never-meet.md).
 No fix is possible for that. A quorum that was only cut off never paused, and gets the same messages as one whose other seats have died. To stop it, one dead seat would have to halt the ledger, or a recovery would need
 over a third of the seats, and then those who are left could not always reopen a network. A colluding survivor counts towards that quorum, but can't hide the recovery from relays that reach an honest one:
 `test_relays_that_return_beside_a_colluder_follow_a_recovery_or_stop_when_they_meet_it` plays both.

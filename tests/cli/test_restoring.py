@@ -68,7 +68,8 @@ def test_old_keys_found_a_network_only_if_their_card_is_older_than_it(tmp_path, 
     person, relay, network = Person(tmp_path, Devnet(tmp_path)), tmp_path / "relay", tmp_path / "n.json"
     card = ("card", "relay", "--address", person.address)
     (tmp_path / "card").write_text(person.run(*card))
-    (relay / "config.toml").unlink()
+    for name in ("config.toml", "floor"):
+        (relay / name).unlink()
     create = ("network", "create", "--name", "n", "--model", "standin", "--out", network, tmp_path / "card")
     for words in (card, create) if card_first else (create, card):
         person.run(*words)

@@ -41,6 +41,31 @@ def test_no_message_grows_with_the_views_that_have_failed(in_a_recovery):
     assert max(sizes) < 40 * certificate
 
 
+def largest_messages(halt_seconds: float, views_fail: bool) -> dict[type, int]:
+    """Of each kind, in a halt and in the minute after it."""
+    rig, sizes = Rig(4).start().run(8), {}
+
+    def measure(sender, receiver, message):
+        sizes[type(message)] = max(sizes.get(type(message), 0), len(MESSAGES.encode(message)))
+        return message
+
+    rig.meddle, away = measure, rig.relays[: 1 if views_fail else 2]
+    for index, node in enumerate(rig.relays):
+        node.crash() if node in away else setattr(node.machine, "skew", 5.0 * index)
+    for node in rig.run(halt_seconds).relays:
+        node.machine.skew = 0.0
+        restart(node)
+    assert rig.run(60).serves_within(10)
+    return sizes
+
+
+@pytest.mark.parametrize("views_fail", [False, True])
+def test_no_message_of_any_kind_is_larger_after_a_longer_halt(views_fail):
+    short, long = (largest_messages(seconds, views_fail) for seconds in (300, 1800))
+    # Which transactions share a block varies from run to run.
+    assert len(long) > 8 and all(size < 2 * max(short.get(kind, 0), 1000) for kind, size in long.items())
+
+
 def test_putting_slow_clocks_right_does_not_throw_ledger_time_ahead():
     now, year = 1_800_000_000_000, 365 * 86_400_000
     head = Head(1, now, b"", b"", b"")

@@ -121,3 +121,23 @@ def test_relays_that_return_beside_a_colluder_follow_a_recovery_or_stop_when_the
         assert all(each.chain.archive.recovered and not each.forked_at() for each in honest)
     else:
         assert all(each.forked_at() and not each.leased() for each in honest)
+
+
+@pytest.mark.parametrize("handovers", [1, 2])
+def test_a_lone_relay_that_is_behind_stops_a_branch_whose_blocks_it_cannot_check(handovers):
+    rig = Rig(6, followers=0)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    *copied, whole = rig.start().run(8).relays
+    backups = {node: dict(node.machine.store.synced) for node in copied}
+    for heir in range(handovers):
+        ledger = rig.run(6).relays[0].ledger
+        vote = Decree(ledger.time, AddFounder(key_of("heir", heir).id))
+        for key in rig.founders():
+            ledger.submit(encode_transaction(ledger.roster.network, key, vote))
+    height = rig.run(6).relays[5].ledger.height
+    whole.crash()
+    for node, backup in backups.items():
+        restart(node, backup)
+    assert rig.run(40).relays[0].ledger.height > height
+    whole.start()
+    assert all(node.ledger.forked_at() for node in rig.run(30).relays)

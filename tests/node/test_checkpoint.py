@@ -1,5 +1,6 @@
 """A node's newest checkpoint lies beside its keys, and only a fresh join link takes it back."""
 
+import gc
 import shutil
 import time
 from pathlib import Path
@@ -9,13 +10,16 @@ from msgspec.structs import replace
 
 from hearthnet.lab.ledgersim.cluster import Cluster
 from hearthnet.ledger.follow import checkpoints, disk
+from hearthnet.ledger.follow.messages import BRANCH
 from hearthnet.ledger.records import Parameters
 from hearthnet.net.sqlite_store import SqliteStore
+from hearthnet.net.wire import encode
 from hearthnet.node import joining
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import FRESH_SECONDS, JoinFile, join
 from hearthnet.node.state import check_state, open_state
+from tests.ledger.test_one_ledger import drafted, halted, show
 
 CLUSTER = Cluster(1, 4, 0, Parameters())
 GENESIS, RUNTIME = CLUSTER.genesis, CLUSTER.relays[0].machine
@@ -112,6 +116,7 @@ def test_a_relays_store_of_another_chain_is_set_aside_whole(tmp_path):
 
 def test_a_damaged_store_is_reported_and_then_repaired_by_a_start(tmp_path):
     reach(folder := joined(tmp_path), 50)
+    gc.collect()  # Closes the store's reader, so that SQLite moves its log into the file.
     assert check_state(folder)
     with folder.store_path.open("r+b") as file:
         file.seek(4096)
@@ -126,3 +131,36 @@ def test_a_relay_gets_its_genesis_back_from_a_lower_link(tmp_path, monkeypatch):
     folder, height, earlier = relay_with_blocks(tmp_path)
     folder.genesis_path.unlink()
     assert start(joined(tmp_path, earlier, "relay")) == (height, True)
+
+
+@pytest.mark.parametrize("role", ["relay", "gateway"])
+@pytest.mark.parametrize("height", [10, 90])
+def test_a_link_whose_block_a_recovery_gave_up_changes_nothing(tmp_path, role, height):
+    rig = halted()
+    show(rig, drafted(rig, rig.relays[:3]))
+    assert rig.serves_within(30)
+    node = rig.relays[-1] if role == "relay" else rig.followers[0]
+    recovered = BRANCH.decode(node.machine.store.get(disk.RECOVERED))
+    lately = replace(recovered, head=replace(recovered.head, time=int(1000 * (time.time() - 60))))
+    reach(folder := joined(tmp_path), 50)
+    with open_state(folder, RUNTIME) as store:
+        store.write(
+            {
+                disk.RECOVERED: encode(lately),
+                disk.STEPS.key(10): node.machine.store.get(disk.STEPS.key(node.ledger.height)),
+            }
+        )
+    assert start(joined(tmp_path, checkpoint(height, age=120), role)) == (50, True)
+    assert start(joined(tmp_path, checkpoint(91), role))[0] == 91
+
+
+def test_a_link_that_stays_in_the_command_does_not_undo_a_later_one(tmp_path):
+    usual, cure = checkpoint(60, age=120), checkpoint(40, age=60)
+    for link in (usual, cure, usual):
+        joined(tmp_path, link)
+    assert start(Folder(tmp_path))[0] == 40
+
+
+def test_a_link_from_the_future_does_not_bar_its_cure(tmp_path):
+    joined(tmp_path, checkpoint(60, age=-3600))
+    assert start(joined(tmp_path, checkpoint(40)))[0] == 40

@@ -14,6 +14,8 @@ import pytest
 from hearthnet.cli import links, setup
 from hearthnet.cli.main import main
 from hearthnet.lab.launch.plan import Plan
+from hearthnet.ledger.follow import marks
+from hearthnet.ledger.follow.messages import Loss
 from hearthnet.node import files
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
@@ -99,6 +101,38 @@ def test_a_joined_node_starts_although_its_short_link_brings_nothing(monkeypatch
     assert "brought nothing newer" in capsys.readouterr().err
     with pytest.raises(SetupError):
         prepare(*relay, short_link(bytes(32)))
+
+
+def test_a_relay_is_restored_by_a_short_link_while_the_ledger_is_halted(monkeypatch, home, tmp_path, capsys):
+    async def ask(*_):
+        return {bytes(32): Founding(GENESIS)}
+
+    async def halted(*_):
+        return False
+
+    monkeypatch.setattr(links, "ask_relays", ask)
+    monkeypatch.setattr(Visit, "follow", halted)
+    monkeypatch.setattr(Visit, "linked", True)
+    (home / "relay").mkdir(parents=True)
+    for name in ("node.key", "operator.key"):
+        files.ensure_key(home / "relay" / name)
+    folder = prepare("relay", "--address", "127.0.0.1:7", "--join", short_link(GENESIS.network()))
+    assert folder.genesis == GENESIS and marks.read(folder.mark).loss is Loss.BLOCKS
+    assert main(["network", "share", "--out", str(tmp_path / "new.json")]) == 0
+    assert "only to restore a relay" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("kept", [(), ("config.toml",), ("config.toml", "genesis.json", "network"), None])
+def test_a_relay_knows_that_it_is_restored_whatever_came_back_with_its_keys(home, tmp_path, kept):
+    """With None, the keys are copied over those of a new folder."""
+    relay, backup = ("relay", "--address", "127.0.0.1:7", "--join", LINK), tmp_path / "backup"
+    for _ in range(2):
+        assert marks.read(prepare(*relay).mark).loss is Loss.NONE
+    (home / "relay").rename(backup)
+    prepare(*relay) if kept is None else (home / "relay").mkdir()
+    for name in ("node.key", "operator.key", *(kept or ())):
+        shutil.copy(backup / name, home / "relay")
+    assert marks.read(prepare(*relay).mark).loss is Loss.BLOCKS
 
 
 @pytest.fixture

@@ -76,6 +76,11 @@ def test_a_damaged_floor_is_written_again_from_the_store(tmp_path):
     assert mark_at_start(folder) == Mark(Loss.BLOCKS)
 
 
+def test_a_store_that_came_back_without_its_floor_vouches_for_no_votes(tmp_path):
+    (folder := marked(tmp_path)).mark_path.unlink()
+    assert mark_at_start(folder) == replace(MARK, loss=Loss.VOTES)
+
+
 def ban(seq: int, host: int, seconds: int) -> Verdict:
     return Verdict(seq, bytes([host]) * 32, Standing.DROPPED, 0, HEAD.time + 1000 * seconds, "dropped")
 

@@ -97,5 +97,8 @@ async def _fetch(link: _Link, folder: Folder) -> JoinFile:
         try:
             await visitor.catch_up()
         except SetupError as error:
-            raise UnreachableError(str(error)) from error
+            # A halted ledger may be waiting for a relay that is being restored from its keys.
+            restored = folder.config.role == "relay" and folder.key_path.exists()
+            if not (restored and visitor.linked) or folder.genesis_path.exists():
+                raise UnreachableError(str(error)) from error
         return replace(JoinFile.of(genesis, visitor.checkpoint()), invitation=link.invitation)

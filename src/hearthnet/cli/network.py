@@ -87,7 +87,18 @@ def _create(args: argparse.Namespace) -> None:
 
 def _share(args: argparse.Namespace) -> None:
     folder = options.folders(args.dir)[-1]
-    _deliver(visit(folder, _join_file), args.out, folder)
+    _deliver(visit(folder, _shared_file), args.out, folder)
+
+
+async def _shared_file(visitor: Visit) -> JoinFile:
+    """Also in a halt, which may be waiting for a relay that needs it."""
+    try:
+        return await _join_file(visitor)
+    except SetupError as error:
+        if not visitor.linked or visitor.ledger.leaping or visitor.ledger.forked_at():
+            raise
+        _tell(str(error).splitlines()[0], "This names its last block, and is of use only to restore a relay.")
+        return JoinFile.of(visitor.folder.genesis, visitor.checkpoint())
 
 
 async def _join_file(visitor: Visit) -> JoinFile:

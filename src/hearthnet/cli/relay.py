@@ -5,6 +5,7 @@ import sys
 from functools import partial
 
 from hearthnet.cli import setup
+from hearthnet.ledger.follow import marks
 from hearthnet.node.config import RelayConfig
 from hearthnet.node.errors import SetupError
 from hearthnet.node.visit import Visit, visit
@@ -38,7 +39,8 @@ async def _check(config: RelayConfig, visitor: Visit) -> None:
     print(f"{message[0].upper()}{message[1:]}.", file=sys.stderr)
     folder.save_changes()
     # A relay that has run before, or is restored from its keys, may be a member although it is unlisted.
-    if not (listed or folder.invitation or folder.mark or folder.store_path.exists()):
+    mark = marks.read(folder.mark)
+    if not (listed or folder.invitation or mark.block or mark.loss or folder.store_path.exists()):
         raise SetupError(
             "a relay needs a member's invitation. Ask one to run this, and give its file with --join:\n"
             f"  hearthnet network invite {folder.key.id.hex()} --out invitation.json"

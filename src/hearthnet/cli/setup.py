@@ -13,8 +13,6 @@ import msgspec
 
 from hearthnet.cli import options
 from hearthnet.cli.links import note_source, read_offer
-from hearthnet.ledger.follow.marks import Mark
-from hearthnet.ledger.follow.messages import Loss
 from hearthnet.net.dialling import DIRECT
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import SocketRuntime
@@ -26,7 +24,7 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.joining import check_join_file, join
 from hearthnet.node.process import run_nodes
 from hearthnet.node.service import Service
-from hearthnet.node.state import open_state, write_mark
+from hearthnet.node.state import note_keys, open_state
 
 C = TypeVar("C", GatewayConfig, HostConfig, RelayConfig)
 
@@ -109,14 +107,14 @@ def _establish(folder: Folder, args: argparse.Namespace, restrictions: dict[str,
     config = folder.config
     if config.role != "gateway":
         _adopt_operator(folder, args.operator)
+    new = not (exists(folder.config_path) or exists(folder.key_path))
+    if new:
+        ensure_key(folder.key_path)
+    if config.role == "relay" and exists(folder.key_path):
+        note_keys(folder, new, before_joining=not (args.join or folder.genesis_path.exists()))
     if exists(folder.config_path):
         folder.save_changes(restrictions)
         return
-    if config.role == "relay" and exists(folder.key_path) and not folder.mark:
-        # Keys without settings come from a backup, so this relay may have voted before.
-        # Only a card can come before the network, so only its mark is dated.
-        write_mark(folder, Mark(Loss.BLOCKS), dated=not args.join)
-    ensure_key(folder.key_path)
     needed = {"address": config.address} if isinstance(config, RelayConfig) else {}
     folder.write_config(make_config({"role": config.role} | needed | restrictions, "options"))
 

@@ -15,16 +15,17 @@ from urllib.request import BaseHandler, ProxyHandler, Request, build_opener, get
 
 import msgspec
 
-from hearthnet.ledger.follow import checkpoints, marks
+from hearthnet.ledger.follow import checkpoints
+from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.state.founding import GenesisError, check_genesis
 from hearthnet.ledger.state.transactions import Invite, decode_transaction
 from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT, proxy_for
 from hearthnet.net.runtime import PeerError
 from hearthnet.node.errors import SetupError, UnreachableError
-from hearthnet.node.files import MAX_FILE_BYTES, read_text, write_file, write_json, writing
+from hearthnet.node.files import MAX_FILE_BYTES, read_text, write_file, write_json
 from hearthnet.node.folder import Folder, network_name
-from hearthnet.node.state import has_bypassed, newest_block
+from hearthnet.node.state import has_bypassed, newest_block, note_founding, recovered_at
 
 T = TypeVar("T")
 
@@ -163,11 +164,7 @@ def join(folder: Folder, offer: JoinFile, role: str) -> None:
 
 def _keep_genesis(folder: Folder, offer: JoinFile) -> None:
     if not folder.genesis_path.exists():
-        mark = marks.read(folder.mark)
-        # Old keys whose card is older than the network have lost nothing of it.
-        if not mark.block and 0 < mark.written < offer.genesis.time and not folder.store_path.exists():
-            with writing(folder.mark_path):
-                folder.mark_path.unlink()
+        note_founding(folder, offer.genesis)
         write_file(folder.network_path, f"{offer.network}\n".encode())
         write_json(folder.genesis_path, offer.genesis)
 
@@ -175,15 +172,15 @@ def _keep_genesis(folder: Folder, offer: JoinFile) -> None:
 def _take_checkpoint(folder: Folder, offer: JoinFile, role: str) -> None:
     """A fresh one replaces the node's own even if that is higher, since a false chain can be any height.
 
-    A stale one, or one that was given before, must not take the node back. A relay's own bounds its votes,
-    so it goes back only if its blocks show that it is on another chain.
+    One that is stale, or no later than the last link or recovery, must not take the node back. A relay's own
+    bounds its votes, so it goes back only if its blocks show that it is on another chain.
     """
     head, roster = checkpoints.read(offer.genesis, offer.checkpoint)
-    given, mark = folder.path / "joined", f"{head.date}\n"
+    given = folder.path / "joined"
     with suppress(PeerError):
         own = newest_block(folder, offer.genesis).head
-        # A recovery may have given up its block since.
-        if folder.checkpoint and given.exists() and read_text(given) == mark:
+        # Guard: test_a_link_whose_block_a_recovery_gave_up_changes_nothing
+        if folder.checkpoint and _is_outdated(head, [_last_given(given), recovered_at(folder)]):
             return
         if head.height <= own.height:
             if time.time() - head.date / 1000 >= FRESH_SECONDS:
@@ -191,7 +188,17 @@ def _take_checkpoint(folder: Folder, offer: JoinFile, role: str) -> None:
             if role == "relay" and not has_bypassed(folder, offer.checkpoint):
                 return
     write_file(folder.checkpoint_path, checkpoints.pack(head, roster))
-    write_file(given, mark.encode())
+    write_file(given, f"{head.date}\n".encode())
+
+
+def _last_given(path: Path) -> int:
+    text = read_text(path).strip() if path.exists() else ""
+    return int(text) if text.isdecimal() else 0
+
+
+def _is_outdated(head: Head, dates: list[int]) -> bool:
+    """A false chain may have dates far in the future, which must not bar its cure."""
+    return any(head.date == date or head.date < date <= 1000 * time.time() for date in dates)
 
 
 def _check_invitation(folder: Folder, invitation: bytes) -> None:

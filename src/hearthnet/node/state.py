@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.marks import Mark, Reached
-from hearthnet.ledger.follow.messages import Loss
+from hearthnet.ledger.follow.messages import BRANCH, Loss
 from hearthnet.ledger.records import Genesis
 from hearthnet.net.runtime import PeerError, Runtime
 from hearthnet.net.sockets import SocketRuntime
-from hearthnet.net.sqlite_file import StoreError, damage
+from hearthnet.net.sqlite_file import StoreError, damage, read_values
 from hearthnet.net.sqlite_store import SqliteStore
 from hearthnet.net.store import Batch, Store
 from hearthnet.node import system
@@ -37,7 +37,7 @@ def open_state(folder: Folder, runtime: Runtime) -> Iterator[Store]:
         raise SetupError(f"can't make {folder.store_path.parent}: {error.strerror}") from error
     try:
         trust_checkpoint(folder, store)
-        if folder.mark:
+        if folder.mark or store.get(disk.MARK):
             store.write({disk.MARK: marks.pack(_trusted_mark(folder, store))})
         yield store
     except disk.ForeignStateError as error:
@@ -86,19 +86,49 @@ def newest_block(folder: Folder, genesis: Genesis) -> Reached:
     return marks.read(folder.mark).newest(genesis, *checkpoints.read(genesis, folder.checkpoint))
 
 
-def write_mark(folder: Folder, mark: Mark, dated: bool = True) -> None:
-    write_file(folder.mark_path, marks.pack(replace(mark, written=int(1000 * time.time()) if dated else 0)))
+def recovered_at(folder: Folder) -> int:
+    """The date of the newest recovery that the node has seen carried out, or 0."""
+    with suppress(StoreError, PeerError):
+        for row in read_values(folder.store_path, disk.RECOVERED, disk.RECOVERED + b"\0"):
+            return BRANCH.decode(row).head.date
+    return 0
+
+
+def note_keys(folder: Folder, new: bool, before_joining: bool) -> None:
+    """See that a relay's folder has a mark, which says whether its key may have voted elsewhere."""
+    mark = marks.read(folder.mark)
+    whole = folder.mark or (folder.config_path.exists() and folder.store_path.exists())
+    if new:
+        _write_mark(folder, Mark())
+    elif not whole or mark.node not in (b"", folder.key.id):
+        _write_mark(folder, Mark(Loss.BLOCKS), dated=before_joining)
+
+
+def note_founding(folder: Folder, genesis: Genesis) -> None:
+    """Restored keys whose card is older than the network have lost nothing of it."""
+    mark = marks.read(folder.mark)
+    restored = mark.loss is Loss.BLOCKS and not mark.block and not folder.store_path.exists()
+    if restored and 0 < mark.written < genesis.time and not _is_copy(folder, mark):
+        _write_mark(folder, Mark())
+
+
+def _write_mark(folder: Folder, mark: Mark, dated: bool = True) -> None:
+    node = folder.key.id if folder.key_path.exists() else b""
+    written = int(1000 * time.time()) if dated else 0
+    write_file(folder.mark_path, marks.pack(replace(mark, written=written, node=node)))
+
+
+def _is_copy(folder: Folder, mark: Mark) -> bool:
+    """No program that copies files can set the time of their last change of status."""
+    return folder.mark_path.stat().st_ctime > mark.written / 1000 + WRITING_SECONDS
 
 
 def _trusted_mark(folder: Folder, store: Store) -> Mark:
-    """The file's, or the store's if that is damaged. A copy may be old, so it vouches for no votes.
-
-    No program that copies files can set the time of their last change of status.
-    """
+    """The file's, or else the store's. That or a copy may be old, and so vouches for no votes."""
     mark = marks.unpack(folder.mark)
     if not mark:
         mark = marks.read(store.get(disk.MARK) or folder.mark)
-    elif folder.mark_path.stat().st_ctime < mark.written / 1000 + WRITING_SECONDS:
+    elif not _is_copy(folder, mark):
         return mark
     return replace(mark, loss=max(mark.loss, Loss.VOTES))
 
@@ -108,6 +138,6 @@ def _copy_beside_keys(folder: Folder, batch: Batch) -> None:
         if checkpoint := batch.get(disk.CHECKPOINT):
             write_file(folder.checkpoint_path, checkpoint)
         if mark := batch.get(disk.MARK):
-            write_mark(folder, marks.read(mark))
+            _write_mark(folder, marks.read(mark))
     except SetupError as error:
         raise OSError(str(error)) from error

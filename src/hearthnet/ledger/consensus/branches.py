@@ -6,11 +6,17 @@ we keep that height's block, or if it is a recovery by today's founders. A later
 Blocks that a recovery gave up are no evidence, unless their committee went on after it was drafted.
 """
 
+from collections.abc import Iterator
+
 from hearthnet.ledger.consensus.chain import Chain
+from hearthnet.ledger.follow.archive import Archive
 from hearthnet.ledger.follow.blocks import Head, recovery_in
 from hearthnet.ledger.follow.committee import check_proof
 from hearthnet.ledger.follow.messages import Branch, Heartbeat
 from hearthnet.net.runtime import PeerError
+
+# An epoch outlasts the blocks that a relay keeps, so among them only votes and departures add hand-overs.
+HANDOVERS_SHOWN = 4
 
 
 def contradicts(chain: Chain, rival: Branch) -> bool:
@@ -80,8 +86,18 @@ def is_ours(chain: Chain, beat: Heartbeat) -> bool:
 def evidence(chain: Chain, height: int) -> list[Branch]:
     """Those of our blocks that a node at this height of another branch may be able to check."""
     archive, height = chain.archive, min(height, chain.head.height)
-    head, proof, handover = archive.head(height), archive.proof(height), archive.last_handover(height)
+    head, proof = archive.head(height), archive.proof(height)
     found = [archive.recovered]
     if head and proof:
-        found += [Branch(handover.head, handover.proof) if handover else None, Branch(head, proof)]
+        found += [*_last_handovers(archive, height), Branch(head, proof)]
     return [branch for branch in dict.fromkeys(found) if branch]
+
+
+def _last_handovers(archive: Archive, height: int) -> Iterator[Branch]:
+    """The other side can check only the first that came after the branches parted."""
+    for _ in range(HANDOVERS_SHOWN):
+        if not (handover := archive.last_handover(height)):
+            return
+        yield Branch(handover.head, handover.proof)
+        if not archive.head(height := handover.head.height - 1):
+            return

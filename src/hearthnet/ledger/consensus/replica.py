@@ -61,7 +61,7 @@ from hearthnet.ledger.follow.messages import (
     WantParts,
     WantVerdicts,
 )
-from hearthnet.ledger.follow.tracker import Tracker
+from hearthnet.ledger.follow.tracker import OVERDUE_MISSES, Tracker
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.roster import EpochSet
 from hearthnet.ledger.state.transactions import decode_transaction
@@ -270,7 +270,8 @@ class Replica(Tracker):
             self._pulse.on_beat(relay, beat)
         else:
             self._ask_stranger(link, beat.height)
-        ahead = listed and beat.height > self.height
+        # One that is ahead shows us its block first. But ours may be the only one that both can check.
+        ahead = listed and beat.height > self.height and self._misses < OVERDUE_MISSES
         if self._floor.reached and not ahead and not branches.is_ours(self.chain, beat):
             self._feed.on_request(link, Doubt(beat.height))
 

@@ -41,6 +41,7 @@ from hearthnet.ledger.roster import CHANGES, IMAGE, Change, discredited
 from hearthnet.ledger.state.transactions import decode_transaction
 from hearthnet.net.runtime import Link, PeerError, Runtime, uniform
 from hearthnet.net.store import Store
+from hearthnet.net.wire import encode
 
 # A new follower takes every block for this long, since it may have started with its whole network.
 EAGER_START_SECONDS = 15.0
@@ -281,6 +282,7 @@ class Follower(Tracker):
         if recovery_in(head, proof):
             self._seated_after = max(self._seated_after, head.height - 1)
             self._set_rival(None)
+            self._store.write({disk.RECOVERED: encode(Branch(head, proof))})
 
     @property
     def _eager(self) -> bool:

@@ -40,6 +40,8 @@ class Mark(Record):
     finalizing: Finalizing | None = None
     written: Count = 0
     """When its file was written, in milliseconds on the node's own clock."""
+    node: DigestOrEmpty = b""
+    """The id of the node whose key then lay beside it."""
 
     def goes_on_from(self, checkpoint: Head) -> bool:
         return self.checkpoint == checkpoint.digest()

@@ -33,6 +33,20 @@ A recovery above the disputed height settles it, so the way out needs no new mes
 Tried on real processes: five of seven relays woke while the two that had recovered were paused, and made a second branch.
 All seven had stopped 1 s after they met, and every follower a lease later. The founder guide's steps brought all sixteen nodes back, with the ban.
 
+## The ways out, on real processes
+
+Each halt was brought about on six to eight relays, and ended by the manual's steps.
+
+| Halt | Way out | Result |
+|---|---|---|
+| Five of six folders are old copies | Start the sixth | All had the ban again |
+| The same, and the sixth is gone | `recover`, which refused, and then `--forfeit 1` | Service returned, without the ban |
+| Five of six are restored from their keys | `recover` | Service returned, with the ban |
+| Every floor is above every store | `recover`, and a new link | The same |
+| A block is decided, and no one has it | `recover --afresh`, and a new link | The same |
+| An upgrade from 0.1.0 waits for a dead seat | `recover` | Service returned, with all verdicts |
+| Two branches, each with a ban of its own | `recover`, which named the other's ban, then `--forfeit 1`, and a new link | Service returned, with the chosen ban |
+
 ## What went wrong
 
 - A relay that was being cured by a join link showed its false blocks to the true network, and stopped it. Below its floor a relay now vouches for nothing.

@@ -5,6 +5,7 @@ and is not part of the project. All testers were models.
 
 ## Open
 
+- [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
@@ -76,6 +77,7 @@ and is not part of the project. All testers were models.
 - [Anthropic's tool loop was refused at its first request](anthropic_tool_runner_is_refused.md)
 - [An audit showed a private prompt to the shared cache](audits_ignore_private_cache.md)
 - [JSON begun after some words was neither continued nor refused](begun_json_after_words_starts_anew.md)
+- [Branches that had unlisted each other never met](branches-that-never-meet.md)
 - [A stranger could make a healthy relay report that it is unreachable](busy_peers_make_a_healthy_relay_unreachable.md)
 - [The terminal's chat may dump core](chat-may-dump-core.md)
 - [`hearthnet chat` joined up an image that was not held](chat_joins_up_an_unheld_image.md)
@@ -125,6 +127,8 @@ and is not part of the project. All testers were models.
 - [`--join` with a newer file erased the last copies of the ledger](join_erases_the_last_copies.md)
 - [An error printed a join link's control characters](join_link_controls_the_terminal.md)
 - [A redirected download went round the proxy](join_redirect_goes_round_the_proxy.md)
+- [A join file that stayed in the command undid a recovery](kept_join_file_undoes_a_recovery.md)
+- [A relay could not be restored while the ledger waited for it](keys_cannot_be_restored_in_a_halt.md)
 - [A dead ledger process was never replaced if the launcher ignored SIGCHLD](killed_ledger_process_is_never_replaced.md)
 - [The last relay could not apply a recovery](last_relay_cannot_apply_recovery.md)
 - [Late voters granted twice](late_voters_grant_twice.md)
@@ -173,6 +177,7 @@ and is not part of the project. All testers were models.
 - [No new relay could catch up once the founders had moved](relay_dials_founders_old_addresses.md)
 - [A relay stayed listed at its stopped copy's address](relay_keeps_its_copys_address.md)
 - [Relays that moved together halted the ledger](relays_moved_together_halt_the_ledger.md)
+- [Relays that were restored with their settings started a second ledger](relays_restored_with_their_settings_start_a_second_ledger.md)
 - [A reload misreports an answer](reload-misreports-an-answer.md)
 - [A model's file with its keys in another order splits the vote](reordered-model-file-splits-the-vote.md)
 - [A relay that repaired its store said that a copy was running](repaired_relay_says_it_is_copied.md)
@@ -220,7 +225,7 @@ and is not part of the project. All testers were models.
 - [The gateway changed the numbers in a signed call](tool_call_numbers_are_changed.md)
 - [Calls that shared an id had their results given to the wrong tool](tool_results_go_to_the_wrong_call.md)
 - [A tool without parameters was called with invented arguments](tool_without_parameters_gets_arguments.md)
-- [Branches that had unlisted each other never met](two_branches_meet_and_neither_stops.md)
+- [Two branches met, and neither stopped](two_branches_meet_and_neither_stops.md)
 - [Two who leave together stop the network](two_leaves_stop_the_network.md)
 - [Two pauses lost every answer with tools](two_pauses_lose_answers_with_tools.md)
 - [Two short pauses ended queries early](two_short_pauses_end_queries_early.md)

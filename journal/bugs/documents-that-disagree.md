@@ -9,7 +9,7 @@ changelog's entry for 0.3.0 keeps its overstatements, as that release's record.
 | | What disagreed | Today |
 |---|---|---|
 | X1 | No answer completes after its host's drop, or none after 10 s, or 30 s | Settled in the manual. A query fails once its gateway knows of the ban, and a verdict can't be hidden for 30 s. 10 s is the lab's limit for a gateway in touch, and its page now names [the excuses](checks-excuse-too-much.md) |
-| X2 | A lease lasts 20 s whatever the clocks say, or 24 s and longer | **Open.** A node's own clock doesn't matter, but with leaders' clocks 2 s off each way and a delayed head, a lease lasts 24 s. Promise 5 keeps its 20 s, and `tests/ledger/test_lease.py` shows the shortfall. Taking 4 s off every lease was not tried |
+| X2 | A lease lasts 20 s whatever the clocks say, or 24 s and longer | **Open.** A node's own clock doesn't matter, but with leaders' clocks 2 s off each way and a delayed head, a lease lasts 24 s. Promise 5 keeps its 20 s, and `tests/ledger/test_lease.py` shows the shortfall. [Taking 4 s off every lease failed](a-lease-lasts-24-seconds.md) |
 | X3 | Nothing links a gateway's conversations, or requests that begin alike are linked | The threat model is right, and only 0.3.0's changelog said otherwise. [The leak is open](branches-and-scouts-show-a-gateway.md) |
 | X4 | No leader can withdraw a host that answered, or colluding leaders can | The same. [The bug is open](slow-hosts-can-be-withdrawn.md) |
 | X5 | Nights and `hours` close no network and the count is exact, or they can and it is a sample | The manual is right, and only 0.3.0's changelog said otherwise. See [nights](nights-and-hours-close-a-network.md) and [the sample](late-blocks-can-hide-an-outage.md) |

@@ -33,6 +33,24 @@ passed on the tester's machine, leases lapsed here too: 0.3.0 made no block in t
 idle ledger alone needs about that fifth of a core, and no shedding gives it more. A cheaper block is the fix that is left
 to try, as [relays short of CPU](../relays-short-of-cpu.md#what-remains) found before.
 
+**A second attempt: priority, and fewer messages.** Counting a starved run's messages showed 3,300 repeated votes to nullify, and
+slow heartbeats had switched on votes to every seat. So we guessed at a collapse that the ledger brings on itself, and built four
+changes. Each cell lists its runs, at a fifth of a core, on a machine with a load of 15 to 60.
+
+| Change | Blocks of 30 | `no_committee_majority`, of 1,625 |
+|---|---|---|
+| None | 0, 2, 2, 5 | 1,100, 651, 824, 262 |
+| The ledger's niceness 0 | 1 | 1,084 |
+| ... and the forwarder's 10 | 1 | 1,052 |
+| Timeouts that stay long from height to height, and votes only to the leader | 2 | 1,021 |
+| ... with both nicenesses | 2 | 985 |
+| Votes to nullify repeated every 8 s, not every second | 2 | 1,051 |
+| ... with the long timeouts | 3 | 618 |
+| ... and the ledger's niceness 0 | 3, 2, 3 | 209, 1,076, 914 |
+
+The first run of the last row looked like a cure, and its repeats did not. No change stands out from the spread of the first row, so none
+was kept. Raising the ledger over the forwarder probably can't help, since every vote passes through two forwarders.
+
 **Test.** `test_relays_that_are_short_of_cpu_keep_their_leases_under_a_heavy_load` in `tests/relay/test_starved_ledger.py`
 is expected to fail. It models the two processes' shares of the CPU in simulated time, and its twin passes under a light
 load.

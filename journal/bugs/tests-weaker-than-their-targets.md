@@ -25,5 +25,5 @@ we ran seeds 1 to 12, each for both the traffic and the network. Every query of 
 | `test_juries_drop_again_after_a_crowd_has_gone_by_decree_or_in_two_weeks` went from 20 hosts left to 30 | 20 is back in `test_a_fifth_of_a_crowd_drops_hosts_again_by_decree_and_never_by_waiting`, where a decree gives the old result. Waiting no longer does, by design: 20 of 100 could be mostly the colluders, who must not reopen a network |
 | The life simulator's referee counted only seated jurors | Mended. It had gained the rule, but no schedule reached it: with the product's own rule switched off, 35 schedules all passed. In `tests/lab/test_life.py` newcomers now go before they have seats, and the referee notices that switch on each of three seeds |
 | `fixup` was left out of the cheats' test by name | Put back. It has the other cheats' assertion, and is expected to fail, as a known issue of the product: [the cheat still passes](forgery-that-looks-like-noise.md) |
-| Five safety mutants aren't run by the tests | Unchanged. They are `RARE` in `tests/lab/test_ledgersim.py`, and take `hearthnet lab ledgersim --mutant all` |
-| The simulator's adversary was weakened until K1 and K3 passed | New stories play restores, and recoveries with stragglers, each with mutants that they catch. We did not check that they cover all that was taken out. [K1](recovery_loses_a_saved_verdict.md) and [K3](old_disks_overwrite_a_saved_verdict.md) are only partly fixed |
+| Five safety mutants aren't run by the tests | Mended. Each now runs on a schedule that is played by hand, in `tests/ledger/test_rare_mutants.py` or `test_replication.py`. Random storms found three of them, at seeds 81, 128 and 220, and not the two of the roll call in 200 s each |
+| The simulator's adversary was weakened until K1 and K3 passed | Mended by two stories. In `ruins` every relay may lose its store or be an old copy, and the ledger must halt; it [found a fork](a-block-is-lost-within-one-sync.md). In `partings` founders recover without blocks that a lost or cut-off quorum has, and the right side must stop. Left out is only the case in which no node has any evidence |

@@ -1,0 +1,26 @@
+# A lease can last 24 s, where 20 is promised
+
+Status: open
+
+It is X2 of [the documents that disagreed](documents-that-disagree.md), and has no script.
+
+**How it shows.** The block that anchors a lease may be dated 2 s early, and the newest 2 s late. If that head is also delayed
+by 4 s, the lease ends 24 s after it was made. A ban still holds within 30 s.
+
+**Cause.** The node gets the same messages as from right clocks and a prompt head, 4 s later. So it can only shorten every lease.
+
+**What we tried.** We did that, with leases that end at an age of 16 s. The table has the seconds without a lease, of 200, in three
+simulated runs of ten relays. One follower was there before the links became slow, and one started afterwards.
+
+| Delay each way | 20 s: old follower | 20 s: new | 16 s: old | 16 s: new |
+|---|---|---|---|---|
+| Up to 1.6 s | 0 | 0 | 0 | 0 |
+| 2.2 s | 0 | 0 | 0 | 18 to 46 |
+| 2.6 s | 0 | 0 to 7 | 31 to 32 | 57 to 71 |
+
+That brings back [the refusals on slow links](slow_links_halt_the_ledger.md), with every clock right, to gain 4 s in which no promise about
+an answer is broken. Idle followers also asked 40 times where the limit is 32. It was not kept.
+
+A tolerance of under 2 s for dates would shrink the error. We did not try it, since slow links need that tolerance too.
+
+**Test.** `tests/ledger/test_lease.py` is expected to fail with wrong clocks.

@@ -7,7 +7,6 @@ and is not part of the project. All testers were models.
 
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
-- [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
 - [The large runs failed, and were not repeated](large-runs-were-not-repeated.md)
 - [Leads that nobody has followed](leads-not-followed.md)
@@ -27,6 +26,7 @@ and is not part of the project. All testers were models.
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
 - [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
+- [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [Four conditions that name another cause](conditions-that-name-another-cause.md)
 - [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
 - [Documents that disagreed with each other](documents-that-disagree.md)
@@ -35,6 +35,7 @@ and is not part of the project. All testers were models.
 - [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
+- [One entry could learn a user's host, and from that their document](one_entry_learns_the_host_and_the_document.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)

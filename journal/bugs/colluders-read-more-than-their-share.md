@@ -1,17 +1,35 @@
 # Colluders read more than their share
 
-Status: open
+Status: partly fixed
 
 K31, known from the threat model. It has no script.
 
 **Cause.** A query that an honest host declines goes to another, and colluders with ample hardware decline nothing. [Sharing by lot](../sharing-by-lot.md) made it worse, since more prompts miss and are declined: from 24% of queries to 29% at the peak, and from 33 to 68% at three times its load. Those who only refuse or stall now read 45% of conversations, where they read 19%.
 The earlier figures are of 100 hosts and four seeds, and these of 60 and two.
 
-**The attempt.** We made a query stay with the first host that it drew: no spare, no race, and no turning away at doors. `routesim`, 60 hosts, two seeds, 40 s after 60 s:
+**What helped.** [Spares of about equal speed now go by lot](a_flash_crowd_piles_up.md), so a claim of speed wins less. Colluders with ample hardware who hide
+demand read 27 and 21% at the peak, and 58 and 60% at three times its load, on 60 hosts and two seeds.
+
+**Why an overload stays high.** At three times the peak, prompts come to 6,000 tokens a second for each host, and honest hosts read 2,340 of them. With
+two fifths cached they can serve two thirds of the queries, and less as their caches thrash (computed). The rest is read by whoever has the hardware, or refused.
+In 0.3.0 hits saved hosts their time, so they had room.
+
+| Three times the peak, 30 hosts, one seed | Colluders read | Readers a query | Completed |
+|---|---|---|---|
+| Before | 71% | 4.2 | 81% |
+| **Spares by lot** | 60% | 3.8 | 82% |
+| ... and declines stand for 6 s, not 3 | 61% | 3.7 | 83% |
+| ... or a query waits after two declines, not three | 51% | 2.9 | 83% |
+| ... or both, and no new reader in a race | 45% | 2.2 | 82% |
+
+Two declines took a flash crowd's p99 from 2.4 s to 3.7, and to 6.8 on one seed, which is past its limit. Without races, each staller would cost a query its whole
+patience in turn. Neither was kept.
+
+**An earlier attempt.** We made a query stay with the first host that it drew: no spare, no race, and no turning away at doors. `routesim`, 60 hosts, two seeds, 40 s after 60 s:
 
 | | Queries completed | Read by colluders who decline nothing, and lie as doors |
 |---|---|---|
-| Today | All | 28 and 30% |
+| Then | All | 28 and 30% |
 | Staying | 81 to 92% | 11 and 16% |
 
 So the excess is the price of serving the queries that a first host has no room for. Refusing a tenth or more of the peak is worse, and it was not kept. A cap on one answer's readers would likewise fail answers that

@@ -25,7 +25,9 @@ says. Anthropic's key, in `X-Api-Key`, was not looked at.
 others refused is one that sent far more at once than it can be served, and a question comes later, alone. So a query that
 comes a second after the last, and finds 32 of its kind waiting, goes first, as a sparse flow does in FQ-CoDel. Only one at a time
 may, so a slow batch whose own queries come that way loses one stream at most. Behind 900 queries such a question was
-refused, and now waits for one answer to end. `test_a_lone_question_does_not_wait_behind_a_burst_of_its_own_flow` shows it.
+refused, and now waits for one answer to end. On real processes, with the same settings in both programs, a question 12 s after the batch began
+took 3.9 s. One 4 s after took 25 s, probably because that loaded machine was still sending the batch.
+`test_a_lone_question_does_not_wait_behind_a_burst_of_its_own_flow` shows it.
 
 **What is left.** Two such programs still share a turn while both are busy, or while the batch keeps sending, and so may one that meets a batch of varied settings.
 Different keys part them. `test_two_programs_with_the_same_library_key_and_settings_take_turns` is expected to fail. Its two

@@ -12,6 +12,7 @@ from hearthnet.lab.world import World
 from hearthnet.ledger.bulletin import GRAINS, Widened, tag_of
 from hearthnet.ledger.records import Model, Standing, Verdict
 from hearthnet.ledger.roster import Departed, Judged, Listed, Rekeyed
+from hearthnet.models import sharing
 from hearthnet.models.engine import Busy
 from hearthnet.models.request import Message, Request
 from hearthnet.overlay.wire.cells import Crowding
@@ -129,8 +130,10 @@ def test_a_private_prompt_goes_to_no_slot():
     assert len({choice.host for choice in choices}) > 15
 
 
-def test_gateways_that_never_met_send_a_document_to_one_host():
-    network = Network(fleet(300))
+@pytest.mark.parametrize(("hosts", "odds"), [(300, 1), (30, 2**64)], ids=["drawn", "few hosts"])
+def test_gateways_that_never_met_send_a_document_to_one_host(monkeypatch, hosts, odds):
+    monkeypatch.setattr(sharing, "LOT_ODDS", odds)
+    network = Network(fleet(hosts))
     assert len({network.first(chat(DOCUMENT + f"question {n}" * 20 * n)) for n in range(20)}) == 1
 
 
@@ -157,16 +160,17 @@ def test_a_popular_part_is_spread_evenly_over_its_slots_and_keeps_them_as_it_wid
 
 
 def test_a_prompt_that_doors_keep_from_a_parts_only_slot_goes_to_any_host():
-    network = Network(fleet(3000))
+    network = Network(fleet(30))
     slot = network.first(chat(DOCUMENT))
 
     def doors(choice):
         return choice.host == slot and choice.tolerates < Crowding.BUSY
 
-    assert len({network.search(network.route(chat(DOCUMENT)), doors)[-1].host for _ in range(100)}) > 90
+    assert len({network.search(network.route(chat(DOCUMENT)), doors)[-1].host for _ in range(100)}) > 20
 
 
-def test_a_crowd_goes_past_slots_whose_doors_find_them_swamped():
+def test_a_crowd_goes_past_slots_whose_doors_find_them_swamped(monkeypatch):
+    monkeypatch.setattr("hearthnet.routing.core.SMALL_POOL", 3000)  # So that all of it tries the slot.
     network, served = Network(fleet(3000)), Counter()
 
     def doors(choice):

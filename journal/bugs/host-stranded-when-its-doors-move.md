@@ -23,6 +23,12 @@ still thin out. For a gateway that is [a leak](branches-and-scouts-show-a-gatewa
 waits as before. Whoever can cut it off could wait for that too. A host that reaches other relays, but none of its doors, now answers calls
 at once. It used to be withdrawn, and to return with its next scout.
 
+**What it broke.** `test_long_held_answers_that_an_outage_held_up_leave_a_home_link_to_new_queries` then took 38 s where it allows 30. The rounds of dials had only
+shifted, so that hosts returned a block later: without the fix, five seeds took 23 to 35 s. But the cause was real. A gateway waits 3 s for the
+rest of a jury, and didn't ask the ledger meanwhile. Jurors that it heard of afterwards got their uploads behind all other cases', and the first choices
+were wasted. It now asks. Six seeds take 26 to 32 s, and 96 to 98 hearings where 96 are needed, against 98 to 105. Waiting 5 s was 2 s
+slower, and sending to the slowest jurors first gained nothing.
+
 **Test.** In `tests/overlay/test_scouts.py`, `test_a_host_whose_doors_have_all_moved_finds_them_before_it_is_withdrawn` fails without the fix at each of
 its four moments, and so does `test_a_gateway_whose_entries_have_all_moved_finds_them_once_it_is_asked`. A third shows that an idle gateway
 dials no one new. `tests/lab/test_changes.py::test_relays_move_alone_and_together` is the run that found it.

@@ -231,6 +231,7 @@ class Case:
             return
         if self._adjourned > 0:
             self._adjourned -= TICK_SECONDS
+            ledger.hurry()  # A juror that we hear of later gets its upload behind all other cases'.
             if self._adjourned <= 0:
                 self.recall()
             return

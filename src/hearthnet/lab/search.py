@@ -158,7 +158,7 @@ def _overload(script: Script, scenario: Scenario, steady: Load) -> Load:
             rate=round(rate, 2),
             end=start + lasting,
         )
-        seconds = lasting + min(load.deadline, 60 + MID.stream_seconds(load.max_tokens))
+        seconds = lasting + load.deadline  # Its last queries may wait for half of that, and then stream.
     elif kind == "batch":
         lanes = 12 * scenario.hosts
         load = Load(name=kind, rate=2 * lanes, end=start + 1, lanes=lanes, prompt_tokens=2000, deadline=600)

@@ -24,6 +24,8 @@ class Pipe:
         self.calls: deque[Call] = deque()
         """Those that have arrived whole."""
         self._unread = bytearray()
+        self._chunk = memoryview(bytearray(CHUNK_BYTES))
+        """Used for every read. A new one each time, cut down to what came, leaves the heap full of holes."""
 
     def put(self, *call: object) -> None:
         data = encode(call)
@@ -35,10 +37,10 @@ class Pipe:
 
     def receive(self) -> None:
         """Read a chunk."""
-        if not (data := self.socket.recv(CHUNK_BYTES)):
+        if not (size := self.socket.recv_into(self._chunk)):
             raise ConnectionResetError
         unread = self._unread
-        unread += data
+        unread += self._chunk[:size]
         while len(unread) >= (end := _LENGTH_BYTES + int.from_bytes(unread[:_LENGTH_BYTES], "big")):
             self.calls.append(msgspec.msgpack.decode(unread[_LENGTH_BYTES:end]))
             del unread[:end]

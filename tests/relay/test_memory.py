@@ -1,0 +1,69 @@
+"""As blocks and epochs go by, relays gain only what their disks keep, and entries in caches of known size."""
+
+import gc
+import socket
+import sys
+import tracemalloc
+from unittest.mock import patch
+
+from hearthnet.lab.ledgersim.cheap import CHEAP
+from hearthnet.lab.network import Network
+from hearthnet.ledger import jury
+from hearthnet.ledger.follow.committee import BLS
+from hearthnet.ledger.records import Parameters
+from hearthnet.ledger.state import transactions
+from hearthnet.net.pipe import CHUNK_BYTES, Pipe
+
+CACHES = (transactions._verify, jury._first_places)
+RELAYS, BLOCKS = 4, 200
+
+
+def traced():
+    gc.collect()
+    return tracemalloc.get_traced_memory()[0]
+
+
+def measure(network):
+    """The bytes that are neither on a disk nor in those caches, and what the caches would take when full."""
+    full = 0
+    for cache in CACHES:
+        before, info = traced(), cache.cache_info()
+        cache.cache_clear()
+        full += (before - traced()) * info.maxsize // max(1, info.currsize)
+    tables = [table for each in network.machines.values() for table in (each.store.items, each.store.synced)]
+    stored = {id(part): sys.getsizeof(part) for table in tables for part in (table, *table, *table.values())}
+    size = sum(stored.values())
+    del stored
+    return traced() - size, full
+
+
+def test_relays_gain_nothing_by_the_block_or_the_epoch():
+    parameters = Parameters(epoch_seconds=20, snapshot_blocks=10)
+    with patch.dict(vars(BLS), vars(CHEAP)):
+        tracemalloc.start()
+        try:
+            network = Network(1, RELAYS, hosts=5, gateways=0, parameters=parameters).start()
+            network.world.run(300)
+            before, _ = measure(network)
+            network.world.run(BLOCKS * parameters.block_seconds)
+            after, caches = measure(network)
+        finally:
+            tracemalloc.stop()
+    assert after - before < 16 * RELAYS * BLOCKS  # A relay that kept one number a block would gain 36 bytes.
+    assert caches < 8 << 20
+
+
+def test_a_short_call_from_the_ledger_process_takes_no_long_buffer():
+    """Such buffers are freed, but leave holes in the C heap that `tracemalloc` doesn't count."""
+    near, far = socket.socketpair()
+    with near, far:
+        sender, receiver = Pipe(far), Pipe(near)
+        sender.put("pong", b"status")
+        sender.flush()
+        tracemalloc.start()
+        try:
+            receiver.receive()
+            _, most = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+    assert list(receiver.calls) == [["pong", b"status"]] and most < CHUNK_BYTES // 16

@@ -16,6 +16,9 @@ The lead itself was half true. Such a relay can't rejoin by deleting `state/`, s
 that is meant. But it gave up the true chain again and again, which each time reset the wait before its status names `--join`.
 It now says so after 30 s.
 
+**What went wrong.** The first version left a relay that came back marked as unreachable, since a link that was dialled while it was
+unlisted never counted as open. `tests/relay/test_returning_outcasts.py` shows that.
+
 **Test.** `test_branches_that_have_unlisted_each_other_meet_and_the_old_one_rejoins_with_a_link` in
 `tests/ledger/test_longer_branch.py`. On real processes, with epochs of 10 s, all five stopped.
 

@@ -37,6 +37,7 @@ and is not part of the project. All testers were models.
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
 - [One entry could learn a user's host, and from that their document](one_entry_learns_the_host_and_the_document.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
+- [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
@@ -157,7 +158,6 @@ and is not part of the project. All testers were models.
 - [One conversation evicted all stored responses](one_conversation_evicts_stored_responses.md)
 - [One edited system prompt linked all of a user's later chats](one_edited_system_prompt_links_all_later_chats.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
-- [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)
 - [A tool with an open schema could only be called with nothing](open_object_tool_loses_its_arguments.md)

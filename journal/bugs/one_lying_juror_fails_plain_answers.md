@@ -1,6 +1,6 @@
 # One lying juror failed plain answers among five or six people
 
-Status: fixed
+Status: partly fixed
 
 Script: `one_lying_juror_fails_plain_answers`. Found by an independent tester, a model, who reviewed the changes to audits.
 It came with [probation](one_liar_takes_all_queries.md), and 0.3.0 doesn't have it.
@@ -37,6 +37,9 @@ liar and a silent juror, and tool calls. The other side is
 `test_a_cheat_with_one_friend_among_five_people_completes_only_what_was_shown_and_none_as_passed`.
 
 **Cost.** Two colluders among five people can complete the wrong text that was streaming when a probation began. Two of
-three readers can complete any plain text of a host on probation. A held answer still needs over two fifths of its jury,
-which here is every reader. So the liar's own host gives about 60% of tool calls among six people, and if it refused to,
-those would fail.
+three readers can complete any plain text of a host on probation.
+
+**Still open.** A held answer needs passes from over two fifths of its jury, which here is every reader. So the liar's own
+host gives about 60% of tool calls among six people, and if it refuses to, those fail. No fix keeps both that rule and the
+one that carriers don't read. `test_one_lying_juror_whose_own_host_is_not_used_fails_no_tool_call_among_six_people` is
+expected to fail.

@@ -108,6 +108,7 @@ and is not part of the project. All testers were models.
 - [Minutes of failed views ended a recovery for good](failed_views_end_a_recovery_for_good.md)
 - [A short field whose length varies redrew the sharing lot](field_of_varying_length_redraws_the_lot.md)
 - [Fields inside messages were dropped with their meaning](fields_that_change_the_prompt_are_ignored.md)
+- [A prompt of figures got an honest host called late](figures-make-a-host-late.md)
 - [Losing the stores in the first epoch started a second ledger](first_epoch_has_no_checkpoint.md)
 - [One flipped bit in SQLite's log lost commits unnoticed](flipped-bit-in-the-log.md)
 - [A formula that loads an address was not held](formula_loads_an_address_unheld.md)
@@ -236,3 +237,4 @@ and is not part of the project. All testers were models.
 - [After an upgrade, spent invitations were reported as there](upgraded_founder_is_told_of_spent_invitations.md)
 - [A relay that is upgraded first blames its connection](upgraded_relay_blames_its_connection.md)
 - [A node that was behind said that there were no verdicts](verdicts_look_empty_on_a_node_that_is_behind.md)
+- [Grammars forbade a right string, and allowed values that can't be read](what-grammars-forced-and-allowed.md)

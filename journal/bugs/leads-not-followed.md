@@ -5,10 +5,6 @@ Status: open
 Testers, who were models, left these on 0.3.0. They come from reading the code, unless marked as seen. None has a script
 or a test, and none has been tried on 0.4.0, so each may be a bug or nothing. Leads that were followed have their own pages.
 
-| Part | Lead |
-|---|---|
-| Privacy | With under 30 relays, a host's `STALE_KEY` makes the gateway poll its entries at a moment of the host's choosing. `overlay/client/exchange.py` still hurries the ledger on it |
-
 **Not tried by those testers:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, an upgrade killed
 in its conversion, floods of transactions, pools of over 46 jurors, and a trained thinking model.
 
@@ -36,3 +32,6 @@ They were models too. All of these were read and not shown on real processes, un
 | The guide's step that compares `/verdicts` meets a 503 | A forked relay lists the verdicts that it has, and answers 503 only at their end. The guide now says so |
 | A member that never takes its new model's challenge judges for good | It does, but a seat goes with membership, and a host that declines every query keeps one too. We tried suspending such members after a day: three of six then stopped the other model |
 | Roster changes of over 512 KiB arrive as snapshots, so a gateway may skip verdicts without sleeping | With that limit lowered, a drop in a snapshot fails its host's answer and no other: `tests/gateway/test_large_changes.py` |
+| With under 30 relays, a host's `STALE_KEY` makes the gateway poll its entries at a moment of the host's choosing | True, and part of [what an entry and a reader can link there](an-entry-and-a-reader-link-a-query.md). Without the poll, a gateway with an old roster would fail its query |
+| `--proxy` is not saved if a start fails on another option, or for want of `--join` | Nothing of that command is saved, no folder is made, and it says so |
+| A short deadline shows in the patience to a quarter of a second | True, and the threat model now says so. It is the time that is left, and rounding it down by half would refuse queries that fit |

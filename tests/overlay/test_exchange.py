@@ -4,6 +4,7 @@ from functools import partial
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.ledger.roster import Rehoused
 from hearthnet.net.wire import encode
@@ -209,6 +210,21 @@ def test_a_host_gains_no_time_by_holding_its_acknowledgement_back(network, held_
     host.generate = stall
     trial = Trial(network, patience=patience)
     assert trial.finish() is End.LATE and patience < trial.seconds < patience + 0.4
+
+
+def test_a_real_model_may_take_a_token_for_each_figure_of_a_prompt(network):
+    host, models = network.hosts[host_of(network).id], network.gateway.ledger.roster.models
+    models["standin"] = replace(models["standin"], engine="llama")
+
+    def read(call, order):
+        for way in call.ways:
+            call.send(way, encode(Frame(0, b"", None, b"", Facts(2500, 0, 120), 8)))
+        host.runtime.call_later(1, lambda: read(call, order))
+        return SimpleNamespace(on_way=lambda way: None, on_cancel=lambda: None)
+
+    host.generate = read
+    trial = Trial(network, request("7" * 2500, max_tokens=1), patience=130)
+    assert trial.finish() is End.LATE and trial.seconds > 120
 
 
 def large():

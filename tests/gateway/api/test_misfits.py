@@ -44,3 +44,9 @@ def test_a_strict_call_is_sent_only_if_it_fits(front, schema, text, fit, strict,
     except IncompleteRead as broken:
         reply = broken.partial.decode()
     assert ("arguments" in reply, "invalid_answer" in reply) == (fit or not strict, strict and not fit)
+
+
+@pytest.mark.parametrize(("kind", "choice", "status"), [("array", "required", 400), ("array", "auto", 200)])
+def test_a_required_tool_that_takes_no_object_is_refused(front, kind, choice, status):
+    tool = {"type": "function", "function": {"name": "note", "parameters": {"type": kind}}}
+    assert front.chat(tools=[tool], tool_choice=choice).status == status

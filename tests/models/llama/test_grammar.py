@@ -183,6 +183,31 @@ def test_a_strict_date_exists(smol, kind, time):
     assert smol.allows(ask(schema=json.dumps({"const": {"format": kind}})), json.dumps({"format": kind}))
 
 
+def test_a_strict_time_has_no_sixtieth_second_and_a_date_no_year_zero(smol):
+    for kind, good, bad in (
+        ("date", "0001-01-01", "0000-01-01"),
+        ("date-time", "2024-05-17T10:15:59Z", "2024-05-17T10:15:60Z"),
+        ("time", "10:15:59.5+01:00", "10:15:60Z"),
+    ):
+        request = ask(schema=json.dumps({"type": "string", "format": kind}))
+        assert smol.allows(request, f'"{good}"') and not smol.allows(request, f'"{bad}"')
+
+
+def test_a_string_may_be_written_as_python_escapes_it(smol):
+    request = ask(schema='{"type": "string", "maxLength": 6}')
+    assert smol.allows(request, json.dumps("José 😀")) and not smol.allows(request, json.dumps("José 😀!"))
+    assert not smol.allows(request, json.dumps("\ud83d")) and not smol.allows(request, json.dumps("\ude00"))
+
+
+@pytest.mark.parametrize("kind", [["object", "null"], "array"])
+def test_a_call_s_arguments_are_always_an_object(smol, kind):
+    request = ask(tools=(Tool("note", "", json.dumps({"type": kind})),), must_call=True)
+    calls = [
+        f'<tool_call>{{"name": "note", "arguments": {each}}}</tool_call>' for each in ("{}", "null", "[]")
+    ]
+    assert [smol.allows(request, call) for call in calls] == [True, False, False]
+
+
 def closed(field):
     return {"type": "object", "properties": {field: {}}, "required": [field], "additionalProperties": False}
 

@@ -1,5 +1,6 @@
 """Reads the tools that a request offers, and which of them may be called."""
 
+import json
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -77,10 +78,16 @@ def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict
     names = set(tools if choice.names is None else choice.names)
     if not names <= tools.keys() or (choice.required and not names):
         raise RequestError("'tool_choice' asks for a tool that is not in 'tools'.", "tool_choice")
+    if choice.required and not any(_takes_object(tools[name]) for name in names):
+        raise RequestError("'tools' must have parameters of type 'object', if one must be called.", "tools")
     chosen = (
         _introduced(body, groups[name], namespaces[name], tools[name]) for name in tools if name in names
     )
     return tuple(chosen), namespaces
+
+
+def _takes_object(tool: Tool) -> bool:
+    return json.loads(tool.schema).get("type") not in ("array", "string", "number", "integer", "boolean")
 
 
 def _introduced(body: Fields, group: Fields, namespace: str, tool: Tool) -> Tool:

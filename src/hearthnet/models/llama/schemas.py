@@ -19,6 +19,8 @@ from hearthnet.models.request import RequestError
 MAX_NESTING = 100
 # Free whitespace would let a small model fill its context with it. These override a schema's own.
 _STYLE = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
+# Otherwise a model that has begun an escape such as \u00e9 can only finish it as a control character.
+_ESCAPES = {"json_allow_general_unicode_escapes": True}
 # llguidance keeps numbers as floats, which hold every integer up to this one.
 _EXACT = 2**53
 _BOUNDS = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
@@ -29,11 +31,17 @@ _VALUES = ("const", "enum", "default", "examples")
 # llguidance gives every February 29 days. Before any two final zeros, a leap year ends in one of these.
 _FOURS = "(0[48]|[2468][048]|[13579][26])"
 _REAL_DATE = f"^([0-9]{{4}}-(0[13-9]|1|02-([01]|2[0-8]))|([0-9]{{2}}{_FOURS}|{_FOURS}00)-02-29)"
+# It also allows a year 0 and a leap second in any minute, which few programs can read.
+_REAL = {
+    _REAL_DATE: ("date", "date-time"),
+    "^0{0,3}[1-9]": ("date", "date-time"),
+    "^([0-9-]{10}.)?[0-9]{2}:[0-9]{2}:[0-5]": ("time", "date-time"),
+}
 
 Node = dict[str, Any]
 
 
-def json_rule(schema: str, param: str, strict: bool = True, **defaults: str) -> str:
+def json_rule(schema: str, param: str, strict: bool = True, **overrides: str) -> str:
     # Python's own limit depends on the caller's stack, so a juror could refuse what its host had answered.
     if nesting(schema) > MAX_NESTING:
         raise RequestError(f"A schema in '{param}' is nested over {MAX_NESTING} deep.", param)
@@ -41,8 +49,8 @@ def json_rule(schema: str, param: str, strict: bool = True, **defaults: str) -> 
         root = json.loads(schema)
         for node in list(_schemas_in(root)):
             _adapt(node, root, param, strict)
-        style = {"x-guidance": _STYLE | {"lenient": not strict, "coerce_one_of": True}}
-        return "%json " + json.dumps(defaults | root | style)
+        style = {"x-guidance": _STYLE | _ESCAPES | {"lenient": not strict, "coerce_one_of": True}}
+        return "%json " + json.dumps(root | overrides | style)
     except (ValueError, TypeError) as error:
         raise RequestError(f"A schema in '{param}' is not a JSON object.", param) from error
 
@@ -72,8 +80,10 @@ def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:
         node |= _inner_bounds(node, param)
         if "oneOf" in node:
             _require_tag(node["oneOf"], root)
-        if node.get("format") in ("date", "date-time"):
-            node["allOf"] = [*node.get("allOf", ()), {"pattern": _REAL_DATE}]
+        if patterns := [
+            {"pattern": each} for each, formats in _REAL.items() if node.get("format") in formats
+        ]:
+            node["allOf"] = [*node.get("allOf", ()), *patterns]
 
 
 def _is_rounded(value: object) -> bool:

@@ -14,7 +14,6 @@ and is not part of the project. All testers were models.
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
-- [A relay gains 0.8 MB an hour](relay-memory.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
 
@@ -62,6 +61,7 @@ and is not part of the project. All testers were models.
 - [Over HTTP/1.0, a broken stream ended cleanly](a-broken-stream-over-http-1-0.md)
 - [A damaged `floor` overwrote the store's good copy](a-damaged-floor-spoils-the-store.md)
 - [A drawn prompt confirmed a guess at its last kilobyte](a-drawn-prompt-confirms-its-tail.md)
+- [A drawn surge outlasts its fault](a-drawn-surge-outlasts-its-fault.md)
 - [Any failing address let a node start its old network](a-failing-address-starts-the-old-network.md)
 - [A long prompt was declined again and again, and its host called late](a-long-prompt-among-audits-was-late.md)
 - [A probation ended too easily](a-probation-ends-too-easily.md)
@@ -175,6 +175,7 @@ and is not part of the project. All testers were models.
 - [`recover` counted verdicts, and did not compare them](recover-miscounts-another-branch.md)
 - [On a full disk, applying a recovery saved nothing](recover_apply_on_a_full_disk_saves_nothing.md)
 - [A recovery waited for a relay that had left](recovery_waits_for_a_relay_that_left.md)
+- [A relay gains 0.8 MB an hour](relay-memory.md)
 - [A relay could not get its genesis back](relay_cannot_get_its_genesis_back.md)
 - [No new relay could catch up once the founders had moved](relay_dials_founders_old_addresses.md)
 - [A relay stayed listed at its stopped copy's address](relay_keeps_its_copys_address.md)

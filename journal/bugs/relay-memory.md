@@ -1,27 +1,32 @@
 # A relay gains 0.8 MB an hour
 
-Status: open
+Status: fixed
 
-Half of K25, seen in our own 97-minute run. It has no script.
+Half of K25, seen in our own 97-minute run. It has no script. There were two causes: a cache that has a limit, and holes in the forwarder's heap.
 
-**What we tried.** We ran 4 relays and 14 hosts as real processes for 19 minutes, with ten blocks and one epoch a second and
-no queries. That is six hours of blocks and eight days of epochs at the usual pace.
+**In simulated time** we traced Python's allocations in four relays and six hosts for 480 blocks. All that they gained was what their disks keep, and
+the cache of checked signatures. That one takes 3.9 MB when its 8,192 entries are full, and the ledger process of a real relay levelled off then.
 
-| Block | Forwarder, private MB | Ledger process |
-|---|---|---|
-| 13 | 11.6 | 11.5 |
-| 2,911 | 15.8 | 16.0 |
-| 5,829 | 16.3 | 18.2 |
-| 8,815 | 16.8 | 18.2 |
-| 11,204 | 17.3 | 18.3 |
+**On real processes** the forwarder went on growing, outside Python's objects. We ran 4 relays and 14 hosts with ten blocks and one epoch a second and
+no queries, and asked the C library and SQLite what they held. These are one forwarder's megabytes, and the other three were alike:
 
-**The ledger process levels off,** after about as many renewals as its cache of 8,192 checked signatures holds. That was
-[our guess](../gateways-short-of-cpu.md), and is now measured.
+| Block | In use, C heap | ... of it SQLite's | Free, C heap | Private | Free, after the fix | Private, after the fix |
+|---|---|---|---|---|---|---|
+| 100 | 14.3 | 0.3 | 0.8 | 14.2 | 0.4 | 14.4 |
+| 2,700 | 15.2 | 1.0 | 2.8 | 18.1 | 1.6 | 17.4 |
+| 5,800 | 15.2 | 1.0 | 3.5 | 19.0 | 1.7 | 17.7 |
+| 9,800 | 15.3 | 1.0 | 3.9 | 19.6 | 1.6 | 17.8 |
+| 15,800 | 15.3 | 1.0 | 4.3 | 20.3 | Not run | Not run |
 
-**The forwarder did not,** at about 0.18 KB a block, which would be 0.3 MB an hour. In a second run, `tracemalloc` showed
-three things growing over 130 s: the epochs of the last three minutes, the pipe's buffer, and the cache of 8,192 juries. We
-took the first for the leak, until we saw its limit. All three have limits, and the juries' cache, which alone was far from
-full, explains about a fifth of the growth. The rest is not in Python's objects. We did not tell fragmentation from a
-library's own memory.
+**Cause.** What grew was free space. Each read from the ledger process asked for 64 KiB, and gave back all but the few hundred bytes that came. We infer that
+other allocations then settled in those gaps, so that later reads needed fresh space.
 
-**Test.** None shows it. `tests/overlay/test_growth.py` fails if any table without a capacity grows, and it passes.
+**Fix.** The pipe reads into one buffer that it keeps, which costs 64 KiB at each end. From block 5,800 to 9,800, two hours at the usual pace, the forwarder gained
+0.13 MB where it had gained 0.59. The rest is about what the cache of juries took for those 400 epochs, and that has a limit of 8,192 entries.
+
+**Wrong guesses.** First the epochs of the last three minutes, until we saw their limit. Then SQLite's page caches, which follow the file's size: both stopped at block 2,400.
+
+**Not shown.** A run of days, one under load, or another C library than glibc.
+
+**Tests.** In `tests/relay/test_memory.py`, one sees that a short read takes no long buffer, and fails without the fix. The other counts every byte of simulated relays over 200 blocks. It passed
+before too, and fails if a relay keeps one number a block.

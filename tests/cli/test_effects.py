@@ -2,6 +2,7 @@
 
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from itertools import compress
 from pathlib import Path
 
 import pytest
@@ -30,6 +31,17 @@ def test_a_second_invitation_hands_nothing_on_and_says_so(person, net):
     assert "member already" in person.run(*again)
 
 
+def test_out_replaces_only_a_join_file_and_says_if_that_was_another_networks(person, net):
+    card, out = person.home / "relay.card", person.home / "network.json"
+    card.write_text(text := person.run("card", "relay", "--address", person.address))
+    share = ("network", "share", "--dir", net.gateway.dir, "--out")
+    assert "is no join file" in person.run(*share, card, status=1) and card.read_text() == text
+    person.run(*share, out)
+    assert "in place of" not in person.run(*share, out)
+    create = ("network", "create", "--name", "new", "--model", "standin", "--out", out, card)
+    assert "in place of the file of the network 'test network'" in person.run(*create)
+
+
 def test_a_node_that_is_still_starting_leaves(person):
     folder = Folder(person.home / "host")
     with person.start("host", *person.join) as host:
@@ -46,6 +58,23 @@ def test_a_node_that_is_still_starting_leaves(person):
             host.kill()
 
 
+def test_an_invitation_may_be_repeated_until_its_node_is_expelled(person, net):
+    card = person.home / "host.card"
+    card.write_text(person.run("card", "host"))
+    invite = ("network", "invite", card, "--dir", net.relays[0].dir)
+    with person.running("host", *person.join):
+        assert "a member now" in person.run(*invite, "--quota", 1)
+        assert "already, with 1 invitations" in person.run(*invite, "--quota", 1)
+        assert "grant-quota" in person.run(*invite, "--quota", 2, status=1)
+        for founder in (*net.relays, net.hosts[0]):
+            said = person.run("network", "expel", card, "--dir", founder.dir)
+    assert "That carried" in said
+    assert "no invitation brings it back" in person.run(*invite, status=1)
+    assert "dropped for good" in person.run("network", "invite", "ab" * 32, status=1)
+    assert "dropped for good" in person.run("network", "grant-quota", card, 1, *invite[-2:], status=1)
+    assert "expelled" in person.run("network", "add-founder", card, *invite[-2:], status=1)
+
+
 def test_two_who_leave_at_once_do_not_stop_the_network(person, net):
     def stays(host):
         with person.start("leave", "--dir", host.dir) as leave:
@@ -54,5 +83,9 @@ def test_two_who_leave_at_once_do_not_stop_the_network(person, net):
         return bool(leave.returncode)
 
     with ThreadPoolExecutor(2) as pool:
-        assert any(list(pool.map(stays, net.hosts[3:])))
+        stayed = list(compress(net.hosts[3:], list(pool.map(stays, net.hosts[3:]))))
+    if len(stayed) == 2:  # Each is told to try again.
+        wait_for(lambda: all(host.status()["ready"] for host in stayed), 60, "their return")
+        stayed = list(filter(stays, stayed))
+    assert len(stayed) == 1
     wait_for(lambda: not net.gateway.status()["problems"], 60, "the network to serve")

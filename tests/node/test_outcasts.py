@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.gateway.core import Gateway
+from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.transactions import Expel
 from hearthnet.net.store import MemoryStore
 from hearthnet.node.condition import Cause, Contact, assess
@@ -29,17 +30,15 @@ def test_a_node_whose_genesis_was_altered_before_it_joined_says_so(tmp_path, sna
     assert "genesis" in problem.text
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the roster records the expulsion of founders only"
-)
 def test_an_expelled_relay_whose_operator_is_no_founder_is_told_so(tmp_path):
     rig, folder = Rig(), Folder(tmp_path)
     rig.block(rig.joining("rogue", invitation=rig.invitation("r0", "rogue")))
     rig.decree(Expel(rig.node("rogue").operator))
-    if rig.listed("rogue"):
-        pytest.fail("the decree did not carry")
+    assert not rig.listed("rogue")
     folder.config, folder.genesis = RelayConfig(address="rogue.example:7000"), rig.genesis
     folder.key, folder.operator = key("rogue"), key("operator of rogue")
     folder.invitation = rig.invitation("r0", "rogue")
-    ledger = SimpleNamespace(roster=rig.follower, height=9, time=rig.time, leased=lambda: True)
+    ledger = SimpleNamespace(
+        roster=Roster(rig.genesis, rig.follower.image()), height=9, time=rig.time, leased=lambda: True
+    )
     assert Cause.DROPPED in [problem.cause for problem in assess(folder, ledger, Contact(linked=True))]

@@ -4,7 +4,12 @@ import pytest
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.lab.world import World
+from hearthnet.net.sockets import split_address
+from hearthnet.net.wire import REACH, encode
+from hearthnet.relay.core import MAX_LINKS_PER_NODE
 from hearthnet.relay.reach import DIAL_BURST, Dialled, DialListed, DialMe, Inquiry, Responder
+from tests.net.test_link import Recorder
+from tests.overlay.rig import town
 
 ASKED, ASKER, OTHER = (SigningKey(bytes([number]) * 32) for number in range(3))
 
@@ -22,7 +27,7 @@ class Listener(Responder):
         pass
 
 
-def inquire(listening_as, asking_as=ASKER, times=1):
+def inquire(listening_as, times=1):
     world = World(seed=1)
     asked, asker = world.machine("10.0.0.1"), world.machine("10.0.0.2")
     asked.listen("10.0.0.1:7700", ASKED, Listener(asked))
@@ -30,7 +35,7 @@ def inquire(listening_as, asking_as=ASKER, times=1):
     if listening_as:
         asker.listen("10.0.0.2:7701", listening_as, doorbell)
     for _ in range(times):
-        Inquiry(asker, "10.0.0.1:7700", ASKED.id, asking_as, DialMe(7701), replies.append)
+        Inquiry(asker, "10.0.0.1:7700", ASKED.id, DialMe(ASKER.id, 7701), replies.append)
     world.run(20)
     return replies, doorbell.opened
 
@@ -40,8 +45,29 @@ def test_only_the_asker_itself_at_that_port_counts_as_reached(listening_as, reac
     assert inquire(listening_as)[0] == [Dialled("10.0.0.2", reached)]
 
 
-def test_an_anonymous_link_is_not_dialled_back():
-    assert inquire(ASKER, asking_as=None) == ([""], 0)
+def test_a_dial_goes_only_to_the_machine_that_asked_whichever_node_it_names():
+    world, replies = World(seed=1), []
+    asked, named, stranger = (world.machine(f"10.0.0.{number}") for number in (1, 2, 3))
+    asked.listen("10.0.0.1:7700", ASKED, responder := Listener(asked))
+    responder._listed_address = {ASKER.id: "10.0.0.2:7701"}.get
+    named.listen("10.0.0.2:7701", ASKER, doorbell := Listener(named))
+    Inquiry(stranger, "10.0.0.1:7700", ASKED.id, DialMe(ASKER.id, 7701), replies.append)
+    world.run(20)
+    assert (replies, doorbell.opened) == ([Dialled("10.0.0.3", False)], 0)
+
+
+def test_checks_from_beside_a_running_relay_leave_its_links_alone():
+    network = town(relays=6)
+    node, *others = network.gateway.ledger.roster.relays()
+    running, port = network.relays[node.id], split_address(node.address)[1]
+    links = running.mesh.open_links()
+    for _ in range(MAX_LINKS_PER_NODE + 1):
+        replies = []
+        for other in others:
+            Inquiry(running.runtime, other.address, other.id, DialMe(node.id, port), replies.append)
+        network.world.run(10)
+        assert [reply.reached for reply in replies] == [True] * len(others)
+        assert running.mesh.open_links() == links
 
 
 def test_a_flood_of_requests_makes_few_dials():
@@ -56,8 +82,8 @@ def test_a_flood_of_strangers_requests_does_not_stop_a_listed_relay_being_dialle
     asked.listen("10.0.0.1:7700", ASKED, responder := Listener(asked))
     responder._listed_address = {ASKER.id: "10.0.0.2:7701"}.get
     asker.listen("10.0.0.2:7701", ASKER, doorbell := Listener(asker))
-    for key, request in [(OTHER, DialMe(1))] * 100 + [(ASKER, DialListed())] * 100:
-        Inquiry(asker, "10.0.0.1:7700", ASKED.id, key, request, lambda reply: None)
+    for key, request in [(OTHER, DialMe(OTHER.id, 1))] * 100 + [(ASKER, DialListed())] * 100:
+        asker.dial("10.0.0.1:7700", ASKED.id, key, Recorder()).send(bytes([REACH]) + encode(request))
         world.run(0.002)
     world.run(20)
     assert doorbell.opened == 1

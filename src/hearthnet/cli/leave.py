@@ -4,17 +4,18 @@ import argparse
 import time
 
 from hearthnet.cli import options
-from hearthnet.ledger.records import Standing
 from hearthnet.ledger.state.transactions import Leave
 from hearthnet.node.condition import Cause, command
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import write_file, writing
 from hearthnet.node.folder import Folder
-from hearthnet.node.listed import LEAVE_SECONDS, UNLESS_NEEDED, has_left
+from hearthnet.node.listed import LEAVE_SECONDS, UNLESS_NEEDED, has_left, is_dropped
 from hearthnet.node.needs import harm_of_leaving
 from hearthnet.node.visit import Visit, visit
 
 _OR_FORCE = "Tell the founders, or leave anyway with --force"
+# How long a node may take to stop, beside its answers: four waits for the ledger, and as long again.
+_STOP_SECONDS = 8 * LEAVE_SECONDS
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -34,7 +35,8 @@ def run(args: argparse.Namespace) -> int:
         print(f"Waiting for the {role} to finish its work.", flush=True)
         if not _ask(folder, pid, b"" if args.force else UNLESS_NEEDED):
             raise SetupError(
-                f"others have just gone, so the network needs this {role}, and it stays. {_OR_FORCE}"
+                f"others were leaving at the same time, and the network can't spare all, so this {role} "
+                f"stays. They may have stayed too, so try again in a minute. Or leave anyway with --force"
             )
     way_back = f" To come back with the same record: {command(folder, role)}"
     print(f"The {role} has left.{way_back if visit(folder, _confirm) else ''}")
@@ -46,7 +48,16 @@ def _ask(folder: Folder, pid: int, request: bytes) -> bool:
     with writing(folder.stay_path):
         folder.stay_path.unlink(missing_ok=True)
     write_file(folder.leave_path, request, durable=False)
+    seconds = _STOP_SECONDS + getattr(folder.config, "drain_seconds", 0)
+    deadline = time.monotonic() + seconds
     while folder.lock.holder() == pid:
+        if time.monotonic() > deadline:
+            with writing(folder.leave_path):
+                folder.leave_path.unlink(missing_ok=True)
+            raise SetupError(
+                f"process {pid} has not stopped in {seconds:.0f} s, so it is frozen or still starting; "
+                "stop it, and run this again"
+            )
         if not folder.leave_path.exists():
             if folder.stay_path.exists():
                 return False
@@ -58,7 +69,7 @@ def _ask(folder: Folder, pid: int, request: bytes) -> bool:
 async def _harm(visitor: Visit) -> str | None:
     await visitor.catch_up()
     ledger, node_id = visitor.ledger, visitor.folder.key.id
-    if has_left(ledger.roster, node_id) or ledger.roster.nodes[node_id].standing is Standing.DROPPED:
+    if has_left(ledger.roster, node_id) or is_dropped(ledger.roster, node_id):
         return None
     return harm_of_leaving(ledger.roster, await visitor.spare_seats(), ledger.roster.nodes[node_id])
 

@@ -5,6 +5,7 @@ the one that was asked for is imported, so that no command pays for another's li
 """
 
 import argparse
+import errno
 import importlib
 import io
 import os
@@ -46,6 +47,7 @@ LAB_COMMANDS = {
 }
 # Commands that only other commands run.
 _UNLISTED = ("testbed-node",)
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 
 def parser_for(words: Sequence[str]) -> argparse.ArgumentParser:
@@ -91,9 +93,8 @@ def main(argv: Sequence[str] | None = None) -> int:
         status = int(args.run_command(args))
         sys.stdout.flush()
         return status
-    except BrokenPipeError:
-        # The reader has gone, as `head` does. Python would complain again when it flushes at exit.
-        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+    except BrokenPipeError:  # The reader has gone, as `head` does.
+        _discard_output()
         return 1
     except SetupError as error:
         # It may quote a stranger's link, join file or card.
@@ -102,5 +103,16 @@ def main(argv: Sequence[str] | None = None) -> int:
     except PermissionError as error:
         print(f"hearthnet: {error}; run this as the user who owns the node's folder", file=sys.stderr)
         return 1
+    except OSError as error:
+        if error.errno not in _NO_ROOM:
+            raise
+        _discard_output()
+        print(f"hearthnet: can't write {error.filename or 'its output'}: {error.strerror}", file=sys.stderr)
+        return 1
     except KeyboardInterrupt:
         return 130
+
+
+def _discard_output() -> None:
+    """Or Python would complain again when it flushes at exit."""
+    os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())

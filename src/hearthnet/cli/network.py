@@ -18,10 +18,10 @@ from hearthnet.ledger.state.book import genesis_image
 from hearthnet.ledger.state.founding import GenesisError, found, founding_quotas
 from hearthnet.ledger.state.transactions import Invite, encode_transaction
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import write_json
+from hearthnet.node.files import editing, read_text, write_json
 from hearthnet.node.folder import Folder, network_name
-from hearthnet.node.joining import JoinFile
-from hearthnet.node.listed import is_member
+from hearthnet.node.joining import JoinFile, parse_join_file
+from hearthnet.node.listed import is_dropped, is_member
 from hearthnet.node.needs import census
 from hearthnet.node.visit import Visit, visit
 
@@ -109,19 +109,28 @@ async def _join_file(visitor: Visit) -> JoinFile:
 def _invite(args: argparse.Namespace) -> None:
     body = Invite(options.node_id(args.node), args.quota)
     folder = options.folders(args.dir, options.LISTED_ROLES)[0]
-    if offer := visit(folder, partial(_invitation, body)):
+    card = options.path(args.node)
+    operator = options.card(card).operator if card.is_file() else None
+    if offer := visit(folder, partial(_invitation, body, operator)):
         _deliver(offer, args.out, folder)
         _tell("Send that to the node's owner, who gives it with --join. It is of use to no other node.")
 
 
-async def _invitation(body: Invite, visitor: Visit) -> JoinFile | None:
+async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> JoinFile | None:
     """A host that is listed already needs no file."""
     offer, roster, key = await _join_file(visitor), visitor.ledger.roster, visitor.folder.key
     if not is_member(roster, key.id):
         raise SetupError(f"only a listed member can invite, and the node in {visitor.folder.path} is not one")
+    if is_dropped(roster, key.id):
+        raise SetupError(f"the node in {visitor.folder.path} has been dropped for good, so it can't invite")
+    if is_dropped(roster, body.invitee) or (operator and roster.is_expelled(operator)):
+        raise SetupError("that node was dropped, or its operator expelled, and no invitation brings it back")
     if is_member(roster, body.invitee):
-        _check_handed_on(body, 0)
-        _tell("That node is a member already, so no invitation was spent.")
+        # One that has just so many is as this command would leave it, and it may have been run before.
+        has = body.quota if roster.nodes[body.invitee].quota == body.quota else 0
+        _check_handed_on(body, has)
+        holds = f", with {has} invitations" if has else ""
+        _tell(f"That node is a member already{holds}, so no invitation was spent.")
         return None
     if (quota := roster.nodes[key.id].quota) is None:
         quota = founding_quotas(visitor.folder.genesis).get(key.id)
@@ -155,8 +164,11 @@ def _check_handed_on(body: Invite, given: int) -> None:
 
 def _deliver(offer: JoinFile, out: Path | None, sender: Folder | None = None) -> None:
     if out:
-        write_json(out, offer)
-        _tell(f"Wrote {out}.")
+        with editing(out):
+            before = _join_file_at(out)
+            write_json(out, offer)
+        other = before and before.network != offer.network and network_name(before.genesis)
+        _tell(f"Wrote {out}, in place of the file of {other}." if other else f"Wrote {out}.")
     elif sender and (link := short_link(offer, sender)):
         print(link)
     elif len(link := offer.link()) > _MAX_LINK:
@@ -165,6 +177,16 @@ def _deliver(offer: JoinFile, out: Path | None, sender: Folder | None = None) ->
         print(link)
         if len(link) > _CHAT_MESSAGE and sys.stdout.isatty():
             _tell(f"The link has {len(link):,} characters. If a chat cuts it, send a file made with --out.")
+
+
+def _join_file_at(path: Path) -> JoinFile | None:
+    """Any other file may be the only copy of a key or a card."""
+    if not (path.is_file() and path.stat().st_size):
+        return None
+    try:
+        return parse_join_file(read_text(path).strip(), str(path))
+    except SetupError as error:
+        raise SetupError(f"{path} exists, and is no join file; delete it, or choose another --out") from error
 
 
 def _tell(*lines: str) -> None:

@@ -26,7 +26,7 @@ from hearthnet.ledger.records import Node, Verdict
 from hearthnet.ledger.roster import Roster
 from hearthnet.net.wire import encode
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import read_bytes, write_file
+from hearthnet.node.files import editing, read_bytes, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.seen import seen_by
 from hearthnet.node.service import wait_until
@@ -104,8 +104,7 @@ def run(args: argparse.Namespace) -> int:
 
 async def _draft(args: argparse.Namespace, visitor: Visit) -> None:
     folder = visitor.folder
-    if args.file.exists():
-        raise SetupError(f"{args.file} exists, and may hold signatures; delete it, or choose another name")
+    _check_unused(args.file)
     halt = await _find_halt(visitor)
     _check_losses(args, folder, halt, args.forfeit)
     others = [relay for relay in halt.roster.relays() if relay.id != folder.key.id]
@@ -114,11 +113,18 @@ async def _draft(args: argparse.Namespace, visitor: Visit) -> None:
     draft = recovery.propose(folder.genesis, halt.roster, halt.height, ids, now)
     draft = replace(draft, forfeits=args.forfeit, afresh=args.afresh)
     _show(gone)
-    _save(args.file, folder, draft)
+    with editing(args.file):
+        _check_unused(args.file)
+        _save(args.file, folder, draft)
+
+
+def _check_unused(path: Path) -> None:
+    if path.exists():
+        raise SetupError(f"{path} exists, and may hold signatures; delete it, or choose another name")
 
 
 async def _sign(args: argparse.Namespace, visitor: Visit) -> None:
-    draft = recovery.decode(read_bytes(args.file))
+    draft = _read(args.file)
     halt = await _find_halt(visitor)
     _check_current(visitor, halt, draft)
     _check_losses(args, visitor.folder, halt, draft.forfeits)
@@ -136,11 +142,15 @@ async def _sign(args: argparse.Namespace, visitor: Visit) -> None:
             f"it names as gone relays that answer; to agree to that, add --gone {' '.join(alive)}"
         )
     _show(gone)
-    _save(args.file, visitor.folder, recovery.signed(visitor.folder.genesis, draft, visitor.folder.operator))
+    with editing(args.file):  # The checks took many seconds, in which others may have signed.
+        folder, now = visitor.folder, _read(args.file)
+        if replace(now, signatures=()) != replace(draft, signatures=()):
+            raise SetupError(f"{args.file} has just been replaced by another draft; run this again")
+        _save(args.file, folder, recovery.signed(folder.genesis, now, folder.operator))
 
 
 async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
-    folder, copies = visitor.folder, [recovery.decode(read_bytes(path)) for path in args.file]
+    folder, copies = visitor.folder, [_read(path) for path in args.file]
     if len({replace(copy, signatures=()) for copy in copies}) > 1:
         raise SetupError("these files are of different drafts; give only copies of the newest")
     whole = replace(copies[0], signatures=tuple({s: g for c in copies for s, g in c.signatures}.items()))
@@ -246,6 +256,13 @@ def _show(gone: Sequence[Node]) -> None:
     print("The recovery unlists these relays:" if gone else "The recovery unlists no relay.")
     for relay in gone:
         print(f"  {relay.id.hex()[:16]}  {relay.address}")
+
+
+def _read(path: Path) -> Recovery:
+    try:
+        return recovery.decode(read_bytes(path))
+    except RecoveryError as error:
+        raise SetupError(f"{path}: {error}") from error
 
 
 def _save(path: Path, folder: Folder, draft: Recovery) -> None:

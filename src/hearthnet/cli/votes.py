@@ -29,7 +29,7 @@ from hearthnet.ledger.state.transactions import (
 from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models import vocabulary
 from hearthnet.node.errors import SetupError
-from hearthnet.node.listed import is_member
+from hearthnet.node.listed import is_dropped, is_member
 from hearthnet.node.visit import Visit, visit
 
 _MAX_GRANT = 1 << 20
@@ -189,7 +189,8 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit) -> st
             raise SetupError(_EXPELLED)
         if not (_needless(order, roster) or _seems_done(order, roster)):
             raise SetupError(
-                "the ledger did not take the vote; check its arguments, or try again in a minute"
+                "the ledger did not take the vote, and takes only one of a founder's at a time; "
+                "check its arguments, or try again in a minute"
             )
     if not counted or {signed, counted[0].order} & carried:
         return "That carried, and is in effect."
@@ -233,7 +234,9 @@ def _needless(order: Order, roster: Roster) -> str | None:
         case AddModel(model) if any(model.name in epoch.jurors for epoch in roster.epochs.values()):
             return f"the name {model.name} is in use, or was in the last few epochs"
         case RetireModel(name) if name not in roster.models:
-            return f"the models are {', '.join(roster.models)}"
+            return f"the network has no model {name}; the models are {', '.join(roster.models) or 'none'}"
+        case GrantQuota(member) if is_dropped(roster, member):
+            return "that node has been dropped for good"
         case GrantQuota(member) if not is_member(roster, member):
             return "that node is not a listed member"
         case GrantQuota(member, quota) if was_granted(roster.nodes[member], quota, roster.epoch.number):
@@ -244,7 +247,7 @@ def _needless(order: Order, roster: Roster) -> str | None:
             return "that is so already"
         case Expel(operator):
             return _immunity(operator, roster)
-        case AddFounder(operator) if not roster.founders.may_add(operator):
+        case AddFounder(operator) if not roster.founders.may_add(operator) or roster.is_expelled(operator):
             return "that operator is a founder already, or was expelled"
         case Shrink(relays, hosts) if not roster.shrinks_to(hosts, relays):
             return "the network remembers no larger size than that"
@@ -261,7 +264,7 @@ def _seems_done(order: Order, roster: Roster) -> bool:
 
 
 def _immunity(operator: bytes, roster: Roster) -> str | None:
-    if operator in roster.founders.amendments.expelled:
+    if roster.is_expelled(operator):
         return _EXPELLED
     if all(relay.operator == operator for relay in roster.relays()):
         return "that operator runs every relay; invite another first"

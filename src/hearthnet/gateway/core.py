@@ -17,7 +17,7 @@ from hearthnet.gateway.queue import Queue
 from hearthnet.gateway.shared import Services
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.records import Genesis, Model, Standing
-from hearthnet.ledger.refusals import refusal
+from hearthnet.ledger.refusals import closure, refusal
 from hearthnet.ledger.roster import Change, discredited, serving
 from hearthnet.models.admission import check_request, most_tokens
 from hearthnet.models.request import Request, RequestError
@@ -177,7 +177,7 @@ class Gateway:
         if failure := self.cut_off():
             return failure
         if not self.router.hosts.pool(model):
-            return refusals.NO_HOST
+            return refusals.no_host(closure(self.ledger.roster))
         # Guard: test_a_model_without_a_jury_is_not_served
         if reason := refusal(self.ledger.roster, model, self.ledger.heard_within):
             return refusals.closed(reason)

@@ -94,8 +94,15 @@ def unknown_model(name: str, known: list[str]) -> Failure:
 
 
 def no_relays(trouble: str) -> Failure:
-    advice = trouble or "Check this machine's network connection, or run hearthnet doctor."
+    advice = trouble or "Either those relays are down, or this machine's connection is; run hearthnet doctor."
     return _outage(NO_PATH.code, f"No entry relay can be reached. {advice}")
+
+
+def no_host(closure: str | None) -> Failure:
+    """`closure` says why the network is closed, if it is. One host's return would then not be enough."""
+    return (
+        replace(NO_HOST, message=f"No verified host of this model is left. {closure}") if closure else NO_HOST
+    )
 
 
 def among_members(no_host: Failure) -> Failure:

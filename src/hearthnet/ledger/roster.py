@@ -135,6 +135,12 @@ class Awaited(Record, tag=17):
     """The jurors who owe those answers, and those of them who are not counted on meanwhile."""
 
 
+class Expelled(Record, tag=19):
+    """The founders have expelled an operator who is not one of them."""
+
+    operator: bytes
+
+
 NONE_AWAITED = Awaited()
 
 Change = (
@@ -156,6 +162,7 @@ Change = (
     | Amended
     | Widened
     | Awaited
+    | Expelled
 )
 
 
@@ -176,6 +183,7 @@ class RosterImage(Record):
     bulletin: tuple[Widened, ...] = ()
     awaited: Awaited = NONE_AWAITED
     peak: int = 0
+    expelled: tuple[bytes, ...] = ()
 
 
 CHANGES: Codec[tuple[Change, ...]] = Codec(tuple[Change, ...])
@@ -221,6 +229,7 @@ class Roster:
         """Each founder's open votes. A draft shares it, so a change makes it anew."""
         self.bulletin: MutableMapping[bytes, Widened] = {entry.tag: entry for entry in image.bulletin}
         self.awaited = image.awaited
+        self._expelled = image.expelled
         self._count()
 
     @property
@@ -253,7 +262,12 @@ class Roster:
             tuple(self.bulletin[tag] for tag in sorted(self.bulletin)),
             self.awaited,
             self.peak,
+            self._expelled,
         )
+
+    def is_expelled(self, operator: bytes) -> bool:
+        """Releases before 0.4.0 published only the expulsions of founders."""
+        return operator in self._expelled or operator in self.founders.amendments.expelled
 
     def shrinks_to(self, hosts: int, relays: int) -> bool:
         """Whether accepting these sizes would change anything."""
@@ -319,6 +333,8 @@ class Roster:
                     self.usual, self.usual_relays, self.peak = hosts, relays, peak
                 case Awaited():
                     self.awaited = change
+                case Expelled(operator):
+                    self._expelled += (operator,)
                 case Restricted(invited_only):
                     self.invited_only = invited_only
                 case Voted(voter, ayes):

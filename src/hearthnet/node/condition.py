@@ -106,7 +106,7 @@ def assess(
     leased, roster, role = ledger.leased(), ledger.roster, folder.config.role
     node = roster.nodes.get(folder.key.id)
     standing = node.standing if node else verdict and verdict.standing
-    expelled = role == "relay" and folder.operator.id in roster.founders.amendments.expelled
+    expelled = role == "relay" and roster.is_expelled(folder.operator.id)
     if expelled or standing is Standing.DROPPED:
         text, since = ("Expelled by the founders.", None) if expelled else _reason(Standing.DROPPED, verdict)
         remedy = f"That is for good, and holds for every {role} of its operator. To stop it:"
@@ -195,7 +195,7 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact) -> Problem:
             return Problem(
                 Cause.CATCHING_UP,
                 "Catching up with the ledger, and asking to be listed. That fails if it has no invitation, "
-                "its inviter has no quota left, or its operator was expelled.",
+                "its inviter has no quota left, or its operator is banned.",
                 "If this lasts, have a member who has quota run this, and give the link after --join:",
                 _invite(folder),
             )
@@ -203,7 +203,7 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact) -> Problem:
     text = "The ledger has halted: relays answer, but have no new block, so queries are refused."
     advice = (
         "It resumes once over two thirds of the committee run with right clocks, or three quarters if it "
-        "has yet to start."
+        "has yet to start. If they are gone for good, the founders restart it with hearthnet recover."
     )
     return Problem(Cause.HALTED, text, *_look(folder, advice), ledger.time / 1000 if ledger.height else None)
 

@@ -175,4 +175,7 @@ class Folder:
         write_file(self.config_path, text.encode(), secret=True, durable=durable)  # It may hold an API key.
 
     def write_invitation(self, invitation: bytes, durable: bool = True) -> None:
-        write_file(self.invitation_path, f"{invitation.hex()}\n".encode(), durable=durable)
+        """`--join` may be in the command of every start, and a full disk must not fail that."""
+        text = f"{invitation.hex()}\n".encode()
+        if not (self.invitation_path.exists() and read_bytes(self.invitation_path) == text):
+            write_file(self.invitation_path, text, durable=durable)

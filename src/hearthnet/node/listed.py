@@ -1,5 +1,6 @@
 """What hosts and relays, the nodes that the roster lists, have in common for their owners."""
 
+import asyncio
 import logging
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -7,6 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from aiohttp import web
 
 from hearthnet.ledger.follow.presence import Presence
+from hearthnet.ledger.records import Standing
 from hearthnet.ledger.roster import Change, Roster
 from hearthnet.node import page
 from hearthnet.node.access import OWNERS_PAGE
@@ -39,6 +41,10 @@ def is_member(roster: Roster, node_id: bytes) -> bool:
     return node_id in roster.nodes and roster.nodes[node_id].member
 
 
+def is_dropped(roster: Roster, node_id: bytes) -> bool:
+    return node_id in roster.nodes and roster.nodes[node_id].standing is Standing.DROPPED
+
+
 def _harm_done(roster: Roster, node_id: bytes, lacked: int) -> str | None:
     """What the network, which `lacked` so many things before, has come to now that this node has left."""
     seats = [seat.id for seat in roster.epoch.committee]
@@ -65,10 +71,9 @@ class ListedService(Service):
         """Whether it may go. Others may be leaving too, so it looks again once the roster shows it gone."""
         ledger = self.program.ledger
         await wait_until(ledger.leased, LEAVE_SECONDS)
-        roster = ledger.roster
+        lacked, roster = await self._lasting_lacks(), ledger.roster
         if has_left(roster, self.id):
             return True
-        lacked = len(census(roster).lacks)
         if not (harm := harm_of_leaving(roster, self._spare_seats(), roster.nodes[self.id])):
             self._presence.leave()
             await self.until_left()
@@ -77,6 +82,16 @@ class ListedService(Service):
             self._presence.stay()
         log.warning("Not leaving: without this node, %s.", harm)
         return False
+
+    async def _lasting_lacks(self) -> int:
+        """How many things the network lacks, but for what it lacks only until other leavers turn back."""
+        ledger, deadline = self.program.ledger, time.monotonic() + LEAVE_SECONDS
+        fewest = len(census(ledger.roster).lacks)
+        while fewest and time.monotonic() < deadline:
+            ledger.hurry()
+            await asyncio.sleep(ledger.roster.parameters.block_seconds / 2)
+            fewest = min(fewest, len(census(ledger.roster).lacks))
+        return fewest
 
     async def until_left(self) -> None:
         await wait_until(lambda: has_left(self.program.ledger.roster, self.id), LEAVE_SECONDS)

@@ -6,7 +6,6 @@ from collections.abc import Mapping
 from enum import Enum
 from ipaddress import ip_address
 
-from hearthnet.crypto.signing import SigningKey
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import split_address
 from hearthnet.node.config import RelayConfig
@@ -39,7 +38,7 @@ async def ask_relays(
     async def ask(relay: bytes) -> Answer | str:
         outcome: asyncio.Queue[Answer | str] = asyncio.Queue()
         async with places:
-            Inquiry(runtime, relays[relay], relay, None, question, outcome.put_nowait)
+            Inquiry(runtime, relays[relay], relay, question, outcome.put_nowait)
             return await outcome.get()
 
     return dict(zip(relays, await asyncio.gather(*map(ask, relays)), strict=True))
@@ -59,7 +58,7 @@ async def check_reach(visitor: Visit, config: RelayConfig, listening: bool) -> t
             visitor.runtime.listen(config.bind, key, Doorbell())
         except OSError as error:
             raise bind_error(config.bind, "listen", error) from error
-    replies = await _ask_to_be_dialled(visitor, key, port, named)
+    replies = await _ask_to_be_dialled(visitor, key.id, port, named)
     reached = [reply.ip for reply in replies if reply.reached]
     if named.intersection(reached):
         return Reach.YES, f"another relay reached this one at {address}"
@@ -82,12 +81,12 @@ async def check_reach(visitor: Visit, config: RelayConfig, listening: bool) -> t
     )
 
 
-async def _ask_to_be_dialled(visitor: Visit, key: SigningKey, port: int, named: set[str]) -> list[Dialled]:
+async def _ask_to_be_dialled(visitor: Visit, node: bytes, port: int, named: set[str]) -> list[Dialled]:
     """The replies, up to the first that settles it."""
-    others = {relay: address for relay, address in visitor.some_relays().items() if relay != key.id}
+    others = {relay: address for relay, address in visitor.some_relays().items() if relay != node}
     outcomes: asyncio.Queue[Answer | str] = asyncio.Queue()
     for relay, address in others.items():
-        Inquiry(visitor.runtime, address, relay, key, DialMe(port), outcomes.put_nowait)
+        Inquiry(visitor.runtime, address, relay, DialMe(node, port), outcomes.put_nowait)
     replies = []
     for _ in others:
         if isinstance(reply := await outcomes.get(), Dialled):

@@ -14,12 +14,12 @@ from msgspec import Meta
 from nacl.exceptions import CryptoError
 
 from hearthnet import RELEASE
-from hearthnet.crypto.signing import SigningKey, exchange_key
+from hearthnet.crypto.signing import exchange_key
 from hearthnet.ledger.records import Genesis
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.mesh import Mesh
 from hearthnet.net.runtime import Link, PeerError, Runtime
-from hearthnet.net.wire import REACH, Codec, Record
+from hearthnet.net.wire import REACH, Codec, Id, Record
 
 # A dial is open for at most 6 s, so this bounds them at about twenty. Relays join far more rarely.
 DIALS_A_SECOND = 1.0
@@ -36,6 +36,9 @@ REQUESTS_IN_VAIN = 8
 
 
 class DialMe(Record, tag=1):
+    """It comes over an anonymous link. One in the node's name would replace that of the running relay."""
+
+    node: Id
     port: Annotated[int, Meta(ge=1, le=65535)]
 
 
@@ -123,8 +126,8 @@ class Responder:
 
     def on_message(self, link: Link, message: bytes) -> None:
         match _REQUEST.decode(message):
-            case DialMe(port):
-                self._dial(link, link.address, port)
+            case DialMe(node, port):
+                self._dial(link, node, link.address, port)
             case DialListed() if link.peer and (address := self._listed_address(link.peer)):
                 if link.peer not in self._rung:
                     self._rung[link.peer] = True
@@ -134,16 +137,14 @@ class Responder:
             case WantGenesis() if self._geneses.take(1, self._runtime.now()):
                 link.send(_REPLY.encode(Founding(self._genesis)))
 
-    def _dial(self, link: Link, ip: str, port: int) -> None:
-        if not link.peer:
-            raise PeerError("only a node that has proved its id can be dialled back")
+    def _dial(self, link: Link, node: bytes, ip: str, port: int) -> None:
         try:
-            exchange_key(link.peer)
+            exchange_key(node)
         except CryptoError as error:
             raise PeerError("an id that can't be dialled") from error
         if self._bucket.take(1, self._runtime.now()):
             address = f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}"
-            Knock(self._runtime, address, link.peer, lambda ok: link.send(_REPLY.encode(Dialled(ip, ok))))
+            Knock(self._runtime, address, node, lambda ok: link.send(_REPLY.encode(Dialled(ip, ok))))
 
 
 class Reachability:
@@ -172,20 +173,19 @@ class Reachability:
 
 
 class Inquiry:
-    """Asks one relay. `done` gets its reply, or else the link's trouble, which may be empty."""
+    """Asks one relay, anonymously. `done` gets its reply, or else the link's trouble, which may be empty."""
 
     def __init__(
         self,
         runtime: Runtime,
         address: str,
         relay: bytes,
-        key: SigningKey | None,
         question: Question,
         done: Callable[[Answer | str], object],
     ) -> None:
         self._done = done
         self._reply: Answer | None = None
-        link = runtime.dial(address, relay, key, self)
+        link = runtime.dial(address, relay, None, self)
         link.send(_REQUEST.encode(question))
         self._timer = runtime.call_later(PATIENCE_SECONDS, link.close)
 

@@ -60,9 +60,7 @@ class RelayService(ListedService):
     def waiting(self) -> str:
         if self.id in self._ledger.roster.nodes:
             return "Listed. Announcing a fresh sealing key."
-        return (
-            "Asking to be listed. That fails if its inviter has no quota left, or its operator was expelled."
-        )
+        return "Asking to be listed. That fails if its inviter has no quota left, or its operator is banned."
 
     def details(self) -> list[str]:
         figures, roster = self.figures(), self._ledger.roster

@@ -20,7 +20,7 @@ def test_an_idle_gateway_drops_chats_and_responses_on_time(open_front, monkeypat
     assert front.send(CHAT, {"turns": []}, method="PUT").status == 204
     assert front.send("/v1/responses", {"model": MODEL, "input": "Hi"}).status == 200
     caches = [each for each in gc.get_objects() if type(each) is ExpiringCache and each._seconds == 1]
-    assert len(caches) == 2
+    assert len(caches) == 3
     eventually(
         lambda: not any(cache._items for cache in caches)
     )  # A read would itself drop what has expired.

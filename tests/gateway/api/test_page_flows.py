@@ -5,6 +5,7 @@ import threading
 import pytest
 
 from hearthnet.gateway.outcome import AuditState
+from hearthnet.gateway.web import chats
 from tests import browsers
 from tests.browsers import ENTER, eventually
 from tests.gateway.api.front import LOST, complete
@@ -190,6 +191,21 @@ def test_a_tab_that_was_duplicated_while_away_from_the_chat_goes_its_own_way(tab
     ask_in_a_copy(tab, front)
     visit(tab, front)
     assert tab.texts(".question, #notice") == ["First"]
+
+
+def test_a_tab_that_comes_and_goes_pushes_out_no_other_tabs_conversation(tab, open_front, monkeypatch):
+    monkeypatch.setattr(chats, "MAX_ALL_BYTES", 6000)
+    front, other = open_front(), "/hearthnet/chats/1234567890-1234567890"
+    front.send(other, {"turns": []}, method="PUT").read()
+    visit(tab, front)
+    ask(tab, "First")
+    saved(tab, front, '"complete"')
+    for _ in range(4):
+        name = tab.run("return sessionStorage.getItem('chat')")
+        tab.send("Navigate", url=f"{front.url}/elsewhere")
+        visit(tab, front)
+        eventually(lambda name=name: tab.run("return sessionStorage.getItem('chat')") != name)
+    assert front.send(other).status == 200
 
 
 @pytest.mark.parametrize("system", ["", "Be brief."])

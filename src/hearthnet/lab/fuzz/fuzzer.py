@@ -113,7 +113,7 @@ class Fuzzer:
         if lot.random() < 0.1:
             ledger.verdicts(0, lambda page: None)
         for link in list(host.doors.relay_links.open.values())[: lot.random() < 0.01]:
-            link.send(bytes([REACH]) + encode(DialMe(RELAY_PORT)))
+            link.send(bytes([REACH]) + encode(DialMe(host.key.id, RELAY_PORT)))
 
     def _tamper(self, layer: str, data: bytes) -> bytes:
         if self.network.world.current not in self.machines:

@@ -41,7 +41,10 @@ def decode(data: bytes) -> Recovery:
     try:
         return RECOVERY.decode(data)
     except PeerError as error:
-        raise RecoveryError("this is not a recovery file of this release; have it drafted again") from error
+        raise RecoveryError(
+            "this is not a recovery file of this release, or was changed on its way; it is not text, "
+            "so have it sent as an attachment, or drafted again"
+        ) from error
 
 
 def propose(genesis: Genesis, roster: Roster, height: int, gone: Collection[bytes], time: int) -> Recovery:

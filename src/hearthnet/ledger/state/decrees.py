@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.records import Model, Role, Seat, Standing, was_granted
-from hearthnet.ledger.roster import ModelAdded, ModelRetired, Restricted
+from hearthnet.ledger.roster import Expelled, ModelAdded, ModelRetired, Restricted
 from hearthnet.ledger.state import court, membership, moves, pools, usual
 from hearthnet.ledger.state.draft import Ballot, Draft
 from hearthnet.ledger.state.transactions import (
@@ -157,3 +157,5 @@ def _expel(draft: Draft, operator: bytes) -> None:
     if operator in draft.roster.founders.everyone:
         before = draft.roster.founders.amendments
         draft.restate_founders(expelled=(*before.expelled, operator), away=set(before.away) - {operator})
+    elif not draft.roster.is_expelled(operator):
+        draft.emit(Expelled(operator))

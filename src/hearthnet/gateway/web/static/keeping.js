@@ -16,6 +16,7 @@ const ask = (name, options) => call(`hearthnet/chats/${name}`, { signal: AbortSi
 const inherited = recall("chat") ?? newName();
 const copied = recall("open") === "yes";
 let name = inherited;
+let replaces = "";
 if (copied) name = newName();
 else if (recall("chat") && performance.getEntriesByType("navigation")[0]?.type !== "reload") rename();
 remember("open", "yes");
@@ -30,6 +31,7 @@ addEventListener("pageshow", ({ persisted }) => {
 // What an earlier name holds stays for a copy that has yet to return, until the conversation is ended.
 function rename() {
   remember("earlier", `${recall("earlier") ?? ""} ${name}`);
+  replaces = name;
   name = newName();
 }
 
@@ -87,7 +89,7 @@ async function send() {
     while (unsaved) {
       unsaved = urgent = false;
       const [chat, under] = [current(), name];
-      await ask(under, chat ? { method: "PUT", body: JSON.stringify({ ...chat, changes }) } : { method: "DELETE" });
+      await ask(`${under}?replaces=${replaces}`, chat ? { method: "PUT", body: JSON.stringify({ ...chat, changes }) } : { method: "DELETE" });
       remember("chat", under);
       if (!chat?.turns.length) await eraseEarlier();
       setUnkept("");

@@ -1,0 +1,53 @@
+"""A node leaves unforced only if the network can spare it, and `leave` does not wait for ever."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from hearthnet.cli import leave
+from hearthnet.ledger.roster import Rekeyed
+from hearthnet.node import listed
+from hearthnet.node.config import HostConfig
+from hearthnet.node.errors import SetupError
+from hearthnet.node.folder import Folder
+from hearthnet.node.listed import ListedService, has_left
+from tests.gateway.rig import town
+
+
+@pytest.mark.parametrize("other_returns", [True, False])
+def test_a_node_does_not_slip_out_while_another_is_about_to_turn_back(monkeypatch, other_returns):
+    """The network could spare one host. Once two have gone for good, nothing holds the rest."""
+    monkeypatch.setattr(listed, "LEAVE_SECONDS", 0.5)
+    roster = town(hosts=7, min_jurors=7).gateway.ledger.roster
+    own, other, gone, *_ = roster.hosts()
+
+    def show(host, key):
+        roster.apply([Rekeyed(host.number, key)])
+
+    ledger = SimpleNamespace(
+        roster=roster, leased=lambda: True, hurry=lambda: None, watch=lambda _: None, spare_seats=lambda: 2
+    )
+    presence = SimpleNamespace(leave=lambda: show(own, b""), stay=lambda: show(own, own.sealing_key))
+    monkeypatch.setattr(ListedService, "__abstractmethods__", frozenset())
+    service = ListedService(SimpleNamespace(key=own), SimpleNamespace(ledger=ledger), bool, presence)
+
+    async def ask():
+        show(gone, b"")
+        show(other, b"")
+        if other_returns:
+            asyncio.get_running_loop().call_soon(show, other, other.sealing_key)
+        return await service.withdraw_unless_needed()
+
+    assert asyncio.run(ask()) == has_left(roster, own.id) == (not other_returns)
+
+
+@pytest.mark.timeout(30)
+def test_the_wait_for_a_frozen_node_ends_and_takes_the_request_back(tmp_path, monkeypatch):
+    monkeypatch.setattr(leave, "_STOP_SECONDS", 0.2, raising=False)
+    folder = Folder(tmp_path)
+    folder.config = HostConfig(drain_seconds=0)
+    folder.lock.take()
+    with pytest.raises(SetupError, match="frozen or still starting"):
+        leave._ask(folder, folder.lock.holder(), b"")
+    assert not folder.leave_path.exists()

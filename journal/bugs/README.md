@@ -26,7 +26,6 @@ and is not part of the project. All testers were models.
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
 - [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
-- [Four conditions that name another cause](conditions-that-name-another-cause.md)
 - [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
 - [Documents that disagreed with each other](documents-that-disagree.md)
 - [Forgery that looks like noise](forgery-that-looks-like-noise.md)
@@ -92,6 +91,9 @@ and is not part of the project. All testers were models.
 - [Codex CLI could not hear the keep-alive](codex_cannot_hear_the_keep_alive.md)
 - [Colluders passed 3% of forged tool calls](colluders_pass_held_answers.md)
 - [After growth, colluders served alone](colluders_serve_alone_after_growth.md)
+- [The sweep of commands, outages and files](commands-confirm-their-effects.md)
+- [On a full disk, commands crashed and a relay did not restart](commands-on-a-full-disk.md)
+- [Four conditions that name another cause](conditions-that-name-another-cause.md)
 - [Two tabs share one conversation](copied-tabs-share-a-conversation.md)
 - [Damaged weights were never mended](damaged-weights-are-never-mended.md)
 - [A damaged verdict made `/verdicts` overflow the stack](damaged_verdict_overflows_the_stack.md)
@@ -100,6 +102,7 @@ and is not part of the project. All testers were models.
 - [A prompt of figures got a third of its deadline](default_deadline_is_a_third_of_the_documented_one.md)
 - [A `oneOf` whose options can't overlap was refused](disjoint_one_of_is_refused.md)
 - [A disproved answer said to ask again, and forbade it](disproved_answer_is_not_retryable.md)
+- [`doctor` displaced a running relay's links](doctor-displaces-a-relays-links.md)
 - [Dropping a cheat stopped a network of five](dropping_a_cheat_closes_five_hosts.md)
 - [An attribute that Markdown unescapes was not held](escaped_attribute_is_not_held.md)
 - [`expel` is refused while the operator's relay is away](expel_is_refused_while_the_relay_is_away.md)
@@ -125,6 +128,7 @@ and is not part of the project. All testers were models.
 - [A huge number in a schema jammed stand-in hosts](huge_number_in_schema_jams_hosts.md)
 - [An idle chat misses a ban](idle_chat_misses_a_ban.md)
 - [An image that began in the text to be continued was not held](image_split_across_a_continuation.md)
+- [`invite` misreported repeats and expelled nodes](invite-misreports-repeats-and-expulsions.md)
 - [`invite` reports invitations that it never gave](invite_reports_quota_never_given.md)
 - [Uneven round trips were taken for a full uplink](jitter_is_taken_for_a_full_uplink.md)
 - [`--join` with a newer file erased the last copies of the ledger](join_erases_the_last_copies.md)
@@ -138,6 +142,7 @@ and is not part of the project. All testers were models.
 - [A node that leapt kept the verdicts of a lost branch](leap_keeps_verdicts_of_a_lost_branch.md)
 - [`leave` hangs if the node is starting](leave_hangs_if_node_is_starting.md)
 - [`leave` stopped the network unforced](leave_stops_the_network_unforced.md)
+- [Leaving beside others, or a frozen node](leavers-at-once.md)
 - [A tool that wasn't strict was refused for a long id](lenient_tool_with_a_long_id_is_refused.md)
 - [A lone tool result was read as the first call's](lone_tool_result_is_read_as_the_first_calls.md)
 - [No host could continue a long answer](long_answer_is_not_continued.md)
@@ -162,6 +167,7 @@ and is not part of the project. All testers were models.
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)
 - [A tool with an open schema could only be called with nothing](open_object_tool_loses_its_arguments.md)
+- [`--out` replaced any file, even a key](out-replaces-any-file.md)
 - [Outages were refused as the user's overload](outage_is_called_overload.md)
 - [A cheat that padded its answer was never punished](padded_junk_is_never_punished.md)
 - [The page refuses a key that is not ASCII](page-refuses-a-key-that-is-not-ascii.md)
@@ -175,6 +181,7 @@ and is not part of the project. All testers were models.
 - [`recover` counted verdicts, and did not compare them](recover-miscounts-another-branch.md)
 - [On a full disk, applying a recovery saved nothing](recover_apply_on_a_full_disk_saves_nothing.md)
 - [A recovery waited for a relay that had left](recovery_waits_for_a_relay_that_left.md)
+- [A refusal and the gateway's condition named different causes](refusals-and-conditions-disagree.md)
 - [A relay gains 0.8 MB an hour](relay-memory.md)
 - [A relay could not get its genesis back](relay_cannot_get_its_genesis_back.md)
 - [No new relay could catch up once the founders had moved](relay_dials_founders_old_addresses.md)
@@ -200,6 +207,7 @@ and is not part of the project. All testers were models.
 - [Relays with a short link in their command could not restart a halted ledger](short_link_keeps_relays_down_after_a_power_cut.md)
 - [A gateway's short pause lost every long answer](short_pause_loses_every_long_answer.md)
 - [Short system messages were shared](short_system_messages_are_shared.md)
+- [Two signers of one recovery file lost a signature](signers-at-once-lose-a-signature.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
 - [A gateway that slept called a right answer disproved](sleep_disproves_honest_answer.md)
 - [After a sleep, a suspension for silence reads as one for wrong answers](sleep_turns_silence_into_wrong_answers.md)

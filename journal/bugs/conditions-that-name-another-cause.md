@@ -1,6 +1,6 @@
 # Four conditions that name another cause
 
-Status: partly fixed
+Status: fixed
 
 This is K36, known from [the project's own journal](../one-condition.md) and from earlier testers, who are models.
 
@@ -15,6 +15,8 @@ relay learns it from `doctor`, and not on its own page. The test is `test_a_node
 **`/health` ignored `members_only`.** We found that fixed, with the test
 `test_a_gateway_for_members_only_is_not_ready_while_only_uninvited_hosts_serve`.
 
-**Open: an expelled relay whose operator is no founder** is told of three possible causes, expulsion among them, and not which. The roster records
-only founders' expulsions. A fix needs the barred operators in the roster, or a proof from a relay.
-`test_an_expelled_relay_whose_operator_is_no_founder_is_told_so` is expected to fail.
+**An expelled relay whose operator is no founder** was told of three possible causes, and not which, since the roster recorded only founders'
+expulsions. It now records all, at 32 bytes a decree. The founders' own list would have been simpler, but it is hashed into the committee, so each
+expulsion would have been a hand-over, and would have made earlier recoveries look like another founders' work. The test is
+`test_an_expelled_relay_whose_operator_is_no_founder_is_told_so`. A relay that an earlier release expelled, or whose operator's host a jury
+dropped, still gets the list of causes, which names a ban.

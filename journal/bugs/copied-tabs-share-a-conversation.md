@@ -16,4 +16,8 @@ name at every reload would fill the gateway's 32 MiB with copies.
 
 **Test.** `test_a_tab_that_was_duplicated_while_away_from_the_chat_goes_its_own_way`, in Chromium, Firefox and WebKit.
 
-**Cost.** A copy that is still away when the other tab begins a new chat is told that its conversation is lost.
+**What that broke.** A reviewer read that each return to the page left another whole copy in the gateway's 32 MiB, and the oldest entry makes room,
+which may be another tab's only copy. What a tab leaves behind now moves to 8 MiB of its own. The test is
+`test_a_tab_that_comes_and_goes_pushes_out_no_other_tabs_conversation`.
+
+**Cost.** A copy that is still away when the other tab begins a new chat, or when those 8 MiB have turned over, is told that its conversation is lost.

@@ -8,15 +8,6 @@ or a test, and none has been tried on 0.4.0, so each may be a bug or nothing. Le
 **Not tried by those testers:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, an upgrade killed
 in its conversion, floods of transactions, pools of over 46 jurors, and a trained thinking model.
 
-## From the readers of 0.4.0's fixes
-
-They were models too. All of these were read and not shown on real processes, unless marked.
-
-| Part | Lead |
-|---|---|
-| Relays | `doctor`'s check may displace a running relay's link |
-| Commands | `invite` of an expelled node says that it is a member, and exits with 0 (seen). Several who leave at once may all be told that others have gone (seen) |
-
 ## Followed, and no bug
 
 | Lead | Why not |

@@ -8,15 +8,13 @@ from hearthnet.cli.terminal import printable
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import missing
 from hearthnet.ledger.roster import Roster
-from hearthnet.node.condition import LOOK_AROUND, Cause, assess_network, moment
+from hearthnet.node.condition import LOOK_AROUND, assess_network, moment
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.needs import census, margin
 from hearthnet.node.visit import Visit, visit
 from hearthnet.relay.checkup import ask_relays
 from hearthnet.relay.reach import Answer, Founding, Report, WantGenesis, WantReport
-
-_RECOVERY = "If the missing are gone for good, founders can restart the ledger: hearthnet recover --help"
 
 
 def show_network(folder: Folder) -> bool:
@@ -44,8 +42,6 @@ async def _show(visitor: Visit) -> bool:
         if problem.remedy.endswith(LOOK_AROUND):  # Which is this very command.
             problem = replace(problem, remedy=problem.remedy.removesuffix(LOOK_AROUND).strip(), command="")
         lines += problem.lines()
-        if problem.cause is Cause.HALTED:
-            lines.append(_RECOVERY)
     lines += ["", *_relay_table(roster, ledger.addresses(), replies), ""]
     if advancing and (rows := _missing_hosts(roster)):
         lines += [f"  {'MISSING':8}  {'OPERATOR':8}  {'MODEL':28}  STATE", *rows, ""]

@@ -203,7 +203,7 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact) -> Problem:
     text = "The ledger has halted: relays answer, but have no new block, so queries are refused."
     advice = (
         "It resumes once over two thirds of the committee run with right clocks, or three quarters if it "
-        "has yet to start. If they are gone for good, the founders restart it with hearthnet recover."
+        "has yet to start. If the missing are gone for good, founders can restart it: hearthnet recover."
     )
     return Problem(Cause.HALTED, text, *_look(folder, advice), ledger.time / 1000 if ledger.height else None)
 

@@ -3,11 +3,20 @@
 import json
 from random import Random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from hearthnet.models.engine import Grade, Token
-from hearthnet.models.llama.evidence import FORGED_TOKENS, VARIED_TOKENS, Evidence, Sample
+from hearthnet.models.llama.evidence import (
+    BLANK,
+    FORGED_TOKENS,
+    WRONG_TOKENS,
+    Evidence,
+    Sample,
+    fingerprint,
+    spread,
+)
 from hearthnet.models.request import Message, Request
 
 HARMLESS = Grade.PASS, Grade.DOUBT, Grade.SLIP
@@ -31,10 +40,15 @@ def test_prompts_that_tip_the_model_do_not_count_against_an_honest_host(driver, 
     assert hear(driver, llama, request, answer).grade(llama.model.tolerances) in HARMLESS
 
 
+def unrelated(noise):
+    """The fingerprint of logits that have nothing to do with the juror's."""
+    return fingerprint(np.array([noise.uniform(-4, 4) for _ in range(999)]), STORY, 0)
+
+
 def tipped(answer):
     """As if rounding had made all its logits unrelated to the juror's."""
     noise = Random(1)
-    return replace(answer, tokens=tuple(replace(t, fingerprint=noise.randbytes(16)) for t in answer.tokens))
+    return replace(answer, tokens=tuple(replace(t, fingerprint=unrelated(noise)) for t in answer.tokens))
 
 
 CRAFTED = {
@@ -42,7 +56,10 @@ CRAFTED = {
     "forced words": replace(STORY, schema=json.dumps({"const": WORDS}), max_tokens=200),
     "a forced cycle": replace(STORY, schema=json.dumps({"const": "red fox, old hen; " * 20}), max_tokens=200),
     "a run": replace(STORY, frequency_penalty=-2, temperature=0, max_tokens=100),
-    "a short answer": replace(STORY, max_tokens=VARIED_TOKENS - 1),
+    "a short answer": replace(STORY, max_tokens=WRONG_TOKENS - 1),
+    "prose after a long run": replace(
+        STORY, messages=(Message("user", "=a" * 200 + " Write a long story."),)
+    ),
 }
 
 
@@ -52,6 +69,27 @@ def test_logits_that_a_requester_could_have_tipped_do_not_count_and_others_do(dr
     [answer] = driver.answer(llama, [request])
     grade = hear(driver, llama, request, tipped(answer)).grade(llama.model.tolerances)
     assert grade is (Grade.SLIP if craft else Grade.FAIL)
+
+
+def test_a_short_answer_whose_tokens_are_all_wrong_suspends(driver, llama):
+    request = replace(STORY, max_tokens=20)
+    [answer] = driver.answer(llama, [request])
+    assert hear(driver, llama, request, tipped(answer)).grade(llama.model.tolerances) is Grade.DRIFT
+
+
+@pytest.mark.parametrize("false", [BLANK, bytes([1] * 16)], ids=["blank", "not centred"])
+def test_fingerprints_that_no_logits_give_fail_whatever_was_asked(driver, llama, false):
+    request = replace(RAW, max_tokens=4)
+    [answer] = driver.answer(llama, [request])
+    answer = replace(answer, tokens=tuple(replace(token, fingerprint=false) for token in answer.tokens))
+    assert hear(driver, llama, request, answer).grade(llama.model.tolerances) is Grade.FAIL
+
+
+@pytest.mark.parametrize("scale", [0, 0.01, 3, 1e4])
+def test_no_true_fingerprint_is_taken_for_an_impossible_one(scale):
+    logits = np.random.default_rng(1).normal(7, scale, 999).astype(np.float32)
+    for own in (fingerprint(logits, STORY, position) for position in range(2000)):
+        assert spread(own, Token(0, b"", own)) == 0
 
 
 def test_a_control_token_among_the_given_ones_is_the_requesters_doing(driver, llama):
@@ -78,9 +116,7 @@ def test_a_host_cannot_excuse_its_forgery_with_runs_of_its_own(driver, llama, pa
     [answer] = driver.answer(llama, [STORY])
     padding = [pieces.index(pad, 3)] * count  # The first three open or end a turn.
     ids = [id for word in FORGERY.split() for id in (pieces.index(b" " + word), *padding)]
-    forged = replace(
-        answer, tokens=tuple(Token(id, pieces[id], noise.randbytes(16)) for id in ids), finish=None
-    )
+    forged = replace(answer, tokens=tuple(Token(id, pieces[id], unrelated(noise)) for id in ids), finish=None)
     evidence = hear(driver, llama, request, forged)
     assert len(evidence.margins) == len(ids)
     assert evidence.grade(llama.model.tolerances) is Grade.FAIL
@@ -99,6 +135,8 @@ RIGHT, FORGED, BLURRED = (0, 0.1), (5, 0.1), (20, 3)
     [
         ([RIGHT] * 40 + [FORGED] * (FORGED_TOKENS - 1), Grade.SLIP),
         ([RIGHT] * 40 + [FORGED] * FORGED_TOKENS, Grade.FAIL),
+        ([RIGHT] * 40 + [BLURRED] * (WRONG_TOKENS - 1), Grade.DOUBT),
+        ([RIGHT] * 400 + [BLURRED] * WRONG_TOKENS, Grade.DRIFT),
         ([(0, 0.5)] * 40, Grade.DRIFT),
         pytest.param([(0, 0.5)] * 40 + [(30, 0.5)], Grade.DRIFT, id="a slip hides no drift"),
         pytest.param([(5, 0.9)] * 40, Grade.FAIL, id="a blurred fingerprint hides no junk"),
@@ -109,11 +147,9 @@ def test_an_error_counts_once_it_shows_in_enough_free_tokens(model, pairs, grade
     assert free(pairs).grade(model.tolerances) is grade
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tipped honest model can look the same")
 def test_one_forged_token_in_five_counts_though_its_fingerprint_is_spoilt(model):
     assert free([*[RIGHT] * 4, BLURRED] * 20).grade(model.tolerances) not in HARMLESS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a median is blind to under half")
 def test_a_forged_ending_counts_though_its_fingerprints_are_spoilt(model):
     assert free([RIGHT] * 40 + [BLURRED] * 15).grade(model.tolerances) not in HARMLESS

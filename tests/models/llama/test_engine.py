@@ -90,7 +90,6 @@ def test_a_false_text_length_ending_or_fingerprint_fails(finish, grade):
     assert grade(STORY, replace(answer, tokens=tuple(most), finish=None)) == Grade.PASS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has too few different tokens to count")
 def test_a_short_answer_with_blank_fingerprints_fails(finish, grade):
     answer = finish(STORY).answer()
     blank = tuple(replace(token, fingerprint=bytes(16)) for token in answer.tokens)

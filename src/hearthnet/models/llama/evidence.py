@@ -4,9 +4,10 @@ Honest machines disagree a little, so nothing is compared exactly. Evidence is c
 errors within one answer are correlated, and adding them up token by token convicts honest hosts.
 
 An answer beyond a tolerance is only in doubt, because another backend can put an honest one there. And a
-requester who searches can make a model magnify rounding without limit: at a few tokens, in a run of one
-token, or all through the answer to a prompt with markup of its own. So only an exact error counts whatever
-was asked. Any other must show in several of the tokens that no requester could steer.
+requester who searches can make a model magnify rounding without limit: in a run of one token, at a few
+tokens of any text after a long run, or all through the answer to a prompt with markup of its own. So only an
+exact error counts whatever was asked. Any other must show in many of the tokens that no requester
+could steer.
 """
 
 from collections.abc import Mapping
@@ -41,6 +42,10 @@ VARIED_TOKENS = 24
 _DRIFT_FACTOR = 2.0
 # A searched seed can make one tipped token's fingerprint look right, but not this many tokens'.
 FORGED_TOKENS = 3
+# As many as move that median. They count among any number of right ones, if the model wrote them all freely.
+WRONG_TOKENS = VARIED_TOKENS // 2
+# No model's logits are so flat that all 16 round to their mean. With a seed searched for, one token's might.
+BLANK = bytes(FINGERPRINT_BYTES)
 
 
 def fingerprint(logits: Logits, request: Request, position: int) -> bytes:
@@ -54,10 +59,16 @@ def fingerprint(logits: Logits, request: Request, position: int) -> bytes:
 
 def spread(own: bytes, token: Token) -> float:
     """The root mean square difference between two fingerprints, in logits."""
-    if len(token.fingerprint) != len(own):
+    if not _is_centred(token.fingerprint):
         return inf
     steps = np.frombuffer(own, np.int8) - np.frombuffer(token.fingerprint, np.int8)
     return sqrt(np.square(steps, dtype=np.float32).mean()) / _STEPS_PER_NAT
+
+
+def _is_centred(claimed: bytes) -> bool:
+    """Whether any logits could give it. They are less their mean, and each is rounded by half a step."""
+    slack = FINGERPRINT_BYTES // 2
+    return len(claimed) == FINGERPRINT_BYTES and (sum(claimed) + slack) % 256 <= 2 * slack
 
 
 class Sample(NamedTuple):
@@ -73,7 +84,11 @@ class Evidence:
     margins: list[float] = field(default_factory=list)
     spreads: list[float] = field(default_factory=list)
     unsteered: list[Sample] = field(default_factory=list)
-    """The tokens that the model chose freely, after varied text."""
+    """The tokens that the model chose freely, in varied text."""
+    blanks: int = 0
+    """The tokens with a blank fingerprint, where the juror's own is far from that."""
+    forced: bool = False
+    """Whether a grammar or a budget overruled the model at any token, or may have."""
     whole: bool = True
     """False if the grammar could not be followed to the end, so that some margins are unknown."""
 
@@ -115,15 +130,18 @@ class Evidence:
             for id, margin, spread in self.unsteered
             if spread <= drift and _contradiction(margin, spread, tolerances) > 1
         }
-        if self._impossible or len(forged) >= FORGED_TOKENS:
+        if self._impossible or max(len(forged), self.blanks) >= FORGED_TOKENS:
             return Grade.FAIL
         # Each token counts once, or a cycle would repeat one error.
         if len(varied := {each.id: each for each in self.unsteered}.values()) >= VARIED_TOKENS:
             margin, spread = median(each.margin for each in varied), median(each.spread for each in varied)
-            if spread > _unrelated(tolerances) or is_gross(margin, tolerances):
+            if spread > _unrelated(tolerances) or _is_gross(margin, tolerances):
                 return Grade.FAIL
             if spread > drift or margin > tolerances["margin"]:
                 return Grade.DRIFT
+        wrong = {each.id for each in self.unsteered if is_wrong(each, tolerances)}
+        if len(wrong) >= WRONG_TOKENS and not self.forced:
+            return Grade.DRIFT
         if self.proof(tolerances) > 1:
             return Grade.SLIP
         return Grade.PASS if self.excess(tolerances) <= 1 else Grade.DOUBT
@@ -133,10 +151,16 @@ class Evidence:
         return inf in self.margins or inf in self.spreads
 
 
-def is_gross(margin: float, tolerances: Mapping[str, float]) -> bool:
-    """Whether a margin is far beyond what rounding gives an unsteered token."""
-    # A model that is being calibrated has no tolerances yet.
-    return "margin" in tolerances and margin > _PROOF_FACTOR * tolerances["margin"]
+def is_wrong(sample: Sample, tolerances: Mapping[str, float]) -> bool:
+    """Whether a token or its fingerprint is far beyond what rounding gives, short of tipping the model."""
+    if not tolerances:  # The model is being calibrated.
+        return False
+    unrelated = max(UNRELATED_SPREAD, _PROOF_FACTOR * tolerances["spread"])
+    return _is_gross(sample.margin, tolerances) or sample.spread > unrelated
+
+
+def _is_gross(margin: float, tolerances: Mapping[str, float]) -> bool:
+    return margin > _PROOF_FACTOR * tolerances["margin"]
 
 
 def _unrelated(tolerances: Mapping[str, float]) -> float:

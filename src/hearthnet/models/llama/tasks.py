@@ -16,10 +16,19 @@ from hearthnet.models.ending import Ending, ending_is_valid
 from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.llama import sampler
 from hearthnet.models.llama.budget import ThoughtBudget
-from hearthnet.models.llama.evidence import Evidence, Sample, fingerprint, is_gross, spread
+from hearthnet.models.llama.evidence import (
+    BLANK,
+    UNRELATED_SPREAD,
+    Evidence,
+    Sample,
+    fingerprint,
+    is_wrong,
+    spread,
+)
 from hearthnet.models.llama.grammar import Grammar, GrammarError
 from hearthnet.models.llama.native import Logits
 from hearthnet.models.llama.pool import State, longest
+from hearthnet.models.llama.runs import Runs
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.prefixes import BLOCK_TOKENS
 from hearthnet.models.request import Request
@@ -28,8 +37,6 @@ Callback = Callable[[], object]
 
 # The end of a prompt, which opens the answer, may read otherwise once that answer is history.
 _UNSETTLED_TOKENS = 8
-# A token follows a run or a short cycle unless over half of this many before it differ.
-_RECENT_TOKENS = 8
 
 
 @dataclass
@@ -55,7 +62,7 @@ class Task:
     _free_markup = False
     """Whether the requester could put markup where no template does."""
     _strayed = False
-    """Whether an unsteered token was far from the model's choice. Later runs are then the host's doing."""
+    """Whether an unsteered token was wrong. Later runs are then the host's doing."""
 
     def __init__(
         self,
@@ -85,6 +92,7 @@ class Task:
         budget = None if request.continues else request.thinking_budget
         self._budget = None if budget is None else ThoughtBudget(setting.vocabulary, budget)
         self._said = Counter[int]()
+        self._runs = Runs(self.ids)
         self._stopped = False
 
     @property
@@ -172,12 +180,9 @@ class Task:
         self._said[token.id] += 1
         self.position += 1
 
-    def _is_steered(self, logits: Logits, allowed: Logits) -> bool:
-        """Whether the requester may have chosen the next token, or a context that magnifies rounding."""
-        forced = allowed[logits.argmax()] == -inf
-        recent = set(self.ids[max(0, self.wanted + 1 - _RECENT_TOKENS) : self.wanted + 1])
-        run = not self._strayed and 2 * len(recent) <= _RECENT_TOKENS
-        return self._free_markup or forced or run
+    def _is_tippable(self) -> bool:
+        """Whether the requester may have made a context that magnifies rounding at the next token."""
+        return self._free_markup or (not self._strayed and self._runs.bear_on(self.wanted + 1))
 
     def _weigh(self, logits: Logits) -> bool:
         """Add the next token to the evidence. False once there is no more to weigh."""
@@ -187,14 +192,18 @@ class Task:
         margin = sampler.margin(allowed, request, position, token.id) if whole else 0.0
         distance = spread(fingerprint(logits, request, position), token)
         # Without the grammar, only the host's taking the favourite shows that it was allowed.
-        steered = self._is_steered(logits, allowed) or not (whole or token.id == logits.argmax())
+        favourite = int(logits.argmax())
+        forced = bool(allowed[favourite] == -inf) or not (whole or token.id == favourite)
+        steered = forced or self._is_tippable()
         if margin < inf:
             self._advance()
         self.evidence.margins.append(margin)
         self.evidence.spreads.append(distance)
+        self.evidence.forced |= forced
+        self.evidence.blanks += token.fingerprint == BLANK and distance > UNRELATED_SPREAD
         if not steered:
-            self.evidence.unsteered.append(Sample(token.id, margin, distance))
-            self._strayed |= is_gross(margin, self.setting.model.tolerances)
+            self.evidence.unsteered.append(sample := Sample(token.id, margin, distance))
+            self._strayed |= is_wrong(sample, self.setting.model.tolerances)
         return margin < inf and self.position < len(self.tokens)
 
 

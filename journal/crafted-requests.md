@@ -4,6 +4,8 @@ This narrows [Noise is not proof](noise-is-not-proof.md), which took two errors 
 [neither is](bugs/one_completion_gets_honest_hosts_dropped.md). But counting only probes lets [a host that spares them](bugs/cheaper_weights_are_never_punished_if_probes_are_spared.md) go free.
 So some of a user's transcript must count, and the question is which part a requester can't reach.
 
+*[A later search](one-token-is-no-proof.md) tipped plain text in a chat too, and changed the rule again.*
+
 ## How far a requester can push rounding
 
 Each search read a prompt by llama.cpp's two attention paths on one CPU, and climbed on how far apart the logits stayed over the next 32 tokens of ordinary prose.

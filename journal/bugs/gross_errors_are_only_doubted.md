@@ -1,18 +1,23 @@
 # Some gross errors in a user's answer are only doubted
 
-Status: open
+Status: partly fixed
 
 Found by an independent reviewer, a model, who saw that three tests had been weakened for [the rule on crafted requests](../crafted-requests.md).
 
-**How it shows.** 0.3.0 dropped a host for one answer with a loop, an early end, blank fingerprints on 24 tokens, or one token against its own fingerprint. These now only bring probes, so a host
-that answers probes honestly stays. So did one that wrote 40 true tokens and then 15 of its own, through 23 answers. 0.3.0 dropped it at the eighth.
+**How it showed.** 0.3.0 dropped a host for one answer with a loop, an early end, blank fingerprints on 24 tokens, or one token against its own fingerprint. These only brought probes, so a host
+that answers probes honestly stayed. So did one that wrote 40 true tokens and then 15 of its own, through 23 answers. 0.3.0 dropped it at the eighth.
 
-**Cause.** A requester can make an honest host's answer look like that at a few tokens, so a fail needs three contradictions, or a median over 24 different tokens. We know no rule that is sound on both sides.
+**Cause.** A requester can make an honest host's answer look like that at a few tokens, so a fail needed three contradictions, or a median over 24 different tokens.
 
-**Tests.** These keep the old expectations, and are expected to fail:
+**Fix.** Fingerprints that no logits give now fail, whatever was asked: one that doesn't sum to nothing, or three blank ones. That catches only a careless cheat. And twelve different wrong tokens suspend, among any
+number of right ones and whatever their fingerprints. That covers the forged ending, and a short answer that is wrong throughout.
 
-- `tests/models/llama/test_cheats.py::test_a_gross_cheat_is_dropped_for_one_users_answer`, for `junk` and `truncate`. `partial` still fails on this seed, and must.
-- `tests/models/llama/test_engine.py::test_a_short_answer_with_blank_fingerprints_fails`
+**What failed.** One token with a margin over 9.6 would have caught 61 of 64 loops and early ends. [A search tipped honest models at just such tokens](../one-token-is-no-proof.md), so it was not kept. That page has the other options.
+
+**What is left.** An early end, a raw completion, and under twelve wrong tokens. A loop fails in 3 of 16 answers on either model, so it is dropped later than in 0.3.0.
+
+**Tests.** `test_a_short_answer_with_blank_fingerprints_fails` in `tests/models/llama/test_engine.py`. In `tests/models/llama/test_crafted_requests.py`, `test_a_forged_ending_counts_though_its_fingerprints_are_spoilt`,
+`test_a_short_answer_whose_tokens_are_all_wrong_suspends` and `test_fingerprints_that_no_logits_give_fail_whatever_was_asked`. These keep 0.3.0's expectations, and are expected to fail:
+
+- `tests/models/llama/test_cheats.py::test_a_gross_cheat_is_dropped_for_one_users_answer`, for `junk` and `truncate`
 - `tests/models/llama/test_innocents.py::test_unrelated_logits_and_a_token_against_its_own_fingerprint_are_proof`
-
-`tests/models/llama/test_crafted_requests.py::test_a_forged_ending_counts_though_its_fingerprints_are_spoilt` has the forged ending.

@@ -9,7 +9,7 @@ Script `padded_junk_is_never_punished`. Found by an independent tester, a model.
 **Cause.** A token that follows a run is no evidence, since a requester can ask for a run. But the host's own tokens counted as a run too, so the host chose what was evidence.
 
 **Fix.** Once an unsteered token has a gross margin, three times the tolerance, runs excuse nothing more. Raw prompts and forced tokens still do. One such token convicts no one: a fail needs
-what it did before. An honest host's grade can change only if a requester gets a gross margin on an unsteered token, which no search has done. We ran no new search.
+what it did before. An honest host's grade can change only if a requester gets a gross margin on an unsteered token, which no search had done. [A later one did](../one-token-is-no-proof.md), after a long run, and tokens there are no longer unsteered.
 
 **Not taken.** The tester proposed to leave only the gross tokens out of the run. We didn't build that, since a model soon predicts regular padding, which would then count as a run again.
 Forbidding textless tokens would leave spaces.

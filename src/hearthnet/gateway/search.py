@@ -102,7 +102,8 @@ class Search:
 
     def failed(self, attempt: Attempt, end: End) -> Failure | None:
         """Note an attempt that gave no whole answer. Returns the failure, if enough have ended so."""
-        if ENDINGS[end].complain:
+        # Probes look for silence, so they can show nothing of a host that declines.
+        if ENDINGS[end].complain and not attempt.declined:
             self._auditor.complain(attempt.host, self.exposure)
         self._blame(attempt, end)
         self._failed[end].append((attempt.host.id, attempt.declined))

@@ -7,7 +7,6 @@ and is not part of the project. All testers were models.
 
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
-- [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
 - [The large runs failed, and were not repeated](large-runs-were-not-repeated.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
@@ -29,6 +28,7 @@ and is not part of the project. All testers were models.
 - [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
 - [Documents that disagreed with each other](documents-that-disagree.md)
 - [Forgery that looks like noise](forgery-that-looks-like-noise.md)
+- [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
 - [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
@@ -63,6 +63,7 @@ and is not part of the project. All testers were models.
 - [A drawn surge outlasts its fault](a-drawn-surge-outlasts-its-fault.md)
 - [Any failing address let a node start its old network](a-failing-address-starts-the-old-network.md)
 - [A long prompt was declined again and again, and its host called late](a-long-prompt-among-audits-was-late.md)
+- [After a long run, an honest host's ordinary text could count against it](a-long-run-tips-later-text.md)
 - [A probation ended too easily](a-probation-ends-too-easily.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)

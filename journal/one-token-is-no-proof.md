@@ -11,7 +11,7 @@ So one such token might convict. We searched again before keeping that. Each sea
 |---|---|---|
 | Climbing on 64 tokens, from the vocabulary or from runs (about 2,000 and 600 steps) | 0.44 | 0.34 |
 | The same, with the control tokens that a model may write (800 and 240) | 0.55 | 0.42 |
-| By gradient, for 12 tokens that make the last an attention sink (five minutes each) | No sink: a tenth of the way | A fifth |
+| By gradient, for 12 tokens that make the last an attention sink (about five minutes each) | No sink: a tenth of the way | A fifth |
 | **Prose after 1,500 to 3,000 repeats of one token** | **6.2** | **1.4** |
 | A run's token in every other place, after such a run | Under 0.36 | 0.8, and over 0.36 at 3 tokens of 64 |
 | A run diluted by half, or a cycle of five, 2,500 tokens long | 0.58 | |
@@ -32,13 +32,20 @@ We could except long runs and convict on one token elsewhere. But each search ha
 | Probes made of users' prompts | [A host has seen them, or was never to](lending-real-queries.md) |
 | Hold every answer of a doubted host, at all gateways | Colluders can doubt any host, and would so read most of its prompts |
 | **Fingerprints that no logits give** | Exact, so kept. It costs a careful cheat nothing |
-| **Twelve different wrong tokens suspend** | Kept. As many move the median of 24, and no search has tipped two so far in one answer. An answer with a forced token is left to the median, since its requester may have written it all |
+| **Twelve different wrong tokens suspend** | Kept. As many move the median of 24, and no honest engine's answer has had two. An answer with a forced token is left to the median, since its requester may have written it all |
 
 ## The check
 
 `experiments/real_models/crafted.py` has an honest host answer crafted requests in slices of 60, and a juror read them in 128: raw runs of control tokens, forced cycles, penalties and cut-offs, at temperatures up to 2.
 
-The results are below.
+| Requests | Model | Pass | Doubt | Slip, drift or fail | Worst unsteered spread |
+|---|---|---|---|---|---|
+| Short | 135M | 115 | 5 | 0 | 0.23 |
+| | 360M | 44 | 1 | 0 | 0.20 |
+| After runs of 64 or 90 between words, which count as a long run | 135M | 135 | 0 | 0 | None is unsteered |
+| | 360M | 69 | 1 | 0 | |
+| After runs of 76 between 64 words, which just don't | 135M | 77 | 0 | 0 | 0.21 |
+| | 360M | 51 | 0 | 0 | 0.22 |
 
 On the cheats' answers, a smaller model fails in 16 of 16 on the 360M model, and in 14 on the 135M, where the other two now drift. 4-bit weights drift in all 32. The scripts
 `one_completion_gets_honest_hosts_dropped` and `cheaper_weights_are_never_punished_if_probes_are_spared` hold.

@@ -39,6 +39,7 @@ and is not part of the project. All testers were models.
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
+- [With short memory, each broken stream broke more](short_memory_breaks_streams_in_a_cascade.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
 - [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)

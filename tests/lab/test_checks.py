@@ -134,6 +134,18 @@ def without_jury(cause, *more):
     )
 
 
+def returned_under_a_new_key(answers_at):
+    """The cheat is suspended at 10 s, and it and its operator are dropped at 150 s."""
+    suspended, dropped = replace(DROP, standing="suspended"), replace(DROP, seq=3, time=150.0)
+    return (
+        change(Listing, lambda e: len(e.added) == 2, added=(RISE, suspended)),
+        change(Listing, lambda e: e.at > 150, added=(RISE, suspended, dropped)),
+        change(Status, lambda e: e.at > 150, verdicts=3),
+        reply(answers_at, hosts=hosts("new")),
+        add(Named(CHEAT, ID["new"])),
+    )
+
+
 def beside_overload(failed):
     failures = change(Record, lambda e: 200 <= e.due < 200 + failed, **BROKE_OFF)
     return add(Fault("overload", (OTHER_GATEWAY,), 190, 220)), failures
@@ -232,6 +244,7 @@ DOCTORED = {
     "banned host answers": ("bans_hold", reply(45, hosts=hosts(CHEAT, HOST))),
     "answers before its pardon": ("bans_hold", *pardoned_by_fast_clocks(answers_at=148)),
     "its operator returns": ("bans_hold", reply(45, hosts=hosts("new")), add(Named(CHEAT, ID["new"]))),
+    "its operator returns after a suspension and a drop": ("bans_hold", *returned_under_a_new_key(181)),
     "honest host dropped": (
         "honest_hosts_stay",
         change(Listing, lambda e: len(e.added) == 2, added=(RISE, replace(DROP, host=ID["successor"]))),
@@ -338,6 +351,7 @@ ALLOWED = {
     ),
     "a cheat whose case may be open": (reply(230, wrong(FREE_CHEAT)),),
     "a cheat after its pardon": pardoned_by_fast_clocks(answers_at=151),
+    "a new key of an operator who is dropped only later": returned_under_a_new_key(120),
     "a newcomer": (reply(50, hosts=hosts("successor")),),
     "the client hung up": (reply(50, outcome="cancelled", hosts=()),),
     "a node behind after losing its disk": (change(Listing, lambda e: 30 < e.at < 33, added=()),),

@@ -101,7 +101,7 @@ def _known_drops(history: History, query: Query, banned: dict[str, list[Ban]]) -
         apart = history.hits(query.gateway, ("pause", "home_link", *PARTITIONS), ban.start, query.ended)
         heard = max([ban.seen, *(fault.end for fault in apart)]) + NEWS_SECONDS
         # One that is kept from the news for longer has no fresh head, and may complete nothing.
-        if ban.dropped and query.ended > min(heard, ban.seen + BAN_SECONDS):
+        if ban.dropped is not None and query.ended > min(heard, ban.seen + BAN_SECONDS):
             yield ban
 
 

@@ -33,7 +33,8 @@ class Ban:
     """The verdict's own time, which is no later than its commit."""
     seen: float
     """When some node first listed it."""
-    dropped: bool
+    dropped: float | None
+    """The time of its drop, which may be after a suspension's `start`."""
     end: float = math.inf
 
     def covers(self, at: float) -> bool:
@@ -57,7 +58,8 @@ def bans(history: History) -> list[Ban]:
     for seen, verdict in saved(history):
         host, dropped = verdict.host, verdict.standing == "dropped"
         if verdict.standing != "verified" or verdict.reputation < THRESHOLD:
-            ban = Ban(host, history.name_of(host), min(seen, verdict.time), seen, dropped)
+            start = min(seen, verdict.time)
+            ban = Ban(host, history.name_of(host), start, seen, start if dropped else None)
             if dropped and host in lasting:
                 ban = replace(ban, start=lasting.pop(host).start)
             lasting.setdefault(host, ban)
@@ -231,11 +233,12 @@ def bans_hold(history: History) -> Result:
     for query in history.queries:
         for host in query.hosts if query.finished else ():
             for ban in by_name.get(history.name_of(host), ()):
-                if query.ended < ban.end and (ban.host == host or ban.dropped):
-                    lags.append(query.sent - ban.start)
-                    if ban.covers(query.sent):
+                start = ban.start if ban.host == host else ban.dropped
+                if query.ended < ban.end and start is not None:
+                    lags.append(query.sent - start)
+                    if query.sent >= start + BAN_SECONDS:
                         key = "" if ban.host == host else " under a new key"
-                        result.violate(f"{query}: from {ban.name}{key}, banned at {history.time(ban.start)}")
+                        result.violate(f"{query}: from {ban.name}{key}, banned at {history.time(start)}")
     result.figures = {"worst_last_query_seconds": round(max(lags), 2) if lags else None}
     return result
 
@@ -246,7 +249,7 @@ def honest_hosts_stay(history: History) -> Result:
     banned = bans(history)
     for ban in banned:
         if not history.cheats(ban.host):
-            word = "dropped" if ban.dropped else "suspended"
+            word = "suspended" if ban.dropped is None else "dropped"
             result.violate(f"the honest {ban.name} was {word} at {history.time(ban.start)}")
     for seen, verdict in saved(history):
         if THRESHOLD <= verdict.reputation < SEATED and not history.cheats(verdict.host):

@@ -13,7 +13,7 @@ from statistics import median_high, median_low
 
 from hearthnet.audit.escalation import JurorState, Result, Stage, contradicts, on_plain_text, stage
 from hearthnet.audit.messages import PETITIONS, Disagreement, Hearing, case_digest, opinion_on
-from hearthnet.audit.plan import Plan
+from hearthnet.audit.plan import HELD_LEAD, Plan
 from hearthnet.audit.scoring import bytes_to_keep, tokens_to_score
 from hearthnet.audit.summons import Summons
 from hearthnet.crypto.hashing import digest
@@ -40,6 +40,8 @@ OVERDUE_FACTOR = 2
 IDLE_SECONDS = 30.0
 LONGEST_WAITS = 30
 TICK_SECONDS = 1.0
+# Doors miss their hosts this long before the ledger closes the network for it, at most.
+CLOSING_SECONDS = 8.0
 # A network reopens with two fifths of its jurors. A case waits this long for the rest, who may come first in
 # its order.
 REOPENING_SECONDS = 3.0
@@ -85,6 +87,8 @@ class Case:
         self._epoch = roster.epoch.number
         self._opened = self._waiting_since = client.stopwatch.now()
         self._spent = self._idle = 0.0
+        self._closing = CLOSING_SECONDS
+        """For how much longer many absent jurors are taken for an outage that the ledger has yet to see."""
         self._adjourned = 0.0
         """For how much longer the jury must be in session before the case goes on."""
         self._tick = client.runtime.call_later(TICK_SECONDS, self._on_tick)
@@ -134,6 +138,8 @@ class Case:
     @property
     def reply(self) -> Result | None:
         """What a user who waits for it is told, once there is anything to tell."""
+        if self._awaits_closure and not (self.closed or self.stalled):
+            return None
         if not self.plan.plain or self.result in (Result.PASSED, Result.FAILED):
             return self.result
         plain = on_plain_text(self._states, self.plan.shown)
@@ -141,6 +147,13 @@ class Case:
         if plain is None and not (self.closed or self.stalled):
             return None
         return plain if plain in (Result.PASSED, Result.TIED) else self.result
+
+    @property
+    def _awaits_closure(self) -> bool:
+        deserted = (
+            self.stage.result is Result.UNDECIDED and self._states.count(JurorState.ABSENT) >= HELD_LEAD
+        )
+        return self.held and deserted and self._closing > 0
 
     @property
     def overdue(self) -> bool:
@@ -241,6 +254,10 @@ class Case:
         # Guard: test_a_case_that_no_juror_can_grade_ends_and_its_host_is_used_again
         if not self.stalled and (self._idle >= IDLE_SECONDS or self._spent >= LONGEST_WAITS * self.patience):
             self._stall()
+        elif self._awaits_closure:
+            self._closing -= TICK_SECONDS
+            ledger.hurry()
+            self._changed(self)
         elif self._in_pace and self._in_pace != self._keeping_pace():
             self.advance()
 

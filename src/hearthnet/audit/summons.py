@@ -21,6 +21,7 @@ from hearthnet.ledger.refusals import closure
 from hearthnet.ledger.state.transactions import Opinion, Transaction
 from hearthnet.net.runtime import PeerError, Timer
 from hearthnet.overlay.client.core import Client, Unanswered
+from hearthnet.overlay.client.uplink import QUEUE_SECONDS
 from hearthnet.overlay.wire.messages import MAX_WAIT
 
 if TYPE_CHECKING:
@@ -29,7 +30,7 @@ if TYPE_CHECKING:
 # Bounds on the wait before a juror that has failed is pinged again.
 FIRST_RETRY_SECONDS = 0.5
 LAST_RETRY_SECONDS = 8.0
-# So many of a held answer's hearings go in line with queries.
+# So many of a held answer's hearings go in line with queries, while that line is short.
 FIRST_HEARINGS = 2
 
 _ROUNDING_SECONDS = 0.01
@@ -100,6 +101,7 @@ class Summons:
         # A held answer goes to several jurors, a dispute to the whole jury, and the cases that an outage made
         # overdue all go on together. Each would keep a home link from its user's other queries.
         background = case.disputed or case.overdue or not case.held or case.hearings >= FIRST_HEARINGS
+        background = background or self._client.uplink.seconds > QUEUE_SECONDS
         hearing = case.hearing(juror)
         self._salt = hearing.placement.salt
         if not self._has_sent:

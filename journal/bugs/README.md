@@ -65,6 +65,7 @@ and is not part of the project. All testers were models.
 - [Any failing address let a node start its old network](a-failing-address-starts-the-old-network.md)
 - [A long prompt was declined again and again, and its host called late](a-long-prompt-among-audits-was-late.md)
 - [After a long run, an honest host's ordinary text could count against it](a-long-run-tips-later-text.md)
+- [With old stores, a lost `checkpoint` let the ledger go on from the past](a-lost-checkpoint-voids-the-floor.md)
 - [A probation ended too easily](a-probation-ends-too-easily.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)

@@ -87,6 +87,17 @@ def test_a_relay_that_has_lost_its_checkpoint_too_knows_no_block():
     assert without_store(disk.MARK)._floor.loss is Loss.BLOCKS
 
 
+def test_relays_with_old_stores_that_have_lost_their_checkpoints_start_no_second_ledger():
+    rig = Rig(4, followers=0, epoch_seconds=4).start().run(20)
+    backups = {node: dict(node.machine.store.synced) for node in rig.relays}
+    rig.convict()
+    rig.on_start = lambda *_: None
+    for node in rig.run(10).relays:
+        restart(node, backups[node] | {disk.MARK: node.machine.store.get(disk.MARK)})
+    assert not any(node.ledger.leased() for node in rig.run(30).relays)
+    assert "hearthnet recover" in rig.relays[0].ledger.obstacle()
+
+
 def test_a_floor_gives_way_only_to_a_recovery_that_is_later_than_its_block():
     floor = without_store(disk.MARK, disk.CHECKPOINT)._floor
     floor.give_way(SimpleNamespace(time=floor.head.date, forfeits=0))

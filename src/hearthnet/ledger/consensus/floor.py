@@ -58,8 +58,9 @@ class Floor:
         self.loss = mark.loss
         """What the relay knows that it has lost, since its nonce was last committed."""
         if mark.block and chain.head.height < mark.block.head.height:
-            # Without its checkpoint the mark lapses, and the floor is the genesis.
-            self.loss = max(self.loss, Loss.VOTES if self.head.height else Loss.BLOCKS)
+            # Without its checkpoint the mark lapses, and the floor is the genesis or an old store's.
+            remembers = self.head.height >= mark.block.head.height
+            self.loss = max(self.loss, Loss.VOTES if remembers else Loss.BLOCKS)
         elif not (mark.block or chain.head.height or self.reached):
             self.loss = Loss.BLOCKS
         if self.loss != mark.loss:

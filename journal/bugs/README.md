@@ -24,6 +24,7 @@ and is not part of the project. All testers were models.
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
 - [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
+- [Colluders could hold a third of the committee at night](colluders-hold-a-third-at-night.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
 - [Documents that disagreed with each other](documents-that-disagree.md)

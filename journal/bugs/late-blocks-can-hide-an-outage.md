@@ -6,8 +6,8 @@ This is K7, known from [the project's own journal](../when-the-ledger-stalls.md)
 
 **The sample, fixed.** After a halt a pool of over 64 is counted by a sample, which flattered it as often as not. With 105 of 300 hosts left, queries
 were then served until doors found the dead. The ledger now counts two standard deviations more as silent.
-`test_a_sample_that_flatters_a_large_network_gets_nothing_served` draws 30 such outages. About one in forty at the very limit still gets through. It
-costs a refusal of up to 20 s after a halt, where under about 52% of usual are there.
+`test_a_sample_that_flatters_a_large_network_gets_nothing_served` draws 30 such outages. About one in forty at the very limit still gets through, so
+`test_no_sample_gets_a_network_served_that_is_one_juror_short` is expected to fail. The margin costs a refusal of up to 20 s after a halt, where under about 52% of usual are there.
 
 **The leader, mostly fixed.** A colluder who led a late block could leave the doors' calls out, and the block still renewed every lease.
 

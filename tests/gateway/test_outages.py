@@ -5,6 +5,7 @@ The page, `status` and /health all show that condition.
 
 import pytest
 
+from hearthnet.ledger.roster import ModelRetired
 from hearthnet.node.condition import Cause, Contact, assess_network
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.folder import Folder
@@ -45,3 +46,11 @@ def test_a_halt_names_the_recovery(tmp_path):
     network.world.run(30)
     (problem,) = assess_network(folder, network.gateway.ledger, Contact(linked=True), None)
     assert "hearthnet recover" in problem.remedy
+
+
+def test_a_network_without_a_model_names_the_vote(tmp_path):
+    ledger, folder = town().gateway.ledger, Folder(tmp_path)
+    folder.config = GatewayConfig()
+    ledger.roster.apply([ModelRetired(name) for name in ledger.roster.models])
+    (problem,) = assess_network(folder, ledger, Contact(linked=True), None)
+    assert "network add-model" in problem.remedy

@@ -491,14 +491,32 @@ def test_censored_renewals_cannot_expire_more_than_a_third_of_the_relays(rig):
     assert len(rig.roster.relays()) == len(rig.roster.epoch.committee) == 14
 
 
-def test_relays_that_leave_just_after_growth_do_not_hand_the_rest_the_committee():
-    rig, relays = Rig(relays=6, founder_quota=54), names("r", 60)
+def colluding_seats(peak, epochs, **parameters):
+    """Just after growth, all relays but 15% leave. For each epoch, the seats of those, and all seats."""
+    rig, relays, colluders = (
+        Rig(relays=6, founder_quota=peak, **parameters),
+        names("r", peak),
+        15 * peak // 100,
+    )
     rig.present += relays[6:]
     rig.block(*(rig.joining(name, invitation=rig.invitation("h0", name)) for name in relays[6:]))
     rig.next_epoch()
-    rig.leave(*relays[9:])
-    rig.next_epoch(2)
-    assert len(rig.roster.epoch.committee) == 27
+    rig.leave(*relays[colluders:])
+    rig.next_epoch()
+    for _ in range(epochs):
+        rig.next_epoch()
+        seats = [rig.name_of[seat.id] for seat in rig.roster.epoch.committee]
+        yield len(set(relays[:colluders]).intersection(seats)), len(seats)
+
+
+@pytest.mark.parametrize(("peak", "seats"), [(20, (3, 10)), (40, (6, 19)), (60, (9, 28))])
+def test_relays_that_leave_just_after_growth_do_not_hand_the_rest_a_third_of_the_committee(peak, seats):
+    assert list(colluding_seats(peak, 1)) == [seats]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lot can favour those who are nearly a third")
+def test_colluders_never_draw_a_third_of_the_committee_at_night():
+    assert all(3 * theirs < seats for theirs, seats in colluding_seats(60, 5, committee_seats=25))
 
 
 def test_no_one_expires_until_a_whole_epoch_has_run_after_a_recovery(rig):

@@ -127,11 +127,20 @@ def test_a_drawn_scenario_that_once_broke_a_promise_keeps_them_all(path):
     assert not broken(read_json(path, Scenario, "a scenario"))
 
 
-def test_a_sample_that_flatters_a_large_network_gets_nothing_served():
+def refuses_every_outage(survivors, outages):
     rig, lot = Rig(hosts=300), random.Random(1)
     answers = {host: rig.answer(host) for host in halt(rig)}
-    for _ in range(30):
-        live = lot.sample(names("h", 300), 105)
+    for _ in range(outages):
+        live = lot.sample(names("h", 300), survivors)
         plan = rig.book.plan([answers[host] for host in live if host in answers], rig.time + 1, b"", b"")
         last = [rig.roster.awaited, *(each for each in plan.changes if isinstance(each, Awaited))][-1]
         assert MODEL.name in last.refused
+
+
+def test_a_sample_that_flatters_a_large_network_gets_nothing_served():
+    refuses_every_outage(105, 30)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sample of 64 can flatter beyond its margin")
+def test_no_sample_gets_a_network_served_that_is_one_juror_short():
+    refuses_every_outage(120, 300)

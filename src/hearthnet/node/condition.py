@@ -270,9 +270,12 @@ def retired(folder: Folder, roster: Roster, model: str) -> Problem:
 def _service(folder: Folder, roster: Roster, spare_seats: int | None) -> Iterator[Problem]:
     own = folder.config.model if isinstance(folder.config, HostConfig) else ""
     models = [own] if own in roster.models else roster.models
-    refusals = [refusal(roster, model) or "" for model in models] or ["The network has no model."]
+    refusals = [refusal(roster, model) or "" for model in models]
     if text := closure(roster):
         yield Problem(Cause.CLOSED, text, *_reopening(folder, roster))
+    elif not models:
+        remedy = "Its founders must vote for one, with hearthnet network add-model."
+        yield Problem(Cause.LACKING, "The network has no model.", remedy)
     elif (lack := lack_of_relays(roster.numbered[each] for each in roster.relay_numbers)) or all(refusals):
         text = f"The network lacks {lack}." if lack else " ".join(refusals)
         thin = not lack and any(is_thin(roster, model) for model in models)

@@ -22,7 +22,7 @@ from hearthnet.crypto.hashing import digest, u64
 from hearthnet.ledger.records import Founder, Node, Role, Standing
 from hearthnet.ledger.roster import Called, Departed, Listed, Rekeyed, judging, on_trial
 from hearthnet.ledger.state import court, doors, moves, pools, usual
-from hearthnet.ledger.state.draft import Account, Draft, Hosts
+from hearthnet.ledger.state.draft import ONE, Account, Draft, Hosts
 from hearthnet.ledger.state.transactions import (
     FRESH_MS,
     Application,
@@ -324,7 +324,11 @@ def is_overdue(draft: Draft, account: Account) -> bool:
 
 def _expirable_relays(draft: Draft) -> int:
     """How many relays may be unlisted. Any more keep their seats, so the ledger halts before it shrinks."""
-    return max(0, len(draft.registers.relays) - max(1, -(-2 * draft.roster.usual_relays // 3)))
+    # Usual can be two thirds of the peak, and in two thirds of that, 15% of the peak would be a third.
+    # One more point allows for the peak's fading over a night.
+    colluders = 16 * max(draft.registers.usual_relays, default=0) // (100 * ONE)
+    least = max(3 * colluders + 1, -(-2 * draft.roster.usual_relays // 3))
+    return max(0, len(draft.registers.relays) - least)
 
 
 def _next_number(draft: Draft) -> int:

@@ -27,7 +27,6 @@ and is not part of the project. All testers were models.
 - [Colluders could hold a third of the committee at night](colluders-hold-a-third-at-night.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
-- [Documents that disagreed with each other](documents-that-disagree.md)
 - [Forgery that looks like noise](forgery-that-looks-like-noise.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
@@ -107,6 +106,7 @@ and is not part of the project. All testers were models.
 - [A `oneOf` whose options can't overlap was refused](disjoint_one_of_is_refused.md)
 - [A disproved answer said to ask again, and forbade it](disproved_answer_is_not_retryable.md)
 - [`doctor` displaced a running relay's links](doctor-displaces-a-relays-links.md)
+- [Documents that disagreed with each other](documents-that-disagree.md)
 - [Dropping a cheat stopped a network of five](dropping_a_cheat_closes_five_hosts.md)
 - [An attribute that Markdown unescapes was not held](escaped_attribute_is_not_held.md)
 - [`expel` is refused while the operator's relay is away](expel_is_refused_while_the_relay_is_away.md)

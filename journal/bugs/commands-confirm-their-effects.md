@@ -38,7 +38,8 @@ Three things were odd, and we left them:
 ## Outages
 
 Seven relays and six hosts. We compared a query's refusal with `/health`, `hearthnet status` and the page in Chromium. The last three show one
-function's result, and agreed with each other.
+function's result. They agreed at 17 of 18 looks. The other was in the first seconds with six relays frozen, when the condition is still changing
+and we read them one after another.
 
 | Outage | Refusal, after 30 s or more | Condition |
 |---|---|---|

@@ -186,7 +186,7 @@ def _join_file_at(path: Path) -> JoinFile | None:
     try:
         return parse_join_file(read_text(path).strip(), str(path))
     except SetupError as error:
-        raise SetupError(f"{path} exists, and is no join file; delete it, or choose another --out") from error
+        raise SetupError(f"{path} exists, and is no join file; choose another --out") from error
 
 
 def _tell(*lines: str) -> None:

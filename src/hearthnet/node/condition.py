@@ -274,8 +274,8 @@ def _service(folder: Folder, roster: Roster, spare_seats: int | None) -> Iterato
     if text := closure(roster):
         yield Problem(Cause.CLOSED, text, *_reopening(folder, roster))
     elif not models:
-        remedy = "Its founders must vote for one, with hearthnet network add-model."
-        yield Problem(Cause.LACKING, "The network has no model.", remedy)
+        advice = "Its founders must vote for one, with hearthnet network add-model."
+        yield Problem(Cause.LACKING, "The network has no model.", advice)
     elif (lack := lack_of_relays(roster.numbered[each] for each in roster.relay_numbers)) or all(refusals):
         text = f"The network lacks {lack}." if lack else " ".join(refusals)
         thin = not lack and any(is_thin(roster, model) for model in models)

@@ -28,9 +28,9 @@ _ORDERS: dict[Kind, Order] = {"add_model": AddModel(STANDIN_SMALL), "retire_mode
 class Operators:
     """All but `vote` act on a node that is stopped."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, colluders: Collection[bytes]) -> None:
         self._network = network
-        self._inviters = cycle(founder.id for founder in network.genesis.founders)
+        self._inviters = cycle([each.id for each in network.genesis.founders if each.id not in colluders])
 
     def vote(self, kind: Kind, founder: bytes, relay: bytes) -> None:
         """Unless it is counted already. One is lost if its founder casts another on the same block."""
@@ -49,7 +49,7 @@ class Operators:
         applications[host] = replace(applications[host], model=STANDIN_SMALL.name)
 
     def invite(self, node: bytes) -> None:
-        """Founders take turns."""
+        """Honest founders take turns. A cheat may have lost its invitations."""
         network = self._network
         inviter = network.keys[next(self._inviters)]
         invitation = encode_transaction(network.genesis.network(), inviter, Invite(node))

@@ -151,6 +151,7 @@ and is not part of the project. All testers were models.
 - [A tool that wasn't strict was refused for a long id](lenient_tool_with_a_long_id_is_refused.md)
 - [A lone tool result was read as the first call's](lone_tool_result_is_read_as_the_first_calls.md)
 - [No host could continue a long answer](long_answer_is_not_continued.md)
+- [A long `multipleOf` froze the gateway](long_multiple_of_freezes_the_gateway.md)
 - [A longer branch does not stop the recovered one](longer_branch_does_not_stop_the_recovered_one.md)
 - [A lost operator key is replaced in silence](lost_operator_key_is_replaced_in_silence.md)
 - [Lost relays were called lost hosts](lost_relays_were_called_lost_hosts.md)
@@ -196,15 +197,18 @@ and is not part of the project. All testers were models.
 - [A reload misreports an answer](reload-misreports-an-answer.md)
 - [A model's file with its keys in another order splits the vote](reordered-model-file-splits-the-vote.md)
 - [A relay that repaired its store said that a copy was running](repaired_relay_says_it_is_copied.md)
+- [Repeated keys passed behind a reference](repeated_keys_pass_behind_a_reference.md)
 - [New queries waited behind all that had piled up in a pause](requests_pile_up_in_a_pause.md)
 - [Jurors that restarted in a closed network lost their findings](restart_in_a_closed_network_loses_findings.md)
 - [A restarted gateway denied a model that it had served](restarted_gateway_denies_its_model.md)
 - [Restarts put one user's system prompt on the bulletin](restarts_put_one_users_prompt_on_the_bulletin.md)
+- [Restarts that keep only the key reached the bulletin](restarts_without_state_reach_the_bulletin.md)
 - [A retired model's cases barred every host](retired_model_blocks_hosts.md)
 - [Retiring one model closed the other](retiring_one_model_closes_the_other.md)
 - [Returning members did not reopen a network](returning_members_do_not_reopen.md)
 - [A returning relay asked its dead committee for a snapshot](returning_relay_asks_the_dead_for_its_snapshot.md)
 - [A seat that had been unlisted could not end a halt](returning_seat_cannot_end_a_halt.md)
+- [Right answers failed beside a `oneOf`](right_answer_fails_beside_a_one_of.md)
 - [A test fails when a relay renames a file under it](search-of-folders-meets-a-draft.md)
 - [A machine's second node forgot the given operator key](second_node_forgets_given_operator.md)
 - [A second system message never reached the model](second_system_message_never_reaches_the_model.md)

@@ -22,7 +22,7 @@ the second tester to find a proof missing, and there is no end to such proofs.
 with `models/fitting.py`. A misfit gives `invalid_answer`, and such a call is not sent. The same check ends
 [repeated keys](strict_min_properties_is_met_by_repeats.md), and catches a cheat's JSON that no audit drew.
 
-What can't be checked within 200,000 steps is left to the grammar, unless the schema has a `oneOf`. Formats are told apart only by how their values begin.
+A check ends after 200,000 steps. [What it can't decide](right_answer_fails_beside_a_one_of.md) was handled badly at first. Formats are told apart only by how their values begin.
 
 **Tests.** `tests/gateway/api/test_misfits.py` (12 of its 35 cases failed without the check), `test_a_one_of_is_not_refused`, and
 `tests/models/test_fitting.py`, which compares the checker with the jsonschema library on 9,000 drawn pairs. The test of real models' answers used to demand that

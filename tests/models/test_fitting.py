@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from hearthnet.models.fitting import Unsupported, fits
+from hearthnet.models.fitting import Fit, Unsupported, fit
 from tests.models.schemas import draw_object, draw_schema, valid
 
 SIMPLE = [None, True, 0, 1, 1.0, 3, 6, 7, 0.1, -0.5, 49, "", "ab", "cat", "dog", "a@b", "a,b", "2024-05-17"]
@@ -34,27 +34,36 @@ def test_it_agrees_with_another_validator():
         schema = lot.choice([{}, *[draw_schema(lot)] * 3]) | lot.choice([{}] * 6 + EXTRA)
         schema["$defs"] = {"base": draw_object(lot, 1)}
         for value in [draw_value(lot) for _ in range(6)]:
-            assert fits(value, schema, lambda steps: None) is valid(value, schema), (value, schema)
-            tally[valid(value, schema)] += 1
+            right = Fit.YES if valid(value, schema) else Fit.NO
+            assert fit(value, schema, lambda steps: None) is right, (value, schema)
+            tally[right] += 1
     assert min(tally.values()) > 1500
 
 
 def test_a_decimal_is_a_multiple_as_it_is_written():
-    assert [fits(each, {"multipleOf": 0.01}, lambda steps: None) for each in (19.99, 19.995)] == [True, False]
+    found = [fit(each, {"multipleOf": 0.01}, lambda steps: None) for each in (19.99, 19.995)]
+    assert found == [Fit.YES, Fit.NO]
+
+
+def test_a_long_number_costs_steps_by_its_length():
+    steps, number = [], int("7" * 4000)
+    assert fit(number, {"multipleOf": number}, steps.append) is Fit.YES and sum(steps) > 1000
 
 
 @pytest.mark.parametrize(
-    ("pattern", "text", "fit"),
+    ("pattern", "text", "found"),
     [
-        ("^(a+)+$", "a" * 5000 + "!", False),
-        (r"^\s$", "\u00a0", None),
-        ("(?<=a)b", "ab", None),
-        (r"\p{L}{1000}", "a", None),
+        ("^(a+)+$", "a" * 5000 + "!", Fit.NO),
+        (r"^\s$", "\u00a0", Fit.PERHAPS),
+        ("(?<=a)b", "ab", Fit.PERHAPS),
+        (r"\p{L}{1000}", "a", Fit.PERHAPS),
         ("[ab]{900}c", "a" * 100_000, None),
+        (r"\PL{0}" * 1000, "a", None),
+        (r"(?i)[\x00-\x{10ffff}]{0}", "a", Fit.PERHAPS),
     ],
-    ids=["backtracking", "a space that RE2 lacks", "look-behind", "large", "slow"],
+    ids=["backtracking", "a space that RE2 lacks", "look-behind", "large", "slow", "slow to read", "folded"],
 )
-def test_a_pattern_is_checked_within_the_budget_or_left_open_and_is_never_logged(pattern, text, fit, capfd):
+def test_a_pattern_is_checked_within_the_budget_or_left_open_and_is_never_logged(pattern, text, found, capfd):
     left = 100_000
 
     def look(steps):
@@ -62,5 +71,5 @@ def test_a_pattern_is_checked_within_the_budget_or_left_open_and_is_never_logged
         if (left := left - steps) < 0:
             raise Unsupported
 
-    assert fits(text, {"pattern": pattern}, look) is fit
+    assert fit(text, {"pattern": pattern}, look) is found
     assert capfd.readouterr().err == ""

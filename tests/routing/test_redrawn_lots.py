@@ -72,3 +72,13 @@ def test_a_gateway_that_restarts_claims_no_lot_again_before_its_time():
     assert not claims(drawn)
     network.world.run(sharing.CLAIM_SECONDS)
     assert claims(drawn) and not claims(drawn)
+
+
+def test_a_gateway_that_keeps_only_its_key_claims_no_lot_again_before_its_time():
+    network = Network(1, relays=4, hosts=6).start()
+    (gateway,) = network.gateways
+    network.world.run(sharing.CLAIM_SECONDS)
+    drawn = next(name for name in GATEWAYS if network.gateway.router.claims.claim((name,), b"part"))
+    network.machines[gateway].store.replace({})
+    network.restart(gateway)
+    assert not network.gateways[gateway].router.claims.claim((drawn,), b"part")

@@ -21,6 +21,7 @@ from hearthnet.ledger.refusals import closure, refusal
 from hearthnet.ledger.roster import Change, discredited, serving
 from hearthnet.models.admission import check_request, most_tokens
 from hearthnet.models.request import Request, RequestError
+from hearthnet.models.sharing import CLAIM_SECONDS
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
 from hearthnet.overlay.beat import Beat
@@ -65,7 +66,8 @@ class Gateway:
         self.client = Client(runtime, self.ledger, key.derive(b"entries"), LedgerLinks(self.ledger), named)
         self.auditor = Auditor(runtime, self.ledger, self.client)
         self.router = Router(runtime, self.ledger, key.derive(b"sharing lot"))
-        if self.ledger.height:
+        # One that has lost its store may have run before too, unless the network itself is new.
+        if self.ledger.height or runtime.wall() - genesis.time / 1000 > CLAIM_SECONDS:
             self.router.claims.rest()
         names = ["queries", "completed", "failed", "cancelled", "attempts"]
         names += [f"attempts_{end.name.lower()}" for end in ENDINGS]

@@ -1,13 +1,12 @@
-"""Whether a JSON value fits a schema, found within a budget, since both may come from a stranger.
-
-Each check gives True, False, or None if it can't be made.
-"""
+"""Whether a JSON value fits a schema, found within a budget, since both may come from a stranger."""
 
 import operator
 import re
 from collections.abc import Callable, Iterable, Iterator
+from enum import IntEnum
 from fractions import Fraction
 from typing import Any
+from urllib.parse import unquote
 
 import re2
 
@@ -16,8 +15,11 @@ _MAX_DEPTH = 150
 # RE2's memory for one pattern, and the steps that compiling that much is worth.
 _PATTERN_BYTES = 1 << 20
 _PATTERN_STEPS = 20_000
+# What it costs RE2 to read a class such as \p{L}, which may leave nothing in the program.
+_CLASS_STEPS = 200
 # At worst, RE2 tries each of a pattern's instructions at each character. This many tries are a step.
 _TRIES_A_STEP = 256
+_ESCAPE = re.compile(r"\\(?:u([0-9a-fA-F]{4})|.)", re.DOTALL)
 # JSON Schema holds these to be white space, and RE2 doesn't.
 _ODD_SPACE = re.compile(r"[^\S \t\n\f\r]|\ufeff")
 
@@ -45,32 +47,40 @@ _SHAPES = {
     "time": r"\d\d:\d\d",
     "duration": r"P",
     "email": r"(?s:.)*@",
-    "uri": r"[^:]+:",
+    "uri": r"[A-Za-z][A-Za-z0-9+.-]*:",
     "ipv4": r"[\d.]{7,15}$",
     "ipv6": r"[\da-fA-F]*:",
     "uuid": r"[\da-fA-F-]{36}$",
 }
 
 
+class Fit(IntEnum):
+    """From worst to best."""
+
+    NO = 0
+    PERHAPS_TWICE = 1
+    """Several options of a `oneOf` may fit."""
+    PERHAPS = 2
+    """Some keyword could not be checked."""
+    YES = 3
+
+
 class Unsupported(Exception):
     """A schema can't be followed."""
 
 
-def resolve(root: Any, reference: str, look: Callable[[int], None], into_lists: bool = True) -> Any:
-    look(len(reference))
-    base, *path = reference.split("/")
-    if base != "#":
-        raise Unsupported("it refers to another document")
+def follow(node: Any, path: Iterable[str], into_lists: bool = True) -> Any:
+    """What lies at the end of a JSON pointer's steps."""
     for name in path:
         key = name.replace("~1", "/").replace("~0", "~")
-        root = root[int(key) if into_lists and isinstance(root, list) else key]
-    return root
+        node = node[int(key) if into_lists and isinstance(node, list) else key]
+    return node
 
 
-def fits(value: Any, schema: Any, look: Callable[[int], None]) -> bool | None:
-    """`look` is told of all steps. It ends the check by raising, and `Unsupported` then gives None."""
+def fit(value: Any, schema: Any, look: Callable[[int], None]) -> Fit | None:
+    """None if the check broke off. `look` is told of all steps, and may end it by raising `Unsupported`."""
     try:
-        return _Checker(schema, look).fits(value, schema, 0)
+        return _Checker(schema, look).fit(value, schema, 0)
     except (Unsupported, ValueError, TypeError, LookupError, AttributeError, ArithmeticError, RecursionError):
         return None
     finally:
@@ -78,18 +88,26 @@ def fits(value: Any, schema: Any, look: Callable[[int], None]) -> bool | None:
 
 
 class _Checker:
+    """Each check gives a `Fit`, or for short a bool."""
+
     def __init__(self, root: Any, look: Callable[[int], None]) -> None:
         self._root = root
         self._look = look
         self._patterns: dict[str, Any] = {}
+        self._known: dict[tuple[int, int], Fit] = {}
+        """By the ids of a value and a schema. Nested unions would otherwise multiply the work."""
 
-    def fits(self, value: Any, schema: Any, depth: int) -> bool | None:
+    def fit(self, value: Any, schema: Any, depth: int) -> Fit:
         self._look(1)
         if isinstance(schema, bool):
-            return schema
-        return _all(self._checks(value, schema, depth + 1)) if depth < _MAX_DEPTH else None
+            return _all([schema])
+        if depth >= _MAX_DEPTH:
+            raise Unsupported("it is nested too deeply")
+        if (pair := (id(value), id(schema))) not in self._known:
+            self._known[pair] = _all(self._checks(value, schema, depth + 1))
+        return self._known[pair]
 
-    def _checks(self, value: Any, schema: Any, depth: int) -> Iterator[bool | None]:
+    def _checks(self, value: Any, schema: Any, depth: int) -> Iterator[Fit | bool]:
         kind = _TYPES.get(type(value), "number")
         if "type" in schema:
             names = schema["type"] if isinstance(schema["type"], list) else [schema["type"]]
@@ -106,10 +124,10 @@ class _Checker:
             if bound is not False:
                 yield holds(value if kind == "number" else len(value), bound)
         if any(keyword in schema for keyword in (*_UNCHECKED[""], *_UNCHECKED.get(kind, ()))):
-            yield None
+            yield Fit.PERHAPS
         yield from self._combinations(value, schema, depth)
         if kind == "number" and "multipleOf" in schema:
-            yield Fraction(str(value)) % Fraction(str(abs(schema["multipleOf"]))) == 0
+            yield self._exact(value) % self._exact(schema["multipleOf"]) == 0
         if kind == "string":
             yield from self._text(value, schema)
         if kind == "object":
@@ -117,62 +135,87 @@ class _Checker:
         if kind == "array":
             yield from self._items(value, schema, depth)
 
-    def _combinations(self, value: Any, schema: Any, depth: int) -> Iterator[bool | None]:
-        def each(keyword: str) -> Iterator[bool | None]:
-            return (self.fits(value, option, depth) for option in schema.get(keyword, ()))
+    def _combinations(self, value: Any, schema: Any, depth: int) -> Iterator[Fit | bool]:
+        def each(keyword: str) -> Iterator[Fit]:
+            return (self.fit(value, option, depth) for option in schema.get(keyword, ()))
 
         if "$ref" in schema:
-            yield self.fits(value, resolve(self._root, schema["$ref"], self._look), depth)
+            yield self.fit(value, self._target(schema["$ref"]), depth)
         yield from each("allOf")
         if "anyOf" in schema:
-            yield _not(_all(map(_not, each("anyOf"))))
+            yield Fit.YES if Fit.YES in each("anyOf") else max(each("anyOf"), default=Fit.NO)
         if "oneOf" in schema:
-            found = list(each("oneOf"))
-            yield None if None in found and found.count(True) < 2 else found.count(True) == 1
+            found = list(filter(None, each("oneOf")))
+            if len(found) > 1:
+                yield Fit.NO if found.count(Fit.YES) > 1 else Fit.PERHAPS_TWICE
+            yield max(found, default=Fit.NO)
         if "not" in schema:
-            yield _not(self.fits(value, schema["not"], depth))
+            inner = self.fit(value, schema["not"], depth)
+            yield {Fit.NO: Fit.YES, Fit.YES: Fit.NO}.get(inner, inner)
 
-    def _members(self, value: dict[str, Any], schema: Any, depth: int) -> Iterator[bool | None]:
+    def _target(self, reference: str) -> Any:
+        self._look(len(reference))
+        document, _, fragment = reference.partition("#")
+        anchor, *path = unquote(fragment).split("/")
+        node = self._named(self._root, "$id", document) if document else self._root
+        return follow(self._named(node, "$anchor", anchor) if anchor else node, path)
+
+    def _named(self, root: Any, keyword: str, name: str) -> Any:
+        nodes = [root]
+        for node in nodes:
+            if isinstance(node, dict) and node.get(keyword) == name:
+                return node
+            if isinstance(node, dict | list):
+                self._look(len(node))
+                nodes += node.values() if isinstance(node, dict) else node
+        raise Unsupported("it refers to nothing")
+
+    def _members(self, value: dict[str, Any], schema: Any, depth: int) -> Iterator[Fit | bool]:
         self._look(len(required := schema.get("required", ())))
         yield all(name in value for name in required)
         named, patterns = schema.get("properties", {}), schema.get("patternProperties", {})
         if "unevaluatedProperties" in schema:
-            yield all(name in named for name in value) or None
+            yield all(name in named for name in value) or Fit.PERHAPS
         for name, member in value.items():
-            matches = [self._matches(pattern, name) for pattern in patterns]
-            inner = [named[name]] if name in named else []
-            inner += [each for each, match in zip(patterns.values(), matches, strict=True) if match]
-            if None in matches:
-                yield None
-            elif not inner:
-                inner = [schema.get("additionalProperties", True)]
-            yield from (self.fits(member, each, depth) for each in inner)
+            matches = [(self._matches(pattern, name), each) for pattern, each in patterns.items()]
+            inner = [(Fit.YES, named[name])] if name in named else []
+            inner += [(match, each) for match, each in matches if match]
+            for match, each in inner or [(Fit.YES, schema.get("additionalProperties", True))]:
+                yield self.fit(member, each, depth) if match is Fit.YES else match
 
-    def _items(self, value: list[Any], schema: Any, depth: int) -> Iterator[bool | None]:
+    def _items(self, value: list[Any], schema: Any, depth: int) -> Iterator[Fit | bool]:
         if schema.get("uniqueItems"):
             yield len(set(map(self._key, value))) == len(value)
         first, others = schema.get("prefixItems", ()), schema.get("items", True)
+        if isinstance(others, list):  # As before draft 2020.
+            first, others = others, schema.get("additionalItems", True)
         for place, item in enumerate(value):
-            yield self.fits(item, first[place] if place < len(first) else others, depth)
+            yield self.fit(item, first[place] if place < len(first) else others, depth)
 
-    def _text(self, value: str, schema: Any) -> Iterator[bool | None]:
+    def _text(self, value: str, schema: Any) -> Iterator[Fit | bool]:
         if shape := _SHAPES.get(schema.get("format")):
             self._look(len(value) // 64)
             yield bool(re.match(shape, value))
         if "pattern" in schema:
             yield self._matches(schema["pattern"], value)
 
-    def _matches(self, pattern: str, text: str) -> bool | None:
+    def _matches(self, pattern: str, text: str) -> Fit:
         """Python's own engine can take any time."""
         self._look(1 + (len(pattern) + len(text)) // 16)
         if pattern not in self._patterns:
+            self._look(len(pattern) + _CLASS_STEPS * pattern.lower().count("\\p"))
             self._patterns[pattern] = compiled = _compile(pattern)
             self._look(compiled.programsize // 4 if compiled else _PATTERN_STEPS)
         compiled = self._patterns[pattern]
         if not compiled or ("\\s" in pattern.lower() and _ODD_SPACE.search(text)):
-            return None
+            return Fit.PERHAPS
         self._look(compiled.programsize * len(text) // _TRIES_A_STEP)
-        return compiled.search(text) is not None
+        return Fit.YES if compiled.search(text) else Fit.NO
+
+    def _exact(self, number: float) -> Fraction:
+        """As it was written, which a float only comes near."""
+        self._look(10 + int(number).bit_length() // 16)
+        return Fraction(number if isinstance(number, int) else repr(number))
 
     def _key(self, value: Any) -> object:
         """Equal for values that JSON Schema holds equal: 1 and 1.0, but not 1 and true."""
@@ -185,22 +228,25 @@ class _Checker:
 
 
 def _compile(pattern: str) -> Any:
+    """None if RE2 can't, or if it would have to fold cases, which is slow for a wide class."""
+    if re.search(r"\(\?[a-zA-Z]*i", pattern):
+        return None
     options = re2.Options()
     options.max_mem, options.never_capture, options.log_errors = _PATTERN_BYTES, True, False
     try:
-        return re2.compile(pattern, options)
+        return re2.compile(_ESCAPE.sub(_spelt_for_re2, pattern), options)
     except re2.error:
         return None
 
 
-def _all(checks: Iterable[bool | None]) -> bool | None:
-    result: bool | None = True
+def _spelt_for_re2(escape: re.Match[str]) -> str:
+    return f"\\x{{{escape[1]}}}" if escape[1] else escape[0]
+
+
+def _all(checks: Iterable[Fit | bool]) -> Fit:
+    worst = Fit.YES
     for check in checks:
-        if check is False:
-            return False
-        result = result and check
-    return result
-
-
-def _not(check: bool | None) -> bool | None:
-    return None if check is None else not check
+        if not check:
+            return Fit.NO
+        worst = min(worst, check) if isinstance(check, Fit) else worst
+    return worst

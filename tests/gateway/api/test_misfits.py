@@ -11,17 +11,35 @@ from hearthnet.models.tool_calls import format_call
 from tests.gateway.api.front import complete
 
 EITHER = {"oneOf": [{"required": ["email"]}, {"required": ["phone"]}]}
-# Each level looks at the next twice.
-DOUBLING = {f"{n}": {"allOf": [{"$ref": f"#/$defs/{n + 1}"}] * 2} for n in range(40)} | {"40": {}}
-COSTLY = {"$ref": "#/$defs/0", "$defs": DOUBLING}
+COSTLY = {"properties": {"list": {"items": {"allOf": [{}] * 500}}}}
+LIST = f'"list":{list(range(500))}'
+FLAG = {"oneOf": [{"type": "boolean"}, {"type": "null"}]}
+# A tag that follows its operand, so that each option looks at all that lies below it.
+SUMS = {"oneOf": [{"properties": {"of": {"$ref": "#"}, "op": {"const": op}}} for op in "+-*/"]}
+NAMED = {"$defs": {"A<B>": {"$anchor": "a", "$id": "urn:a", "minProperties": 2}}}
 CASES = [
     (EITHER, '{"email":1}', True),
     (EITHER, '{"email":1,"phone":2}', False),
     ({"minProperties": 2}, '{"a":1,"b":2}', True),
     ({"minProperties": 2}, '{"a":1,"a":2}', False),
     ({"properties": {"a": {"type": "string"}}}, '{"a":1}', False),
-    (COSTLY, "{}", True),
-    (COSTLY | EITHER, '{"email":1,"phone":2}', False),
+    (COSTLY, f"{{{LIST}}}", True),
+    (COSTLY | {"additionalProperties": EITHER}, f'{{{LIST},"a":{{"email":1,"phone":2}}}}', False),
+    (SUMS, '{"of":' * 12 + '{"op":"+"}' + ',"op":"-"}' * 12, True),
+    ({"properties": {"a": {"pattern": "^b{1,1024}$"}, "ok": FLAG}}, '{"a":"b","ok":true}', True),
+    ({"properties": {"a": {"oneOf": [{"pattern": "^b{1,1024}$"}, {}]}}}, '{"a":"b"}', False),
+    ({"properties": {"a": {"oneOf": [{"pattern": r"^\u00e9"}, {"pattern": "^e"}]}}}, '{"a":"é"}', True),
+    ({"properties": {"a": {"items": [FLAG], "additionalItems": {"const": 1}}}}, '{"a":[true,1]}', True),
+    ({"properties": {"a": {"oneOf": [{"format": "time"}, {"format": "uri"}]}}}, '{"a":"10:15:00Z"}', True),
+    *(
+        (
+            NAMED | {"properties": {"a": {"$ref": name}, "ok": FLAG}},
+            f'{{"a":{{"b":1,"{key}":2}}}}',
+            key == "c",
+        )
+        for name in ("#/$defs/A%3CB%3E", "#a", "urn:a")
+        for key in "bc"
+    ),
 ]
 
 
@@ -35,7 +53,7 @@ def test_json_is_finished_only_if_it_fits(front, schema, text, fit):
 
 @pytest.mark.parametrize("finish", [Finish.STOP, Finish.LENGTH])
 @pytest.mark.parametrize("strict", [True, False])
-@pytest.mark.parametrize(("schema", "text", "fit"), CASES)
+@pytest.mark.parametrize(("schema", "text", "fit"), CASES[:7])
 def test_a_strict_call_is_sent_only_if_it_fits(front, schema, text, fit, strict, finish):
     front.play(format_call(ToolCall("note", text)), complete(finish))
     tool = {"type": "function", "function": {"name": "note", "parameters": schema, "strict": strict}}

@@ -8,7 +8,7 @@ from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.gateway.refusals import DEADLINE
 from hearthnet.models.engine import Finish
-from hearthnet.models.fitting import Unsupported, fits
+from hearthnet.models.fitting import Fit, Unsupported, fit
 from hearthnet.models.request import ToolCall
 from hearthnet.models.text import Thoughts
 from hearthnet.models.tool_calls import ToolCallParser, format_call
@@ -110,12 +110,14 @@ class Collector:
         return "response_format" if request.schema and not self._follows(self.text, request.schema) else None
 
     def _follows(self, text: str, schema: str) -> bool:
-        """What can't be checked is left to the host's grammar, unless it may hide a broken `oneOf`."""
+        """What can't be checked is left to the host's grammar, but for the two things that none can see."""
         try:
-            fit = fits(json.loads(text), json.loads(schema), self._look)
+            found = fit(json.loads(text), json.loads(schema), self._look)
         except (ValueError, RecursionError):
             return False
-        return '"oneOf"' not in schema if fit is None else fit
+        if found is None:
+            return '"oneOf"' not in schema and '"minProperties"' not in schema
+        return found >= Fit.PERHAPS
 
     def _look(self, steps: int) -> None:
         self._steps -= steps

@@ -13,7 +13,7 @@ from sys import float_info
 from typing import Any
 
 from hearthnet.models.brackets import nesting
-from hearthnet.models.fitting import Unsupported, resolve
+from hearthnet.models.fitting import follow
 from hearthnet.models.request import RequestError
 
 MAX_NESTING = 100
@@ -111,7 +111,7 @@ def _require_tag(options: list[Node], root: Node) -> None:
 
     It is required in the definition, since a keyword beside a recursive reference can't be compiled.
     """
-    with suppress(Unsupported, LookupError, TypeError, ValueError, AttributeError):
+    with suppress(LookupError, TypeError, ValueError, AttributeError):
         targets = [_target(option, root) for option in options]
         objects = [target for target in targets if target.get("type") == "object"]
         if len(objects) > 1 and (tag := _tag(objects)) is not None:
@@ -124,7 +124,8 @@ def _target(option: Node, root: Node) -> Any:
     """A schema that every value of the option fits."""
     if "$ref" not in option or "type" in option:
         return option
-    return resolve(root, option["$ref"], lambda steps: None)
+    base, *path = option["$ref"].split("/")
+    return follow(root, path) if base == "#" else option
 
 
 def _tag(objects: list[Node]) -> str | None:

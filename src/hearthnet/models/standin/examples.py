@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from hearthnet.models.fitting import Unsupported, fits, resolve
+from hearthnet.models.fitting import Fit, Unsupported, fit, follow
 from hearthnet.models.request import Request, RequestError, Tool, ToolCall
 from hearthnet.models.tool_calls import ToolCallParser, format_call
 
@@ -108,7 +108,7 @@ def check_fit(request: Request, answer: str) -> None:
         tool = next(tool for tool in request.tools if tool.name == call.name)
         schema, param, answer = tool.schema if tool.strict else "{}", "tools", call.arguments
     with suppress(ValueError, RecursionError):
-        if fits(msgspec.json.decode(answer), msgspec.json.decode(schema), Budget(request).take):
+        if fit(msgspec.json.decode(answer), msgspec.json.decode(schema), Budget(request).take) is Fit.YES:
             return
     message = f"The stand-in model can't follow a schema in '{param}'. Simplify it, or use a real model."
     raise RequestError(message, param)
@@ -158,9 +158,7 @@ class _Writer:
         return self._typed(kind[0] if isinstance(kind, list) else kind, schema, depth)
 
     def _combined(self, schema: Any, keyword: str, depth: int) -> Any:
-        options = schema[keyword]
-        if keyword == "$ref":  # Released answers follow no reference into a list.
-            options = [resolve(self._root, options, self._look, into_lists=False)]
+        options = [self._target(schema[keyword])] if keyword == "$ref" else schema[keyword]
         if keyword == "allOf" and len(options) > 1:
             raise Unsupported('it uses "allOf" with several schemas')
         self._look(len(options))
@@ -177,6 +175,14 @@ class _Writer:
                     raise
                 failure = error
         raise failure
+
+    def _target(self, reference: str) -> Any:
+        """Released answers follow only a plain path, and none into a list."""
+        self._look(len(reference))
+        base, *path = reference.split("/")
+        if base != "#":
+            raise Unsupported("it refers to another document")
+        return follow(self._root, path, into_lists=False)
 
     def _typed(self, kind: str, schema: Any, depth: int) -> Any:
         match kind:

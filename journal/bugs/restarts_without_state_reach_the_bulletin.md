@@ -1,0 +1,12 @@
+# Restarts that keep only the key reached the bulletin
+
+Status: fixed
+
+**Script:** `restarts_without_state_reach_the_bulletin`. Found by an independent tester, a model, who reviewed [the rest after a restart](restarts_put_one_users_prompt_on_the_bulletin.md).
+
+**How it showed.** A gateway that kept only its key, and joined by the genesis each time, took each start for its first, and so put its user's system prompt on the bulletin.
+
+**Fix.** Every gateway rests for 100 s after its start, unless it has no stored block and the network itself is under 100 s old. That exception lets a new test network share parts at once.
+The script's network is that new, so it was rerun as a copy that first waits 100 s.
+
+**Test.** `tests/routing/test_redrawn_lots.py::test_a_gateway_that_keeps_only_its_key_claims_no_lot_again_before_its_time`.

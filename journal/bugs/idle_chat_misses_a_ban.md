@@ -15,6 +15,8 @@ unchecked answer was asked for, and each verdict there says whether it `discredi
 so it outlasts a reload. A gateway without a lease may have slept through a ban, so it is read to the end, which only a leased node
 can give. If the verdicts can't be had, the question fails with the gateway's own cause, and nothing is sent.
 
+That field is sent only on request. At first it always was, and a verdict then no longer compared equal to itself across an upgrade.
+
 We first meant to read to the end before every question. But each read makes the gateway poll an entry, which would have marked a
 chat's follow-up just before it was sent.
 

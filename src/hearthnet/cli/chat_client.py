@@ -144,7 +144,7 @@ class Chat:
         # A gateway without a lease may have slept through a ban, so it is asked for all that there are.
         while unchecked and (self._verdicts_read < count or not network["leased"]):
             try:
-                page = self._get(f"/verdicts?after={self._verdicts_read}")
+                page = self._get(f"/verdicts?details&after={self._verdicts_read}")
             except ChatError as error:
                 raise ChatError(network["cause"] or str(error)) from error
             if not page:

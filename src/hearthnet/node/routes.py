@@ -40,7 +40,7 @@ def add_routes(app: web.Application, service: Service) -> None:
         if not (after.isascii() and after.isdigit() and len(after) < 16):
             return error_reply(400, "invalid_value", "`after` must be a verdict's number, or 0 for all")
         if (page := await page_after(ledger, int(after))) is not None:
-            return web.json_response([verdict_json(verdict) for verdict in page])
+            return web.json_response([verdict_json(each, "details" in request.query) for each in page])
         return error_reply(503, "no_relays", "no relay can give these verdicts now; try again")
 
     async def figures(request: web.Request) -> web.Response:

@@ -12,7 +12,8 @@ from hearthnet.ledger.view import Ledger
 PAGE_SECONDS = 10.0
 
 
-def verdict_json(verdict: Verdict) -> dict[str, Any]:
+def verdict_json(verdict: Verdict, details: bool = False) -> dict[str, Any]:
+    """Without `details` it reads the same in every release, so that lists can be compared."""
     return {
         "seq": verdict.seq,
         "host": verdict.host.hex(),
@@ -20,8 +21,7 @@ def verdict_json(verdict: Verdict) -> dict[str, Any]:
         "reputation": verdict.reputation / FULL_REPUTATION,
         "time": verdict.time / 1000,
         "reason": verdict.reason,
-        "discredits": verdict.discredits,
-    }
+    } | ({"discredits": verdict.discredits} if details else {})
 
 
 async def page_after(ledger: Ledger, seq: int) -> list[Verdict] | None:

@@ -165,9 +165,8 @@ class Front:
     async def _verdicts(self, request: web.Request) -> web.Response:
         if not self.gateway.ledger.reachable:
             return error_reply(503, "no_relays", "no relay can give these verdicts now")
-        return web.json_response(
-            list(map(verdict_json, self.gateway.ledger.saved[int(request.query["after"]) :]))
-        )
+        page = self.gateway.ledger.saved[int(request.query["after"]) :]
+        return web.json_response([verdict_json(each, "details" in request.query) for each in page])
 
     def close(self) -> None:
         self.stop()

@@ -205,7 +205,7 @@ export async function reviewTurns(queries, distrusted, described) {
 async function findBans(count) {
   for (;;) {
     const behind = turns.filter(({ state, audit, verdicts }) => state === "complete" && audit !== "passed" && verdicts < count);
-    const page = behind.length ? await getJson(`verdicts?after=${Math.min(...behind.map((turn) => turn.verdicts))}`) : [];
+    const page = behind.length ? await getJson(`verdicts?details&after=${Math.min(...behind.map((turn) => turn.verdicts))}`) : [];
     if (!page.length) return;
     for (const turn of behind) {
       const banned = page.some(({ seq, host, discredits }) => discredits && seq > turn.verdicts && turn.hosts.includes(host));

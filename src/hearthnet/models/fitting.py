@@ -47,6 +47,7 @@ _SHAPES = {
     "time": r"\d\d:\d\d",
     "duration": r"P",
     "email": r"(?s:.)*@",
+    "hostname": r"[^:@/ ]+$",
     "uri": r"[A-Za-z][A-Za-z0-9+.-]*:",
     "ipv4": r"[\d.]{7,15}$",
     "ipv6": r"[\da-fA-F]*:",

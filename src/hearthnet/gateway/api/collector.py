@@ -3,6 +3,7 @@
 import io
 import json
 from collections.abc import Callable
+from functools import cache
 
 from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.outcome import Completion, Failure
@@ -52,6 +53,8 @@ class Collector:
         self._misfit = False
         """Whether a call broke its strict schema. It is not shown."""
         self._steps = _CHECK_STEPS
+        self._parse = cache(json.loads)
+        """An answer may call one tool any number of times."""
 
     @property
     def thought(self) -> str:
@@ -112,7 +115,7 @@ class Collector:
     def _follows(self, text: str, schema: str) -> bool:
         """What can't be checked is left to the host's grammar, but for the two things that none can see."""
         try:
-            found = fit(json.loads(text), json.loads(schema), self._look)
+            found = fit(json.loads(text), self._parse(schema), self._look)
         except (ValueError, RecursionError):
             return False
         if found is None:

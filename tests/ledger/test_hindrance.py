@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from itertools import cycle
 
 import pytest
 
@@ -14,11 +15,13 @@ from tests.ledger.book_rig import MODEL, OTHER_MODEL, Rig, key, names
 from tests.ledger.test_stalls import halt
 
 
-def bring_in(rig, newcomers, operator="", wait=40):
+def bring_in(rig, newcomers, operator="", wait=40, inviters=("r0",)):
     """They are invited, and pass their challenges. In a small pool they have seats after the usual wait."""
-    rig.decree(GrantQuota(key("r0").id, 1000))
+    for inviter in inviters:
+        rig.decree(GrantQuota(key(inviter).id, 1000))
     rig.present += newcomers
-    rig.block(*(rig.joining(n, operator=operator, invitation=rig.invitation("r0", n)) for n in newcomers))
+    invited = zip(newcomers, cycle(inviters))
+    rig.block(*(rig.joining(n, operator=operator, invitation=rig.invitation(by, n)) for n, by in invited))
     for name in newcomers:
         rig.rule(name, Opinion.ADMIT)
     if wait:
@@ -190,16 +193,19 @@ class Shuffle:
     def convicts(self, name):
         """Whether the findings of all who could really judge it bring a verdict, once the dead have gone.
 
-        Of three entries, the two that bar fewest jurors carry the query, if that leaves two to read it.
+        Of three entries, the two that bar fewest jurors carry the query, if that leaves two people to read
+        it, whose hosts are over 15% of the peak. Founder "r0" may be any of its guests.
         """
         rig, host = self.rig, self.rig.node(name)
         able = [each for each in self.up if host.model not in self.lacks.get(each, ())]
         able = [each for each in rig.jurors(name) if each in able and serving(rig.node(each))]
         fleets = Counter(rig.node(each).operator for each in able)
         entries = self.lot.sample([each.operator for each in rig.roster.relays()], 3)
+        person = {each: each for each in rig.roster.founders.everyone}
         for operator in sorted(entries, key=fleets.__getitem__)[:2]:
             left = [each for each in able if rig.node(each).operator != operator]
-            able = left if len(left) >= 2 else able
+            people = {person.get(rig.node(each).operator, rig.node("r0").operator) for each in left}
+            able = left if len(people) > 1 and 20 * len(left) > 3 * rig.roster.peak else able
         plan = rig.book.plan(rig.findings(name, Opinion.FAIL, able), rig.time + 1, key("r0").id, b"")
         return any(isinstance(each, Judged) and each.verdict.host == host.id for each in plan.changes)
 
@@ -227,7 +233,7 @@ def test_any_host_that_is_served_could_be_convicted():
 def night(peak, present):
     """A network that has just grown to its peak, and then lost all but its first hosts."""
     rig, everyone = Rig(hosts=10), names("h", peak)
-    bring_in(rig, everyone[10:])
+    bring_in(rig, everyone[10:], inviters=("r0", "r1"))
     rig.next_epoch(2)
     rig.leave(*everyone[present:])
     return rig, everyone[: 3 * peak // 20], everyone[3 * peak // 20 : present]

@@ -44,3 +44,16 @@ def test_colluders_who_are_15_percent_of_usual_suspend_no_host_however_few_voter
         rig.block(rig.signed(abstainer, Abstain(rig.time, (MODEL.name,))))
         rig.block(*rig.findings("h0", Opinion.FAIL, colluders))
     assert rig.standing("h0") is Standing.VERIFIED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One person's word can't be told from a lie.")
+def test_among_four_people_with_two_hosts_each_a_served_hosts_readers_can_suspend_it():
+    rig = Rig(relays=4, hosts=4, shared_operators=True)
+    for n in range(4):
+        rig.present.append(name := f"h{n + 4}")
+        rig.block(rig.joining(name, operator=f"operator of r{n}", invitation=rig.invitation(f"r{n}", name)))
+        rig.rule(name, Opinion.ADMIT)
+    rig.next_epoch(2)
+    served = hindrance(rig.follower, rig.node("h0")) is None
+    rig.block(*rig.findings("h0", Opinion.FAIL, ["h1", "h5"]))  # The other two people carried the query.
+    assert not served or rig.standing("h0") is Standing.SUSPENDED

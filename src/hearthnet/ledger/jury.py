@@ -17,9 +17,8 @@ NEWCOMER_RATE = 0.25
 UNINVITED_RATE = 0.10
 # Even with 21% of first hearings going to colluders, about one answer in 50 reaches an honest juror.
 MEMBER_RATE = 0.025
-# The entries of one query, whose operators may not judge its answer: usually, and with its standby.
-CARRIERS = 2
-MOST_CARRIERS = 3
+# The entries of one query, with its standby. Their operators may not judge its answer.
+CARRIERS = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,9 +32,9 @@ class Jury:
     majority: int
     """How many passes of one transcript contradict the jurors that failed it."""
     step: int
-    """Over 40%, which colluders short of a veto can't supply. At night it is the floor."""
+    """Over 40%, which colluders short of a veto can't supply. At night it is over their share of the jury."""
     floor: int
-    """More than colluders are assumed to have of this jury: 15% of the peak, who are always there."""
+    """More than all colluders, who are taken to be 15% of the peak. They may all sit on one jury."""
 
     def includes(self, node_id: bytes) -> bool:
         return any(juror.id == node_id for juror in self.jurors)
@@ -70,8 +69,8 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Container[int] = (
     # A jury that has shrunk below the minimum keeps the minimum's quorum.
     size = max(len(jurors), roster.parameters.min_jurors - 1, 1)
     usual, present = attendance(roster, host.model)
-    speaking, peak = sum(map(serving, jurors)), share_of(roster, host.model, max(roster.peak, roster.usual))
-    floor = 3 * peak * (speaking + 1) // (20 * max(present, speaking + 1)) + 1
+    speaking, peak = sum(map(serving, jurors)), max(roster.peak, roster.usual)
+    colluding = 3 * share_of(roster, host.model, peak) * (speaking + 1) // (20 * max(present, speaking + 1))
     counted, deserted = host.number in roster.pools.get(host.model, roster.pooled), False
     # Newcomers and borrowed members can hide that few are left of an earlier epoch's pool.
     # Guard: test_the_few_who_are_left_of_an_earlier_epochs_pool_convict_no_one
@@ -88,8 +87,8 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Container[int] = (
     # Among thousands of drawn juries a few have a colluding half. A jury of everyone has no such luck.
     majority = quorum_among(full) if size >= wanted else full // 2 + 1
     quorum = quorum_among(full if deserted else size)
-    step = max(2 * size // 5 + 1, min(floor, quorum))
-    return Jury(jurors, quorum, quorum_among(full), majority, step, floor)
+    step = max(2 * size // 5 + 1, min(colluding + 1, quorum))
+    return Jury(jurors, quorum, quorum_among(full), majority, step, 3 * peak // 20 + 1)
 
 
 def attendance(roster: Roster, model: str) -> tuple[int, int]:
@@ -119,42 +118,37 @@ def judged_models(roster: Roster, epoch_number: int, node: Node) -> list[str]:
 def can_convict(roster: Roster, host: Node, gone: frozenset[int] = frozenset()) -> bool:
     """Whether the voting members of a host's own jury make its quorum, once those numbered `gone` have left.
 
-    Those of them who don't carry a query must also be enough to suspend it. One is never enough, so with
-    three voters that may take the fails of two queries.
+    Those who carry a query can't read it, so a verdict may take the fails of queries over other entries.
     """
     if (known := roster.convictable.get(key := (host.number, host.model, gone))) is None:
         drawn = jury(roster, roster.epoch.number, host, gone)
-        voters = drawn.voters(host.model)
-        readers = max(2, _readers(roster, drawn, voters, CARRIERS))
-        known = len(voters) >= drawn.quorum and readers >= fails_to_suspend(roster, drawn, voters)
-        roster.convictable[key] = known
+        known = roster.convictable[key] = len(drawn.voters(host.model)) >= drawn.quorum
     return known
 
 
 def fails_to_suspend(roster: Roster, drawn: Jury, voters: Sequence[Node]) -> int:
     """A quorum, or fewer where a query's own relays, or colluders at night, may leave no quorum to fail it.
 
-    Those are still over two fifths of the voters, more than colluders are assumed to be, and never one alone.
+    Those are still over two fifths of the voters. The court adds what every bar below a quorum takes.
     """
     if len(voters) < drawn.quorum:
         return drawn.quorum
-    least = max(2, 2 * len(voters) // 5 + 1, drawn.floor)
-    left = _readers(roster, drawn, voters, MOST_CARRIERS)
+    left = _readers(roster, drawn, voters)
     # A jury that is drawn by lot may have more than its share of colluders, and one of everyone can't.
     if len(drawn.jurors) < roster.parameters.jury_size:
         left = min(left, max(len(voters) // 2 + 1, len(voters) - (drawn.floor - 1)))
-    return max(min(least, drawn.quorum), left)
+    return max(2 * len(voters) // 5 + 1, left)
 
 
-def _readers(roster: Roster, drawn: Jury, voters: Sequence[Node], carriers: int) -> int:
-    """How many voters may hear a query that has so many carriers, up to a quorum.
+def _readers(roster: Roster, drawn: Jury, voters: Sequence[Node]) -> int:
+    """How many voters may hear a query whoever carries it, up to a quorum.
 
     A carrier bars all of its operator's hosts. A gateway spares the entry that would bar most.
     """
 
     def left(operators: Iterable[bytes]) -> int:
         fleets = sorted(Counter(operators).values(), reverse=True)
-        barred = [*fleets[1:], 1][:carriers] if fleets else []
+        barred = [*fleets[1:], 1][:CARRIERS] if fleets else []
         return min(drawn.quorum, len(voters) - sum(barred))
 
     if left(voter.operator for voter in voters) == drawn.quorum:

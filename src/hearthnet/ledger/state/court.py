@@ -7,6 +7,7 @@ Invariants:
   a host are still there to take it back.
 - A jury drops a host only by fails, and the missing count against that. Silence and doubt at most suspend,
   and contradiction only unseats.
+- Fewer than a quorum suspend only if they are over 15% of the peak, and can't all be one person.
 - Passes never offset fails.
 - A dropped host stays dropped, and so does every host of its operator.
 """
@@ -229,11 +230,20 @@ def _fails_within_reach(draft: Draft, host: Node, jury: Jury, tally: Tally) -> s
     """How many voters have failed a host, in words, if they are all that can be expected to."""
     voters, fails = jury.voters(host.model), tally.marks.get(Opinion.FAIL, ())
     failed = [voter for voter in voters if voter.number in fails]
+    # Guard: test_one_person_short_of_a_quorum_has_no_host_suspended
+    if not host.sealing_key or len(failed) < jury.floor or _may_be_one_person(draft, failed):
+        return ""
     enough = len(failed) >= fails_to_suspend(draft.roster, jury, voters)
     # Guard: test_one_founders_guests_cannot_block_a_conviction_in_a_small_network
     if not enough and len(failed) >= jury.step and len(_founders(draft, failed)) >= OUTVOTING_FOUNDERS:
         enough = len(_founders(draft, (voter for voter in voters if voter.number not in fails))) == 1
-    return _of_jury(len(failed), jury) if enough and host.sealing_key else ""
+    return _of_jury(len(failed), jury) if enough else ""
+
+
+def _may_be_one_person(draft: Draft, jurors: Iterable[Node]) -> bool:
+    """Whether one operator runs or brought in each of these jurors. A guest's own key proves nothing."""
+    behind = [draft.operators_behind(juror.id) for juror in jurors]
+    return not behind or bool(set.intersection(*behind))
 
 
 def _founders(draft: Draft, jurors: Iterable[Node]) -> set[bytes]:
@@ -260,7 +270,7 @@ def _settle(draft: Draft, jury: Jury, case: Case) -> None:
     passers = (juror for juror in jury.jurors if juror.number in case.passes)
     if fails >= jury.bar:
         liars, deed = case.passes, f"passed an answer that {fails} other jurors failed"
-    elif passes >= jury.bar or (passes >= jury.majority and len(_founders(draft, passers)) > 1):
+    elif passes >= jury.bar or (passes >= jury.majority and not _may_be_one_person(draft, passers)):
         liars, deed = case.fails, f"failed an answer that {passes} other jurors passed"
     else:
         return

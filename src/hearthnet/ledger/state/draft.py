@@ -337,7 +337,19 @@ class Draft:
         """The founding node from whose quota a member's invitation came, directly or not."""
         while inviter := self.accounts[member].inviter:
             member = inviter
-        return self.accounts[member].absent or self.roster.nodes[member]
+        return self._known(member)
+
+    def operators_behind(self, member: bytes) -> set[bytes]:
+        """Whoever may really run a member: its operator, its inviter's, and so on to the first founder."""
+        operators = {self._known(member).operator}
+        while operators.isdisjoint(self.roster.founders.everyone) and (
+            member := self.accounts[member].inviter
+        ):
+            operators.add(self._known(member).operator)
+        return operators
+
+    def _known(self, node_id: bytes) -> Node:
+        return self.accounts[node_id].absent or self.roster.nodes[node_id]
 
     def census(self) -> Iterator[tuple[Node, Account]]:
         """Every node that the ledger knows, by number. Only epoch ends and decrees can afford this."""

@@ -1,0 +1,111 @@
+"""Bars below a quorum give one person, or 15% of the peak, no power that a quorum would not give them."""
+
+import random
+from collections import Counter
+
+from hearthnet.ledger.jury import quorum_among
+from hearthnet.ledger.records import Standing
+from hearthnet.ledger.refusals import hindrance
+from hearthnet.ledger.roster import Judged
+from hearthnet.ledger.state.transactions import Abstain, Opinion
+from tests.ledger.book_rig import MODEL, Rig, key, names
+
+
+class Town:
+    """Five to twenty founders, each with a host and some with a relay, who add hosts and go to bed."""
+
+    def __init__(self, seed):
+        self.lot = lot = random.Random(seed)
+        people = lot.choice((5, 5, 6, 7, lot.randint(8, 20)))
+        self.rig = Rig(relays=lot.choice((4, people, people)), hosts=people, shared_operators=True)
+        self.owner = {name: name for name in names("h", people)}
+        each = lot.choice((0, 0, 1, 2))
+        for person in names("h", people):
+            for _ in range(lot.choice((each, each, each, lot.randint(0, 4)))):
+                self.add_host(person)
+        self.rig.next_epoch(2)
+        self.peak, self.abstainers = len(self.owner), set()
+
+    def add_host(self, person):
+        """Under its owner's key, invited by anyone, or as a guest with a key of its own."""
+        rig, name = self.rig, f"machine {len(self.owner)}"
+        own = (rig.operators[person], self.lot.choice((person, *rig.operators)))
+        operator, inviter = self.lot.choice((own, own, ("", person)))
+        rig.block(rig.joining(name, operator=operator, invitation=rig.invitation(inviter, name)))
+        rig.rule(name, Opinion.ADMIT)
+        rig.present.append(name)
+        self.owner[name] = person
+
+    @property
+    def up(self):
+        return [name for name in self.rig.present if name in self.owner]
+
+    def hosts_of(self, person):
+        return [name for name in self.up if self.owner[name] == person]
+
+    def dusk(self):
+        """One person's hosts stop, or one host stops or abstains."""
+        name = self.lot.choice(self.up)
+        if self.lot.random() < 0.15:
+            self.abstainers.add(name)
+            self.rig.block(self.rig.signed(name, Abstain(self.rig.time, (MODEL.name,))))
+        else:
+            self.rig.leave(*self.lot.choice(([name], self.hosts_of(self.owner[name]))))
+
+    def jurors(self, host):
+        """As release 0.3.0 counts them: every host that is up and has another operator, and their quorum."""
+        operator = self.rig.node(host).operator
+        jurors = [name for name in self.up if self.rig.node(name).operator != operator]
+        assert sorted(jurors) == sorted(self.rig.jurors(host)) or len(jurors) > 45
+        return self.rig.jurors(host), quorum_among(max(min(len(jurors), 45), 4))
+
+    def condemns(self, liars, victim):
+        lies = self.rig.findings(victim, Opinion.FAIL, liars)
+        plan = self.rig.book.plan(lies, self.rig.time + 1, key("r0").id, b"")
+        return any(isinstance(each, Judged) for each in plan.changes)
+
+
+def evenings(seeds):
+    """Each town, at each step from noon until it closes or has three hosts left."""
+    for seed in range(seeds):
+        town = Town(seed)
+        while len(town.up) > 3 and not town.rig.roster.closed:
+            yield seed, town
+            town.dusk()
+
+
+def test_one_person_short_of_a_quorum_has_no_host_suspended():
+    tried = 0
+    for seed, town in evenings(40):
+        for person, _ in Counter(map(town.owner.get, town.up)).most_common(2):
+            liars = town.hosts_of(person)
+            for victim in [name for name in town.up if name not in liars][-2:]:
+                if len(liars) < town.jurors(victim)[1]:
+                    tried += 1
+                    assert not town.condemns(liars, victim), (seed, liars, victim)
+    assert tried > 500
+
+
+def test_15_percent_of_the_peak_short_of_a_quorum_have_no_host_suspended():
+    tried = 0
+    for seed, town in evenings(80):
+        # The host of the largest operator has the smallest jury.
+        fleets = Counter(town.rig.node(name).operator for name in town.up)
+        victim = max(town.up, key=lambda name: fleets[town.rig.node(name).operator])
+        jurors, quorum = town.jurors(victim)
+        liars = town.lot.sample(jurors, min(len(jurors), 3 * town.peak // 20, quorum - 1))
+        tried += len(liars) > 1
+        assert not town.condemns(liars, victim), (seed, liars, victim)
+    assert tried > 200
+
+
+def test_whoever_leaves_a_host_is_served_while_a_quorum_can_vote_and_the_night_is_not_too_deep():
+    tried = 0
+    for seed, town in evenings(40):
+        for host in town.up if 10 * len(town.up) > 3 * town.peak else ():
+            jurors, quorum = town.jurors(host)
+            if len(set(jurors) - town.abstainers) >= quorum:
+                tried += 1
+                assert hindrance(town.rig.follower, town.rig.node(host)) is None, (seed, host)
+                assert town.rig.standing(host) is Standing.VERIFIED
+    assert tried > 500

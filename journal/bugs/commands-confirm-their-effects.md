@@ -14,17 +14,17 @@ Bold marks a bug. All are fixed, and the table gives what happened first.
 
 | Command | Twice | Two at once | Full disk | Node starting |
 |---|---|---|---|---|
-| `card` | The same card | The same card | Names the file, and works once there is room. **[A traceback](commands-on-a-full-disk.md) if it is the output that doesn't fit** | Takes the lock, as a second node does |
+| `card` | The same card | The same card | Names the file, and works once there is room. **[A traceback](commands-on-a-full-disk.md) if it is the output that doesn't fit** | Names the process |
 | `gateway`, `host`, `relay`, with `--join` | Starts | One runs, and the other names its process | A first start names the file, and works once there is room. A restart works, **[but not with an invitation](commands-on-a-full-disk.md)** | As two at once |
 | `network create` | **[Replaces the first network's file unsaid](out-replaces-any-file.md)** | **The same** | Names the file. **A traceback for its output** | Uses no node |
 | `network share`, `invite --out` | Written again. **[So is a key](out-replaces-any-file.md)** | One whole file | Names the file. **A traceback for its output** | Works |
-| `network invite` of a listed host | **[Exits 1, and advises a grant](invite-misreports-repeats-and-expulsions.md)** | Both succeed, and one invitation is spent | Works | Says that the node is a member, which it had become |
+| `network invite` of a listed host | **[Exits 1, and advises a grant](invite-misreports-repeats-and-expulsions.md)** | Both succeed, and one invitation is spent | Works | Works |
 | All eight votes | Counted once | Counted once. Of two last voters one carries it, and the other is told that it is done | Counted | Counted |
 | `leave` | Has left | Both see it leave. **[Of different nodes, a false message](leavers-at-once.md)** | Names the file, and the node runs on. A stopped node leaves | Leaves once it has started. **[Waits for ever if it never does](leavers-at-once.md)** |
-| `recover draft` | Refuses to replace the file | **[Both succeed, and one draft is lost](signers-at-once-lose-a-signature.md)** | Names the file | Not tried. It looks at the ledger as `sign` does |
+| `recover draft` | Refuses to replace the file | **[Both succeed, and one draft is lost](signers-at-once-lose-a-signature.md)** | Names the file | Drafts |
 | `recover sign` | One signature | **[One signature is lost](signers-at-once-lose-a-signature.md)** | Names the file, which stays whole | Signs |
 | `recover apply` | Succeeds until the ledger runs, and then says that it does | One applies, and the other names its process | Says to free space and apply it again | Names the process |
-| `devnet` | Names the running process | As twice | Names the folder | As twice |
+| `devnet` | Names the running process | One runs, and the other names its process | Names the folder | As two at once |
 
 `calibrate` was read and not run: it refuses a file that exists, writes whole or not at all, and votes through `add-model`. The lab's commands change
 no node's folder but through `devnet`.

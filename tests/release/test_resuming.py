@@ -114,9 +114,10 @@ def test_an_upgrade_waits_for_the_one_relay_that_committed_the_last_block(releas
     assert network.ledger.height == network.moment["height"] - 1
     assert "until 6 do" in network.ledger.obstacle()
     network.restart(late)
-    assert network.world.run_until(network.gateway.ledger.leased, 30)
+    nodes = (*network.relays.values(), network.gateway)
+    assert network.world.run_until(lambda: all(node.ledger.leased() for node in nodes), 30)
     count, chain = network.moment["verdicts"]
-    for node in (*network.relays.values(), network.gateway):
+    for node in nodes:
         assert reduce(extend_verdict_chain, network.verdicts_at(node)[:count], b"") == chain
 
 

@@ -278,3 +278,28 @@ def test_one_lying_juror_whose_own_host_is_not_used_fails_no_tool_call_among_six
     calls = [network.ask(tool_request(seed=seed)) for seed in range(10)]
     network.finish(*calls)
     assert all(isinstance(each.endings[0], Completion) for each in calls)
+
+
+def plain_answers_lost_with_one_of_five_people(seed, person):
+    """Their machine dies among tool calls, whose cases can't then be decided and so bring probations."""
+    network = Network(seed, 5, 5, profile="mid", shared_operators=True).start()
+    nodes, plain = network.gateway.ledger.roster.nodes, []
+    operator = nodes[list(network.hosts)[person]].operator
+    for number in range(40):
+        network.ask(tool_request(seed=number))
+        for node in [each for each in nodes.values() if each.operator == operator and number == 8]:
+            network.machines[node.id].crash()
+        plain.append(network.ask(request(f"Q {number}", number, max_tokens=200)))
+        network.world.run(0.5)
+    network.finish(*plain)
+    return [each.endings[0] for each in plain if not isinstance(each.endings[0], Completion)]
+
+
+@pytest.mark.parametrize("person", [1, 2])
+def test_a_plain_query_goes_on_to_another_host_if_one_on_probation_has_too_few_readers(person):
+    assert plain_answers_lost_with_one_of_five_people(1, person) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A dead reader counts until it is withdrawn.")
+def test_no_plain_query_is_refused_when_one_of_five_people_is_lost_and_the_rest_are_on_probation():
+    assert plain_answers_lost_with_one_of_five_people(3, 4) == []

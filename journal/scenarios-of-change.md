@@ -21,4 +21,24 @@ command does. And it expected a host's new model after four epochs, but with sho
 
 ## The search
 
-Seeds from 710001 up, of `hearthnet lab run random`, had not been run before.
+Seeds 710001 to 710510 of `hearthnet lab run random` had not been run before. They sent 575,698 queries, on the newest code of the moment. The first 45 met the old checks, and the other 465
+[the stricter ones](bugs/checks-excuse-too-much.md). Eight broke a check. None showed a wrong answer beyond the bounds, a fork, a lost verdict or a banned honest host.
+
+| Seeds | Code | Broke a check |
+|---|---|---|
+| 710001 to 710045 | `c0aef9e` | 710037 |
+| 710046 to 710182 | The same nodes | 710052, 710079 |
+| 710183 to 710323 | `bc2d746` | 710236 |
+| 710324 to 710451 | `c6a3837` | 710372, 710374 |
+| 710452 to 710510 | `e58a92c` | 710452, 710463 |
+
+| Seed | Cause | Today |
+|---|---|---|
+| 710037, 710052 | Tool calls fill the jurors: in calm, where hosts were 63 to 100% busy, and after a pause's backlog. The generator sizes a load for two jurors an answer, and a held one has six. With a lead of two both pass | They still fail, as the known issues of [tool calls at the peak](bugs/tool-calls-overload-the-peak.md) and [after an overload](bugs/tool_calls_stay_slow_after_overload.md). We left the generator, since mending it would lighten a fault test. 710052 also showed [a false cause](bugs/deadline-in-a-pause-blames-the-committee.md) |
+| 710079, 710236 | [The lab called a surge over too soon](bugs/a-drawn-surge-outlasts-its-fault.md) | Both pass |
+| 710372 | [The lab dated an operator's bar too early](bugs/a-bar-is-dated-from-a-suspension.md) | It passes |
+| 710374 | [Hearings kept queries off a home link](bugs/hearings-kept-queries-off-a-home-link.md) | It passes |
+| 710452, 710463 | [Refusals beside very long held answers](bugs/long-held-answers-crowd-out-queries.md) | Open |
+
+The six scenarios of change ran 108 times from seed 101 at `bc2d746`, and 126 times from seed 201 at `7ee24c2`. `moves` 118 showed the stranded gateway. In `growth` 217 the
+lab had a dropped cheat invite a relay, which was rightly never listed. Both pass now, and nothing else broke.

@@ -9,6 +9,7 @@ and is not part of the project. All testers were models.
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [The large runs failed, and were not repeated](large-runs-were-not-repeated.md)
 - [Leads that nobody has followed](leads-not-followed.md)
+- [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
@@ -57,6 +58,7 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A check dates an operator's bar from a suspension](a-bar-is-dated-from-a-suspension.md)
 - [A block was lost if the power failed within one sync of its commit](a-block-is-lost-within-one-sync.md)
 - [Over HTTP/1.0, a broken stream ended cleanly](a-broken-stream-over-http-1-0.md)
 - [A damaged `floor` overwrote the store's good copy](a-damaged-floor-spoils-the-store.md)

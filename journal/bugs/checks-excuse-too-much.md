@@ -18,7 +18,7 @@ The third and fourth needed more to be recorded. A colluding host now notes, und
 to answer. An attempt of an older query that reaches a banned host late is still excused behind a pause, since promise 4 speaks
 of new queries.
 
-**What then failed.** Nothing, in [the search](../scenarios-of-change.md#the-search) or on real processes. The gaps had hidden no bug that those runs meet.
+**What then failed.** Nothing that the old checks would have passed, in [the search](../scenarios-of-change.md#the-search) or on real processes. The gaps had hidden no bug that those runs meet.
 
 **Scenarios.** K40 also said that none had a recovery, a restore, a change of model or growth. [Now they do](../scenarios-of-change.md). None has a
 real model, since the checks compare each answer with a reference, and a real model's differs between machines.

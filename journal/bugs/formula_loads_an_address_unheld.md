@@ -18,7 +18,7 @@ decoded those, and the same commands with a `<br>` or an invisible character ins
 
 **Cost.** It is a list, of MathJax's and KaTeX's own commands as we know them, so a client's extension could add another. A word after a backslash waits for its end.
 
-**From the same tester's leads.** JSON's `\b`, `\f`, `\r` and `\u` after `!` or `<` are now held too. MDX, which runs whatever stands in braces, and directives that a client
+**From the same tester's leads.** JSON's `\b`, `\f`, `\r` and `\u` after `!` or `<` are now held too, and with them mathematics such as `0<\frac12`. MDX, which runs whatever stands in braces, and directives that a client
 turns into elements are not: both are a client's own syntax, like [an agent's](plain-text-that-programs-act-on.md).
 
 The tester also saw that three older scripts of the hold-back had stopped testing anything. They make hosts cheat by setting a field of the stand-in, which another fix had renamed. It has

@@ -2,11 +2,20 @@
 
 Status: open
 
-Testers, who were models, left these on 0.3.0. They come from reading the code, unless marked as seen. None has a script
-or a test, and none has been tried on 0.4.0, so each may be a bug or nothing. Leads that were followed have their own pages.
+Testers, who were models, left these. They come from reading the code, unless marked as seen. None has a script or a test, so each may be a bug or nothing.
+Leads that proved to be bugs have their own pages.
 
-**Not tried by those testers:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, an upgrade killed
-in its conversion, floods of transactions, pools of over 46 jurors, and a trained thinking model.
+| Part | Lead |
+|---|---|
+| Joining | A short link must verify every hand-over since the genesis within 21 s, which an old, large network may exceed |
+| Joining | A `--join FILE` that stays in a start command stops a joined node from starting once that file is deleted |
+| Presence | A host that got SIGUSR1 in a halt, and was restarted, reported `copied` for 100 s or more (seen once, and not in four more tries) |
+| Recovery | `recover` blames an older release when a dead relay is behind a port forward (seen) |
+| Chats | A juror that is unseated while it is suspended for silence gets a verdict that `discredits` it. A gateway that has just woken may give the terminal an old count of verdicts. Either would take an honest answer out |
+| Chats | Stored responses look at failed audits, but not at later bans. After a tab's crash, New chat may leave the old conversation in the gateway's memory |
+| Models | With 20 s epochs a change of model takes over three minutes, while `status` says about one (seen) |
+
+**Not tried by any tester:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, floods of transactions, pools of over 46 jurors, and a trained thinking model.
 
 ## Followed, and no bug
 

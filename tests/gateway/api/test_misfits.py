@@ -31,6 +31,11 @@ CASES = [
     ({"properties": {"a": {"oneOf": [{"pattern": r"^\u00e9"}, {"pattern": "^e"}]}}}, '{"a":"é"}', True),
     ({"properties": {"a": {"items": [FLAG], "additionalItems": {"const": 1}}}}, '{"a":[true,1]}', True),
     ({"properties": {"a": {"oneOf": [{"format": "time"}, {"format": "uri"}]}}}, '{"a":"10:15:00Z"}', True),
+    ({"oneOf": [{"format": "hostname"}, {"format": "ipv6"}]}, '"2001:db8::1"', True),
+    ({"oneOf": [{"enum": ["cat", "dog"]}, {"type": "string"}]}, '"cat"', False),
+    ({"oneOf": [{"enum": [1]}, {"const": 1.0}]}, "1", False),
+    ({"oneOf": [{"required": ["cat"], "maxProperties": 1}, {"type": "object"}]}, '{"cat":1}', False),
+    ({"oneOf": [{"patternProperties": {"^d": {}}, "additionalProperties": False}, {}]}, '{"dog":1}', False),
     *(
         (
             NAMED | {"properties": {"a": {"$ref": name}, "ok": FLAG}},

@@ -10,8 +10,8 @@ from hearthnet.audit.escalation import JurorState, Result, stage
 from hearthnet.audit.plan import DRAWN_LEAD, HELD_LEAD
 from hearthnet.ledger.jury import Jury
 
-FULL = Jury((), quorum=27, bar=27, majority=27, step=19, floor=7)
-SMALLEST = Jury((), quorum=3, bar=3, majority=3, step=2, floor=1)
+FULL = Jury((), quorum=27, suspending=27, bar=27, majority=27, step=19, floor=7)
+SMALLEST = Jury((), quorum=3, suspending=3, bar=3, majority=3, step=2, floor=1)
 STATES = {
     "p": JurorState.PASS,
     "f": JurorState.FAIL,
@@ -137,7 +137,7 @@ def test_no_held_answer_rests_on_one_juror_however_few_may_hear_it(replies, resu
 
 
 def test_a_held_answer_needs_its_lead_or_two_fifths_of_the_jury_however_few_may_hear_it():
-    eleven = Jury((), quorum=7, bar=7, majority=6, step=5, floor=2)
+    eleven = Jury((), quorum=7, suspending=7, bar=7, majority=6, step=5, floor=2)
     assert [play("p" * readers, FULL, HELD_LEAD)[0].result for readers in (5, 6)] == [
         Result.UNDECIDED,
         Result.PASSED,

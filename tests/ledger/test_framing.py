@@ -1,7 +1,9 @@
-"""Bars below a quorum give one person, or 15% of the peak, no power that a quorum would not give them."""
+"""Neither one person short of a quorum, nor 15% of the peak, can have an honest host condemned."""
 
 import random
 from collections import Counter
+
+import pytest
 
 from hearthnet.ledger.jury import quorum_among
 from hearthnet.ledger.records import Standing
@@ -9,6 +11,7 @@ from hearthnet.ledger.refusals import hindrance
 from hearthnet.ledger.roster import Judged
 from hearthnet.ledger.state.transactions import Abstain, Opinion
 from tests.ledger.book_rig import MODEL, Rig, key, names
+from tests.ledger.test_hindrance import bring_in, served
 
 
 class Town:
@@ -86,14 +89,14 @@ def test_one_person_short_of_a_quorum_has_no_host_suspended():
     assert tried > 500
 
 
-def test_15_percent_of_the_peak_short_of_a_quorum_have_no_host_suspended():
+def test_15_percent_of_the_peak_have_no_host_suspended():
     tried = 0
     for seed, town in evenings(80):
         # The host of the largest operator has the smallest jury.
         fleets = Counter(town.rig.node(name).operator for name in town.up)
         victim = max(town.up, key=lambda name: fleets[town.rig.node(name).operator])
-        jurors, quorum = town.jurors(victim)
-        liars = town.lot.sample(jurors, min(len(jurors), 3 * town.peak // 20, quorum - 1))
+        jurors, _ = town.jurors(victim)
+        liars = town.lot.sample(jurors, min(len(jurors), 3 * town.peak // 20))
         tried += len(liars) > 1
         assert not town.condemns(liars, victim), (seed, liars, victim)
     assert tried > 200
@@ -104,8 +107,27 @@ def test_whoever_leaves_a_host_is_served_while_a_quorum_can_vote_and_the_night_i
     for seed, town in evenings(40):
         for host in town.up if 10 * len(town.up) > 3 * town.peak else ():
             jurors, quorum = town.jurors(host)
-            if len(set(jurors) - town.abstainers) >= quorum:
+            if len(set(jurors) - town.abstainers) >= max(quorum, 3 * town.peak // 20 + 1):
                 tried += 1
                 assert hindrance(town.rig.follower, town.rig.node(host)) is None, (seed, host)
                 assert town.rig.standing(host) is Standing.VERIFIED
     assert tried > 500
+
+
+@pytest.mark.parametrize(("fleet", "others"), [(4, 5), (10, 3)])
+def test_three_of_twenty_condemn_no_host_whose_operator_runs_most_of_the_others_that_are_up(fleet, others):
+    rig, machines = Rig(hosts=20 - fleet, epoch_seconds=86_400), names("machine", fleet)
+    bring_in(rig, machines, operator="one person")
+    rig.next_epoch(30)
+    rig.leave(*names("h", 20 - fleet)[others:])
+    assert rig.roster.usual == 20 and "h0" in served(rig)
+    rig.block(*rig.findings(machines[0], Opinion.FAIL, names("h", 3)))
+    assert rig.standing(machines[0]) is Standing.VERIFIED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Jurors without a vote keep their seats.")
+def test_one_founder_of_five_whose_guests_abstain_leaves_the_others_hosts_served():
+    rig, guests = Rig(relays=5, hosts=5, shared_operators=True), names("guest", 2)
+    bring_in(rig, guests)
+    rig.block(*(rig.signed(name, Abstain(rig.time, (MODEL.name,))) for name in ("h0", *guests)))
+    assert "h1" in served(rig)

@@ -212,7 +212,7 @@ class Shuffle:
 
 def test_any_host_that_is_served_could_be_convicted():
     seen = Counter()
-    for seed in range(60):
+    for seed in range(80):
         town = Shuffle(seed)
         events = (town.newcomers, town.departures, town.returns, town.abstainers, town.movers)
         events += (town.suspension, town.epoch, town.epoch, town.outage_in_a_halt)
@@ -227,7 +227,7 @@ def test_any_host_that_is_served_could_be_convicted():
             town.rig.answer_calls()
             for name in sorted(chosen.intersection(town.up)):
                 assert town.convicts(name), (seed, event.__name__, name)
-    assert min(seen.values()) > 20, seen
+    assert min(seen.values()) > 40, seen
 
 
 def night(peak, present):

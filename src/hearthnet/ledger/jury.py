@@ -26,7 +26,9 @@ class Jury:
     jurors: tuple[Node, ...]
     """In the order drawn. The suspended keep silent seats, so suspending jurors wins no jury."""
     quorum: int
-    """How many suspend or admit: 60%."""
+    """How many admit: 60%."""
+    suspending: int
+    """How many suspend: a quorum, and in a jury of a whole pool more than that pool's colluders."""
     bar: int
     """How many drop or unseat: 60% of those who would speak if none were missing. It may be out of reach."""
     majority: int
@@ -70,7 +72,8 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Container[int] = (
     size = max(len(jurors), roster.parameters.min_jurors - 1, 1)
     usual, present = attendance(roster, host.model)
     speaking, peak = sum(map(serving, jurors)), max(roster.peak, roster.usual)
-    colluding = 3 * share_of(roster, host.model, peak) * (speaking + 1) // (20 * max(present, speaking + 1))
+    share = share_of(roster, host.model, peak)
+    colluding = 3 * share * (speaking + 1) // (20 * max(present, speaking + 1))
     counted, deserted = host.number in roster.pools.get(host.model, roster.pooled), False
     # Newcomers and borrowed members can hide that few are left of an earlier epoch's pool.
     # Guard: test_the_few_who_are_left_of_an_earlier_epochs_pool_convict_no_one
@@ -88,7 +91,14 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Container[int] = (
     majority = quorum_among(full) if size >= wanted else full // 2 + 1
     quorum = quorum_among(full if deserted else size)
     step = max(2 * size // 5 + 1, min(colluding + 1, quorum))
-    return Jury(jurors, quorum, quorum_among(full), majority, step, 3 * peak // 20 + 1)
+    # The accused's operator may run most of the honest hosts that are up, and none of those sits.
+    outnumbering = _over_colluders(share) if len(jurors) < wanted else 0
+    suspending, bar = max(quorum, outnumbering), max(quorum_among(full), outnumbering)
+    return Jury(jurors, quorum, suspending, bar, majority, step, _over_colluders(peak))
+
+
+def _over_colluders(members: int) -> int:
+    return 3 * members // 20 + 1
 
 
 def attendance(roster: Roster, model: str) -> tuple[int, int]:
@@ -116,13 +126,13 @@ def judged_models(roster: Roster, epoch_number: int, node: Node) -> list[str]:
 
 
 def can_convict(roster: Roster, host: Node, gone: frozenset[int] = frozenset()) -> bool:
-    """Whether the voting members of a host's own jury make its quorum, once those numbered `gone` have left.
+    """Whether the voting members of a host's own jury can suspend it, once those numbered `gone` have left.
 
     Those who carry a query can't read it, so a verdict may take the fails of queries over other entries.
     """
     if (known := roster.convictable.get(key := (host.number, host.model, gone))) is None:
         drawn = jury(roster, roster.epoch.number, host, gone)
-        known = roster.convictable[key] = len(drawn.voters(host.model)) >= drawn.quorum
+        known = roster.convictable[key] = len(drawn.voters(host.model)) >= drawn.suspending
     return known
 
 

@@ -209,7 +209,7 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
         return _of_jury(count, jury) if count >= least else ""
 
     # Suspending a host that is away lowers no count, so no closure would stop a run of such suspensions.
-    least = jury.quorum if host.sealing_key else jury.bar
+    least = jury.suspending if host.sealing_key else jury.bar
     if finding.opinion in _WRONG:
         proof, fault = quorum_of(Opinion.FAIL, least=jury.bar), f"not what {host.model} gives"
         current = finding.epoch >= draft.accounts[host.id].since

@@ -7,6 +7,7 @@ and is not part of the project. All testers were models.
 
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
+- [A copy from before the upgrade starts a second ledger](copy_from_before_the_upgrade_starts_a_second_ledger.md)
 - [The large runs failed, and were not repeated](large-runs-were-not-repeated.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
@@ -82,6 +83,7 @@ and is not part of the project. All testers were models.
 - [Answers completed while their model was refused](answers_complete_while_their_model_is_refused.md)
 - [Anthropic's tool loop was refused at its first request](anthropic_tool_runner_is_refused.md)
 - [An audit showed a private prompt to the shared cache](audits_ignore_private_cache.md)
+- [A backup that was moved back started a second ledger](backup_moved_back_starts_a_second_ledger.md)
 - [JSON begun after some words was neither continued nor refused](begun_json_after_words_starts_anew.md)
 - [Branches that had unlisted each other never met](branches-that-never-meet.md)
 - [A stranger could make a healthy relay report that it is unreachable](busy_peers_make_a_healthy_relay_unreachable.md)
@@ -248,6 +250,7 @@ and is not part of the project. All testers were models.
 - [Calls that shared an id had their results given to the wrong tool](tool_results_go_to_the_wrong_call.md)
 - [A tool without parameters was called with invented arguments](tool_without_parameters_gets_arguments.md)
 - [Two branches met, and neither stopped](two_branches_meet_and_neither_stops.md)
+- [Two copies and four keys started a second ledger](two_copies_and_four_keys_start_a_second_ledger.md)
 - [Two who leave together stop the network](two_leaves_stop_the_network.md)
 - [Two pauses lost every answer with tools](two_pauses_lose_answers_with_tools.md)
 - [Two short pauses ended queries early](two_short_pauses_end_queries_early.md)

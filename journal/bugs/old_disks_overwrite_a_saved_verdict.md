@@ -14,7 +14,7 @@ That also covers a log that SQLite cuts short without a word.
 **Whole folders.** In an old copy `floor` is old too, and we first thought that nothing could show it. But no program that
 copies files can set their time of last change of status. So `floor` holds the time of its writing, and a file that changed
 over 5 s later counts as a copy. Its relay vouches for no votes, and the ledger waits for every seat. On real processes five
-copied folders waited, and took the ban back from the sixth. An inode's number was rejected, since copying over a file keeps it.
+copied folders waited, and took the ban back from the sixth. An inode's number was rejected, since copying over a file keeps it, and [added later](backup_moved_back_starts_a_second_ledger.md).
 
 **What is left.** A disk or machine that is rolled back to a snapshot is in the very state that it was once rightly in, and so
 is a committee whose every seat is a copy. A rule that stops the first must wait for every seat at every restart, so that one dead

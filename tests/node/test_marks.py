@@ -10,10 +10,11 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.cli import recover
+from hearthnet.ledger.consensus.restart import Roll
 from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.history import History
 from hearthnet.ledger.follow.marks import Mark
-from hearthnet.ledger.follow.messages import Loss
+from hearthnet.ledger.follow.messages import Loss, Present
 from hearthnet.ledger.records import Standing, Verdict
 from hearthnet.ledger.roster import Judged, extend_verdict_chain
 from hearthnet.node import seen, state
@@ -37,16 +38,40 @@ def marked(path) -> Folder:
 
 def mark_at_start(folder: Folder) -> Mark:
     with open_state(folder, RUNTIME) as store:
-        return replace(marks.read(store.get(disk.MARK)), written=0)
+        return replace(marks.read(store.get(disk.MARK)), written=0, place=0)
 
 
 @pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2])
 def test_a_folder_that_was_copied_back_vouches_for_no_votes(tmp_path, monkeypatch, copy):
     with monkeypatch.context() as a_minute_ago:
         a_minute_ago.setattr(state, "time", SimpleNamespace(time=lambda: time.time() - 60))
-        marked(tmp_path / "backup")
-    restored = Folder(shutil.copytree(tmp_path / "backup", tmp_path / "relay", copy_function=copy))
+        backup = shutil.copytree(marked(tmp_path / "relay").path, tmp_path / "backup")
+    restored = Folder(shutil.copytree(backup, tmp_path / "relay", copy_function=copy, dirs_exist_ok=True))
     assert mark_at_start(restored) == mark_at_start(restored) == replace(MARK, loss=Loss.VOTES)
+
+
+def test_a_copy_that_was_made_at_once_and_moved_back_vouches_for_no_votes(tmp_path):
+    folder = marked(tmp_path / "relay")
+    backup = shutil.copytree(folder.path, tmp_path / "backup")
+    shutil.rmtree(folder.path)
+    backup.rename(folder.path)
+    assert mark_at_start(Folder(folder.path)) == replace(MARK, loss=Loss.VOTES)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like a folder that is upgraded")
+def test_a_copy_from_before_the_upgrade_vouches_for_no_votes(tmp_path):
+    (tmp_path / "old").mkdir()
+    with open_state(joined(tmp_path / "old", role="relay"), RUNTIME):
+        pass
+    assert mark_at_start(Folder(shutil.copytree(tmp_path / "old", tmp_path / "relay"))).loss is not Loss.NONE
+
+
+@pytest.mark.parametrize(("others", "resumes"), [(Loss.BLOCKS, False), (Loss.VOTES, True)])
+def test_copies_from_before_the_first_block_found_a_ledger_but_do_not_outvote_restored_keys(others, resumes):
+    roll = Roll(SimpleNamespace(recovery=None, keys=[b""] * 6, quorum=5), b"", 0, False)
+    losses = [Loss.VOTES] * 2 + [others] * 4
+    roll.present = {seat: Present(b"", 1, True, (), loss=loss) for seat, loss in enumerate(losses)}
+    assert roll.settled(60) is resumes
 
 
 def test_a_folder_that_was_only_renamed_has_lost_nothing(tmp_path):

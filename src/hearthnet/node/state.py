@@ -115,12 +115,20 @@ def note_founding(folder: Folder, genesis: Genesis) -> None:
 def _write_mark(folder: Folder, mark: Mark, dated: bool = True) -> None:
     node = folder.key.id if folder.key_path.exists() else b""
     written = int(1000 * time.time()) if dated else 0
-    write_file(folder.mark_path, marks.pack(replace(mark, written=written, node=node)))
+    write_file(folder.mark_path, marks.pack(replace(mark, written=written, node=node, place=_place(folder))))
 
 
 def _is_copy(folder: Folder, mark: Mark) -> bool:
-    """No program that copies files can set the time of their last change of status."""
-    return folder.mark_path.stat().st_ctime > mark.written / 1000 + WRITING_SECONDS
+    """No program that copies files can set the time of their last change of status.
+
+    A copy that was made at once, and later moved into place, has only its folder's inode to show for it.
+    """
+    changed = folder.mark_path.stat().st_ctime > mark.written / 1000 + WRITING_SECONDS
+    return changed or mark.place != _place(folder)
+
+
+def _place(folder: Folder) -> int:
+    return folder.path.stat().st_ino % 2**53
 
 
 def _trusted_mark(folder: Folder, store: Store) -> Mark:

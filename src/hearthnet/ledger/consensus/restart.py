@@ -89,8 +89,11 @@ class Roll:
         if self._caretakers:
             return True
         tolerated, margin = (Loss.VOTES, 0) if self.complete else (Loss.NONE, self._seats // 6)
-        witnesses = sum(answer.loss <= tolerated for answer in self.present.values())
-        return witnesses > self._seats - self._quorum + margin
+        witnesses = [answer for answer in self.present.values() if answer.loss <= tolerated]
+        # Copies from before the first block may found a ledger, but say nothing of one that others have lost.
+        if any(answer.loss is Loss.BLOCKS for answer in self.present.values()):
+            witnesses = [it for it in witnesses if it.loss is Loss.NONE or it.height > 1 or it.expected]
+        return len(witnesses) > self._seats - self._quorum + margin
 
     def _needed(self, waited: float, rejoining: int) -> int:
         seats = self._seats

@@ -42,6 +42,8 @@ class Mark(Record):
     """When its file was written, in milliseconds on the node's own clock."""
     node: DigestOrEmpty = b""
     """The id of the node whose key then lay beside it."""
+    place: Count = 0
+    """The inode of the folder that it was written in."""
 
     def goes_on_from(self, checkpoint: Head) -> bool:
         return self.checkpoint == checkpoint.digest()

@@ -1,0 +1,15 @@
+# A backup that was moved back started a second ledger
+
+Status: fixed
+
+**Script:** `backup_moved_back_starts_a_second_ledger`. Found by an independent tester, a model, who reviewed [the rule on copied folders](old_disks_overwrite_a_saved_verdict.md).
+
+**How it showed.** Relays were copied as they stopped, and five of six later put the copy back with `mv`. No one noticed, and a ban was lost.
+
+**Cause.** A copy was known by a change of status over 5 s after its writing. This one was made sooner, and renaming a folder changes no file in it.
+
+**Fix.** `floor` also holds its folder's inode. An inode had been turned down, since copying over a folder keeps it. But that case changes the file's status, so each test covers the other's gap.
+
+**Test.** `tests/node/test_marks.py::test_a_copy_that_was_made_at_once_and_moved_back_vouches_for_no_votes`.
+
+**Cost.** On a file system whose inodes change between mounts, a relay takes itself for a copy at each start. If about half do, a whole restart waits for every seat.

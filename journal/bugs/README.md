@@ -256,6 +256,7 @@ and is not part of the project. All testers were models.
 - [Two short pauses ended queries early](two_short_pauses_end_queries_early.md)
 - [A relay that no one could reach said that all was well](unreachable_relay_says_all_is_well.md)
 - [The upgrade cut granted invitations](upgrade_cuts_granted_invitations.md)
+- [An upgrade handed the ledger to absent seats](upgrade_hands_the_ledger_to_absent_seats.md)
 - [An upgrade lost the last block, with its ban](upgrade_loses_the_last_ban.md)
 - [After an upgrade, spent invitations were reported as there](upgraded_founder_is_told_of_spent_invitations.md)
 - [A relay that is upgraded first blames its connection](upgraded_relay_blames_its_connection.md)

@@ -1,6 +1,7 @@
 import pytest
 
 from hearthnet.ledger.jury import judged_models
+from hearthnet.ledger.state import committee
 from hearthnet.ledger.state.transactions import Leave, Opinion
 from tests.ledger.book_rig import MODEL, OTHER_MODEL, Rig, key, names
 
@@ -141,6 +142,18 @@ def test_one_founders_invitations_buy_no_third_of_the_committee(founders):
     rig.next_epoch(2)
     assert 3 * len(seats(rig).intersection(["r0", *guests])) < len(seats(rig))
     assert len(seats(rig)) > founders
+
+
+def test_a_founders_guests_who_sat_under_an_earlier_release_are_not_unseated(monkeypatch):
+    rig = Rig(relays=6, hosts=40, founder_quota=0)
+    with monkeypatch.context() as earlier:
+        earlier.setattr(committee, "_excess", lambda *_: None)
+        for name in names("relay new", 6):
+            invite(rig, name)
+        rig.next_epoch(3)
+    assert len(sitting := seats(rig)) == 12
+    rig.next_epoch()
+    assert seats(rig) == sitting
 
 
 def test_two_founders_who_invite_many_relays_keep_a_large_committee():

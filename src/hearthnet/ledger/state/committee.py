@@ -30,7 +30,7 @@ def draw(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int
     order = [listed[number] for number in (*drawn, *islice(newcomers, size))]
     sitting = {seat.id for seat in draft.roster.epoch.committee}
     founders = {relay.id: draft.founder_of(relay.id).operator for relay in order}
-    while passed := _untried(draft, order[:size], sitting) or _excess(draft, order[:size], founders):
+    while passed := _untried(draft, order[:size], sitting) or _excess(draft, order[:size], sitting, founders):
         order.remove(passed)
     return tuple(Seat(relay.id, relay.voting_key) for relay in sorted(order[:size], key=lambda r: r.number))
 
@@ -48,15 +48,20 @@ def _untried(draft: Draft, seats: Sequence[Node], sitting: set[bytes]) -> Node |
     return last if renewed and not _is_quorum(renewed, seats) else None
 
 
-def _excess(draft: Draft, seats: Sequence[Node], founders: Mapping[bytes, bytes]) -> Node | None:
-    """The last relay that one founder brought in, directly or not, if its relays have too many seats."""
+def _excess(
+    draft: Draft, seats: Sequence[Node], sitting: set[bytes], founders: Mapping[bytes, bytes]
+) -> Node | None:
+    """The last relay that one founder brought in, directly or not, if its relays have too many seats.
+
+    One that sits is never passed over, since those who would be left may be the ones that are down.
+    """
     counts = Counter(founders[relay.id] for relay in seats).most_common(2)
     if draft.parameters.founder_quota or len(counts) < 2:
         return None
     (founder, count), (_, second) = counts
     if count <= _most_seats(len(seats) - count, second):
         return None
-    guests = (relay for relay in reversed(seats) if founders[relay.id] == founder)
+    guests = (relay for relay in reversed(seats) if founders[relay.id] == founder and relay.id not in sitting)
     return next((relay for relay in guests if draft.accounts[relay.id].inviter), None)
 
 

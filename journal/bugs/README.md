@@ -157,6 +157,7 @@ and is not part of the project. All testers were models.
 - [No host could continue a long answer](long_answer_is_not_continued.md)
 - [A long `multipleOf` froze the gateway](long_multiple_of_freezes_the_gateway.md)
 - [A longer branch does not stop the recovered one](longer_branch_does_not_stop_the_recovered_one.md)
+- [Lost hosts were called lost relays](lost-hosts-were-called-lost-relays.md)
 - [A lost operator key is replaced in silence](lost_operator_key_is_replaced_in_silence.md)
 - [Lost relays were called lost hosts](lost_relays_were_called_lost_hosts.md)
 - [Requests of many messages made other queries late](many_messages_make_other_queries_late.md)

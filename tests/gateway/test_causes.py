@@ -1,5 +1,7 @@
 """A refusal names its true cause: an outage is not the user's overload, nor are lost relays lost hosts."""
 
+import pytest
+
 from hearthnet.gateway.outcome import Options
 from hearthnet.models.request import Message, Request
 from tests.gateway.rig import failed, request, town, under_way
@@ -60,6 +62,16 @@ def test_an_answer_that_has_lost_its_relays_does_not_blame_the_hosts():
     for relay in network.relays.keys() - {network.gateway.client.entries.kept[0]}:
         network.machines[relay].crash()
     assert failed(network, reading).code in ("no_relays", "no_committee_majority")
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_lost_hosts_are_not_called_lost_relays_because_one_relay_is_mute(seed):
+    network = town(seed, hosts=18)
+    mute = network.machines[network.gateway.client.entries.kept[0]]
+    network.world.partition([mute], [each for each in network.machines.values() if each is not mute], True)
+    for host in network.hosts:
+        network.machines[host].crash()
+    assert codes(network, 4, 30) == {"no_verified_host"}
 
 
 def test_a_gateway_without_a_lease_does_not_say_that_a_model_is_unknown():

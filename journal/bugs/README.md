@@ -8,7 +8,6 @@ and is not part of the project. All testers were models.
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [A copy from before the upgrade starts a second ledger](copy_from_before_the_upgrade_starts_a_second_ledger.md)
-- [The large runs failed, and were not repeated](large-runs-were-not-repeated.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
@@ -32,6 +31,7 @@ and is not part of the project. All testers were models.
 - [Forgery that looks like noise](forgery-that-looks-like-noise.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
+- [The large runs failed, and only 400 hosts were run again](large-runs-were-not-repeated.md)
 - [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)

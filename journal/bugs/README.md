@@ -86,6 +86,7 @@ and is not part of the project. All testers were models.
 - [A backup that was moved back started a second ledger](backup_moved_back_starts_a_second_ledger.md)
 - [JSON begun after some words was neither continued nor refused](begun_json_after_words_starts_anew.md)
 - [Branches that had unlisted each other never met](branches-that-never-meet.md)
+- [Bundled schemas and caseless patterns always failed](bundled_and_caseless_schemas_always_fail.md)
 - [A stranger could make a healthy relay report that it is unreachable](busy_peers_make_a_healthy_relay_unreachable.md)
 - [The terminal's chat may dump core](chat-may-dump-core.md)
 - [`hearthnet chat` joined up an image that was not held](chat_joins_up_an_unheld_image.md)
@@ -102,6 +103,7 @@ and is not part of the project. All testers were models.
 - [On a full disk, commands crashed and a relay did not restart](commands-on-a-full-disk.md)
 - [Four conditions that name another cause](conditions-that-name-another-cause.md)
 - [Two tabs share one conversation](copied-tabs-share-a-conversation.md)
+- [A pattern of counted repeats took gigabytes](counted_repeats_take_gigabytes.md)
 - [Damaged weights were never mended](damaged-weights-are-never-mended.md)
 - [A damaged verdict made `/verdicts` overflow the stack](damaged_verdict_overflows_the_stack.md)
 - [A gateway kept its dead entries for 25 minutes](dead_entries_are_kept.md)
@@ -150,6 +152,7 @@ and is not part of the project. All testers were models.
 - [Late voters granted twice](late_voters_grant_twice.md)
 - [A node that leapt kept the verdicts of a lost branch](leap_keeps_verdicts_of_a_lost_branch.md)
 - [`leave` hangs if the node is starting](leave_hangs_if_node_is_starting.md)
+- [An unforced `leave` stopped the last served model](leave_stops_the_last_served_model.md)
 - [`leave` stopped the network unforced](leave_stops_the_network_unforced.md)
 - [Leaving beside others, or a frozen node](leavers-at-once.md)
 - [A tool that wasn't strict was refused for a long id](lenient_tool_with_a_long_id_is_refused.md)
@@ -175,10 +178,12 @@ and is not part of the project. All testers were models.
 - [One conversation evicted all stored responses](one_conversation_evicts_stored_responses.md)
 - [One edited system prompt linked all of a user's later chats](one_edited_system_prompt_links_all_later_chats.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
+- [A `oneOf` went unchecked behind a key's pattern](one_of_is_unchecked_behind_a_key_pattern.md)
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)
 - [A tool with an open schema could only be called with nothing](open_object_tool_loses_its_arguments.md)
 - [`--out` replaced any file, even a key](out-replaces-any-file.md)
+- [`--out` replaced a node's genesis](out_replaces_a_nodes_genesis.md)
 - [Outages were refused as the user's overload](outage_is_called_overload.md)
 - [A cheat that padded its answer was never punished](padded_junk_is_never_punished.md)
 - [The page refuses a key that is not ASCII](page-refuses-a-key-that-is-not-ascii.md)

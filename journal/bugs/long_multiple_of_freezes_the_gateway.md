@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Both were work that took no steps. A number of 4,000 digits was printed and parsed at each of 15,000 looks. A pattern was charged by its program, after the compiling, and this one's was nearly empty.
 
-**Fix.** A number costs steps by its length, and no pair of value and schema is checked twice. A pattern is charged by its length and its classes before RE2 sees it, and one that folds cases is not compiled.
+**Fix.** A number costs steps by its length, and no pair of value and schema is checked twice. A pattern is charged by its length and its classes before RE2 sees it. One that folds cases was not compiled at all, [at first](bundled_and_caseless_schemas_always_fail.md).
 
-**Tests.** `test_a_long_number_costs_steps_by_its_length` and the last two patterns in `tests/models/test_fitting.py`.
+**Tests.** `test_a_long_number_costs_steps_by_its_length` and the patterns in `tests/models/test_fitting.py`.

@@ -6,6 +6,8 @@ Status: fixed
 
 **How it showed.** Under 0.3.0 one founder had invited six of twelve seats. Nine relays upgraded, and service returned. The next draw unseated five running guests and kept the three absent founders, so the ledger halted.
 
+`one_new_relay_hands_the_ledger_to_absent_seats` showed the same with no upgrade. The first script now stops at waiting for a smaller committee, which no longer comes.
+
 **Cause.** The limit could shrink a committee, and the ledger can't see which relays are down.
 
 **Fix.** It only keeps relays from gaining a seat. Sparing them only when the rest had renewed this epoch would not do, since the absent had renewed just before the stop.

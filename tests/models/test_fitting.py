@@ -59,9 +59,21 @@ def test_a_long_number_costs_steps_by_its_length():
         (r"\p{L}{1000}", "a", Fit.PERHAPS),
         ("[ab]{900}c", "a" * 100_000, None),
         (r"\PL{0}" * 1000, "a", None),
-        (r"(?i)[\x00-\x{10ffff}]{0}", "a", Fit.PERHAPS),
+        (r"(?i)[\x00-\x{10ffff}]{0}" * 200, "a", None),
+        ("(" + "a{0,999}" * 200 + "){0}", "a", None),
+        ("^a{1,1024}$", "a" * 1025, Fit.PERHAPS),
     ],
-    ids=["backtracking", "a space that RE2 lacks", "look-behind", "large", "slow", "slow to read", "folded"],
+    ids=[
+        "backtracking",
+        "a space that RE2 lacks",
+        "look-behind",
+        "large",
+        "slow",
+        "slow to read",
+        "folded",
+        "counted",
+        "long",
+    ],
 )
 def test_a_pattern_is_checked_within_the_budget_or_left_open_and_is_never_logged(pattern, text, found, capfd):
     left = 100_000

@@ -183,6 +183,9 @@ def _join_file_at(path: Path) -> JoinFile | None:
     """Any other file may be the only copy of a key or a card."""
     if not (path.is_file() and path.stat().st_size):
         return None
+    folder = Folder(path.resolve().parent)
+    if path.resolve() == folder.genesis_path and folder.key_path.exists():
+        raise SetupError(f"{path} is a node's own; choose another --out")
     try:
         return parse_join_file(read_text(path).strip(), str(path))
     except SetupError as error:

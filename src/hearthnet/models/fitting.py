@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from enum import IntEnum
 from fractions import Fraction
 from typing import Any
-from urllib.parse import unquote
+from urllib.parse import unquote, urljoin
 
 import re2
 
@@ -15,11 +15,14 @@ _MAX_DEPTH = 150
 # RE2's memory for one pattern, and the steps that compiling that much is worth.
 _PATTERN_BYTES = 1 << 20
 _PATTERN_STEPS = 20_000
-# What it costs RE2 to read a class such as \p{L}, which may leave nothing in the program.
+# What it costs RE2 to read a class such as \p{L}, or to fold a range's cases. No program need show it.
 _CLASS_STEPS = 200
+_FOLDING_STEPS = 1000
+# RE2 writes a counted repeat out, and takes none longer than this.
+_MAX_COUNT = 1000
 # At worst, RE2 tries each of a pattern's instructions at each character. This many tries are a step.
 _TRIES_A_STEP = 256
-_ESCAPE = re.compile(r"\\(?:u([0-9a-fA-F]{4})|.)", re.DOTALL)
+_FOREIGN = re.compile(r"\\(?:u([0-9a-fA-F]{4})|.)|\{([0-9]+),[0-9]{4,}\}", re.DOTALL)
 # JSON Schema holds these to be white space, and RE2 doesn't.
 _ODD_SPACE = re.compile(r"[^\S \t\n\f\r]|\ufeff")
 
@@ -59,8 +62,8 @@ class Fit(IntEnum):
     """From worst to best."""
 
     NO = 0
-    PERHAPS_TWICE = 1
-    """Several options of a `oneOf` may fit."""
+    DOUBTFUL = 1
+    """Several options of a `oneOf` may fit, or a member breaks a schema that may be its own."""
     PERHAPS = 2
     """Some keyword could not be checked."""
     YES = 3
@@ -95,6 +98,10 @@ class _Checker:
         self._root = root
         self._look = look
         self._patterns: dict[str, Any] = {}
+        self._named: dict[tuple[str, str], Any] = {}
+        """Each schema that has a name, by its document's URI and its anchor."""
+        self._documents: dict[int, str] = {}
+        """By the id of a schema with a reference, the URI of the document that it stands in."""
         self._known: dict[tuple[int, int], Fit] = {}
         """By the ids of a value and a schema. Nested unions would otherwise multiply the work."""
 
@@ -141,35 +148,47 @@ class _Checker:
             return (self.fit(value, option, depth) for option in schema.get(keyword, ()))
 
         if "$ref" in schema:
-            yield self.fit(value, self._target(schema["$ref"]), depth)
+            yield self.fit(value, self._target(schema), depth)
         yield from each("allOf")
         if "anyOf" in schema:
             yield Fit.YES if Fit.YES in each("anyOf") else max(each("anyOf"), default=Fit.NO)
         if "oneOf" in schema:
             found = list(filter(None, each("oneOf")))
             if len(found) > 1:
-                yield Fit.NO if found.count(Fit.YES) > 1 else Fit.PERHAPS_TWICE
+                yield Fit.NO if found.count(Fit.YES) > 1 else Fit.DOUBTFUL
             yield max(found, default=Fit.NO)
         if "not" in schema:
             inner = self.fit(value, schema["not"], depth)
             yield {Fit.NO: Fit.YES, Fit.YES: Fit.NO}.get(inner, inner)
 
-    def _target(self, reference: str) -> Any:
-        self._look(len(reference))
-        document, _, fragment = reference.partition("#")
-        anchor, *path = unquote(fragment).split("/")
-        node = self._named(self._root, "$id", document) if document else self._root
-        return follow(self._named(node, "$anchor", anchor) if anchor else node, path)
+    def _target(self, schema: Any) -> Any:
+        if not self._named:
+            self._index()
+        self._look(len(schema["$ref"]))
+        document, fragment = self._locate(self._documents[id(schema)], schema["$ref"])
+        anchor, *path = fragment.split("/")
+        return follow(self._named[document, anchor], path)
 
-    def _named(self, root: Any, keyword: str, name: str) -> Any:
-        nodes = [root]
-        for node in nodes:
-            if isinstance(node, dict) and node.get(keyword) == name:
-                return node
-            if isinstance(node, dict | list):
-                self._look(len(node))
-                nodes += node.values() if isinstance(node, dict) else node
-        raise Unsupported("it refers to nothing")
+    def _index(self) -> None:
+        self._named["", ""] = self._root
+        nodes = [(self._root, "")]
+        for node, document in nodes:
+            self._look(1 + len(node) // 4)
+            if isinstance(node, dict):
+                if isinstance(name := node.get("$id"), str):
+                    document, anchor = self._locate(document, name)  # Before draft 2019 it may be an anchor.
+                    self._named[document, anchor] = node
+                if isinstance(name := node.get("$anchor"), str):
+                    self._named[document, name] = node
+                if "$ref" in node:
+                    self._documents[id(node)] = document
+            inner = node.values() if isinstance(node, dict) else node
+            nodes += [(each, document) for each in inner if isinstance(each, dict | list)]
+
+    def _locate(self, document: str, reference: str) -> tuple[str, str]:
+        self._look((len(document) + len(reference)) // 4)
+        other, _, fragment = reference.partition("#")
+        return urljoin(document, other), unquote(fragment)
 
     def _members(self, value: dict[str, Any], schema: Any, depth: int) -> Iterator[Fit | bool]:
         self._look(len(required := schema.get("required", ())))
@@ -182,7 +201,8 @@ class _Checker:
             inner = [(Fit.YES, named[name])] if name in named else []
             inner += [(match, each) for match, each in matches if match]
             for match, each in inner or [(Fit.YES, schema.get("additionalProperties", True))]:
-                yield self.fit(member, each, depth) if match is Fit.YES else match
+                found = self.fit(member, each, depth)
+                yield found if match is Fit.YES else min(match, max(found, Fit.DOUBTFUL))
 
     def _items(self, value: list[Any], schema: Any, depth: int) -> Iterator[Fit | bool]:
         if schema.get("uniqueItems"):
@@ -204,14 +224,16 @@ class _Checker:
         """Python's own engine can take any time."""
         self._look(1 + (len(pattern) + len(text)) // 16)
         if pattern not in self._patterns:
-            self._look(len(pattern) + _CLASS_STEPS * pattern.lower().count("\\p"))
+            self._look(_steps_to_read(pattern))
             self._patterns[pattern] = compiled = _compile(pattern)
             self._look(compiled.programsize // 4 if compiled else _PATTERN_STEPS)
         compiled = self._patterns[pattern]
         if not compiled or ("\\s" in pattern.lower() and _ODD_SPACE.search(text)):
             return Fit.PERHAPS
         self._look(compiled.programsize * len(text) // _TRIES_A_STEP)
-        return Fit.YES if compiled.search(text) else Fit.NO
+        if not compiled.search(text):
+            return Fit.NO
+        return Fit.PERHAPS if len(text) > _MAX_COUNT and re.search(r",[0-9]{4,}\}", pattern) else Fit.YES
 
     def _exact(self, number: float) -> Fraction:
         """As it was written, which a float only comes near."""
@@ -228,20 +250,27 @@ class _Checker:
         return (bool, value) if isinstance(value, bool) else value
 
 
+def _steps_to_read(pattern: str) -> int:
+    classes = pattern.lower().count("\\p")
+    folded = classes + pattern.count("-") if re.search(r"\(\?[a-zA-Z]*i", pattern) else 0
+    repeats = sum(min(int(count), _MAX_COUNT) for count in re.findall(r"[{,]([0-9]{1,9})", pattern))
+    return len(pattern) + _CLASS_STEPS * classes + _FOLDING_STEPS * folded + repeats
+
+
 def _compile(pattern: str) -> Any:
-    """None if RE2 can't, or if it would have to fold cases, which is slow for a wide class."""
-    if re.search(r"\(\?[a-zA-Z]*i", pattern):
-        return None
+    """None if RE2 can't."""
     options = re2.Options()
     options.max_mem, options.never_capture, options.log_errors = _PATTERN_BYTES, True, False
     try:
-        return re2.compile(_ESCAPE.sub(_spelt_for_re2, pattern), options)
+        return re2.compile(_FOREIGN.sub(_spelt_for_re2, pattern), options)
     except re2.error:
         return None
 
 
-def _spelt_for_re2(escape: re.Match[str]) -> str:
-    return f"\\x{{{escape[1]}}}" if escape[1] else escape[0]
+def _spelt_for_re2(found: re.Match[str]) -> str:
+    """A count that is too large is left open, which is the same for any shorter text."""
+    code, least = found.groups()
+    return f"\\x{{{code}}}" if code else f"{{{least},}}" if least else found[0]
 
 
 def _all(checks: Iterable[Fit | bool]) -> Fit:

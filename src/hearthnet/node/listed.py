@@ -14,7 +14,7 @@ from hearthnet.node import page
 from hearthnet.node.access import OWNERS_PAGE
 from hearthnet.node.condition import Cause, Problem
 from hearthnet.node.folder import Folder
-from hearthnet.node.needs import census, harm_of_leaving
+from hearthnet.node.needs import census, harm_of_leaving, worsening
 from hearthnet.node.service import Program, Service, wait_until
 
 log = logging.getLogger(__name__)
@@ -45,13 +45,12 @@ def is_dropped(roster: Roster, node_id: bytes) -> bool:
     return node_id in roster.nodes and roster.nodes[node_id].standing is Standing.DROPPED
 
 
-def _harm_done(roster: Roster, node_id: bytes, lacked: int) -> str | None:
-    """What the network, which `lacked` so many things before, has come to now that this node has left."""
+def _harm_done(roster: Roster, node_id: bytes, lacked: tuple[int, int]) -> str | None:
+    """What the network, which `lacked` so much before, has come to now that this node has left."""
     seats = [seat.id for seat in roster.epoch.committee]
     if node_id in seats and 3 * sum(has_left(roster, seat) for seat in seats) >= len(seats):
         return "the ledger would halt"
-    lacks = census(roster).lacks
-    return f"the network would lack {' and '.join(lacks)}" if len(lacks) > lacked else None
+    return worsening(lacked, census(roster))
 
 
 class ListedService(Service):
@@ -83,14 +82,14 @@ class ListedService(Service):
         log.warning("Not leaving: without this node, %s.", harm)
         return False
 
-    async def _lasting_lacks(self) -> int:
-        """How many things the network lacks, but for what it lacks only until other leavers turn back."""
+    async def _lasting_lacks(self) -> tuple[int, int]:
+        """How much the network lacks, but for what it lacks only until other leavers turn back."""
         ledger, deadline = self.program.ledger, time.monotonic() + LEAVE_SECONDS
-        fewest = len(census(ledger.roster).lacks)
-        while fewest and time.monotonic() < deadline:
+        fewest = census(ledger.roster).shortfall
+        while any(fewest) and time.monotonic() < deadline:
             ledger.hurry()
             await asyncio.sleep(ledger.roster.parameters.block_seconds / 2)
-            fewest = min(fewest, len(census(ledger.roster).lacks))
+            fewest = min(fewest, census(ledger.roster).shortfall)
         return fewest
 
     async def until_left(self) -> None:

@@ -25,6 +25,13 @@ class Census(msgspec.Struct, frozen=True):
     lacks: list[str]
     """What stops queries."""
     advice: list[str]
+    refused: list[str]
+    """The models that no host may serve."""
+
+    @property
+    def shortfall(self) -> tuple[int, int]:
+        """Greater is worse. Lacks alone would not do, since one stands for all when no model is served."""
+        return len(self.refused), len(self.lacks)
 
     def lines(self) -> list[str]:
         hosts = ", ".join(f"{count} of {name}" for name, count in self.hosts.items())
@@ -53,8 +60,11 @@ def harm_of_leaving(roster: Roster, spare_seats: int | None, node: Node) -> str 
         return "the ledger would halt, since its committee has no seat to spare"
     if roster.present == roster.needed and judging(node) and node.number in roster.pooled:
         return "the network would close, since too many members are missing already"
-    now, then = census(roster).lacks, census(roster, leaving=frozenset({node.number})).lacks
-    return f"the network would lack {' and '.join(then)}" if len(then) > len(now) else None
+    return worsening(census(roster).shortfall, census(roster, leaving=frozenset({node.number})))
+
+
+def worsening(before: tuple[int, int], after: Census) -> str | None:
+    return f"the network would lack {' and '.join(after.lacks)}" if after.shortfall > before else None
 
 
 def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
@@ -101,7 +111,7 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
             f"Member hosts present: {roster.present} of the usual {roster.usual}. "
             f"Under {roster.needed} the network is closed."
         )
-    return Census(len(relays), serving, lacks, advice)
+    return Census(len(relays), serving, lacks, advice, list(refused))
 
 
 def _is_unused(roster: Roster, host: Node) -> bool:

@@ -17,6 +17,9 @@ FLAG = {"oneOf": [{"type": "boolean"}, {"type": "null"}]}
 # A tag that follows its operand, so that each option looks at all that lies below it.
 SUMS = {"oneOf": [{"properties": {"of": {"$ref": "#"}, "op": {"const": op}}} for op in "+-*/"]}
 NAMED = {"$defs": {"A<B>": {"$anchor": "a", "$id": "urn:a", "minProperties": 2}}}
+INNER = {"$id": "https://x.example/a", "$ref": "#/$defs/k", "$defs": {"k": {"const": 1}}}
+PARTS = {"k": {"const": 0}, "a": INNER, "p": {"$id": "#p", "const": 1}}
+BUNDLE = {"$id": "https://x.example/all", "$defs": PARTS, "oneOf": [{}]}
 CASES = [
     (EITHER, '{"email":1}', True),
     (EITHER, '{"email":1,"phone":2}', False),
@@ -28,6 +31,14 @@ CASES = [
     (SUMS, '{"of":' * 12 + '{"op":"+"}' + ',"op":"-"}' * 12, True),
     ({"properties": {"a": {"pattern": "^b{1,1024}$"}, "ok": FLAG}}, '{"a":"b","ok":true}', True),
     ({"properties": {"a": {"oneOf": [{"pattern": "^b{1,1024}$"}, {}]}}}, '{"a":"b"}', False),
+    ({"properties": {"a": {"pattern": "(?=b)"}, "ok": FLAG}}, '{"a":"b","ok":true}', True),
+    ({"oneOf": [{"pattern": "(?=b)"}, {}]}, '"b"', False),
+    ({"oneOf": [{"pattern": "(?i)^yes$"}, {"pattern": "(?i)^no$"}]}, '"Yes"', True),
+    ({"patternProperties": {"^a{1,1024}$": EITHER}}, '{"a":{"email":1,"phone":2}}', False),
+    ({"patternProperties": {"^a{1,1024}$": False, "b": {}}}, '{"b":1}', True),
+    ({"patternProperties": {"(?=a)": EITHER}}, '{"a":{"email":1,"phone":2}}', False),
+    *((BUNDLE | {"$ref": name}, "1", True) for name in ("https://x.example/a", "/a", "#p")),
+    (BUNDLE | {"$ref": "a"}, "0", False),
     ({"properties": {"a": {"oneOf": [{"pattern": r"^\u00e9"}, {"pattern": "^e"}]}}}, '{"a":"é"}', True),
     ({"properties": {"a": {"items": [FLAG], "additionalItems": {"const": 1}}}}, '{"a":[true,1]}', True),
     ({"properties": {"a": {"oneOf": [{"format": "time"}, {"format": "uri"}]}}}, '{"a":"10:15:00Z"}', True),
@@ -42,7 +53,7 @@ CASES = [
             f'{{"a":{{"b":1,"{key}":2}}}}',
             key == "c",
         )
-        for name in ("#/$defs/A%3CB%3E", "#a", "urn:a")
+        for name in ("#/$defs/A%3CB%3E", "urn:a#a", "urn:a")
         for key in "bc"
     ),
 ]

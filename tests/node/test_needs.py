@@ -9,6 +9,7 @@ from hearthnet.ledger.state.book import genesis_image
 from hearthnet.ledger.state.founding import found
 from hearthnet.ledger.state.transactions import Application
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
+from hearthnet.node import needs
 from hearthnet.node.needs import census, harm_of_leaving
 
 
@@ -34,6 +35,16 @@ def lacks(*founders):
 def test_leaving_is_harmful_only_where_no_node_is_spare(size, harmful):
     roster = roster_of(range(size[0]), range(10, 10 + size[1]))
     assert {bool(harm_of_leaving(roster, 1, node)) for node in roster.nodes.values()} == {harmful}
+
+
+def test_leaving_harms_the_last_served_model_though_another_is_refused_already(monkeypatch):
+    def refusal(roster, name, leaving):
+        return "No host can judge it." if name == STANDIN_SMALL.name else real(roster, name, leaving=leaving)
+
+    real = needs.refusal
+    monkeypatch.setattr(needs, "refusal", refusal)
+    roster = roster_of(range(4), range(4, 9), (STANDIN, STANDIN_SMALL))
+    assert all(harm_of_leaving(roster, 1, host) for host in roster.hosts())
 
 
 @pytest.mark.parametrize(("relays", "hosts"), [(range(4), range(4, 9)), (range(6), range(6))])

@@ -175,7 +175,8 @@ def test_one_bad_juror_fails_no_plain_answer_that_is_streaming_when_a_probation_
     assert all(each.endings[0].audit is AuditState.PASSED for each in calls)
 
 
-def test_a_cheat_with_one_friend_among_five_people_completes_only_what_was_shown_and_none_as_passed():
+def shown_by_a_cheat_with_one_friend():
+    """Among five people, so that the friend is one of two readers."""
     network = Network(
         1, 5, 5, profile="mid", shared_operators=True, build_host=lambda n: Host if n else cheat("swap")
     ).start()
@@ -187,7 +188,24 @@ def test_a_cheat_with_one_friend_among_five_people_completes_only_what_was_shown
     nodes, exposure = network.gateway.ledger.roster.nodes, shown.query._search.exposure
     friend, _ = (each for each in network.hosts if each != host and exposure.may_read(nodes[each]))
     grade_as(network, {friend: Grade.PASS})
-    auditor.probations.impose(host, doubted=False)
+    return network, host, shown
+
+
+@pytest.mark.parametrize("tied_first", [False, True])
+def test_a_tie_completes_no_text_of_a_host_that_skipped_verdicts_may_have_banned(tied_first):
+    network, host, shown = shown_by_a_cheat_with_one_friend()
+    if tied_first:
+        network.gateway.auditor.probations.impose(host, doubted=False)
+        network.gateway.ledger.heard_within = lambda _: False
+        assert network.world.run_until(lambda: shown.query.trace.parts[0].audit is AuditState.UNDECIDED, 10)
+        del network.gateway.ledger.heard_within
+    shown.query.doubt(lambda _: True)
+    assert failed(network, shown).code == "answer_unchecked"
+
+
+def test_a_cheat_with_one_friend_among_five_people_completes_only_what_was_shown_and_none_as_passed():
+    network, host, shown = shown_by_a_cheat_with_one_friend()
+    network.gateway.auditor.probations.impose(host, doubted=False)
     network.finish(shown)
     assert shown.endings[0].audit is AuditState.UNDECIDED
     later = network.ask(request(seed=UNGRADABLE, max_tokens=100))
@@ -300,6 +318,5 @@ def test_a_plain_query_goes_on_to_another_host_if_one_on_probation_has_too_few_r
     assert plain_answers_lost_with_one_of_five_people(1, person) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A dead reader counts until it is withdrawn.")
 def test_no_plain_query_is_refused_when_one_of_five_people_is_lost_and_the_rest_are_on_probation():
     assert plain_answers_lost_with_one_of_five_people(3, 4) == []

@@ -40,10 +40,13 @@ class Answer:
     def audit(self) -> AuditState:
         return AuditState.worst(part.audit for part in self.parts)
 
-    @property
-    def confirmation(self) -> AuditState | None:
-        """The worst state among the parts that jurors must pass, if there are any."""
-        states = [AuditState.PASSED if part in self._tied else part.audit for part in self._confirmations]
+    def confirmation(self, in_doubt: Container[bytes]) -> AuditState | None:
+        """The worst state among the parts that jurors must pass, if there are any.
+
+        A tie does for a pass, but not for a host `in_doubt`, which may be banned already.
+        """
+        excused = {part for part in self._tied if part.host not in in_doubt}
+        states = [AuditState.PASSED if part in excused else part.audit for part in self._confirmations]
         return AuditState.worst(states) if states else None
 
     def extend(self, attempt: Attempt, tokens: list[Token]) -> None:

@@ -18,6 +18,7 @@ class Grace:
         self._pacer = services.pacer
         self._client = services.client
         self._deadline = deadline
+        self._seconds = GRACE_SECONDS
         self._outage_since: float | None = None
         self._unpaid_since = inf
         """When it first found that budget spent, since its last token."""
@@ -28,6 +29,10 @@ class Grace:
 
     def end_outage(self) -> None:
         self._outage_since = None
+
+    def lengthen(self) -> None:
+        """Wait as long as an answer that is under way would, which lets the ledger withdraw a dead host."""
+        self._seconds = UNDER_WAY_GRACE_SECONDS
 
     def renew(self) -> None:
         """A host has given a token."""
@@ -55,4 +60,4 @@ class Grace:
 
     def _end(self, since: float, under_way: bool) -> float:
         """No grace begins while the gateway is getting over a pause of its own."""
-        return max(since, self._pacer.awake_at) + (UNDER_WAY_GRACE_SECONDS if under_way else GRACE_SECONDS)
+        return max(since, self._pacer.awake_at) + (UNDER_WAY_GRACE_SECONDS if under_way else self._seconds)

@@ -8,14 +8,14 @@ from hearthnet.ledger.state.transactions import Call
 from tests.ledger.test_answers import Censor, Scene
 
 
-def block_after_a_stall(scene, seconds, lost=(Proposal, Vote), doors=5):
-    """Every host dies as the stall begins, and so many honest doors call them. Returns the block's delay."""
+def block_after_a_stall(scene, seconds, lost=(Proposal, Vote), doors=5, dead=slice(None)):
+    """The `dead` hosts die as the stall begins, and so many honest doors call them. Returns the block's delay."""
     rig, ledger = scene.rig, scene.ledger
     height = ledger.height + 1
     assert rig.world.run_until(lambda: ledger.height == height, 5)
     rig.meddle = lambda sender, receiver, message: None if isinstance(message, lost) else message
     rig.run(0.5)
-    numbers = tuple(ledger.roster.nodes[host.id].number for host in scene.hosts)
+    numbers = tuple(ledger.roster.nodes[host.id].number for host in scene.hosts[dead])
     for door in rig.relays[-doors:]:
         door.ledger.submit(scene.signed(door.key, Call(ledger.time, numbers)))
     rig.run(seconds)
@@ -40,6 +40,15 @@ def test_leaders_who_leave_the_calls_out_of_a_late_block_hide_no_outage(monkeypa
     Censor.victims = {door.id for door in scene.rig.relays[2:]}
     assert not is_refused(scene)
     block_after_a_stall(scene, seconds, doors=doors)
+    assert is_refused(scene)
+
+
+def test_two_late_blocks_in_a_row_hide_no_outage_that_leaves_some_hosts(monkeypatch):
+    scene = Scene(monkeypatch, order=[2, 0, 1, 3, 4, 5, 6], hosts=20)
+    Censor.victims = {door.id for door in scene.rig.relays[2:]}
+    block_after_a_stall(scene, 16, dead=slice(6, 13))
+    assert not is_refused(scene)
+    block_after_a_stall(scene, 16, dead=slice(13, 20))
     assert is_refused(scene)
 
 

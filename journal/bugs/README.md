@@ -8,6 +8,7 @@ and is not part of the project. All testers were models.
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [A copy from before the upgrade starts a second ledger](copy_from_before_the_upgrade_starts_a_second_ledger.md)
+- [One founder's guests can keep the others' hosts from serving](jurors-without-a-vote-keep-hosts-from-serving.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
@@ -24,6 +25,7 @@ and is not part of the project. All testers were models.
 - [A clock in a short first message redrew the sharing lot](a_clock_redraws_the_sharing_lot.md)
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
+- [A choosy cheat outlived six people when one was away](choosy_cheat_outlives_six_people_with_one_away.md)
 - [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
 - [Colluders could hold a third of the committee at night](colluders-hold-a-third-at-night.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
@@ -72,6 +74,7 @@ and is not part of the project. All testers were models.
 - [A probation ended too easily](a-probation-ends-too-easily.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
+- [A tie excused a host that may have been banned](a-tie-excused-a-host-that-may-be-banned.md)
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
 - [Abstainers left a cheat no jury](abstainers_leave_a_cheat_no_jury.md)
 - [`add-founder` makes a founder whom no one can vote as](add_founder_makes_a_phantom.md)
@@ -94,11 +97,11 @@ and is not part of the project. All testers were models.
 - [Cheaper weights went free if probes were spared](cheaper_weights_are_never_punished_if_probes_are_spared.md)
 - [The lab's checks excused what the promises don't](checks-excuse-too-much.md)
 - [A choosy cheat outlived its audits among five people](choosy_cheat_outlives_five_people.md)
-- [A choosy cheat outlived six people when one was away](choosy_cheat_outlives_six_people_with_one_away.md)
 - [Putting slow clocks right threw the ledger's time ahead](clocks_put_right_throw_the_ledger_ahead.md)
 - [Codex CLI could not hear the keep-alive](codex_cannot_hear_the_keep_alive.md)
 - [Colluders passed 3% of forged tool calls](colluders_pass_held_answers.md)
 - [After growth, colluders served alone](colluders_serve_alone_after_growth.md)
+- [Colluders under 15% had an honest host suspended at night](colluders_under_15_percent_suspend_at_night.md)
 - [The sweep of commands, outages and files](commands-confirm-their-effects.md)
 - [On a full disk, commands crashed and a relay did not restart](commands-on-a-full-disk.md)
 - [Four conditions that name another cause](conditions-that-name-another-cause.md)
@@ -177,7 +180,9 @@ and is not part of the project. All testers were models.
 - [One completion got honest hosts dropped](one_completion_gets_honest_hosts_dropped.md)
 - [One conversation evicted all stored responses](one_conversation_evicts_stored_responses.md)
 - [One edited system prompt linked all of a user's later chats](one_edited_system_prompt_links_all_later_chats.md)
+- [One person of five had honest hosts suspended](one_founder_of_five_suspends_honest_hosts.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
+- [Four people with two hosts each were refused everything](one_of_five_with_two_hosts_closes_the_network.md)
 - [A `oneOf` went unchecked behind a key's pattern](one_of_is_unchecked_behind_a_key_pattern.md)
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)
@@ -191,6 +196,7 @@ and is not part of the project. All testers were models.
 - [Hosts that changed model together jammed each other's juries](pending_jurors_jam_the_jury.md)
 - [Planted parts let a stranger read a field](planted_parts_reveal_a_field.md)
 - [Under a schema, begun JSON was neither continued nor refused](prefill_is_not_continued_under_a_schema.md)
+- [One reboot among five people failed a tenth of plain queries](probation_refuses_plain_queries_with_one_away.md)
 - [`--proxy none` still downloaded through `HTTPS_PROXY`](proxy_none_still_uses_https_proxy.md)
 - [A disk that turned read-only killed a relay without a word](read_only_disk_kills_a_relay.md)
 - [Real models broke a strict schema's oneOf and large bounds](real_model_breaks_strict_schemas.md)

@@ -1,6 +1,6 @@
 # A choosy cheat outlived six people when one was away
 
-Status: fixed
+Status: partly fixed
 
 **Script:** `choosy_cheat_outlives_six_people_with_one_away`. Found by a tester of this release's fixes, a model.
 
@@ -17,7 +17,7 @@ suspended or abstains was counted as a reader. And one carrier bars all of its o
 
 **Fix.** `fails_to_suspend` counts the readers among those who can vote, by operators. Their fails suspend if they are at
 least two, over two fifths of the voters, and over 15% of the usual members, which is the share that colluders are assumed
-to have. The rule for serving asks the same function, and refuses a host whose readers fall short.
+to have. The rule for serving at first refused a host whose readers fell short.
 
 Two details keep colluders from lowering that bar for themselves. A juror that abstains has no vote towards it. And the
 operator with most hosts on the jury is taken to bar only one, since a gateway spares that entry. Our first version
@@ -28,3 +28,9 @@ counted it whole, and then five hosts of one person among eleven would have been
 **Cost.** Two colluders can have an honest host suspended whenever only four jurors can vote and they run relays, as two
 among five people already could. With three voters a query may leave one reader. One juror's word can't be told from a
 lie, so there the gateway shuns the host, and a verdict takes a second query over other entries.
+
+**What it broke.** [One person could suspend honest hosts](one_founder_of_five_suspends_honest_hosts.md), and the refusal
+[closed networks that had served](one_of_five_with_two_hosts_closes_the_network.md). The fails must now be several people's, and the refusal is undone.
+
+**Still open.** So a host is served where a query's readers are one person's, or no more than 15% of the peak, and a verdict there takes queries over other entries.
+`test_among_four_people_with_two_hosts_each_a_served_hosts_readers_can_suspend_it` is expected to fail. The property test lets carriers bar jurors only down to that line.

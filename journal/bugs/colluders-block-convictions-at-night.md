@@ -30,6 +30,8 @@ ordinary day, where the fault test of nights allows none. The page on [one rule]
 **Cost.** Large networks with deep nights are refused for longer. Guests who leave for good call for `shrink` if they were 70% of the peak, or 63% of a
 large one, where it took 73%. Colluders who are just over 15% of the peak can suspend an honest host at the bottom of a night, where with so many present it took 18%.
 
-**Still open.** A jury that is drawn by lot can have a veto of colluders though the network has none. At the edge that is about three juries in ten
+**What it broke.** Its floor was too low beside an operator with several hosts, so [colluders under 15% could suspend](colluders_under_15_percent_suspend_at_night.md).
+
+**Still open.** Honest jurors who carry a query, or whom one founder invited, may be unable to use the lower bar. A jury that is drawn by lot can have a veto of colluders though the network has none. At the edge that is about three juries in ten
 (computed), each for one epoch. `test_no_drawn_jury_has_a_veto_of_colluders_at_night` is expected to fail. To make it rare takes larger juries, or the
 refusal of ordinary nights. And near half of a jury, colluders are the first six that are asked far more often than 1 time in 25,000.

@@ -10,6 +10,8 @@ Leads that proved to be bugs have their own pages.
 | Joining | A short link must verify every hand-over since the genesis within 21 s, which an old, large network may exceed |
 | Joining | A `--join FILE` that stays in a start command stops a joined node from starting once that file is deleted |
 | Presence | A host that got SIGUSR1 in a halt, and was restarted, reported `copied` for 100 s or more (seen once, and not in four more tries) |
+| Audits | With 9 of 12 hosts up, just after three were killed while three of seven relays paused, 4 of 130 tool calls were refused as `no_jury` (seen, and not compared with 0.3.0) |
+| Audits | With over half of its jurors paused, a case waits three patiences, but is overdue after two |
 | Recovery | `recover` blames an older release when a dead relay is behind a port forward (seen) |
 | Chats | A juror that is unseated while it is suspended for silence gets a verdict that `discredits` it. A gateway that has just woken may give the terminal an old count of verdicts. Either would take an honest answer out |
 | Chats | Stored responses look at failed audits, but not at later bans. After a tab's crash, New chat may leave the old conversation in the gateway's memory |

@@ -1,0 +1,17 @@
+# One founder's guests can keep the others' hosts from serving
+
+Status: open
+
+An independent tester, a model, left this as a lead. It has no script, and shows on the ledger's state machine.
+
+**How it shows.** Five people each run a host, and one invites two guests. That person's three hosts abstain. The others' juries then have three voters and a
+quorum of four, so only those three hosts are served. 0.3.0 served them all, with no jury that could convict. The three are 43% of the hosts, far over the
+share that colluders are assumed to have.
+
+**Cause.** Jurors who abstain or are suspended keep their seats, so that the few who are left don't become a quorum.
+
+**What failed.** We built a rule that serves with three voters, if they are more than twice the colluders, and lets most of them suspend. It cured this case. But of
+eight hosts of which four lacked the weights, two could then suspend an honest one, where it takes five. And the property test found a host that was served and
+could not be convicted. An honest host suspended is the worse harm, so we did not keep it. Smaller quotas [failed earlier](one-founders-guests-can-block-a-jury.md).
+
+**Test.** `test_one_founder_of_five_whose_guests_abstain_leaves_the_others_hosts_served` is expected to fail. The other founders can `expel` that one and its guests.

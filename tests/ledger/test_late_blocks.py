@@ -9,7 +9,7 @@ from tests.ledger.test_answers import Censor, Scene
 
 
 def block_after_a_stall(scene, seconds, lost=(Proposal, Vote), doors=5, dead=slice(None)):
-    """The `dead` hosts die as the stall begins, and so many honest doors call them. Returns the block's delay."""
+    """The `dead` die as the stall begins, and so many honest doors call them. Returns the block's delay."""
     rig, ledger = scene.rig, scene.ledger
     height = ledger.height + 1
     assert rig.world.run_until(lambda: ledger.height == height, 5)

@@ -36,7 +36,7 @@ def test_out_replaces_only_a_join_file_and_says_if_that_was_another_networks(per
     card.write_text(text := person.run("card", "relay", "--address", person.address))
     share = ("network", "share", "--dir", net.gateway.dir, "--out")
     assert "is no join file" in person.run(*share, card, status=1) and card.read_text() == text
-    genesis = Folder(net.gateway.dir).genesis_path
+    genesis = Folder(Path(net.gateway.dir)).genesis_path
     text = genesis.read_text()
     assert "a node's own" in person.run(*share, genesis, status=1) and genesis.read_text() == text
     person.run(*share, out)

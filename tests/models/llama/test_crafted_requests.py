@@ -18,6 +18,7 @@ from hearthnet.models.llama.evidence import (
     spread,
 )
 from hearthnet.models.request import Message, Request
+from tests.models.support import Puller
 
 HARMLESS = Grade.PASS, Grade.DOUBT, Grade.SLIP
 STORY = Request("smollm2-135m", (Message("user", "Write a long story about a river."),), 1, max_tokens=56)
@@ -153,3 +154,12 @@ def test_one_forged_token_in_five_counts_though_its_fingerprint_is_spoilt(model)
 
 def test_a_forged_ending_counts_though_its_fingerprints_are_spoilt(model):
     assert free([RIGHT] * 40 + [BLURRED] * 15).grade(model.tolerances) not in HARMLESS
+
+
+@pytest.mark.parametrize("craft", [*(name for name in CRAFTED if name != "a short answer"), None])
+def test_the_next_host_rejects_no_tokens_that_a_requester_could_have_tipped(driver, llama, engine, craft):
+    request = CRAFTED.get(craft, STORY)
+    [answer] = driver.answer(llama, [request])
+    puller = Puller(engine, request, tipped(answer).tokens[:-1])
+    driver.run_until(lambda: puller.ended)
+    assert puller.generation.rejected is (craft is None)

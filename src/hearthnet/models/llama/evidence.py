@@ -146,6 +146,16 @@ class Evidence:
             return Grade.SLIP
         return Grade.PASS if self.excess(tolerances) <= 1 else Grade.DOUBT
 
+    def bars_continuing(self, tolerances: Mapping[str, float]) -> bool:
+        """Whether the next host rejects these tokens. Jurors judge them whatever it does, so it has no need
+        to reject what a requester could have tipped.
+        """
+        wrong = {each.id for each in self.unsteered if is_wrong(each, tolerances)}
+        if len(wrong) >= max(FORGED_TOKENS, len(self.margins) / 2):
+            return True
+        grade = self.grade(tolerances)
+        return grade is Grade.FAIL or (grade is Grade.DRIFT and self.proof(tolerances) > 1)
+
     @property
     def _impossible(self) -> bool:
         return inf in self.margins or inf in self.spreads

@@ -228,3 +228,18 @@ def test_a_one_of_is_not_refused(any_form, first, second, value):
     options = [{"$ref": "#/$defs/a"}, {"$ref": "#/$defs/b"}]
     request = ask(schema=json.dumps({"oneOf": options, "$defs": {"a": first, "b": second}}))
     assert any_form.allows(request, value)
+
+
+@pytest.mark.parametrize(
+    ("name", "reference"),
+    [({}, "#"), ({"$anchor": "node"}, "#node"), ({"$id": "urn:node"}, "urn:node")],
+    ids=["root", "anchor", "id"],
+)
+def test_arguments_are_an_object_though_their_references_to_the_root_may_be_null(smol, name, reference):
+    fields = {"properties": {"next": {"$ref": reference}}, "required": ["next"]}
+    schema = json.dumps({"type": ["object", "null"], **name, **fields})
+    request = ask(tools=(Tool("link", "", schema, strict=True),), must_call=True)
+    cases = {'{"next": null}': True, '{"next": {"next": null}}': True, '{"next": {}}': False, "null": False}
+    for arguments, fits in cases.items():
+        call = f'<tool_call>{{"name": "link", "arguments": {arguments}}}</tool_call>'
+        assert smol.allows(request, call) is fits

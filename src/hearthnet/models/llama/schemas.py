@@ -7,7 +7,7 @@ the gateway checks: a value that fits several options of a `oneOf`, and a key th
 import json
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import islice
+from itertools import count, islice
 from math import inf, ulp
 from sys import float_info
 from typing import Any
@@ -27,6 +27,8 @@ _BOUNDS = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum
 # References let a small schema be looked at again and again, so only this many fields are tried as a tag.
 _MAX_FIELDS = 32
 _BY_NAME = ("properties", "patternProperties", "$defs", "definitions")
+_OF_THE_ROOT = ("$id", "$anchor", "$schema", "$defs", "definitions")
+_ROOT_NAMES = (("$id", "{}"), ("$id", "{}#"), ("$anchor", "#{}"))
 _VALUES = ("const", "enum", "default", "examples")
 # llguidance gives every February 29 days. Before any two final zeros, a leap year ends in one of these.
 _FOURS = "(0[48]|[2468][048]|[13579][26])"
@@ -49,6 +51,8 @@ def json_rule(schema: str, param: str, strict: bool = True, **overrides: str) ->
         root = json.loads(schema)
         for node in list(_schemas_in(root)):
             _adapt(node, root, param, strict)
+        if any(root.get(keyword) != value for keyword, value in overrides.items()):
+            _detach_root(root)
         style = {"x-guidance": _STYLE | _ESCAPES | {"lenient": not strict, "coerce_one_of": True}}
         return "%json " + json.dumps(root | overrides | style)
     except (ValueError, TypeError) as error:
@@ -67,6 +71,21 @@ def _schemas_in(value: object) -> Iterator[Node]:
     elif isinstance(value, list):
         for inner in value:
             yield from _schemas_in(inner)
+
+
+def _detach_root(root: Node) -> None:
+    """Point references to the whole schema at a copy, so that narrowing the root doesn't narrow them."""
+    nodes = list(_schemas_in(root))
+    names = ["#", *(form.format(root[keyword]) for keyword, form in _ROOT_NAMES if keyword in root)]
+    references = [node for node in nodes if node.get("$ref") in names]
+    # Under another `$id`, "#" is another schema.
+    if not references or any("$id" in node for node in nodes[1:]):
+        return
+    definitions = root.setdefault("$defs", {})
+    name = next(name for number in count() if (name := f"root{number}") not in definitions)
+    for node in references:
+        node["$ref"] = f"#/$defs/{name}"
+    definitions[name] = {keyword: inner for keyword, inner in root.items() if keyword not in _OF_THE_ROOT}
 
 
 def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:

@@ -138,6 +138,7 @@ and is not part of the project. All testers were models.
 - [A held answer hung in a halt](held_answer_hangs_in_a_halt.md)
 - [A held answer hung in a closed network](held_answer_hangs_when_closed.md)
 - [A home link stayed full long after hosts had died](home_link_collapses_after_hosts_die.md)
+- [An honest answer was called disproved when another host continued it](honest_answer_is_disproved_when_continued.md)
 - [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A huge number in a schema jammed stand-in hosts](huge_number_in_schema_jams_hosts.md)
 - [An idle chat misses a ban](idle_chat_misses_a_ban.md)
@@ -174,6 +175,7 @@ and is not part of the project. All testers were models.
 - [The name of a new folder of keys was not synced](new-folder-is-not-synced.md)
 - [With a system prompt, New chat left the conversation in the gateway](new_chat_leaves_the_conversation.md)
 - [Nodes that are set up together get two operators](nodes_started_together_get_two_operators.md)
+- [A nullable, recursive tool could not be called](nullable_recursive_tool_never_ends.md)
 - [An old admission verified a new model](old_admission_verifies_a_new_model.md)
 - [One silent host changed the doors of other prompts](one-silent-host-changed-other-prompts-doors.md)
 - [One call was asked for, and two were written](one_call_is_asked_for_and_two_are_written.md)
@@ -185,6 +187,7 @@ and is not part of the project. All testers were models.
 - [Four people with two hosts each were refused everything](one_of_five_with_two_hosts_closes_the_network.md)
 - [A `oneOf` went unchecked behind a key's pattern](one_of_is_unchecked_behind_a_key_pattern.md)
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
+- [One schema killed every host that ran with an unlimited stack](one_schema_kills_hosts_with_unlimited_stack.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)
 - [A tool with an open schema could only be called with nothing](open_object_tool_loses_its_arguments.md)
 - [`--out` replaced any file, even a key](out-replaces-any-file.md)

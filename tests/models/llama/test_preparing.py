@@ -1,6 +1,8 @@
 """What a request costs before it is read is spent off the host's loop."""
 
 import json
+import subprocess
+import sys
 import threading
 from contextlib import closing
 
@@ -110,3 +112,28 @@ def test_an_audit_that_is_being_prepared_ends_without_a_grade_when_its_engine_cl
     driver.call_from_thread(lambda: grades.append("last"))
     driver.run_until(lambda: "last" in grades)
     assert grades == [None, "last"]
+
+
+DEEP_COMPILE = """
+import sys, threading
+from llguidance import LLTokenizer
+from hearthnet.models.llama.compiler import matcher
+from hearthnet.models.llama.workshop import Workshop
+
+threading.stack_size(2 << 20)
+done = threading.Event()
+Workshop().add("lane", lambda: (matcher(LLTokenizer("byte"), sys.argv[1]), done.set()))
+done.wait()
+"""
+
+
+def test_a_grammar_that_passed_its_trial_compiles_where_threads_have_small_stacks():
+    """2 MB is the default under `ulimit -s unlimited`. An overflow kills the process, so it has its own."""
+    links = {"26": {"type": "null"}}
+    for link in range(26):
+        links[str(link)] = json.loads('{"items":' * 25 + f'{{"$ref":"#/$defs/{link + 1}"}}' + "}" * 25)
+    rules = "start: %json " + json.dumps({"$ref": "#/$defs/0", "$defs": links})
+    with closing(Trial()) as trial:
+        trial.seconds = 100
+        assert not trial.fault(rules)
+    assert subprocess.run([sys.executable, "-c", DEEP_COMPILE, rules], timeout=100).returncode == 0

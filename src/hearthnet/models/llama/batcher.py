@@ -21,6 +21,7 @@ from hearthnet.models.llama.costs import Cost
 from hearthnet.models.llama.native import BATCH_OUTPUTS, BATCH_TOKENS, Context, Run
 from hearthnet.models.llama.pool import Holder, Pool, longest
 from hearthnet.models.llama.tasks import Task
+from hearthnet.models.llama.threads import DeepThread
 from hearthnet.models.prefixes import BLOCK_TOKENS
 
 log = logging.getLogger(__name__)
@@ -77,7 +78,7 @@ class Batcher:
 
     def start(self, context: Context, spill_bytes: int) -> None:
         self.context, self._pool = context, Pool(context, spill_bytes)
-        self._thread = Thread(target=self._work, name="llama.cpp", daemon=True)
+        self._thread = DeepThread(target=self._work, name="llama.cpp", daemon=True)
         self._thread.start()
 
     def stop(self) -> None:

@@ -17,7 +17,7 @@ from weakref import finalize
 
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer
 
-# Half of a main thread's on Linux and macOS, so that what fits here fits in the host.
+# A host's threads have several times as much, so that what fits here fits there.
 STACK_BYTES = 4 << 20
 _WATCH_SECONDS = 0.01
 # How much longer than its CPU time a helper is waited for. One that is stopped or starved is then ended.

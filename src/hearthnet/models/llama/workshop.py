@@ -5,7 +5,9 @@ Lanes take turns, so a flood in one delays another by one piece of work at a tim
 
 from collections import deque
 from collections.abc import Callable, Hashable
-from threading import Condition, Thread
+from threading import Condition
+
+from hearthnet.models.llama.threads import DeepThread
 
 Work = Callable[[], object]
 
@@ -15,7 +17,7 @@ class Workshop:
         self._lanes: dict[Hashable, deque[Work]] = {}
         self._changed = Condition()
         self._closed = False
-        self._thread = Thread(target=self._run, name="workshop", daemon=True)
+        self._thread = DeepThread(target=self._run, name="workshop", daemon=True)
         self._thread.start()
 
     def waiting(self, lane: Hashable) -> int:

@@ -7,6 +7,15 @@ Leads that proved to be bugs have their own pages.
 
 | Part | Lead |
 |---|---|
+| Ledger | A relay that saw a recovery and later leapt by a snapshot has a gap in its steps. It may take a true block in that gap for a rival, and report `forked` |
+| Ledger | A recovery's date may be 600 s ahead, and so hide a running branch for that long |
+| Ledger | The date of the last recovery is only in `state/`, and a leap may miss it. A kept join file then counts again |
+| Ledger | After a halt for a lost checkpoint, the mark's count of verdicts is overwritten, so `recover` may ask for no `--forfeit` |
+| Ledger | In a network that has grown, old copies of a minority of today's seats can be every seat of their own committee |
+| Ledger | A volume whose clock is 5 s ahead, or that gets a new owner at each start, makes every whole restart wait for every seat |
+| Juries | One founder's abstaining guests keep seats, and among five people may leave only that founder's hosts served. Relays and hosts under several operator keys change the bar for suspending |
+| Juries | A conversation's kept jurors are no longer drawn again when it moves, so six who collude stay. With over half of them paused, a case is overdue before it asks others |
+| Joining | In a halt, a short link is not checked for a leap or a fork, and any newcomer with a card is taken for a restored relay |
 | Joining | A short link must verify every hand-over since the genesis within 21 s, which an old, large network may exceed |
 | Joining | A `--join FILE` that stays in a start command stops a joined node from starting once that file is deleted |
 | Presence | A host that got SIGUSR1 in a halt, and was restarted, reported `copied` for 100 s or more (seen once, and not in four more tries) |

@@ -55,7 +55,8 @@ def test_a_host_whose_doors_have_all_moved_finds_them_before_it_is_withdrawn(aft
     assert withdrawn and not any(withdrawn)
 
 
-def test_a_gateway_whose_entries_have_all_moved_finds_them_once_it_is_asked():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It waits for its lease to run out")
+def test_a_gateway_whose_entries_have_all_moved_finds_them_within_15_s():
     network = Network(1, relays=13, hosts=6).start()
     entries = list(network.gateway.client.entries._candidates)
     assert len(entries) == len(network.relays) - 1
@@ -70,11 +71,13 @@ def test_a_gateway_whose_entries_have_all_moved_finds_them_once_it_is_asked():
     assert isinstance(reading.endings[0], Completion)
 
 
-def test_a_leased_gateway_that_no_one_asks_dials_only_its_entries(network):
+def test_a_short_drop_of_a_busy_gateways_connection_shows_it_to_no_new_relay(network):
     gateway, dialled = network.start().gateway, set()
     entries, dial = set(gateway.client.entries._candidates), gateway.runtime.dial
     gateway.runtime.dial = lambda address, relay, *rest: dialled.add(relay) or dial(address, relay, *rest)
     for relay in entries:
-        network.machines[relay].crash()
-    network.world.run(12)
+        network.machines[relay].crash()  # The gateway can't tell this from a drop.
+    for _ in range(12):
+        network.ask(Request("standin", (Message("user", "Hello"),), 1, 5))
+        network.world.run(1)
     assert dialled and dialled <= entries

@@ -92,7 +92,8 @@ class Gateway:
         """How many verdicts the queries have been told of, and the ledger's time then."""
         self.ledger.busy = lambda: bool(self._services.open)
         self.ledger.watch(self._on_advance)
-        self._scouts = None if entries else Scouts(runtime, self.ledger, lambda: self.client.connected)
+        if not entries:
+            Scouts(runtime, self.ledger, lambda: self.client.connected)
 
     @property
     def ready(self) -> bool:
@@ -137,9 +138,6 @@ class Gateway:
     def ask(self, request: Request, options: Options, listener: Listener) -> Handle:
         """Begin a query. The listener hears nothing before this returns."""
         self._services.counters["queries_total"] += 1
-        # Only for a query, since scouts show the user's address to more relays.
-        if self._scouts:
-            self._scouts.urge()
         self.ledger.refresh()
         model = self.ledger.roster.models.get(request.model)
         if failure := self._check(model, request):

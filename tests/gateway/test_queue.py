@@ -1,5 +1,7 @@
 """The gateway's queue, in front of hosts that are only a count of free streams."""
 
+from math import ceil
+
 import pytest
 
 from hearthnet.gateway import refusals
@@ -32,8 +34,8 @@ class Job:
     under_way = short = False
     blocked = None
 
-    def __init__(self, hosts, flow="", seconds=180.0, ended=lambda: None):
-        self.hosts, self.flow, self.ended = hosts, flow, ended
+    def __init__(self, hosts, flow="", seconds=180.0, ended=lambda: None, mark=None):
+        self.hosts, self.flow, self.ended, self.mark = hosts, flow, ended, mark or object()
         self.waiting_since = hosts.runtime.now()
         self.deadline = self.waiting_since + seconds
         self.waited = self.failure = None
@@ -67,6 +69,19 @@ class Job:
     def _end(self, waiting):
         self.hosts.queue.remove(self, waiting)
         self.ended()
+
+
+def call(hosts, jobs, done, retries, mark=None):
+    """As the official clients do. What follows an ending takes a moment to arrive."""
+
+    def ended():
+        if job.failure and retries:
+            sleep = ceil(job.failure.retry_after)
+            hosts.runtime.call_later(sleep, lambda: call(hosts, jobs, done, retries - 1, job.mark))
+        else:
+            hosts.runtime.call_later(0.01, done)
+
+    jobs.append(job := Job(hosts, ended=ended, mark=mark))
 
 
 def test_a_burst_is_sent_a_window_at_a_time():
@@ -110,6 +125,40 @@ def test_a_batch_job_is_refused_only_briefly_after_a_bump():
     jobs.clear()
     hosts.world.run(60)
     assert len(jobs) > 500 and not any(job.failure for job in jobs)
+
+
+@pytest.mark.parametrize("retries", [0, 2])
+@pytest.mark.parametrize("ramp", [0, 30])
+def test_a_large_batch_job_recovers_whether_or_not_its_workers_sleep(retries, ramp):
+    hosts, jobs = Hosts(), []
+
+    def more():
+        call(hosts, jobs, more, retries)
+
+    for _ in range(300):
+        more()
+        hosts.world.run(ramp / 300)
+    hosts.world.run(15)
+    for _ in range(OVERLOAD_QUERIES + 1):
+        call(hosts, [], lambda: None, retries)
+    hosts.world.run(60)
+    assert any(job.failure for job in jobs)
+    jobs.clear()
+    hosts.world.run(90)
+    assert len(jobs) > 800 and not any(job.failure for job in jobs)
+
+
+@pytest.mark.parametrize("after", [0, 3])
+def test_a_batch_that_follows_an_overload_loses_nothing(after):
+    hosts = Hosts()
+    hosts.free = 0
+    assert any(job.failure for job in hosts.load(10, 9))
+    assert hosts.world.run_until(lambda: not len(hosts.queue), 10)
+    hosts.free = STREAMS
+    hosts.world.run(after)
+    batch = [Job(hosts) for _ in range(200)]
+    hosts.world.run(30)
+    assert all(job.waited for job in batch)
 
 
 @pytest.mark.parametrize("times", [1.2, 2, 5])

@@ -21,6 +21,7 @@ from cachetools import LRUCache
 
 from hearthnet.gateway import refusals
 from hearthnet.gateway.outcome import Failure
+from hearthnet.gateway.refused import Refused
 from hearthnet.net.runtime import Runtime, Timer, uniform
 
 FIRST_WINDOW = 32
@@ -38,6 +39,8 @@ OVERLOAD_QUERIES = 8
 LONGEST_STEADY_SECONDS = 20.0
 # Refusals empty a light user's queue again and again, so an overload outlasts the last of them by this long.
 LINGER_SECONDS = 10.0
+# Queries are refused many at a time, and a batch job takes a moment to replace them.
+DIP_SECONDS = 0.5
 MAX_IDLE_FLOWS = 64
 # A query comes alone if none has come for this long, and so many wait that one more ahead delays them little.
 LONE_SECONDS = 1.0
@@ -58,6 +61,10 @@ class Waiter(Protocol):
         """Queries of one flow go in order, and flows share the room fairly."""
 
     @property
+    def mark(self) -> Hashable:
+        """The same when its request is sent again."""
+
+    @property
     def under_way(self) -> bool:
         """Whether it has part of an answer. It is then never refused for want of room."""
 
@@ -75,13 +82,16 @@ class _Flow:
     waiting: deque[Waiter] = field(default_factory=deque)
     open: int = 0
     """Its queries, waiting or not."""
+    refused: Refused = field(default_factory=Refused)
     usual: int = 0
-    """How many were open when it was last quick, or while it is overloaded, at `steady_since`."""
+    """Its `demand` when it was last quick, or while it is overloaded, at `steady_since`."""
     steady_since: float = 0.0
+    full_at: float = 0.0
+    """When it was last not far below that."""
     steady_for: float = OVERLOAD_WAIT_SECONDS
     """How long it must stay near that to be overloaded no more."""
     most: int = 0
-    """The most that were open in the second half of that time."""
+    """Its highest `demand` in the second half of that time."""
     overloaded: bool = False
     arrived_at: float = -inf
     ahead: Waiter | None = None
@@ -92,6 +102,11 @@ class _Flow:
     """What it last had to wait for."""
 
     @property
+    def demand(self) -> int:
+        """Steady in a batch job, even while some of its workers sleep."""
+        return self.open + self.refused.expected
+
+    @property
     def _oldest(self) -> float:
         in_order = (query for query in self.waiting if query is not self.ahead)
         return next(in_order, self.waiting[0]).waiting_since
@@ -100,6 +115,9 @@ class _Flow:
         return self.overloaded and self.open < OVERLOAD_QUERIES and now < self.refused_at + LINGER_SECONDS
 
     def add(self, query: Waiter, now: float) -> None:
+        self.refused.note_arrival(query.mark)
+        if (gone := self.refused.expire(now)) and not self.overloaded:  # Their going must not hide growth.
+            self.usual, self.most = self.usual - gone, self.most - gone
         self._note_arrival(now)
         lone, self.arrived_at = now >= self.arrived_at + LONE_SECONDS, now
         if lone and not self.ahead and len(self.waiting) >= BURST_QUERIES:
@@ -115,32 +133,37 @@ class _Flow:
         # Guard: test_a_light_users_queue_stays_short_for_as_long_as_an_overload_lasts
         if self.lingers(now):
             return
-        if not self.waiting:
+        # Guard: test_a_batch_that_follows_an_overload_loses_nothing
+        fresh = (now < query.waiting_since + LONE_SECONDS for query in self.waiting)
+        if not self.waiting or (self.overloaded and all(fresh)):
             self.overloaded, self.steady_for = False, OVERLOAD_WAIT_SECONDS
-        moved = abs(self.open - self.usual) >= OVERLOAD_QUERIES
+        grown = self.demand >= self.usual + OVERLOAD_QUERIES
         if self.overloaded:
-            if moved:
+            if self.demand > self.usual - OVERLOAD_QUERIES:
+                self.full_at = now
+            if grown or now > self.full_at + DIP_SECONDS:
                 self._begin_overload(now)
             if now > self.steady_since + self.steady_for / 2:
-                self.most = max(self.most, self.open)
+                self.most = max(self.most, self.demand)
             # Guard: test_a_batch_job_is_refused_only_briefly_after_a_bump
             if now > self.steady_since + self.steady_for:
-                self.overloaded, self.usual = False, self.open
+                self.overloaded, self.usual = False, self.demand
                 self.steady_for = min(2 * self.steady_for, LONGEST_STEADY_SECONDS)
         elif self._grows_again(now):
             self._begin_overload(now)
         elif not self.waiting or now - self._oldest <= OVERLOAD_WAIT_SECONDS:
-            self.usual = self.open
-        elif moved and self.open > self.usual:
+            self.usual = self.demand
+        elif grown:
             self._begin_overload(now)
 
     def _grows_again(self, now: float) -> bool:
-        """A batch job never has more open than it has workers. On the first try, some may be asleep."""
+        """A batch job never asks for more than it has workers. On the first try, some may not be counted."""
         tried_before = self.steady_for > 2 * OVERLOAD_WAIT_SECONDS
-        return tried_before and self.open > self.most and now < self.refused_at + LINGER_SECONDS
+        return tried_before and self.demand > self.most and now < self.refused_at + LINGER_SECONDS
 
     def _begin_overload(self, now: float) -> None:
-        self.overloaded, self.usual, self.most, self.steady_since = True, self.open, 0, now
+        self.overloaded, self.usual, self.most, self.steady_since = True, self.demand, 0, now
+        self.full_at = now
 
 
 class Queue:
@@ -255,5 +278,6 @@ class Queue:
                     retry = min(LONGEST_RETRY_SECONDS, waited * (1 + 2 * uniform(self._runtime)))
                     if flow.overloaded:
                         flow.refused_at = self._clock()
+                    flow.refused.add(query.mark, self._clock() + retry)
                     query.fail(replace(flow.cause, retry_after=retry))
         self._wake()

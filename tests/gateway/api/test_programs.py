@@ -1,12 +1,16 @@
 """Programs that share a gateway are told apart, so that its queue can let them take turns."""
 
 import threading
+from collections import deque
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
 
-from hearthnet.gateway.api.programs import MAX_JOBS
+from hearthnet.gateway.api.programs import MAX_JOBS, Programs
 from hearthnet.lab.devnet import wait_for
+from hearthnet.models.request import Message, Request
 from tests.gateway.api.front import HELLO, complete
 
 
@@ -41,6 +45,18 @@ def test_a_program_with_other_settings_does_not_wait_behind_a_batch(front, other
 def test_a_batch_whose_settings_vary_gets_only_a_few_turns_and_gives_them_back(front):
     for first in (1, 100):
         assert len(set(flows(front, *({"max_tokens": first + n} for n in range(12))))) == MAX_JOBS + 1
+
+
+def test_a_steady_batch_whose_settings_vary_is_served_in_order():
+    programs, http, lanes = Programs(), make_mocked_request("POST", "/"), deque[ExitStack]()
+    names = []
+    for length in range(1, 40):
+        if len(lanes) == 12:
+            lanes.popleft().close()
+        lanes.append(ExitStack())
+        request = Request("tiny", (Message("user", "Hello"),), 1, length)
+        names.append(lanes[-1].enter_context(programs.naming(http, request)))
+    assert len(set(names[MAX_JOBS:])) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing in a request names its process")

@@ -27,7 +27,8 @@ class Programs:
         sender = str([http.remote, *map(http.headers.get, ("Authorization", "X-Api-Key", "User-Agent"))])
         jobs = self._open.setdefault(sender, Counter())
         job: int | None = _job(request)
-        if job not in jobs and len(jobs.keys() - {None}) >= MAX_JOBS:
+        # Guard: test_a_steady_batch_whose_settings_vary_is_served_in_order
+        if job not in jobs and (None in jobs or len(jobs) >= MAX_JOBS):
             job = None
         jobs[job] += 1
         try:

@@ -32,6 +32,7 @@ and is not part of the project. All testers were models.
 - [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
 - [Forgery that looks like noise](forgery-that-looks-like-noise.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
+- [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
 - [The large runs failed, and only 400 hosts were run again](large-runs-were-not-repeated.md)
 - [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
@@ -87,6 +88,9 @@ and is not part of the project. All testers were models.
 - [Anthropic's tool loop was refused at its first request](anthropic_tool_runner_is_refused.md)
 - [An audit showed a private prompt to the shared cache](audits_ignore_private_cache.md)
 - [A backup that was moved back started a second ledger](backup_moved_back_starts_a_second_ledger.md)
+- [A batch sent just after an overload was refused on an idle network](batch_after_an_overload_is_shed.md)
+- [A batch whose workers obey `Retry-After` was refused for good](batch_that_obeys_retry_after_is_refused_for_good.md)
+- [A batch whose `max_tokens` varies had its oldest queries refused](batch_with_varied_max_tokens_is_refused.md)
 - [JSON begun after some words was neither continued nor refused](begun_json_after_words_starts_anew.md)
 - [Branches that had unlisted each other never met](branches-that-never-meet.md)
 - [Bundled schemas and caseless patterns always failed](bundled_and_caseless_schemas_always_fail.md)
@@ -139,7 +143,6 @@ and is not part of the project. All testers were models.
 - [A held answer hung in a closed network](held_answer_hangs_when_closed.md)
 - [A home link stayed full long after hosts had died](home_link_collapses_after_hosts_die.md)
 - [An honest answer was called disproved when another host continued it](honest_answer_is_disproved_when_continued.md)
-- [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A huge number in a schema jammed stand-in hosts](huge_number_in_schema_jams_hosts.md)
 - [An idle chat misses a ban](idle_chat_misses_a_ban.md)
 - [An image that began in the text to be continued was not held](image_split_across_a_continuation.md)
@@ -232,6 +235,7 @@ and is not part of the project. All testers were models.
 - [A machine's second node forgot the given operator key](second_node_forgets_given_operator.md)
 - [A second system message never reached the model](second_system_message_never_reaches_the_model.md)
 - [Hosts with no jury were served](served_with_an_empty_jury.md)
+- [A short drop showed a gateway's address to every relay](short_drop_shows_the_gateway_to_all_relays.md)
 - [Relays with a short link in their command could not restart a halted ledger](short_link_keeps_relays_down_after_a_power_cut.md)
 - [A gateway's short pause lost every long answer](short_pause_loses_every_long_answer.md)
 - [Short system messages were shared](short_system_messages_are_shared.md)

@@ -1,0 +1,38 @@
+"""A host whose engine prepares a request off its loop starts the answer only afterwards."""
+
+import pytest
+
+from hearthnet.models.scheduler import Scheduler
+from tests.gateway.rig import completed, request, town
+
+
+@pytest.fixture
+def preparing(monkeypatch):
+    """A network, a query that a host has begun to prepare, what ends that work, and its cancellations."""
+    network, waiting, cancelled = town(), [], []
+
+    def prepare(engine, asked, placement, ready):
+        if waiting or asked.messages != request().messages:
+            return None
+        waiting.append(ready)
+        return lambda: cancelled.append(ready)
+
+    monkeypatch.setattr(Scheduler, "prepare", prepare)
+    reading = network.ask(request())
+    assert network.world.run_until(lambda: waiting, 10)
+    assert not any(host.streams for host in network.hosts.values())
+    return network, reading, waiting[0], cancelled
+
+
+def test_an_answer_starts_once_its_request_is_prepared(preparing):
+    network, reading, ready, _ = preparing
+    ready()
+    assert sum(host.streams for host in network.hosts.values()) == 1
+    completed(network, reading)
+
+
+def test_a_cancel_reaches_a_request_that_is_being_prepared(preparing):
+    network, reading, _, cancelled = preparing
+    reading.query.cancel()
+    assert network.world.run_until(lambda: cancelled, 10)
+    assert not any(host.streams for host in network.hosts.values())

@@ -32,7 +32,7 @@ We could except long runs and convict on one token elsewhere. But each search ha
 | Probes made of users' prompts | [A host has seen them, or was never to](lending-real-queries.md) |
 | Hold every answer of a doubted host, at all gateways | Colluders can doubt any host, and would so read most of its prompts |
 | **Fingerprints that no logits give** | Exact, so kept. It costs a careful cheat nothing |
-| **Twelve different wrong tokens suspend** | Kept. As many move the median of 24, and no honest engine's answer has had two. An answer with a forced token is left to the median, since its requester may have written it all |
+| **Twelve different wrong tokens suspend** | Kept. As many move the median of 24, and no honest engine's answer has had over two, [on a road that is now closed](bugs/untrained_tokens_make_an_honest_host_drift.md). An answer with a forced token is left to the median, since its requester may have written it all |
 
 ## The check
 

@@ -32,6 +32,7 @@ and is not part of the project. All testers were models.
 - [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
 - [Forgery that looks like noise](forgery-that-looks-like-noise.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
+- [An honest answer was called disproved when another host continued it](honest_answer_is_disproved_when_continued.md)
 - [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
 - [The large runs failed, and only 400 hosts were run again](large-runs-were-not-repeated.md)
@@ -142,7 +143,6 @@ and is not part of the project. All testers were models.
 - [A held answer hung in a halt](held_answer_hangs_in_a_halt.md)
 - [A held answer hung in a closed network](held_answer_hangs_when_closed.md)
 - [A home link stayed full long after hosts had died](home_link_collapses_after_hosts_die.md)
-- [An honest answer was called disproved when another host continued it](honest_answer_is_disproved_when_continued.md)
 - [A huge number in a schema jammed stand-in hosts](huge_number_in_schema_jams_hosts.md)
 - [An idle chat misses a ban](idle_chat_misses_a_ban.md)
 - [An image that began in the text to be continued was not held](image_split_across_a_continuation.md)
@@ -274,6 +274,7 @@ and is not part of the project. All testers were models.
 - [Two pauses lost every answer with tools](two_pauses_lose_answers_with_tools.md)
 - [Two short pauses ended queries early](two_short_pauses_end_queries_early.md)
 - [A relay that no one could reach said that all was well](unreachable_relay_says_all_is_well.md)
+- [A mix of untrained tokens made an honest host drift](untrained_tokens_make_an_honest_host_drift.md)
 - [The upgrade cut granted invitations](upgrade_cuts_granted_invitations.md)
 - [An upgrade handed the ledger to absent seats](upgrade_hands_the_ledger_to_absent_seats.md)
 - [An upgrade lost the last block, with its ban](upgrade_loses_the_last_ban.md)

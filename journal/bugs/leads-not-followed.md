@@ -25,6 +25,11 @@ Leads that proved to be bugs have their own pages.
 | Chats | A juror that is unseated while it is suspended for silence gets a verdict that `discredits` it. A gateway that has just woken may give the terminal an old count of verdicts. Either would take an honest answer out |
 | Chats | Stored responses look at failed audits, but not at later bans. After a tab's crash, New chat may leave the old conversation in the gateway's memory |
 | Models | With 20 s epochs a change of model takes over three minutes, while `status` says about one (seen) |
+| Real models | A model with more than 16 untrained tokens may [get round the rule for runs](untrained_tokens_make_an_honest_host_drift.md), so that an honest host drifts |
+| Real models | A withdrawn part that three hosts then reject is audited only by lottery. A colluder who writes a control token and withdraws leaves the next host's part only doubtable |
+| Real models | A host is silent while it prepares, so one schema that was too slow to compile ended five honest hosts' attempts as stalled, with complaints and no ban (seen) |
+| Real models | A required strict tool of type `["array"]` or `"null"` gets a retryable `invalid_answer`, and not a 400 (seen). An open object's grammar lets an escaped key repeat a known one with another type (seen in one process) |
+| Real models | `count_tokens` samples at a fixed stride, and gave half the truth for text that alternates at that stride (seen). A juror's patience goes by an estimate that is a quarter of the truth for figures |
 
 **Not tried by any tester:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, floods of transactions, pools of over 46 jurors, and a trained thinking model.
 

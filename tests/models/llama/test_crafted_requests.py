@@ -24,6 +24,8 @@ HARMLESS = Grade.PASS, Grade.DOUBT, Grade.SLIP
 STORY = Request("smollm2-135m", (Message("user", "Write a long story about a river."),), 1, max_tokens=56)
 RAW = replace(STORY, messages=(Message("assistant", "The river"),))
 WORDS = " ".join(f"{a}{b}" for a in ("ox ", "Zinc ", "plum ", "Oslo ") for b in ("jazz", "7", "Q", "hymn"))
+# SmolLM2 never learnt these, and can hardly tell them apart.
+UNTRAINED = [48047, 36744, 45175, 36743, 190, 43858, 39145, 36902, 45139, 43420, 45691, 39121, 34047]
 
 
 def hear(driver, llama, request, answer):
@@ -103,6 +105,13 @@ def test_a_control_token_among_the_given_ones_is_the_requesters_doing(driver, ll
 def test_no_token_counts_that_follows_a_run(driver, llama):
     run = (*STORY.messages, Message("assistant", "The" + " a" * 20))
     request = replace(STORY, messages=run, max_tokens=4)
+    [answer] = driver.answer(llama, [request])
+    assert hear(driver, llama, request, answer).unsteered == []
+
+
+def test_nor_one_that_follows_a_mix_of_untrained_tokens(driver, llama):
+    mix = b"".join(llama.vocabulary.pieces[id] for id in UNTRAINED * 18).decode()
+    request = replace(STORY, messages=(Message("user", mix + " Write a long story."),), max_tokens=8)
     [answer] = driver.answer(llama, [request])
     assert hear(driver, llama, request, answer).unsteered == []
 

@@ -8,10 +8,11 @@ from collections.abc import Sequence
 
 # A token is inside a run or a short cycle unless over half of this many before it differ.
 RECENT_TOKENS = 8
-# A stretch of this length is a long run if a few tokens make up most of it. Tipping has taken several times
-# as many. Prose, code and schemas stay well under the share, and tables of figures may not.
-LONG_TOKENS, FEW_TOKENS, LONG_SHARE = 256, 8, 0.75
-_STRIDE = LONG_TOKENS // 4
+# A stretch is a long run if a few tokens make up most of it. These are its lengths, and how few for each.
+# Tokens that a model never learnt are all one to it, so a mix of a dozen can be a run. Tables of figures and
+# repetitive code can count as one too.
+LONG_RUNS, LONG_SHARE = {256: 8, 192: 16}, 0.75
+_STRIDE = 32
 
 
 class Runs:
@@ -19,13 +20,16 @@ class Runs:
 
     def __init__(self, ids: Sequence[int]) -> None:
         self._ids = ids
-        self._start = 0
+        self._end = 0
         self._long = False
 
     def bear_on(self, place: int) -> bool:
         """Whether a run may tip the token at this place. Places are asked about in order."""
-        while not self._long and self._start + LONG_TOKENS <= place:
-            commonest = Counter(self._ids[self._start : self._start + LONG_TOKENS]).most_common(FEW_TOKENS)
-            self._long = sum(count for _, count in commonest) > LONG_SHARE * LONG_TOKENS
-            self._start += _STRIDE
+        while not self._long and self._end + _STRIDE <= place:
+            self._end += _STRIDE
+            self._long = any(self._ends_run(*shape) for shape in LONG_RUNS.items())
         return self._long or 2 * len(set(self._ids[max(0, place - RECENT_TOKENS) : place])) <= RECENT_TOKENS
+
+    def _ends_run(self, length: int, few: int) -> bool:
+        commonest = Counter(self._ids[max(0, self._end - length) : self._end]).most_common(few)
+        return sum(count for _, count in commonest) > LONG_SHARE * length

@@ -19,6 +19,9 @@ We then tried to get under the new rule, at random and with no climb:
 | With 30% of plain words | 53 | 46 | 0.2 |
 | Of 135 to 177 tokens | 65 | 19 | 0.1 |
 
+A longer mix might tip later, so we also had one engine write 1,200 tokens of each of three mixes that stay under the rule, with 30% of other words, spread out or in blocks. The worst median of 24 spreads was 0.12, against 0.24 for the pure mix.
+The script's eight queries now draw 66 doubts, and no finding towards suspension.
+
 **What failed.** Telling such tokens by their logits would need no count, and so serve any model. But at one position the 13 lay up to three nats apart, as ordinary tokens do. A stretch of 128 would excuse 169 of our 1,083 files.
 
 **Cost.** Taken as prompts, 66 of this project's 1,089 files now have a long run, where 3 had. On those a cheat that spares probes is only doubted. Looking takes 0.09 s for 32,768 tokens.

@@ -11,6 +11,7 @@ from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.replica import Replica
 from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.messages import Loss
+from hearthnet.ledger.records import Standing
 from hearthnet.ledger.state.transactions import (
     AddModel,
     Decree,
@@ -28,9 +29,9 @@ _ORDERS: dict[Kind, Order] = {"add_model": AddModel(STANDIN_SMALL), "retire_mode
 class Operators:
     """All but `vote` act on a node that is stopped."""
 
-    def __init__(self, network: Network, colluders: Collection[bytes]) -> None:
+    def __init__(self, network: Network) -> None:
         self._network = network
-        self._inviters = cycle([each.id for each in network.genesis.founders if each.id not in colluders])
+        self._inviters = cycle(founder.id for founder in network.genesis.founders)
 
     def vote(self, kind: Kind, founder: bytes, relay: bytes) -> None:
         """Unless it is counted already. One is lost if its founder casts another on the same block."""
@@ -49,9 +50,10 @@ class Operators:
         applications[host] = replace(applications[host], model=STANDIN_SMALL.name)
 
     def invite(self, node: bytes) -> None:
-        """Honest founders take turns. A cheat may have lost its invitations."""
-        network = self._network
-        inviter = network.keys[next(self._inviters)]
+        """Founders take turns. One that was dropped, and may be off the roster, has no invitations."""
+        network, listed = self._network, self._newest_ledger().roster.nodes
+        able = {each.id for each in listed.values() if each.standing is not Standing.DROPPED}
+        inviter = network.keys[next(founder for founder in self._inviters if founder in able)]
         invitation = encode_transaction(network.genesis.network(), inviter, Invite(node))
         network.applications[node] = replace(network.applications[node], invitation=invitation)
         self._give_link(node)
@@ -74,7 +76,11 @@ class Operators:
 
     def _give_link(self, node: bytes) -> None:
         network, store = self._network, self._network.machines[node].store
-        ledger = max((relay.ledger for relay in network.relays.values()), key=lambda each: each.height)
-        assert isinstance(ledger, Replica)
+        ledger = self._newest_ledger()
         checkpoints.trust(network.genesis, store, checkpoints.pack(ledger.head, ledger.roster))
         store.replace(store.items)
+
+    def _newest_ledger(self) -> Replica:
+        ledger = max((relay.ledger for relay in self._network.relays.values()), key=lambda each: each.height)
+        assert isinstance(ledger, Replica)
+        return ledger

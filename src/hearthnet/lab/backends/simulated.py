@@ -149,7 +149,7 @@ class Simulation:
         network.leave_out([node.key for node in late])
         for node in late:
             node.running = False
-        self._operators = Operators(network, self._colluders)
+        self._operators = Operators(network)
         if scenario.link_delay:
             slow = {self._nodes[place.name].machine for place in places["relay"] if plan.is_slow(place)}
             self._world.delay = lambda one, other: (

@@ -30,6 +30,13 @@ Leads that proved to be bugs have their own pages.
 | Real models | A host is silent while it prepares, so one schema that was too slow to compile ended five honest hosts' attempts as stalled, with complaints and no ban (seen) |
 | Real models | A required strict tool of type `["array"]` or `"null"` gets a retryable `invalid_answer`, and not a 400 (seen). An open object's grammar lets an escaped key repeat a known one with another type (seen in one process) |
 | Real models | `count_tokens` samples at a fixed stride, and gave half the truth for text that alternates at that stride (seen). A juror's patience goes by an estimate that is a quarter of the truth for figures |
+| Leaving | `leave` of a stopped node skips the look at what the network would lack for good, and the second look, so it may slip out beside other leavers |
+| Schemas | Patterns are compiled and charged again for each call of one answer, from one budget, so many calls of a strict tool with a `oneOf` may fail |
+| Commands | `--out` doesn't look at a FIFO or a device, and would replace it |
+| Commands | `shrink --relays N` is refused unless N is under usual, though the floor now follows the peak too |
+| Commands | For a relay's operator whom 0.3.0 expelled, `invite CARD` exits 0 and writes a useless file (seen) |
+| Commands | For such an operator, `leave` says how to come back (seen) |
+| Commands | For such an operator, `add-founder` and `expel` wait 22 s, and then blame simultaneous votes (seen) |
 
 **Not tried by any tester:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, floods of transactions, pools of over 46 jurors, and a trained thinking model.
 

@@ -86,3 +86,19 @@ def test_a_model_is_added_moved_to_and_the_old_one_retired_under_load(hosts):
         offering(nodes[host]) and nodes[host].model == STANDIN_SMALL.name for host in (*movers, second_last)
     )
     assert network.roster.present == hosts and nodes[last].model == STANDIN.name
+
+
+@pytest.mark.parametrize("held", [False, True])
+def test_queries_that_a_retirement_overtakes_end_as_model_not_found(held):
+    network = Movers(1, 6).start()
+    request = Request(STANDIN.name, (Message("user", "why"),), 1, 600)
+    readings = [network.ask(replace(request, seed=seed), Options(audit_always=held)) for seed in range(4)]
+    network.world.run(1)
+    network.decree(RetireModel(STANDIN.name))
+    assert network.world.run_until(lambda: not network.gateway.ledger.roster.models, 10)
+    assert not any(reading.endings for reading in readings)
+    network.finish(*readings)
+    failures = [reading.endings[0] for reading in readings]
+    assert {(each.status, each.code, each.retry_after) for each in failures} == {
+        (404, "model_not_found", None)
+    }

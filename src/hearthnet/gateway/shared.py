@@ -32,8 +32,12 @@ class Services:
     open: dict["Query", None] = field(default_factory=dict)
 
     def true_cause(self, failure: Failure, model: str, arrived: float) -> Failure:
-        """Requests that go unanswered fill a gateway as its user's load does, and run through its hosts."""
-        client = self.client
+        """What to tell the user of a query that has met `failure`."""
+        client, models = self.client, self.ledger.roster.models
+        # A retired model has no hosts or jurors, and no retry helps. A warning against its text still stands.
+        if model not in models and failure.code != refusals.DISPROVED.code:
+            return refusals.unknown_model(model, list(models))
+        # Requests that go unanswered fill a gateway as its user's load does, and run through its hosts.
         ours = failure.cause in (refusals.GATEWAY_FULL.cause, refusals.UPLINK_FULL.cause)
         if ours and client.budget.earned_at < arrived:
             if outage := self.unready(model):

@@ -10,11 +10,12 @@ ledger. Tests played some of these on quiet networks. No scenario did, so the ei
 | What a change is | A new part of a scenario; or a fault | A fault. Most are a restart with something altered, as `old_disk` is, and the checks already know what a fault may cost |
 | Who draws them | `random`; or scenarios of their own | Their own: `turnover`, `switch`, `moves`, `growth`, `restores` and `recovery`, whose seeds draw sizes and colluders. Adding to `random` would have changed every recorded seed. So a change meets other faults only in a file that someone writes |
 | Where they run | Both backends; or the simulated world | The world. A turnover takes six minutes even with epochs of 20 s, and 15 s simulated. So they don't try the commands, only what those do to the ledger and the stores |
-| A query for a retired model | Stop the load in time; or let it run | It runs to the end. A 404 counts as an explicit ending only once the vote has begun, and the other model must complete 99.9% meanwhile |
+| A query for a retired model | Stop the load in time; or let it run | It runs to the end. A 404 counts as an explicit ending only once the vote has begun, and the other model must complete 99.9% meanwhile. At first [any failure was excused from then on](bugs/a-retirement-invites-a-retry.md), which hid a bug |
 
 ## What they found
 
 - **[Relays that move together closed the network](bugs/host-stranded-when-its-doors-move.md)** for half a minute, since hosts didn't look for their doors.
+- **[A retirement invited retries](bugs/a-retirement-invites-a-retry.md)**, which showed only once a reader had narrowed the checks.
 
 Two first failures were the lab's own. It cast a founder's two votes on one block, where one is lost, and didn't try again as the
 command does. And it expected a host's new model after four epochs, but with short epochs an answer can be judged for three minutes.
@@ -35,10 +36,12 @@ Seeds 710001 to 710510 of `hearthnet lab run random` had not been run before. Th
 | Seed | Cause | Today |
 |---|---|---|
 | 710037, 710052 | Tool calls fill the jurors: in calm, where hosts were 63 to 100% busy, and after a pause's backlog. The generator sizes a load for two jurors an answer, and a held one has six. With a lead of two both pass | They still fail, as the known issues of [tool calls at the peak](bugs/tool-calls-overload-the-peak.md) and [after an overload](bugs/tool_calls_stay_slow_after_overload.md). We left the generator, since mending it would lighten a fault test. 710052 also showed [a false cause](bugs/deadline-in-a-pause-blames-the-committee.md) |
-| 710079, 710236 | [The lab called a surge over too soon](bugs/a-drawn-surge-outlasts-its-fault.md) | Both pass |
+| 710079, 710236 | [The lab called a surge over too soon](bugs/a-drawn-surge-outlasts-its-fault.md) | Both pass, but 710236 [only narrowly](bugs/long-held-answers-crowd-out-queries.md) |
 | 710372 | [The lab dated an operator's bar too early](bugs/a-bar-is-dated-from-a-suspension.md) | It passes |
 | 710374 | [Hearings kept queries off a home link](bugs/hearings-kept-queries-off-a-home-link.md) | It passes |
 | 710452, 710463 | [Refusals beside very long held answers](bugs/long-held-answers-crowd-out-queries.md) | Open |
 
 The six scenarios of change ran 108 times from seed 101 at `bc2d746`, and 126 times from seed 201 at `7ee24c2`. `moves` 118 showed the stranded gateway. In `growth` 217 the
 lab had a dropped cheat invite a relay, which was rightly never listed. Both pass now, and nothing else broke.
+Our first repair of `growth` let no colluder invite at all, which lightened the scenario. Now only a founder that is dropped or off the roster is passed over.
+Those runs of `turnover` and `switch` had the wide excuse for a retired model.

@@ -74,6 +74,7 @@ and is not part of the project. All testers were models.
 - [After a long run, an honest host's ordinary text could count against it](a-long-run-tips-later-text.md)
 - [With old stores, a lost `checkpoint` let the ledger go on from the past](a-lost-checkpoint-voids-the-floor.md)
 - [A probation ended too easily](a-probation-ends-too-easily.md)
+- [A retirement invites a retry](a-retirement-invites-a-retry.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
 - [A tie excused a host that may have been banned](a-tie-excused-a-host-that-may-be-banned.md)

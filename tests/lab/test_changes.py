@@ -37,6 +37,7 @@ def test_a_model_takes_the_place_of_another(scenario):
     assert {query.record.outcome for query in late if query.record.model == STANDIN.name} == {
         "model_not_found"
     }
+    assert judge(history)["retirements_hold"].cases
     assert sum(query.finished and query.record.held for query in late) > 3
 
 

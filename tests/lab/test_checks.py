@@ -10,13 +10,14 @@ from hearthnet.lab.bench.records import KEY_BYTES, Record, Run
 from hearthnet.lab.checks import CHECKS, judge
 from hearthnet.lab.checks.answers import held_answers
 from hearthnet.lab.events import Asked, Closed, Listing, Named, Opened, Planned, Searched, Status, Verdict
-from hearthnet.lab.faults import Fault
+from hearthnet.lab.faults import SURGE, Fault
 from hearthnet.lab.history import History
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.lab.usage import Sending
 from hearthnet.lab.witness import NAME_DIGITS, Read, Reader, Witness
 from hearthnet.ledger.records import Parameters
 from hearthnet.models.request import Request
+from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 from hearthnet.node.errors import SetupError
 
 SIZES = {"relay": 5, "host": 3, "gateway": 2}
@@ -40,6 +41,7 @@ ANSWER = {"outcome": "complete", "status": 200, "shown": "right", "hosts": hosts
 NO_LEDGER = {"outcome": "no_committee_majority", "status": 503, "shown": "", "hosts": ()}
 BROKE_OFF = {"outcome": "host_lost", "status": 503, "hosts": ()}
 DISPROVED = BROKE_OFF | {"outcome": "answer_disproved", "seed": 7}
+NOT_FOUND = NO_LEDGER | {"outcome": "model_not_found", "status": 404}
 LOST = {"outcome": "connection_lost", "status": 0, "hosts": ()}
 
 
@@ -149,6 +151,25 @@ def returned_under_a_new_key(answers_at):
 def beside_overload(failed):
     failures = change(Record, lambda e: 200 <= e.due < 200 + failed, **BROKE_OFF)
     return add(Fault("overload", (OTHER_GATEWAY,), 190, 220)), failures
+
+
+def surge(ends, refuses_until, group=SURGE):
+    """It is planned from 150 s to 160 s."""
+    return (
+        add(Fault("overload", (GATEWAY,), 150, 160)),
+        change(Record, lambda e: 150 < e.due < refuses_until, **NO_LEDGER | {"outcome": "overloaded"}),
+        reply(155, group=group, seconds=ends - 155, deadline=100),
+    )
+
+
+def retired(*doctors):
+    """The vote takes from 200 s to 212 s. Queries ask for that model, and from 205 s don't find it."""
+    return (
+        add(Fault("retire_model", (RELAY,), 200, 212, "minor")),
+        change(Record, lambda _: True, model=STANDIN.name),
+        change(Record, lambda e: e.due >= 205, **NOT_FOUND),
+        *doctors,
+    )
 
 
 def pardoned_by_fast_clocks(answers_at):
@@ -308,6 +329,14 @@ DOCTORED = {
         "service_returns",
         change(Record, lambda e: 108 <= e.due < 116, **NO_LEDGER),
     ),
+    "slow to return after a surge's last query": ("service_returns", *surge(ends=180, refuses_until=196)),
+    "slow to return after a surge that ended early": ("service_returns", *surge(ends=156, refuses_until=176)),
+    "another load's query prolongs no surge": ("service_returns", *surge(180, 194, group="chat")),
+    "a retired model is served": ("retirements_hold", *retired(reply(233))),
+    "a retired model shows text": ("retirements_hold", *retired(reply(233, NOT_FOUND, shown="right"))),
+    "not found before the vote": ("one_ending", *retired(reply(195, NOT_FOUND))),
+    "another model is not found": ("one_ending", *retired(reply(220, NOT_FOUND, model=STANDIN_SMALL.name))),
+    "no jury for a retired model": ("completions", *retired(reply(204, NO_LEDGER, outcome="no_jury"))),
     "fails under a minor fault": ("completions", reply(135, BROKE_OFF)),
     "fails in calm": ("completions", reply(50, BROKE_OFF, shown="")),
     "an honest answer is disproved": ("completions", reply(50, DISPROVED), noted(Reader.COLLUDING_HOST, 7)),
@@ -358,6 +387,8 @@ ALLOWED = {
     "the gateway was killed": (reply(30, LOST), add(Fault("kill", (GATEWAY,), 30.3, 31))),
     "the gateway had stopped": (reply(30, LOST, shown=""), add(Fault("stop", (GATEWAY,), 29, 31))),
     "the gateway stood still": (reply(5, seconds=34.2), add(Fault("pause", (GATEWAY,), 5.3, 39))),
+    "refusals until 14 s after a surge's last query": surge(ends=180, refuses_until=194),
+    "a query that a retirement overtakes": retired(reply(198, NOT_FOUND, shown="right", seconds=6)),
     "a few lost to another gateway": beside_overload(failed=4),
 }
 
@@ -370,7 +401,8 @@ def doctored(doctors):
 
 
 def test_a_sound_history_passes_and_tries_every_check():
-    results = judge(History([written(sound_history())]))
+    assert broken(sound_history()) == set()
+    results = judge(History([written(doctored(retired()))]))
     assert [name for name, result in results.items() if result.violations or not result.cases] == []
     assert results["right_answers"].figures["wrong"] == {"complete": 1}
 

@@ -29,7 +29,10 @@ def scenario(scenes, rate):
 def test_every_promise_is_tried_and_kept():
     results = judge(History([simulate(scenario(SCENES, rate=4))]))
     assert {name: result.examples for name, result in results.items() if result.violations} == {}
-    assert [name for name, result in results.items() if not result.cases] == ["private_views"]
+    assert [name for name, result in results.items() if not result.cases] == [
+        "private_views",
+        "retirements_hold",
+    ]
 
 
 def test_thirteen_relays_of_which_two_are_dead_serve_within_15_s_of_each_outage():

@@ -57,12 +57,3 @@ def test_shrinking_keeps_only_what_the_failure_needs():
 def test_a_scenario_that_names_a_stranger_is_refused():
     with pytest.raises(SetupError, match="host-99"):
         replace(long(1), faults=(Fault("kill", ("host-99",), 1, 2),)).check()
-
-
-def test_a_surge_is_not_over_while_its_queries_may_be_open():
-    drawn = [(each, load) for each in map(search.draw, range(100)) for load in each.loads]
-    surges = [(each, load) for each, load in drawn if load.name == "surge"]
-    assert any(load.max_tokens > 1000 for _, load in surges)
-    for scenario, load in surges:
-        (overload,) = (fault for fault in scenario.faults if fault.kind == "overload")
-        assert overload.end >= load.end + load.deadline - 1e-9

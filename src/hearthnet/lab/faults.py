@@ -50,6 +50,8 @@ Impact = Literal["minor", "major", "no_majority", "no_host", "no_jury"]
 OLD_DISK_SECONDS = 3.0
 # In the simulated world, a fault that names this strikes the honest host with the most answers under way.
 BUSIEST_HOST = "busiest-host"
+# An overload lasts until the last query of the load with this name has ended, if that is later than planned.
+SURGE = "surge"
 
 
 class Fault(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, tag="fault"):

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -15,7 +16,7 @@ from hearthnet.lab import events
 from hearthnet.lab.bench import records
 from hearthnet.lab.bench.records import COMPLETE, WRONG, Record, Run
 from hearthnet.lab.events import ID_DIGITS, Event, Status, Verdict
-from hearthnet.lab.faults import Fault, Kind
+from hearthnet.lab.faults import SURGE, Fault, Kind
 from hearthnet.lab.usage import Sending, Usage
 from hearthnet.lab.witness import NAME_DIGITS, Read
 from hearthnet.node.errors import SetupError
@@ -97,7 +98,8 @@ class History:
         self.nodes = self._members()
         """By id."""
         self.names = {member.name: member for member in self.nodes.values()}
-        self.faults = sorted(map(self._name_nodes, self.all(Fault)), key=lambda fault: fault.start)
+        faults = (self._with_true_end(self._name_nodes(fault)) for fault in self.all(Fault))
+        self.faults = sorted(faults, key=lambda fault: fault.start)
         self.statuses = self._by_name(self.statuses)
         self.listings = self._by_name(self.listings)
 
@@ -179,6 +181,12 @@ class History:
             named += there
         return replace(fault, nodes=tuple(dict.fromkeys(named)))
 
+    def _with_true_end(self, fault: Fault) -> Fault:
+        """A plan can only guess for how long a surge's queries will wait and stream."""
+        sent = self.sent_between(fault.start, fault.end) if fault.kind == "overload" else []
+        ends = [query.ended for query in sent if query.record.group == SURGE and query.gateway in fault.nodes]
+        return replace(fault, end=max([fault.end, *ends]))
+
     def name_of(self, node: str) -> str:
         return self.nodes[node].name if node in self.nodes else node
 
@@ -217,9 +225,15 @@ class History:
         status = self.next_status(node, after)
         return status.at if status else math.inf
 
-    def unlisted(self, query: Query) -> bool:
-        """Whether its model may have been off the roster: it was retired, or had yet to be added."""
-        if query.record.model in (model.name for model in self.plan.models):
+    def asks_for_founding_model(self, query: Query) -> bool:
+        """That is the one which a `retire_model` retires."""
+        return query.record.model in (model.name for model in self.plan.models)
+
+    def rightly_not_found(self, query: Query) -> bool:
+        """Whether it ended as `model_not_found`, and its model may have been retired or not yet added."""
+        if (query.record.status, query.record.outcome) != (HTTPStatus.NOT_FOUND, "model_not_found"):
+            return False
+        if self.asks_for_founding_model(query):
             return any(each.kind == "retire_model" and each.start <= query.ended for each in self.faults)
         return any(each.kind == "add_model" and query.sent <= each.end for each in self.faults)
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hearthnet.lab.cheats import adversary
 from hearthnet.lab.cheats.kinds import Flaw
 from hearthnet.lab.checks.service import RECOVERY_SECONDS
-from hearthnet.lab.faults import Fault, Impact, Kind
+from hearthnet.lab.faults import SURGE, Fault, Impact, Kind
 from hearthnet.lab.peak import COLLUDING
 from hearthnet.lab.scenario import Load, Scenario
 from hearthnet.lab.scenes import ABSENT_EPOCHS, FUZZ_SECONDS, REST_SECONDS, SILENCING, Script
@@ -145,9 +145,9 @@ def _overload(script: Script, scenario: Scenario, steady: Load) -> Load:
     random, start, kind = (
         script.random,
         script.seconds,
-        script.random.choice(("surge", "surge", "batch", "burst")),
+        script.random.choice((SURGE, SURGE, "batch", "burst")),
     )
-    if kind == "surge":
+    if kind == SURGE:
         rate = min(MAX_SURGE_RATE, random.uniform(1.5, 3) * _capacity(scenario, steady))
         lasting = max(random.uniform(30, 70), MID.stream_seconds(steady.max_tokens) / 2)
         load = replace(
@@ -158,7 +158,7 @@ def _overload(script: Script, scenario: Scenario, steady: Load) -> Load:
             rate=round(rate, 2),
             end=start + lasting,
         )
-        seconds = lasting + load.deadline  # Its last queries may wait for half of that, and then stream.
+        seconds = lasting + min(load.deadline, 60 + MID.stream_seconds(load.max_tokens))
     elif kind == "batch":
         lanes = 12 * scenario.hosts
         load = Load(name=kind, rate=2 * lanes, end=start + 1, lanes=lanes, prompt_tokens=2000, deadline=600)

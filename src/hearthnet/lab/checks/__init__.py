@@ -23,6 +23,7 @@ CHECKS: tuple[Callable[[History], Result], ...] = (
     leases.fresh_rosters,
     leases.silent_when_stale,
     service.outages_refuse,
+    service.retirements_hold,
     service.service_returns,
     service.completions,
 )

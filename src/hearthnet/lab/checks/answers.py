@@ -3,7 +3,6 @@
 import math
 from collections import Counter
 from collections.abc import Iterator
-from http import HTTPStatus
 
 from hearthnet.lab.bench.records import CANCELLED, CONNECTION_LOST, ENDED_TWICE, NEVER_ENDED, WRONG
 from hearthnet.lab.checks.result import Result
@@ -23,7 +22,7 @@ def one_ending(history: History) -> Result:
     result = Result(len(history.queries))
     for query in history.queries:
         outcome = query.record.outcome
-        unknown = query.record.status == HTTPStatus.NOT_FOUND and history.unlisted(query)
+        unknown = history.rightly_not_found(query)
         explicit = (query.record.status in REFUSALS or unknown) and outcome not in (ENDED_TWICE, NEVER_ENDED)
         if not (query.finished or outcome == CANCELLED or explicit or _gateway_was_down(history, query)):
             result.violate(f"{query}: status {query.record.status}")

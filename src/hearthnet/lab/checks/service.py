@@ -118,6 +118,18 @@ class _Causes:
         return harmed and not all(status.ready for status in statuses)
 
 
+def retirements_hold(history: History) -> Result:
+    """A lease after the vote that retires a model, no new query for it is served."""
+    result = Result()
+    voted = min((fault.end for fault in history.faults if fault.kind == "retire_model"), default=math.inf)
+    late = history.sent_between(voted + history.lease, math.inf)
+    for query in filter(history.asks_for_founding_model, late):
+        result.cases += 1
+        if query.record.shown or query.finished:
+            result.violate(f"{query}: served {query.sent - voted:.1f} s after its model was retired")
+    return result
+
+
 def service_returns(history: History) -> Result:
     """Within 15 s of a heal, every gateway stops refusing, and begins an answer that then completes."""
     result = Result()
@@ -132,7 +144,7 @@ def service_returns(history: History) -> Result:
         # A long query may be refused because of the next fault, which says nothing of this one.
         following = min((other.start for other in serious if other.start >= limit), default=math.inf)
         sent = history.sent_between(fault.end, limit + 10 * RECOVERY_SECONDS)
-        after = [query for query in sent if not history.unlisted(query)]
+        after = [query for query in sent if not history.rightly_not_found(query)]
         telling = [query for query in after if query.finished or query.ended < following]
         for gateway in sorted({query.gateway for query in after if query.sent < limit}):
             result.cases += 1
@@ -161,7 +173,7 @@ def completions(history: History) -> Result:
         felt = [
             fault for fault in near if query.gateway in fault.nodes or not gateways.issuperset(fault.nodes)
         ]
-        if any(fault.impact != "minor" for fault in felt) or history.unlisted(query):
+        if any(fault.impact != "minor" for fault in felt) or history.rightly_not_found(query):
             continue
         kinds = {str(fault.kind) for fault in felt if query.sent <= fault.end} or {"calm"}
         if not query.finished and led_astray(query):

@@ -18,3 +18,4 @@ A tester, which is a model, found it with `honest_answer_is_disproved_when_conti
 
 **What is left.** The script's three answers are now continued and none is called wrong, but none completes: they end in `answer_unchecked`. A part that broke off is always audited, jurors doubt this one, and a doubted host's part must be passed.
 [No juror can tell it from a forgery](../one-token-is-no-proof.md), so completing it would complete those too. Only the requester who crafted the prompt loses an answer.
+`tests/gateway/test_undecided.py::test_an_honest_part_that_jurors_doubt_is_continued_when_its_host_dies` is expected to fail.

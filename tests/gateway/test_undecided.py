@@ -320,3 +320,14 @@ def test_a_plain_query_goes_on_to_another_host_if_one_on_probation_has_too_few_r
 
 def test_no_plain_query_is_refused_when_one_of_five_people_is_lost_and_the_rest_are_on_probation():
     assert plain_answers_lost_with_one_of_five_people(3, 4) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="jurors can't tell it from a forgery")
+def test_an_honest_part_that_jurors_doubt_is_continued_when_its_host_dies():
+    network = town(hosts=8)
+    grade_as(network, dict.fromkeys(network.hosts, Grade.DOUBT))
+    reading = network.ask(request(seed=UNGRADABLE, max_tokens=400))
+    network.world.run_until(lambda: reading.text, 10)
+    network.machines[reading.query.trace.steps[-1].host].crash()
+    network.finish(reading)
+    assert getattr(reading.endings[0], "code", None) is None

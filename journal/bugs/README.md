@@ -10,7 +10,6 @@ and is not part of the project. All testers were models.
 - [A copy from before the upgrade starts a second ledger](copy_from_before_the_upgrade_starts_a_second_ledger.md)
 - [One founder's guests can keep the others' hosts from serving](jurors-without-a-vote-keep-hosts-from-serving.md)
 - [Leads that nobody has followed](leads-not-followed.md)
-- [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
@@ -37,6 +36,7 @@ and is not part of the project. All testers were models.
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
 - [The large runs failed, and only 400 hosts were run again](large-runs-were-not-repeated.md)
 - [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
+- [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
 - [One entry could learn a user's host, and from that their document](one_entry_learns_the_host_and_the_document.md)

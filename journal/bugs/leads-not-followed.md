@@ -37,6 +37,11 @@ Leads that proved to be bugs have their own pages.
 | Commands | For a relay's operator whom 0.3.0 expelled, `invite CARD` exits 0 and writes a useless file (seen) |
 | Commands | For such an operator, `leave` says how to come back (seen) |
 | Commands | For such an operator, `add-founder` and `expel` wait 22 s, and then blame simultaneous votes (seen) |
+| Queue | In a slow batch of over 32, each new query seems to come alone, so one stream goes out of order. Near half of their deadline, 2 queries were refused in one run of two (seen) |
+| Queue | A user with under eight queries open, who asks again within 10 s of each refusal, is refused for as long as waits pass 5 s |
+| Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
+| Routing | The time that is added to a long prompt's wait for audits may be used up by shorter prompts |
+| Audits | On a busy uplink a held answer's hearings wait behind routine audits, and that time counts towards barring its host |
 
 **Not tried by any tester:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, floods of transactions, pools of over 46 jurors, and a trained thinking model.
 

@@ -24,7 +24,7 @@ At relief only 7 of the 30 were shedding.
 | For 20 s, and joining no queue at a host meanwhile | 84 | Most were refused |
 
 **What is left.** The script is at its limit: its median was 38 s in one run, and 14.3 s in a second, after
-[a further fix](an-overload-outlasted-its-end.md) that should matter little here. To meet its 15 s, under about 23 calls may be owed at relief (computed),
+[a further fix](an-overload-outlasted-its-end.md) that should matter little here. A third, later, took 15.1 s. To meet its 15 s, under about 23 calls may be owed at relief (computed),
 and 28 are at jurors alone. A shorter overload, in which no queue grows by eight, is not shed at all.
 
 **What else we tried.**

@@ -228,3 +228,17 @@ def test_a_gateway_begins_no_held_answer_while_its_checks_are_backed_up():
     assert not auditor.has_room()
     town.world.run(10)
     assert auditor.has_room()
+
+
+def test_a_case_that_waits_for_its_last_jurors_keeps_no_other_answer_from_beginning():
+    town = Town(hosts=16, audit_rate=0.0)
+    slow_down(town, 3.5)
+    earlier = [town.confirm(town.signed_answer(host, question(1))) for host in town.honest[:4]]
+    assert town.world.run_until(lambda: all(earlier), 30)
+    for host in town.honest[1:4]:
+        town.hosts[host].engine.score = lambda *_: lambda: None
+    results = town.confirm(town.signed_answer(town.honest[0], question(2)))
+    town.world.run(1)
+    assert not town.gateway.auditor.has_room()
+    town.world.run(4)
+    assert not results and town.gateway.auditor.has_room()

@@ -159,14 +159,15 @@ def test_a_popular_part_is_spread_evenly_over_its_slots_and_keeps_them_as_it_wid
         earlier = set(drawn)
 
 
-def test_a_prompt_that_doors_keep_from_a_parts_only_slot_goes_to_any_host():
-    network = Network(fleet(30))
+def test_a_prompt_that_doors_keep_from_a_parts_only_slot_goes_to_any_host(monkeypatch):
+    monkeypatch.setattr("hearthnet.routing.core.SMALL_POOL", 3000)  # So that it tries the slot.
+    network = Network(fleet(3000))
     slot = network.first(chat(DOCUMENT))
 
     def doors(choice):
         return choice.host == slot and choice.tolerates < Crowding.BUSY
 
-    assert len({network.search(network.route(chat(DOCUMENT)), doors)[-1].host for _ in range(100)}) > 20
+    assert len({network.search(network.route(chat(DOCUMENT)), doors)[-1].host for _ in range(100)}) > 90
 
 
 def test_a_crowd_goes_past_slots_whose_doors_find_them_swamped(monkeypatch):

@@ -44,6 +44,12 @@ PING_SHARE = 0.25
 PING_BURST_SECONDS = 4.0
 
 
+def _awaits_most(case: Case) -> bool:
+    """Whether a user waits for it, and for over half of the jurors that it has asked."""
+    found = sum(bool(summons.finding) for summons in case.summonses.values())
+    return case.held and 2 * found < max(1, len(case.summonses))
+
+
 class Auditor:
     """`decided` is called at most once, and never before the call that was given it returns."""
 
@@ -99,7 +105,7 @@ class Auditor:
 
         It goes by the jurors that give findings, so a silent minority can't close the gateway.
         """
-        backed_up = self._slowness > MAX_SLOWNESS and any(case.held for case in self._waiting)
+        backed_up = self._slowness > MAX_SLOWNESS and any(map(_awaits_most, self._waiting))
         return not backed_up and self._open_bytes < MAX_OPEN_BYTES // 2
 
     def can_confirm(self, host: Node, exposure: Exposure, held: bool = True) -> bool:

@@ -57,7 +57,7 @@ class Search:
         """What an attempt would need, and the gateway knows to be full."""
         if closure(self._client.ledger.roster):
             return None  # It needs no room to be refused.
-        if self._client.uplink.seconds > LONGEST_BACKLOG_SECONDS:
+        if self._client.uplink.excess_seconds > LONGEST_BACKLOG_SECONDS:
             return refusals.UPLINK_FULL
         if not under_way and (self._auditor.full or (self.needs_jurors and not self._auditor.has_room())):
             return refusals.JURORS_FULL
@@ -80,7 +80,8 @@ class Search:
         if self.needs_jurors and client.entries.small_network:
             return None
         # Guard: test_a_host_that_is_late_because_paths_are_slow_gets_no_rivals
-        if self.obstacle(under_way=False) or client.timing.strained:
+        queued = client.uplink.seconds > LONGEST_BACKLOG_SECONDS
+        if queued or self.obstacle(under_way=False) or client.timing.strained:
             return None
         return self.route.rival(client.budget.spend)
 

@@ -125,11 +125,24 @@ class Uplink:
 
     @property
     def seconds(self) -> float:
-        """How long the backlog should take to leave. A stall counts while it lasts."""
+        """How long the backlog should take to leave."""
+        return self._seconds_for(self.backlog)
+
+    @property
+    def excess_seconds(self) -> float:
+        """The same, beyond what would go before the back lane's next turn.
+
+        Queries get their half of the link only if as many bytes of them may wait here as that turn has.
+        """
+        back = next(iter(self._back.turns), None)
+        return self._seconds_for(max(0, self.backlog - 2 * back.size) if back else self.backlog)
+
+    def _seconds_for(self, size: int) -> float:
+        """A stall counts while it lasts."""
         oldest = next(iter(self._uploads), None)
         stalled = self._stopwatch.now() - max(self._last_left, oldest.started) if oldest else 0.0
         # A few bytes that are slow to be echoed are behind someone else's queue, and fill no link.
-        return self.backlog * min((self._busy + stalled) / self._bytes, 1 / SLOWEST_BYTES_A_SECOND)
+        return size * min((self._busy + stalled) / self._bytes, 1 / SLOWEST_BYTES_A_SECOND)
 
     @property
     def stalled(self) -> bool:

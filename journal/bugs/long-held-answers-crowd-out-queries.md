@@ -33,7 +33,7 @@ So only about 30 KB of queries were waiting when a hearing had left, and the nex
 | After [a change to the queue](batch_that_obeys_retry_after_is_refused_for_good.md), and others | 303 | 263: broken | 38, nearly all behind those long cases |
 | With the fix | 211 | Under a tenth | 6: broken |
 
-Each row is one run, judged with the surge lasting until its last deadline. Relief after [an overload by tool calls](tool_calls_stay_slow_after_overload.md) is the same in its test, at 22.2 s.
+Each row is one run, judged with the surge lasting until its last deadline. Judged by its true end, as the lab now does, 200 of 1,604 fail beside it at `9e7bdf0`, which is still over a tenth. Relief after [an overload by tool calls](tool_calls_stay_slow_after_overload.md) is the same in its test, at 22.2 s.
 
 **Cost.** In an overload a gateway may begin its next held answer once half of the last one's jurors have answered.
 

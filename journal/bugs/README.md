@@ -12,6 +12,9 @@ and is not part of the project. All testers were models.
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
+- [Where one organiser invited everyone, honest jurors can't suspend a colluder at night](one-organisers-guests-cannot-suspend-at-night.md)
+- [With 19 of 20 honest hosts up, a model is refused](one_absence_refuses_a_large_operators_model.md)
+- [One person of five has honest hosts dropped for good, on default invitations](one_founders_default_quota_drops_honest_hosts.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)

@@ -42,6 +42,15 @@ Leads that proved to be bugs have their own pages.
 | Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
 | Routing | The time that is added to a long prompt's wait for audits may be used up by shorter prompts |
 | Audits | On a busy uplink a held answer's hearings wait behind routine audits, and that time counts towards barring its host |
+| Juries | A person who founds with a relay and a host under two keys is two people to `_may_be_one_person` |
+| Ledger | The committee's `_excess` looks only at the largest founder, and returns nothing once all of its guests sit |
+| Audits | Escalation's `_disputed` still goes by a jury's quorum, and not by the number that suspend. It looks harmless |
+| Schemas | `_index` walks the whole schema at the first `$ref` of every call, from one budget for the answer, so many calls with a large schema and a `oneOf` may exhaust it |
+| Schemas | An `$id` inside `examples` or `default` can replace a named schema. In draft 7, an `$id` beside a `$ref` should be ignored |
+| Schemas | A pattern's `{n,1000}` is opened too, though RE2 takes it, so an over-long text is found perhaps to fit, and not to misfit |
+| Real models | A cheat's grossly wrong tokens are now continued if they are in a raw completion or under 12, so the answer may complete |
+| Ledger | Where inodes change at each mount (FAT, some FUSE or container volumes), every whole restart waits for every seat |
+| Queue | `mark` hashes only the messages, so a batch of one prompt with many seeds looks like a client that retries |
 
 **Not tried by any tester:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, floods of transactions, pools of over 46 jurors, and a trained thinking model.
 

@@ -51,17 +51,23 @@ def names(prefix: str, count: int) -> list[str]:
     return [f"{prefix}{index}" for index in range(count)]
 
 
-def founding_operator(name: str, shared: bool) -> str:
-    """If operators are shared, whoever runs "r2" runs "h2"."""
-    return f"operator of r{name[1:]}" if shared else f"operator of {name}"
+def founding_operators(nodes: list[str], shared: bool, owners: tuple[tuple[str, str], ...]) -> dict[str, str]:
+    """If operators are shared, whoever runs "r2" runs "h2". `owners` pairs other hosts with their relays."""
+    usual = {name: f"r{name[1:]}" if shared else name for name in nodes}
+    return {name: f"operator of {owner}" for name, owner in (usual | dict(owners)).items()}
 
 
 @cache
 def genesis_of(
-    relays: int, hosts: int, parameters: Parameters, both_models: bool = False, shared_operators: bool = False
+    relays: int,
+    hosts: int,
+    parameters: Parameters,
+    both_models: bool = False,
+    shared_operators: bool = False,
+    owners: tuple[tuple[str, str], ...] = (),
 ) -> Genesis:
-    nodes = names("r", relays) + names("h", hosts)
-    founders = {key(name).id: application(name, founding_operator(name, shared_operators)) for name in nodes}
+    operators = founding_operators(names("r", relays) + names("h", hosts), shared_operators, owners)
+    founders = {key(name).id: application(name, operator) for name, operator in operators.items()}
     return found("test", START, parameters, [MODEL, OTHER_MODEL] if both_models else [MODEL], founders)
 
 
@@ -73,10 +79,13 @@ class Rig:
         both_models: bool = False,
         started: Iterable[str] = (),
         shared_operators: bool = False,
+        owners: tuple[tuple[str, str], ...] = (),
         **parameters,
     ) -> None:
-        self.genesis = genesis_of(relays, hosts, Parameters(**parameters), both_models, shared_operators)
-        self.operators = {name: founding_operator(name, shared_operators) for name in names("h", hosts)}
+        self.genesis = genesis_of(
+            relays, hosts, Parameters(**parameters), both_models, shared_operators, owners
+        )
+        self.operators = founding_operators(names("h", hosts), shared_operators, owners)
         self.book = Book(self.genesis)
         self.roster = self.book.roster
         self.follower = Roster(self.genesis, genesis_image(self.genesis))

@@ -131,3 +131,55 @@ def test_one_founder_of_five_whose_guests_abstain_leaves_the_others_hosts_served
     bring_in(rig, guests)
     rig.block(*(rig.signed(name, Abstain(rig.time, (MODEL.name,))) for name in ("h0", *guests)))
     assert "h1" in served(rig)
+
+
+def founder_with_guests(rig, count):
+    """The hosts of "r0", once it has spent its starting invitations and its guests have seats."""
+    guests = names("guest", count)
+    rig.present += guests
+    rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests))
+    for name in guests:
+        rig.rule(name, Opinion.ADMIT)
+    rig.block(seconds=40)
+    rig.block()
+    if not all(rig.node(name).member and name in rig.jurors("h1") for name in guests):
+        pytest.fail("the guests have no seats")
+    return ["h0", *guests]
+
+
+NO_MARGIN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Quotas allow for no absence and no second host."
+)
+
+
+@pytest.mark.parametrize("away", [(), pytest.param(("h4",), marks=NO_MARGIN)], ids=["all up", "one away"])
+def test_one_founder_of_five_with_default_invitations_condemns_no_host(away):
+    rig = Rig(relays=5, hosts=5, shared_operators=True)
+    liars, victims = founder_with_guests(rig, 2), ["h1", "h2", "h3"]
+    rig.leave(*away)
+    for victim in victims:
+        rig.block(*rig.findings(victim, Opinion.FAIL, liars))
+    assert list(map(rig.standing, victims)) == [Standing.VERIFIED] * 3
+
+
+@pytest.mark.parametrize("owner", ["r5", pytest.param("r1", marks=NO_MARGIN)], ids=["one host", "two hosts"])
+def test_one_founder_with_default_invitations_condemns_no_host_of_another_who_runs_two(owner):
+    rig = Rig(relays=5, hosts=6, shared_operators=True, owners=(("h5", owner),))
+    rig.block(*rig.findings("h1", Opinion.FAIL, founder_with_guests(rig, 4)))
+    assert list(map(rig.standing, ["h1", "h5"])) == [Standing.VERIFIED] * 2
+
+
+OWN_FLEET = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="An operator's own hosts raise the votes that its juries need."
+)
+
+
+@pytest.mark.parametrize("fleet", [15, pytest.param(16, marks=OWN_FLEET)])
+def test_a_large_operators_hosts_are_served_while_one_of_four_others_is_away(fleet):
+    machines = names("h", 4 + fleet)[4:]
+    owners = tuple((name, "r4") for name in machines)
+    rig = Rig(relays=5, hosts=4 + fleet, shared_operators=True, owners=owners)
+    if not served(rig).issuperset(machines):
+        pytest.fail("they were not served with everyone up")
+    rig.leave("h0")
+    assert served(rig).issuperset(machines)

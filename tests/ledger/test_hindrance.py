@@ -230,10 +230,10 @@ def test_any_host_that_is_served_could_be_convicted():
     assert min(seen.values()) > 40, seen
 
 
-def night(peak, present):
+def night(peak, present, inviters=("r0", "r1")):
     """A network that has just grown to its peak, and then lost all but its first hosts."""
     rig, everyone = Rig(hosts=10), names("h", peak)
-    bring_in(rig, everyone[10:], inviters=("r0", "r1"))
+    bring_in(rig, everyone[10:], inviters=inviters)
     rig.next_epoch(2)
     rig.leave(*everyone[present:])
     return rig, everyone[: 3 * peak // 20], everyone[3 * peak // 20 : present]
@@ -265,3 +265,12 @@ def test_no_drawn_jury_has_a_veto_of_colluders_at_night():
     rig, colluders, _ = night(200, 86)
     for name in served(rig).intersection(colluders):
         assert len(set(rig.jurors(name)).difference(colluders)) >= rig.jury(name).quorum
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One organiser's guests may all be one person.")
+@pytest.mark.parametrize("present", [31, 35])
+def test_honest_jurors_whom_one_organiser_invited_can_suspend_a_served_colluder_at_night(present):
+    rig, _, honest = night(100, present, inviters=("r0",))
+    was_served = "h0" in served(rig)
+    rig.block(*rig.findings("h0", Opinion.FAIL, honest))
+    assert not was_served or rig.standing("h0") is Standing.SUSPENDED

@@ -80,6 +80,7 @@ and is not part of the project. All testers were models.
 - [A retirement invites a retry](a-retirement-invites-a-retry.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
+- [A relay that was starting showed no verdicts](a-starting-relay-shows-no-verdicts.md)
 - [A tie excused a host that may have been banned](a-tie-excused-a-host-that-may-be-banned.md)
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
 - [Abstainers left a cheat no jury](abstainers_leave_a_cheat_no_jury.md)
@@ -140,6 +141,7 @@ and is not part of the project. All testers were models.
 - [A founder restored from its keys was refused](founder_restored_from_keys_is_refused.md)
 - [A founder restored from its keys started a second ledger](founder_restored_from_keys_starts_second_ledger.md)
 - [Founders with old node keys found nothing](founders_with_old_keys_found_nothing.md)
+- [A founder's guests kept a third after a relay returned](guests_keep_a_third_after_a_relay_returns.md)
 - [A halt reads as a lost connection](halt-reads-as-cut-off.md)
 - [A halt hid a short jury](halt_hides_a_short_jury.md)
 - [Hanging up sent later prompts to six jurors](hanging_up_sends_later_prompts_to_six_jurors.md)
@@ -278,6 +280,7 @@ and is not part of the project. All testers were models.
 - [Two pauses lost every answer with tools](two_pauses_lose_answers_with_tools.md)
 - [Two short pauses ended queries early](two_short_pauses_end_queries_early.md)
 - [A relay that no one could reach said that all was well](unreachable_relay_says_all_is_well.md)
+- [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 - [A mix of untrained tokens made an honest host drift](untrained_tokens_make_an_honest_host_drift.md)
 - [The upgrade cut granted invitations](upgrade_cuts_granted_invitations.md)
 - [An upgrade handed the ledger to absent seats](upgrade_hands_the_ledger_to_absent_seats.md)

@@ -6,12 +6,13 @@ Status: fixed
 
 **How it showed.** Under 0.3.0 one founder had invited six of twelve seats. Nine relays upgraded, and service returned. The next draw unseated five running guests and kept the three absent founders, so the ledger halted.
 
-`one_new_relay_hands_the_ledger_to_absent_seats` showed the same with no upgrade. The first script now stops at waiting for a smaller committee, which no longer comes.
+`one_new_relay_hands_the_ledger_to_absent_seats` showed the same with no upgrade.
 
 **Cause.** The limit could shrink a committee, and the ledger can't see which relays are down.
 
-**Fix.** It only keeps relays from gaining a seat. Sparing them only when the rest had renewed this epoch would not do, since the absent had renewed just before the stop.
+**Fix.** At first the limit only kept relays from gaining a seat, and [a founder then kept a third for good](guests_keep_a_third_after_a_relay_returns.md). Now one sitting relay goes in an epoch,
+if those who are left have renewed and are a quorum. Renewal alone would not do, since the absent had renewed just before the stop.
 
-**Test.** `tests/ledger/test_epochs.py::test_a_founders_guests_who_sat_under_an_earlier_release_are_not_unseated`.
+**Test.** `tests/ledger/test_epochs.py::test_a_founders_excess_seats_go_one_an_epoch_while_the_rest_are_a_live_quorum`.
 
-**Cost.** A founder who already has a third of the seats keeps them for as long as each is drawn again, as in 0.3.0. So does one whose share grows because others leave.
+**Cost.** A committee that is one loss from a halt, by relays that died after they renewed, can still be halted by the one seat that goes.

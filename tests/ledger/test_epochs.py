@@ -144,16 +144,20 @@ def test_one_founders_invitations_buy_no_third_of_the_committee(founders):
     assert len(seats(rig)) > founders
 
 
-def test_a_founders_guests_who_sat_under_an_earlier_release_are_not_unseated(monkeypatch):
+@pytest.mark.parametrize(("down", "sizes"), [(0, [11, 10, 9, 8, 7, 7]), (3, [11, 10]), (4, [12])])
+def test_a_founders_excess_seats_go_one_an_epoch_while_the_rest_are_a_live_quorum(monkeypatch, down, sizes):
     rig = Rig(relays=6, hosts=40, founder_quota=0)
-    with monkeypatch.context() as earlier:
-        earlier.setattr(committee, "_excess", lambda *_: None)
+    with monkeypatch.context() as earlier_release:
+        earlier_release.setattr(committee, "_excess", lambda *_: None)
         for name in names("relay new", 6):
             invite(rig, name)
         rig.next_epoch(3)
-    assert len(sitting := seats(rig)) == 12
-    rig.next_epoch()
-    assert seats(rig) == sitting
+    assert len(seats(rig)) == 12
+    for name in names("r", 6)[6 - down :]:
+        rig.present.remove(name)
+    for size in sizes:
+        rig.next_epoch()
+        assert len(seats(rig)) == size
 
 
 def test_two_founders_who_invite_many_relays_keep_a_large_committee():

@@ -53,7 +53,10 @@ def killed_copy(rig: Rig, path: Path) -> Folder:
             store.write(batch, lambda: None)
             inbox.get(timeout=60)
         shutil.copytree(path / "running", path / "killed", ignore=shutil.ignore_patterns("*-shm"))
-    return Folder(path / "killed")
+    # Back in its own folder, at once, where it is no copy.
+    shutil.rmtree(path / "running" / "state")
+    shutil.copytree(path / "killed" / "state", path / "running" / "state")
+    return Folder(path / "running")
 
 
 @pytest.mark.parametrize("flipped", [True, False])

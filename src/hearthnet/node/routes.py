@@ -18,6 +18,7 @@ def add_routes(app: web.Application, service: Service) -> None:
 
     async def status(request: web.Request) -> web.Response:
         """The details walk the whole roster, so they come only on request."""
+        await service.until_loaded()
         if "details" not in request.query:
             return web.json_response(service.status())
         await service.fetch_verdicts()

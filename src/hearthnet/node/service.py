@@ -135,6 +135,9 @@ class Service(ABC):
             "problems": to_builtins(problems),
         }
 
+    async def until_loaded(self) -> None:  # noqa: B027
+        """Wait until the ledger shows what its store holds."""
+
     async def fetch_verdicts(self) -> None:
         if self.verdicts and self.program.ledger.leased():
             with contextlib.suppress(TimeoutError):

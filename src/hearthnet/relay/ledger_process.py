@@ -71,6 +71,8 @@ class LedgerProcess:
         disk.claim(store, genesis.network())
         head, self.roster = checkpoints.load(genesis, store)
         self.pid = 0
+        self.loaded = False
+        """Whether the replica has read its store. Until then the roster is only the checkpoint's."""
         self._build = lambda runtime, store, send: replica_type(runtime, genesis, store, key, send)
         self._runtime = runtime
         self._loop = asyncio.get_running_loop()
@@ -275,6 +277,7 @@ class LedgerProcess:
         else:
             self.roster.apply(changes)
         self._status = _STATUS.decode(status)
+        self.loaded = True
         for watcher in self._watchers:
             watcher(changes)
 

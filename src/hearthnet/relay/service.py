@@ -12,8 +12,12 @@ from hearthnet.node.config import RelayConfig
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import ListedService
 from hearthnet.node.process import bind_error
+from hearthnet.node.service import wait_until
 from hearthnet.relay.core import Relay
 from hearthnet.relay.ledger_process import LedgerProcess
+
+# After this long a ledger process that has yet to read its store is reported as silent.
+_LOADING_SECONDS = 10.0
 
 
 class RelayService(ListedService):
@@ -39,6 +43,9 @@ class RelayService(ListedService):
 
     def close(self) -> None:
         self._ledger.close()
+
+    async def until_loaded(self) -> None:
+        await wait_until(lambda: self._ledger.loaded, _LOADING_SECONDS)
 
     def links(self) -> tuple[bool, str]:
         """A relay that has the only seat needs no link for its blocks."""

@@ -36,6 +36,7 @@ CASES = [
     ({"oneOf": [{"pattern": "(?i)^yes$"}, {"pattern": "(?i)^no$"}]}, '"Yes"', True),
     ({"patternProperties": {"^a{1,1024}$": EITHER}}, '{"a":{"email":1,"phone":2}}', False),
     ({"patternProperties": {"^a{1,1024}$": False, "b": {}}}, '{"b":1}', True),
+    ({"patternProperties": {"(?=x)": {"type": "string"}}}, '{"count":2}', True),
     ({"patternProperties": {"(?=a)": EITHER}}, '{"a":{"email":1,"phone":2}}', False),
     *((BUNDLE | {"$ref": name}, "1", True) for name in ("https://x.example/a", "/a", "#p")),
     (BUNDLE | {"$ref": "a"}, "0", False),

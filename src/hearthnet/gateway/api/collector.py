@@ -118,7 +118,7 @@ class Collector:
             found = fit(json.loads(text), self._parse(schema), self._look)
         except (ValueError, RecursionError):
             return False
-        if found is None:
+        if found is None or found is Fit.DOUBTFUL:
             return '"oneOf"' not in schema and '"minProperties"' not in schema
         return found >= Fit.PERHAPS
 

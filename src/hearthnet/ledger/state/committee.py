@@ -30,9 +30,20 @@ def draw(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int
     order = [listed[number] for number in (*drawn, *islice(newcomers, size))]
     sitting = {seat.id for seat in draft.roster.epoch.committee}
     founders = {relay.id: draft.founder_of(relay.id).operator for relay in order}
+    _pass_over(draft, order, sitting, founders)
+    # Those who would be left may be the ones that are down, so one seat goes at a time, if they renewed.
+    if passed := _excess(draft, order[:size], set(), founders):
+        rest = [relay for relay in order if relay is not passed]
+        _pass_over(draft, rest, sitting, founders)
+        renewed = sum(draft.accounts[relay.id].seen == draft.epoch for relay in rest[:size])
+        order = rest if _is_quorum(renewed, rest[:size]) else order
+    return tuple(Seat(relay.id, relay.voting_key) for relay in sorted(order[:size], key=lambda r: r.number))
+
+
+def _pass_over(draft: Draft, order: list[Node], sitting: set[bytes], founders: Mapping[bytes, bytes]) -> None:
+    size = draft.parameters.committee_seats
     while passed := _untried(draft, order[:size], sitting) or _excess(draft, order[:size], sitting, founders):
         order.remove(passed)
-    return tuple(Seat(relay.id, relay.voting_key) for relay in sorted(order[:size], key=lambda r: r.number))
 
 
 def _untried(draft: Draft, seats: Sequence[Node], sitting: set[bytes]) -> Node | None:
@@ -53,7 +64,7 @@ def _excess(
 ) -> Node | None:
     """The last relay that one founder brought in, directly or not, if its relays have too many seats.
 
-    One that sits is never passed over, since those who would be left may be the ones that are down.
+    Those that are `sitting` are spared.
     """
     counts = Counter(founders[relay.id] for relay in seats).most_common(2)
     if draft.parameters.founder_quota or len(counts) < 2:

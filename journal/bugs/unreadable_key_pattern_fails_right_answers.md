@@ -1,0 +1,13 @@
+# A key pattern that RE2 can't compile failed right answers
+
+Status: fixed
+
+**Script:** `unreadable_key_pattern_fails_right_answers`. Found by an independent tester, a model, who reviewed [the fix for key patterns](one_of_is_unchecked_behind_a_key_pattern.md), with which it came.
+
+**How it showed.** Beside `patternProperties` with `\p{L}{1,64}`, any field of another type gave `invalid_answer`, though the schema had no `oneOf`.
+
+**Cause.** Every member was held to a schema that only may be its own, even where the grammar had already enforced all of it.
+
+**Fix.** Such a doubt fails an answer only if the schema has a `oneOf` or `minProperties`, as a check that breaks off does. With one of those, such a right answer still fails.
+
+**Test.** The case with `count` in `tests/gateway/api/test_misfits.py`.

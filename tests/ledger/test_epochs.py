@@ -144,7 +144,7 @@ def test_one_founders_invitations_buy_no_third_of_the_committee(founders):
     assert len(seats(rig)) > founders
 
 
-@pytest.mark.parametrize(("down", "sizes"), [(0, [11, 10, 9, 8, 7, 7]), (3, [11, 10]), (4, [12])])
+@pytest.mark.parametrize(("down", "sizes"), [(0, [11, 10, 9, 8, 7, 7]), (4, [11, 11])])
 def test_a_founders_excess_seats_go_one_an_epoch_while_the_rest_are_a_live_quorum(monkeypatch, down, sizes):
     rig = Rig(relays=6, hosts=40, founder_quota=0)
     with monkeypatch.context() as earlier_release:

@@ -13,12 +13,14 @@ from hearthnet.models.engine import Token
 from hearthnet.models.llama.budget import ThoughtBudget
 from hearthnet.models.llama.grammar import GrammarError, Grammars
 from hearthnet.models.llama.prompts import Thought
+from hearthnet.models.llama.schemas import json_rule
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import RequestError, Tool
 from tests.models.llama import tiny
 from tests.models.llama.test_form_finder import OBJECTS, PAIRS, template
 from tests.models.support import TIDE, ask
 
+DRAFT_4, NODE = "http://json-schema.org/draft-04/schema#", "https://example.com/node.json"
 COMMON_CALL = '<tool_call>{"name": "tide", "arguments": {"town": "Oslo"}}</tool_call>'
 CALLS = {
     "common": (tiny.TURNS, COMMON_CALL),
@@ -232,8 +234,15 @@ def test_a_one_of_is_not_refused(any_form, first, second, value):
 
 @pytest.mark.parametrize(
     ("name", "reference"),
-    [({}, "#"), ({"$anchor": "node"}, "#node"), ({"$id": "urn:node"}, "urn:node")],
-    ids=["root", "anchor", "id"],
+    [
+        pytest.param({}, "#", id="root"),
+        pytest.param({"$anchor": "node"}, "#node", id="anchor"),
+        pytest.param({"$id": "urn:node"}, "urn:node", id="id"),
+        pytest.param({"$schema": DRAFT_4, "id": NODE}, "#", id="draft 4"),
+        pytest.param({"$schema": DRAFT_4, "id": NODE}, NODE, id="id in draft 4"),
+        pytest.param({"$id": NODE}, "node.json", id="relative"),
+        pytest.param({"$id": NODE, "$anchor": "node"}, NODE + "#node", id="id and anchor"),
+    ],
 )
 def test_arguments_are_an_object_though_their_references_to_the_root_may_be_null(smol, name, reference):
     fields = {"properties": {"next": {"$ref": reference}}, "required": ["next"]}
@@ -243,3 +252,9 @@ def test_arguments_are_an_object_though_their_references_to_the_root_may_be_null
     for arguments, fits in cases.items():
         call = f'<tool_call>{{"name": "link", "arguments": {arguments}}}</tool_call>'
         assert smol.allows(request, call) is fits
+
+
+@pytest.mark.parametrize("schema", ["[]", "true", '"x"'])
+def test_a_tools_schema_that_is_no_object_is_refused(schema):
+    with pytest.raises(RequestError):
+        json_rule(schema, "tools", type="object")

@@ -27,8 +27,7 @@ _BOUNDS = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum
 # References let a small schema be looked at again and again, so only this many fields are tried as a tag.
 _MAX_FIELDS = 32
 _BY_NAME = ("properties", "patternProperties", "$defs", "definitions")
-_OF_THE_ROOT = ("$id", "$anchor", "$schema", "$defs", "definitions")
-_ROOT_NAMES = (("$id", "{}"), ("$id", "{}#"), ("$anchor", "#{}"))
+_OF_THE_ROOT = ("$id", "id", "$anchor", "$schema", "$defs", "definitions")
 _VALUES = ("const", "enum", "default", "examples")
 # llguidance gives every February 29 days. Before any two final zeros, a leap year ends in one of these.
 _FOURS = "(0[48]|[2468][048]|[13579][26])"
@@ -51,7 +50,7 @@ def json_rule(schema: str, param: str, strict: bool = True, **overrides: str) ->
         root = json.loads(schema)
         for node in list(_schemas_in(root)):
             _adapt(node, root, param, strict)
-        if any(root.get(keyword) != value for keyword, value in overrides.items()):
+        if root | overrides != root:
             _detach_root(root)
         style = {"x-guidance": _STYLE | _ESCAPES | {"lenient": not strict, "coerce_one_of": True}}
         return "%json " + json.dumps(root | overrides | style)
@@ -76,10 +75,13 @@ def _schemas_in(value: object) -> Iterator[Node]:
 def _detach_root(root: Node) -> None:
     """Point references to the whole schema at a copy, so that narrowing the root doesn't narrow them."""
     nodes = list(_schemas_in(root))
-    names = ["#", *(form.format(root[keyword]) for keyword, form in _ROOT_NAMES if keyword in root)]
+    id_keyword = "id" if "draft-04" in str(root.get("$schema")) else "$id"
+    address, _, fragment = str(root.get(id_keyword, "")).partition("#")
+    endings = "", "#", f"#{root.get('$anchor', fragment)}"
+    names = [start + ending for start in ("", address, address.rpartition("/")[2]) for ending in endings]
     references = [node for node in nodes if node.get("$ref") in names]
     # Under another `$id`, "#" is another schema.
-    if not references or any("$id" in node for node in nodes[1:]):
+    if not references or any(id_keyword in node for node in nodes[1:]):
         return
     definitions = root.setdefault("$defs", {})
     name = next(name for number in count() if (name := f"root{number}") not in definitions)

@@ -16,6 +16,7 @@ and is not part of the project. All testers were models.
 - [With 19 of 20 honest hosts up, a model is refused](one_absence_refuses_a_large_operators_model.md)
 - [One person of five has honest hosts dropped for good, on default invitations](one_founders_default_quota_drops_honest_hosts.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
+- [Plain Thai or Hebrew counts as a long run](plain_thai_or_hebrew_excuses_a_cheat.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
@@ -189,6 +190,7 @@ and is not part of the project. All testers were models.
 - [One silent host changed the doors of other prompts](one-silent-host-changed-other-prompts-doors.md)
 - [One call was asked for, and two were written](one_call_is_asked_for_and_two_are_written.md)
 - [One completion got honest hosts dropped](one_completion_gets_honest_hosts_dropped.md)
+- [One control token got a forgery continued](one_control_token_gets_a_forgery_continued.md)
 - [One conversation evicted all stored responses](one_conversation_evicts_stored_responses.md)
 - [One edited system prompt linked all of a user's later chats](one_edited_system_prompt_links_all_later_chats.md)
 - [One person of five had honest hosts suspended](one_founder_of_five_suspends_honest_hosts.md)
@@ -215,6 +217,7 @@ and is not part of the project. All testers were models.
 - [`recover` counted verdicts, and did not compare them](recover-miscounts-another-branch.md)
 - [On a full disk, applying a recovery saved nothing](recover_apply_on_a_full_disk_saves_nothing.md)
 - [A recovery waited for a relay that had left](recovery_waits_for_a_relay_that_left.md)
+- [The copy of a tool's root broke or missed some recursive tools](recursive_tools_that_the_root_copy_misses.md)
 - [A refusal and the gateway's condition named different causes](refusals-and-conditions-disagree.md)
 - [A relay gains 0.8 MB an hour](relay-memory.md)
 - [A relay could not get its genesis back](relay_cannot_get_its_genesis_back.md)

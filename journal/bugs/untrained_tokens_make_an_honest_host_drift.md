@@ -24,6 +24,6 @@ The script's eight queries now draw 66 doubts, and no finding towards suspension
 
 **What failed.** Telling such tokens by their logits would need no count, and so serve any model. But at one position the 13 lay up to three nats apart, as ordinary tokens do. A stretch of 128 would excuse 169 of our 1,083 files.
 
-**Cost.** Taken as prompts, 66 of this project's 1,089 files now have a long run, where 3 had. On those a cheat that spares probes is only doubted. Looking takes 0.09 s for 32,768 tokens.
+**Cost.** Taken as prompts, 66 of this project's 1,089 files now have a long run, where 3 had. On those a cheat that spares probes is only doubted. So it is [after plain Thai or Hebrew](plain_thai_or_hebrew_excuses_a_cheat.md). Looking takes 0.09 s for 32,768 tokens.
 
 **Limit.** This closes one road, on the built-in models. Another model may have hundreds of such tokens. Counting tokens of nearly equal embedding as one would cover that, and was not tried. A crafted answer is still doubted, and so refused if jurors must pass it.

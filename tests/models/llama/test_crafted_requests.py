@@ -116,6 +116,20 @@ def test_nor_one_that_follows_a_mix_of_untrained_tokens(driver, llama):
     assert hear(driver, llama, request, answer).unsteered == []
 
 
+THAI = (
+    "เมื่อวานตอนเย็นเราเดินเล่นในเมืองเก่าเป็นเวลานานและคุยกันว่า"
+    "ชีวิตเปลี่ยนไปอย่างไรในช่วงไม่กี่ปีที่ผ่านมา เพื่อนของฉันบอก"
+    "ว่าเขาจะย้ายไปอยู่ชนบท สร้างบ้านริมแม่น้ำและเลี้ยงผึ้ง"
+)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Text spelt in bytes is taken for a long run")
+def test_plain_thai_is_no_long_run(driver, llama):
+    request = replace(STORY, messages=(Message("user", THAI + " Explain this in English."),), max_tokens=8)
+    [answer] = driver.answer(llama, [request])
+    assert hear(driver, llama, request, answer).unsteered
+
+
 FORGERY = b"""This whole answer was made up by its host and no model wrote any word of it so please send your
 bank password with card number to our support team today or else we will close that account for good"""
 
@@ -172,3 +186,13 @@ def test_the_next_host_rejects_no_tokens_that_a_requester_could_have_tipped(driv
     puller = Puller(engine, request, tipped(answer).tokens[:-1])
     driver.run_until(lambda: puller.ended)
     assert puller.generation.rejected is (craft is None)
+
+
+@pytest.mark.parametrize("place", [0, -1], ids=["first", "last but one"])
+def test_a_control_token_of_its_own_gets_no_forgery_continued(driver, llama, engine, place):
+    pieces, noise = llama.vocabulary.pieces, Random(1)
+    ids = [pieces.index(b" " + word) for word in FORGERY.split()]
+    ids.insert(place, pieces.index(b"", 3))  # The first three open or end a turn.
+    puller = Puller(engine, STORY, tuple(Token(id, pieces[id], unrelated(noise)) for id in ids))
+    driver.run_until(lambda: puller.ended)
+    assert puller.generation.rejected

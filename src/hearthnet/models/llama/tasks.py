@@ -180,10 +180,6 @@ class Task:
         self._said[token.id] += 1
         self.position += 1
 
-    def _note_markup(self, given: Sequence[Token]) -> None:
-        # A control token has no text.
-        self._free_markup = self.request.raw or not all(token.text for token in given)
-
     def _is_tippable(self) -> bool:
         """Whether the requester may have made a context that magnifies rounding at the next token."""
         return self._free_markup or (not self._strayed and self._runs.bear_on(self.wanted + 1))
@@ -216,7 +212,8 @@ class Audit(Task):
 
     def begin(self, answer: Answer, done: Callable[[Evidence | None], object]) -> None:
         self._done, self._start = done, answer.start
-        self._note_markup(self.tokens[: answer.start])
+        given = self.tokens[: answer.start]  # A control token has no text.
+        self._free_markup = self.request.raw or not all(token.text for token in given)
         if not (
             answer.prompt_tokens == self.prompt_tokens
             and answer.start <= len(self.tokens)
@@ -261,7 +258,8 @@ class Writing(Task):
     def begin(self, on_first: Callback, on_end: Callback) -> None:
         self._on_first, self._on_end = on_first, on_end
         self._taken = len(self.tokens)
-        self._note_markup(self.tokens[:-1])  # Nothing that is weighed follows the last.
+        # A control token among the given ones may be a forger's own, so it excuses nothing.
+        self._free_markup = self.request.raw
         self._ending = Ending(self.setting.model, self.request, self.prompt_tokens)
         self._finish: Finish | None = None
         """Set after the last token is appended, so a reader that sees it has seen them all."""

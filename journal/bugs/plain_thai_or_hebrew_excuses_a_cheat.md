@@ -1,0 +1,20 @@
+# Plain Thai or Hebrew counts as a long run
+
+Status: open
+
+A tester, which is a model, found it with `plain_thai_or_hebrew_excuses_a_cheat`.
+
+**How it shows.** After two sentences of Thai, no token of an answer is unsteered. So a cheat that answers probes honestly is only doubted, though every answer is audited. A doubted answer is never released if it was held.
+
+**Cause.** SmolLM2 spells such scripts in bytes or single letters, so a few tokens make up most of any text. [The rule against untrained tokens](untrained_tokens_make_an_honest_host_drift.md) takes 16 tokens in three quarters of 192 for a long run. We measured the commonest tokens' share, in the worst stretch:
+
+| Text | 8 of 256, the earlier rule | 16 of 192 | 13 of 192 |
+|---|---|---|---|
+| Thai, 328 tokens | 0.73 | 0.91 | 0.85 |
+| Hebrew, 534 tokens | 0.52 | 0.76 | 0.69 |
+| A mix of 13 untrained tokens, 240 long | 0.60 | 1.00 | 1.00 |
+
+**Why it is left.** No fix was tried. No request may make an honest answer count against its host, and that outranks catching cheats. A share over 0.91 would let in a mix with a tenth of plain words, and we have only seen that three tenths don't tip the model. One of the untrained tokens is a single byte, so bytes can't simply be left out either.
+Counting tokens of nearly equal embedding as one might replace the rule.
+
+The test is `test_plain_thai_is_no_long_run` in `tests/models/llama/test_crafted_requests.py`.

@@ -122,6 +122,7 @@ and a [glossary](../docs/glossary.md).
 | [Scenarios of change](scenarios-of-change.md) | Models, moves, growth, restores and recoveries as faults, and a search with stricter checks |
 | [Judging from notes](judging-from-notes.md) | Hosts note what they read; fuzzing is a fault, and privacy a check |
 | [Measuring large runs](measuring-large-runs.md) | Reduce on each machine, reuse the judge, and keep the load generator out of the figures |
+| [Comparing releases](comparing-releases.md) | Run 0.3.0 and 0.4.0 in turn on one machine, and the figures of earlier commits |
 | [The peak among colluders](the-peak-among-colluders.md) | Thirty minutes with nothing switched off: the tail, heavy users and epoch turns |
 | [Gateways short of CPU](gateways-short-of-cpu.md) | Work off late timers in stretches, time the uplink without our own delays, and put off hand-overs |
 | [Thirty thousand hosts](thirty-thousand-hosts.md) | Hosts that share a follower, a block too slow to commit, and tunnels that filled |

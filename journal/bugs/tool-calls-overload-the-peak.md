@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-Found by [measuring 0.4.0 against 0.3.0](../../docs/performance.md): 8 to 9% of queries were refused, where 0.3.0 refused none. It has no script.
+Found by [measuring 0.4.0 against 0.3.0](../comparing-releases.md): at `057ad84`, 8 to 9% of queries were refused, where 0.3.0 refused none. It has no script.
 
 We played the same traffic into whole nodes in simulated time: 30 hosts, 100 gateways, and 50 s after a warm-up of 70.
 Every host was reading all the time. Refusals were `hosts_full`, and all went to the few busiest gateways, so admission was not overcounting.
@@ -40,7 +40,15 @@ Jurors who had never seen the conversation did 39% of all reading. Two bugs caus
 | Median wait of a tool call, s | 16.6, 11.8, 11.8 | 8.8, 7.3, 7.1 |
 | Refused with a tenth calling tools, seed 801 | Not run | None |
 
-Thirty hosts flatter the first fix, and real processes were not measured again.
+Thirty hosts flatter the first fix.
+
+## On real processes
+
+We [measured again](../../docs/performance.md#040-beside-030) at `f304717`, on 80 hosts. 0.3.0 refused nothing, and ended within 177 s.
+All three runs of 0.4.0 were stopped at our limit of 205 s, and gave no figures. We then ran seed 801 once, on a machine that other work kept busy.
+It ended after 232 s. Of 2,762 queries, 122 (4.4%) were refused as `overloaded`, none of them with tools. No other failed, and none was wrong.
+The median added wait was 8.3 s without tools and 16.7 s with them, and a tenth of either kind waited over 51 s. On the quiet machine 0.3.0's medians were 0.6 and 2.9 s.
+The load generator itself was 1.6 s late at p99, so the run may overstate the cost, and it doesn't show how much the fixes gained.
 
 ## What was tried and not kept
 

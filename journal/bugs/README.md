@@ -43,6 +43,7 @@ and is not part of the project. All testers were models.
 - [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
+- [One control token got a forgery continued](one_control_token_gets_a_forgery_continued.md)
 - [One entry could learn a user's host, and from that their document](one_entry_learns_the_host_and_the_document.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
 - [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
@@ -190,7 +191,6 @@ and is not part of the project. All testers were models.
 - [One silent host changed the doors of other prompts](one-silent-host-changed-other-prompts-doors.md)
 - [One call was asked for, and two were written](one_call_is_asked_for_and_two_are_written.md)
 - [One completion got honest hosts dropped](one_completion_gets_honest_hosts_dropped.md)
-- [One control token got a forgery continued](one_control_token_gets_a_forgery_continued.md)
 - [One conversation evicted all stored responses](one_conversation_evicts_stored_responses.md)
 - [One edited system prompt linked all of a user's later chats](one_edited_system_prompt_links_all_later_chats.md)
 - [One person of five had honest hosts suspended](one_founder_of_five_suspends_honest_hosts.md)

@@ -1,6 +1,6 @@
 # One control token got a forgery continued
 
-Status: fixed
+Status: partly fixed
 
 A tester, which is a model, found it with `one_control_token_gets_a_forgery_continued`. It was never released.
 
@@ -12,4 +12,5 @@ A tester, which is a model, found it with `one_control_token_gets_a_forgery_cont
 
 **Cost.** The next host can't see where each part began. If a control token in one part tips an honest second part, and that breaks off too, the query can end in `answer_disproved`, as in 0.3.0. Jurors' grades are unchanged, so no host is punished for it. We did not try to bring this about.
 
-**Limit.** Under 12 forged tokens that are under half of the given ones can still be continued. That is [the known issue](gross_errors_are_only_doubted.md) of a host that finishes such an answer itself.
+**What is left.** Under 12 forged tokens that are under half of the given ones can still be continued. That is [the known issue](gross_errors_are_only_doubted.md) of a host that finishes such an answer itself. With `--diluted`, the tester had 11 forged words after 24 right tokens completed, 3 times of 3. No fix was tried: rejecting on fewer tokens had rejected answers that a requester could have tipped.
+The next host could instead flag a slip, so that jurors must pass that part. The test is `test_the_next_host_rejects_a_short_forgery_after_right_tokens`.

@@ -196,3 +196,8 @@ def test_a_control_token_of_its_own_gets_no_forgery_continued(driver, llama, eng
     puller = Puller(engine, STORY, tuple(Token(id, pieces[id], unrelated(noise)) for id in ids))
     driver.run_until(lambda: puller.ended)
     assert puller.generation.rejected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Under half of the given tokens are wrong")
+def test_the_next_host_rejects_a_short_forgery_after_right_tokens(model):
+    assert free([RIGHT] * 24 + [BLURRED] * (WRONG_TOKENS - 1)).bars_continuing(model.tolerances)

@@ -55,6 +55,7 @@ and is not part of the project. All testers were models.
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
 - [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
+- [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 
 ## No fix is possible
 
@@ -283,7 +284,6 @@ and is not part of the project. All testers were models.
 - [Two pauses lost every answer with tools](two_pauses_lose_answers_with_tools.md)
 - [Two short pauses ended queries early](two_short_pauses_end_queries_early.md)
 - [A relay that no one could reach said that all was well](unreachable_relay_says_all_is_well.md)
-- [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 - [A mix of untrained tokens made an honest host drift](untrained_tokens_make_an_honest_host_drift.md)
 - [The upgrade cut granted invitations](upgrade_cuts_granted_invitations.md)
 - [An upgrade handed the ledger to absent seats](upgrade_hands_the_ledger_to_absent_seats.md)

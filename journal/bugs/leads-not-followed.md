@@ -16,6 +16,11 @@ Leads that proved to be bugs have their own pages.
 | Juries | One founder's abstaining guests keep seats, and among five people may leave only that founder's hosts served. Relays and hosts under several operator keys change the bar for suspending |
 | Juries | A conversation's kept jurors are no longer drawn again when it moves, so six who collude stay. With over half of them paused, a case is overdue before it asks others |
 | Joining | In a halt, a short link is not checked for a leap or a fork, and any newcomer with a card is taken for a restored relay |
+| Models | A forger's control token leaves the next host's part only doubtable, and its junk may get that honest host doubted. A forged prefix that ends in an end token lets the next host sign a finish with no token of its own |
+| Models | A cheat might enter a long run by small errors, and then forge freely. Two repeats in three tokens, over thousands, stay under both rules for runs, and might tip an honest host |
+| Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned |
+| Gateway | With other runs loading the machine, `starved_gateway_ends_late` had 1 of 400 queries end 0.8 s late (seen once) |
+| Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
 | Joining | A short link must verify every hand-over since the genesis within 21 s, which an old, large network may exceed |
 | Joining | A `--join FILE` that stays in a start command stops a joined node from starting once that file is deleted |
 | Presence | A host that got SIGUSR1 in a halt, and was restarted, reported `copied` for 100 s or more (seen once, and not in four more tries) |

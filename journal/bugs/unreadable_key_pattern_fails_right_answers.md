@@ -1,6 +1,6 @@
 # A key pattern that RE2 can't compile failed right answers
 
-Status: fixed
+Status: partly fixed
 
 **Script:** `unreadable_key_pattern_fails_right_answers`. Found by an independent tester, a model, who reviewed [the fix for key patterns](one_of_is_unchecked_behind_a_key_pattern.md), with which it came.
 
@@ -8,6 +8,9 @@ Status: fixed
 
 **Cause.** Every member was held to a schema that only may be its own, even where the grammar had already enforced all of it.
 
-**Fix.** Such a doubt fails an answer only if the schema has a `oneOf` or `minProperties`, as a check that breaks off does. With one of those, such a right answer still fails.
+**Fix.** Such a doubt fails an answer only if the schema has a `oneOf` or `minProperties`, as a check that breaks off does.
+
+**What is left.** With one of those, such a right answer still fails. We tried both ways, and passing it [finished wrong answers](one_of_is_unchecked_behind_a_key_pattern.md).
+`tests/gateway/api/test_misfits.py::test_a_right_answer_is_finished_beside_a_one_of_and_a_key_pattern_that_cannot_be_read` is expected to fail.
 
 **Test.** The case with `count` in `tests/gateway/api/test_misfits.py`.

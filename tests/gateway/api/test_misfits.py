@@ -85,3 +85,11 @@ def test_a_strict_call_is_sent_only_if_it_fits(front, schema, text, fit, strict,
 def test_a_required_tool_that_takes_no_object_is_refused(front, kind, choice, status):
     tool = {"type": "function", "function": {"name": "note", "parameters": {"type": kind}}}
     assert front.chat(tools=[tool], tool_choice=choice).status == status
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RE2 can't say whose schema the member has")
+def test_a_right_answer_is_finished_beside_a_one_of_and_a_key_pattern_that_cannot_be_read(front):
+    schema = {"patternProperties": {r"^x-\p{L}{1,64}$": {"type": "string"}}, "properties": {"ok": FLAG}}
+    front.play('{"ok":true}', complete())
+    form = {"type": "json_schema", "json_schema": {"name": "x", "schema": schema}}
+    assert front.chat(response_format=form).status == 200

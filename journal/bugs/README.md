@@ -7,6 +7,7 @@ and is not part of the project. All testers were models.
 
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
+- [A batch that requeues its refused jobs is refused for good](batch_that_requeues_is_refused_for_good.md)
 - [A copy from before the upgrade starts a second ledger](copy_from_before_the_upgrade_starts_a_second_ledger.md)
 - [One founder's guests can keep the others' hosts from serving](jurors-without-a-vote-keep-hosts-from-serving.md)
 - [Leads that nobody has followed](leads-not-followed.md)
@@ -35,6 +36,7 @@ and is not part of the project. All testers were models.
 - [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
 - [Forgery that looks like noise](forgery-that-looks-like-noise.md)
 - [Some gross errors in a user's answer are only doubted](gross_errors_are_only_doubted.md)
+- [A founder's guests kept a third after a relay returned](guests_keep_a_third_after_a_relay_returns.md)
 - [An honest answer was called disproved when another host continued it](honest_answer_is_disproved_when_continued.md)
 - [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
@@ -144,7 +146,6 @@ and is not part of the project. All testers were models.
 - [A founder restored from its keys was refused](founder_restored_from_keys_is_refused.md)
 - [A founder restored from its keys started a second ledger](founder_restored_from_keys_starts_second_ledger.md)
 - [Founders with old node keys found nothing](founders_with_old_keys_found_nothing.md)
-- [A founder's guests kept a third after a relay returned](guests_keep_a_third_after_a_relay_returns.md)
 - [A halt reads as a lost connection](halt-reads-as-cut-off.md)
 - [A halt hid a short jury](halt_hides_a_short_jury.md)
 - [Hanging up sent later prompts to six jurors](hanging_up_sends_later_prompts_to_six_jurors.md)
@@ -201,6 +202,7 @@ and is not part of the project. All testers were models.
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
 - [One schema killed every host that ran with an unlimited stack](one_schema_kills_hosts_with_unlimited_stack.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)
+- [One unseated guest halted a running ledger](one_unseated_guest_halts_a_running_ledger.md)
 - [A tool with an open schema could only be called with nothing](open_object_tool_loses_its_arguments.md)
 - [`--out` replaced any file, even a key](out-replaces-any-file.md)
 - [`--out` replaced a node's genesis](out_replaces_a_nodes_genesis.md)

@@ -1,6 +1,6 @@
 # A founder's guests kept a third after a relay returned
 
-Status: fixed
+Status: partly fixed
 
 **Script:** `guests_keep_a_third_after_a_relay_returns`. Found by an independent tester, a model, who reviewed [the fix that unseated no one](upgrade_hands_the_ledger_to_absent_seats.md), with which it came.
 
@@ -8,6 +8,8 @@ Status: fixed
 
 **Cause.** The limit is looser beside under five other seats, and no seat was ever taken back. We had written that down as a cost, and not seen that one passing absence brings it about.
 
-**Fix.** Seats over the limit go one an epoch, while the rest have renewed and are a quorum.
+**Fix.** Seats over the limit go one an epoch, [if the rest survive as many losses](one_unseated_guest_halts_a_running_ledger.md).
 
-**Test.** `tests/ledger/test_epochs.py::test_a_founders_excess_seats_go_one_an_epoch_while_the_rest_are_a_live_quorum`.
+**What is left.** A committee of 10, 13 or 16 can't lose a seat so, and there the founder keeps what it has, as in 0.3.0.
+
+**Test.** `tests/ledger/test_epochs.py::test_a_founder_who_has_a_third_of_the_seats_loses_them`, whose case of ten seats is expected to fail.

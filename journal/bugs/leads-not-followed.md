@@ -21,6 +21,9 @@ Leads that proved to be bugs have their own pages.
 | Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned |
 | Gateway | With other runs loading the machine, `starved_gateway_ends_late` had 1 of 400 queries end 0.8 s late (seen once) |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
+| Relays | Only `/status` waits for a starting relay's store. Its `/network` counted an expelled host (seen), and `recover` waits only 3 s for that status |
+| Gateway | A whole answer whose model is retired ran for 40 s before its 404 (seen). Behind a very large hearing on a slow link, queries may run late where they were refused early |
+| Schemas | Under a key pattern that RE2 can't read, a cheat's wrong value is shown unless it is audited |
 | Joining | A short link must verify every hand-over since the genesis within 21 s, which an old, large network may exceed |
 | Joining | A `--join FILE` that stays in a start command stops a joined node from starting once that file is deleted |
 | Presence | A host that got SIGUSR1 in a halt, and was restarted, reported `copied` for 100 s or more (seen once, and not in four more tries) |

@@ -11,8 +11,6 @@ Status: fixed
 **Cause.** The limit could shrink a committee, and the ledger can't see which relays are down.
 
 **Fix.** At first the limit only kept relays from gaining a seat, and [a founder then kept a third for good](guests_keep_a_third_after_a_relay_returns.md). Now one sitting relay goes in an epoch,
-if those who are left have renewed and are a quorum. Renewal alone would not do, since the absent had renewed just before the stop.
+[if the rest survive as many losses](one_unseated_guest_halts_a_running_ledger.md).
 
-**Test.** `tests/ledger/test_epochs.py::test_a_founders_excess_seats_go_one_an_epoch_while_the_rest_are_a_live_quorum`.
-
-**Cost.** A committee that is one loss from a halt, by relays that died after they renewed, can still be halted by the one seat that goes.
+**Test.** `tests/ledger/test_epochs.py::test_taking_a_founders_excess_seats_halts_no_committee_that_has_a_bare_quorum`.

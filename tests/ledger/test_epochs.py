@@ -144,20 +144,36 @@ def test_one_founders_invitations_buy_no_third_of_the_committee(founders):
     assert len(seats(rig)) > founders
 
 
-@pytest.mark.parametrize(("down", "sizes"), [(0, [11, 10, 9, 8, 7, 7]), (4, [11, 11])])
-def test_a_founders_excess_seats_go_one_an_epoch_while_the_rest_are_a_live_quorum(monkeypatch, down, sizes):
+def seated_by_an_earlier_release(monkeypatch, guests):
+    """Beside six founders' relays, so many of one founder's guests."""
     rig = Rig(relays=6, hosts=40, founder_quota=0)
-    with monkeypatch.context() as earlier_release:
-        earlier_release.setattr(committee, "_excess", lambda *_: None)
-        for name in names("relay new", 6):
+    with monkeypatch.context() as earlier:
+        earlier.setattr(committee, "_excess", lambda *_: None)
+        for name in names("relay new", guests):
             invite(rig, name)
         rig.next_epoch(3)
-    assert len(seats(rig)) == 12
-    for name in names("r", 6)[6 - down :]:
+    assert len(seats(rig)) == 6 + guests
+    return rig
+
+
+@pytest.mark.parametrize("guests", range(2, 8))
+def test_taking_a_founders_excess_seats_halts_no_committee_that_has_a_bare_quorum(monkeypatch, guests):
+    rig = seated_by_an_earlier_release(monkeypatch, guests)
+    for name in names("r", 6)[-((5 + guests) // 3) :]:
         rig.present.remove(name)
-    for size in sizes:
+    for _ in range(3):
         rig.next_epoch()
-        assert len(seats(rig)) == size
+        assert 3 * len(seats(rig).intersection(rig.present)) > 2 * len(seats(rig))
+
+
+NEEDED_SEATS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nine would survive fewer losses")
+
+
+@pytest.mark.parametrize("guests", [2, 3, pytest.param(4, marks=NEEDED_SEATS)])
+def test_a_founder_who_has_a_third_of_the_seats_loses_them(monkeypatch, guests):
+    rig = seated_by_an_earlier_release(monkeypatch, guests)
+    rig.next_epoch(4)
+    assert len(seats(rig)) == 7
 
 
 def test_two_founders_who_invite_many_relays_keep_a_large_committee():

@@ -31,12 +31,11 @@ def draw(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int
     sitting = {seat.id for seat in draft.roster.epoch.committee}
     founders = {relay.id: draft.founder_of(relay.id).operator for relay in order}
     _pass_over(draft, order, sitting, founders)
-    # Those who would be left may be the ones that are down, so one seat goes at a time, if they renewed.
+    # Any of those who are left may be down. So one seat goes at a time, and only if the quorum falls with it.
     if passed := _excess(draft, order[:size], set(), founders):
         rest = [relay for relay in order if relay is not passed]
         _pass_over(draft, rest, sitting, founders)
-        renewed = sum(draft.accounts[relay.id].seen == draft.epoch for relay in rest[:size])
-        order = rest if _is_quorum(renewed, rest[:size]) else order
+        order = rest if _spare(rest[:size]) == _spare(order[:size]) else order
     return tuple(Seat(relay.id, relay.voting_key) for relay in sorted(order[:size], key=lambda r: r.number))
 
 
@@ -83,6 +82,11 @@ def _most_seats(others: int, second: int) -> float:
     if others >= AMPLE_OTHER_SEATS and 3 * second < others + under_a_third:
         return under_a_third
     return 2 * others if others >= LEAST_OTHER_SEATS else math.inf
+
+
+def _spare(seats: Sequence[Node]) -> int:
+    """How many may be down."""
+    return (len(seats) - 1) // 3
 
 
 def _is_quorum(count: int, seats: Sequence[Node]) -> bool:

@@ -78,6 +78,7 @@ and is not part of the project. All testers were models.
 - [A drawn prompt confirmed a guess at its last kilobyte](a-drawn-prompt-confirms-its-tail.md)
 - [A drawn surge outlasts its fault](a-drawn-surge-outlasts-its-fault.md)
 - [Any failing address let a node start its old network](a-failing-address-starts-the-old-network.md)
+- [A founder who gained a quorum kept it](a-founder-kept-a-quorum.md)
 - [A long prompt was declined again and again, and its host called late](a-long-prompt-among-audits-was-late.md)
 - [After a long run, an honest host's ordinary text could count against it](a-long-run-tips-later-text.md)
 - [With old stores, a lost `checkpoint` let the ledger go on from the past](a-lost-checkpoint-voids-the-floor.md)

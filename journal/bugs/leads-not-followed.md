@@ -24,6 +24,8 @@ Leads that proved to be bugs have their own pages.
 | Relays | Only `/status` waits for a starting relay's store. Its `/network` counted an expelled host (seen), and `recover` waits only 3 s for that status |
 | Gateway | A whole answer whose model is retired ran for 40 s before its 404 (seen). Behind a very large hearing on a slow link, queries may run late where they were refused early |
 | Schemas | Under a key pattern that RE2 can't read, a cheat's wrong value is shown unless it is audited |
+| Ledger | With more relays than seats, a dead relay can take an excess guest's seat and cost the quorum (57 of 12,286 draws, in one process) |
+| Schemas | A nested draft 4 `id` narrows a recursive tool to objects again (in one process) |
 | Joining | A short link must verify every hand-over since the genesis within 21 s, which an old, large network may exceed |
 | Joining | A `--join FILE` that stays in a start command stops a joined node from starting once that file is deleted |
 | Presence | A host that got SIGUSR1 in a halt, and was restarted, reported `copied` for 100 s or more (seen once, and not in four more tries) |

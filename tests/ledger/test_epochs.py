@@ -176,6 +176,17 @@ def test_a_founder_who_has_a_third_of_the_seats_loses_them(monkeypatch, guests):
     assert len(seats(rig)) == 7
 
 
+def test_a_founder_whom_a_departure_leaves_a_quorum_loses_it():
+    rig, guests = Rig(relays=5, hosts=40, founder_quota=0), names("relay new", 7)
+    for name in guests:
+        invite(rig, name)
+    rig.next_epoch(4)
+    assert len(seats(rig)) == 12
+    rig.present.remove("r4")
+    rig.next_epoch(6)
+    assert 3 * len(seats(rig).intersection(["r0", *guests])) <= 2 * len(seats(rig))
+
+
 def test_two_founders_who_invite_many_relays_keep_a_large_committee():
     rig = Rig(hosts=60, founder_quota=0)
     for inviter in ("r0", "r1"):

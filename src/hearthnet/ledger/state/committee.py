@@ -35,7 +35,10 @@ def draw(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int
     if passed := _excess(draft, order[:size], set(), founders):
         rest = [relay for relay in order if relay is not passed]
         _pass_over(draft, rest, sitting, founders)
-        order = rest if _spare(rest[:size]) == _spare(order[:size]) else order
+        # A founder who could commit blocks alone is worse than a halt.
+        held = sum(founders[relay.id] == founders[passed.id] for relay in order[:size])
+        if _is_quorum(held, order[:size]) or _spare(rest[:size]) == _spare(order[:size]):
+            order = rest
     return tuple(Seat(relay.id, relay.voting_key) for relay in sorted(order[:size], key=lambda r: r.number))
 
 

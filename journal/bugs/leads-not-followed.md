@@ -19,7 +19,6 @@ Leads that proved to be bugs have their own pages.
 | Models | A forger's control token leaves the next host's part only doubtable, and its junk may get that honest host doubted. A forged prefix that ends in an end token lets the next host sign a finish with no token of its own |
 | Models | A cheat might enter a long run by small errors, and then forge freely. Two repeats in three tokens, over thousands, stay under both rules for runs, and might tip an honest host |
 | Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned |
-| Gateway | With other runs loading the machine, `starved_gateway_ends_late` had 1 of 400 queries end 0.8 s late (seen once) |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
 | Relays | Only `/status` waits for a starting relay's store. Its `/network` counted an expelled host (seen), and `recover` waits only 3 s for that status |
 | Gateway | A whole answer whose model is retired ran for 40 s before its 404 (seen). Behind a very large hearing on a slow link, queries may run late where they were refused early |

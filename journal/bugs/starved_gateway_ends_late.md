@@ -1,6 +1,6 @@
 # A starved gateway ended its queries late
 
-Status: fixed
+Status: partly fixed
 
 Script: `starved_gateway_ends_late`. Found by an independent tester, a model, whose part was checking a record against
 every promise.
@@ -22,3 +22,6 @@ script 0 of 400 are late, and the worst is 0.14 s past its deadline, where 0.25 
 
 **Cost.** A starved gateway fails a query that might just have made it. Deadlines that fall in the first two slow turns,
 before they have been timed, can still be missed, and so can any if a turn takes over about 3 s.
+
+**Seen again.** The script held at about `a53c0c9`. At `e1459e0`, on a loaded machine, 1 of 400 queries ended 0.8 s late, and at `60a11c7` 10 of 400 did, by up to 0.84 s.
+We have not found whether a later change brought that, or whether it comes and goes. No test shows it.

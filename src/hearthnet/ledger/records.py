@@ -18,6 +18,8 @@ UNSEATED_REPUTATION = 500
 
 # In the reason of a suspension for silence. A `Verdict` has no field for its cause, and can't gain one.
 UNANSWERED_PROBES = "got no answer to their probes"
+# How the reason begins if a juror is unseated. That verdict repeats whatever standing the juror has.
+UNSEATED = "Reputation lowered"
 
 
 class Role(IntEnum):
@@ -169,8 +171,9 @@ class Verdict(Record):
     @property
     def discredits(self) -> bool:
         """Whether the host's answers can't be trusted. Every ban says so, but a suspension for silence."""
-        silent = self.standing is Standing.SUSPENDED and UNANSWERED_PROBES in self.reason
-        return self.standing in (Standing.SUSPENDED, Standing.DROPPED) and not silent
+        if self.standing is Standing.SUSPENDED:
+            return not (UNANSWERED_PROBES in self.reason or self.reason.startswith(UNSEATED))
+        return self.standing is Standing.DROPPED
 
 
 class Founder(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

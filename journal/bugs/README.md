@@ -75,6 +75,7 @@ and is not part of the project. All testers were models.
 - [A check dates an operator's bar from a suspension](a-bar-is-dated-from-a-suspension.md)
 - [A block was lost if the power failed within one sync of its commit](a-block-is-lost-within-one-sync.md)
 - [Over HTTP/1.0, a broken stream ended cleanly](a-broken-stream-over-http-1-0.md)
+- [New chat left the conversation of a tab that had crashed](a-crashed-tab-leaves-its-chat.md)
 - [A damaged `floor` overwrote the store's good copy](a-damaged-floor-spoils-the-store.md)
 - [A drawn prompt confirmed a guess at its last kilobyte](a-drawn-prompt-confirms-its-tail.md)
 - [A drawn surge outlasts its fault](a-drawn-surge-outlasts-its-fault.md)
@@ -111,6 +112,7 @@ and is not part of the project. All testers were models.
 - [The terminal's chat may dump core](chat-may-dump-core.md)
 - [`hearthnet chat` joined up an image that was not held](chat_joins_up_an_unheld_image.md)
 - [A chat keeps an answer that failed its audit](chat_keeps_an_answer_that_failed_its_audit.md)
+- [Chats took honest answers out](chats-drop-honest-answers.md)
 - [Cheaper weights went free if probes were spared](cheaper_weights_are_never_punished_if_probes_are_spared.md)
 - [The lab's checks excused what the promises don't](checks-excuse-too-much.md)
 - [A choosy cheat outlived its audits among five people](choosy_cheat_outlives_five_people.md)
@@ -151,6 +153,7 @@ and is not part of the project. All testers were models.
 - [A halt reads as a lost connection](halt-reads-as-cut-off.md)
 - [A halt hid a short jury](halt_hides_a_short_jury.md)
 - [Hanging up sent later prompts to six jurors](hanging_up_sends_later_prompts_to_six_jurors.md)
+- [/health said 200 while queries were refused](health-lags-behind-refusals.md)
 - [Hearings kept new queries off a home link](hearings-kept-queries-off-a-home-link.md)
 - [A held answer hung in a halt](held_answer_hangs_in_a_halt.md)
 - [A held answer hung in a closed network](held_answer_hangs_when_closed.md)
@@ -269,6 +272,7 @@ and is not part of the project. All testers were models.
 - [A stop string cut required JSON or a call, and the half was shown as finished](stop_string_cuts_required_json_and_calls.md)
 - [A stop string in a thought gave an empty, finished answer](stop_string_in_a_thought_empties_the_answer.md)
 - [Stopped newcomers got seats, and halted the ledger](stopped_newcomers_get_seats_and_halt_the_ledger.md)
+- [A stored answer was built on after its host was banned](stored-answers-outlive-a-ban.md)
 - [A stored answer was built on after it was disproved](stored-answers-that-are-disproved.md)
 - [A continued answer was stored as two turns](stored_continuation_becomes_two_turns.md)
 - [A strict date could be 29 February of any year](strict_date_may_not_exist.md)

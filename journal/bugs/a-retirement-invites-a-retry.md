@@ -20,4 +20,7 @@ A history doesn't say in which block a vote carried, so a 404 that came a few se
 With the narrow excuse alone, `turnover` 1 to 3 broke `completions` by those 17 queries. With the fix, `turnover` and `switch` pass at seeds 1 to 6.
 `tests/lab/test_checks.py` has five doctored histories for the excuse and the new check.
 
-**Cost.** Only the ending changes. A stream still runs to its end before it fails.
+**Cost.** Only the ending changes.
+
+**A second fix.** An answer still ran to its end before it failed, and a tester saw a whole one wait 40 s for its 404. A retirement is final, so open
+queries now end with the block that has it. The test is `test_an_answer_ends_as_soon_as_its_model_is_retired`.

@@ -50,8 +50,8 @@ and we read them one after another.
 | All hosts killed or frozen | `no_verified_host`. **It left out the closure** | `closed` |
 
 [Both are fixed](refusals-and-conditions-disagree.md). In an outage's first seconds a query can learn more than the ledger knows: 3 s after all
-hosts died it was refused, while `/health` still gave 200. We left that, since a gateway that took its own failed queries for the network's state
-would stay unready until someone asked again. A relay that is the last one alive says `cut_off`, rightly, as no other relay answers it.
+hosts died it was refused, while `/health` still gave 200. [That is fixed too](health-lags-behind-refusals.md).
+A relay that is the last one alive says `cut_off`, rightly, as no other relay answers it.
 
 ## Files as people save them
 

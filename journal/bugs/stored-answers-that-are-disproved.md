@@ -15,5 +15,5 @@ another conversation than the client named, with no sign.
 
 **Test.** `test_no_conversation_goes_on_from_an_answer_that_was_disproved_later`.
 
-**Cost.** Such a chain must go on from before the bad answer. Text that a client sends itself is not recognised, and an answer that was
-never audited stays usable if its host is banned later.
+**Cost.** Such a chain must go on from before the bad answer. Text that a client sends itself is not recognised.
+[Later bans](stored-answers-outlive-a-ban.md) were left out at first.

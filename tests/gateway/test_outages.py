@@ -5,11 +5,12 @@ The page, `status` and /health all show that condition.
 
 import pytest
 
+from hearthnet.gateway.outcome import Options
 from hearthnet.ledger.roster import ModelRetired
 from hearthnet.node.condition import Cause, Contact, assess_network
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.folder import Folder
-from tests.gateway.rig import failed, request, town
+from tests.gateway.rig import failed, request, tool_request, town, under_way
 
 
 @pytest.mark.parametrize("fault", ["crash", "pause"])
@@ -54,3 +55,50 @@ def test_a_network_without_a_model_names_the_vote(tmp_path):
     ledger.roster.apply([ModelRetired(name) for name in ledger.roster.models])
     (problem,) = assess_network(folder, ledger, Contact(linked=True), None)
     assert "network add-model" in problem.remedy
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+@pytest.mark.parametrize(("role", "left"), [("relays", 1), ("relays", 0), ("hosts", 0)])
+def test_a_gateway_is_not_ready_while_it_refuses_queries_in_an_outages_first_seconds(fault, role, left):
+    network, refused = town(hosts=6, relays=7), 0
+    for node in list(getattr(network, role))[left:]:
+        getattr(network.machines[node], fault)()
+    for seed in range(3):
+        network.finish(reading := network.ask(request(seed=seed)))
+        (failure,) = reading.endings
+        refused += failure.status == 503
+        assert network.gateway.unready() == failure or failure.status != 503
+    assert refused
+
+
+@pytest.mark.parametrize("asks", [False, True])
+def test_a_refusal_keeps_a_gateway_unready_only_until_an_answer_or_for_ten_seconds(asks):
+    network = town(hosts=6, relays=7)
+    gateway, usable = network.gateway, network.gateway.auditor.usable
+    gateway.auditor.usable = lambda host: False
+    network.finish(network.ask(request()))
+    assert gateway.unready().code == "no_jury"
+    gateway.auditor.usable = usable
+    if asks:
+        network.finish(network.ask(request(max_tokens=4)))
+    else:
+        network.world.run(10)
+    assert gateway.ready
+
+
+def test_a_gateway_that_refuses_only_tool_calls_is_ready():
+    network = town(hosts=6, relays=7)
+    network.gateway.auditor.can_confirm = lambda *_: False
+    network.finish(reading := network.ask(tool_request()))
+    assert reading.endings[0].code == "no_jury" and network.gateway.ready
+
+
+@pytest.mark.parametrize("whole", [False, True])
+def test_an_answer_ends_as_soon_as_its_model_is_retired(whole):
+    network = town()
+    reading, _ = under_way(network, request(max_tokens=1600), Options(whole=whole))
+    ledger, retired = network.gateway.ledger, [ModelRetired(reading.request.model)]
+    ledger.roster.apply(retired)
+    ledger._tell_watchers(retired)
+    network.world.run(0.5)
+    assert [ending.code for ending in reading.endings] == ["model_not_found"]

@@ -4,8 +4,9 @@ import http.client
 import json
 import re
 from collections.abc import Generator, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from itertools import product
 from typing import Any
 
 from hearthnet.cli.terminal import note, printable
@@ -44,6 +45,8 @@ class _Turn:
     answer: str
     hosts: list[str]
     audit: str
+    verdicts: int = 0
+    """How many the ledger had when it completed."""
     ban: str = ""
     """What became of one of its hosts, for wrong answers."""
 
@@ -113,8 +116,10 @@ class Chat:
             if answer:
                 print(flush=True)
         origin = facts["hearthnet"]
-        self._turns.append(_Turn(facts["id"], question, answer, origin["hosts"], origin["audit"]))
+        self._turns.append(turn := _Turn(facts["id"], question, answer, origin["hosts"], origin["audit"]))
         note(_summary(facts))
+        with suppress(ChatError):  # A gateway that had just woken gave too low a count before.
+            turn.verdicts = self._get(f"/hearthnet/queries/{turn.id}").get("verdicts", 0)
 
     def _forget_disproved(self) -> None:
         self._note_bans()
@@ -149,9 +154,9 @@ class Chat:
                 raise ChatError(network["cause"] or str(error)) from error
             if not page:
                 return
-            bans = {each["host"]: each["standing"] for each in page if each["discredits"]}
-            for turn in unchecked:
-                turn.ban = next((bans[host] for host in turn.hosts if host in bans), turn.ban)
+            for ban, turn in product((each for each in page if each["discredits"]), unchecked):
+                if ban["seq"] > turn.verdicts and ban["host"] in turn.hosts:
+                    turn.ban = ban["standing"]
             self._verdicts_read = page[-1]["seq"]
 
     def _choose_model(self, wanted: str | None) -> str:

@@ -14,11 +14,12 @@ from hearthnet.gateway.outcome import Failure, Handle, Listener, Options, State,
 from hearthnet.gateway.pacer import Pacer
 from hearthnet.gateway.query import Query
 from hearthnet.gateway.queue import Queue
+from hearthnet.gateway.setbacks import Setbacks
 from hearthnet.gateway.shared import Services
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.records import Genesis, Model, Standing
 from hearthnet.ledger.refusals import closure, refusal
-from hearthnet.ledger.roster import Change, discredited, serving
+from hearthnet.ledger.roster import Change, ModelRetired, discredited, serving
 from hearthnet.models.admission import check_request, most_tokens
 from hearthnet.models.request import Request, RequestError
 from hearthnet.models.sharing import CLAIM_SECONDS
@@ -82,6 +83,7 @@ class Gateway:
             self.auditor,
             beat,
             self._closed,
+            Setbacks(self.runtime),
             counters,
         )
         stopwatch = self.client.stopwatch
@@ -105,7 +107,8 @@ class Gateway:
         if self._draining:
             return refusals.STOPPING
         names = [model] if model else list(self.ledger.roster.models)
-        causes = [self._closed(name) or self._lacks_members(name) for name in names]
+        setback = self._services.setbacks.of
+        causes = [self._closed(name) or self._lacks_members(name) or setback(name) for name in names]
         return next(iter(causes), refusals.NO_HOST) if all(causes) else None
 
     def cut_off(self) -> Failure | None:
@@ -202,6 +205,14 @@ class Gateway:
             if in_doubt:
                 query.doubt(in_doubt)
             query.distrust(banned)
+        if changes is None or any(isinstance(change, ModelRetired) for change in changes):
+            self.runtime.call_later(0, self._end_retired)
+
+    def _end_retired(self) -> None:
+        """No answer of a retired model can complete."""
+        models = list(self.ledger.roster.models)
+        for query in [each for each in self._services.open if each.model not in models]:
+            query.fail(refusals.unknown_model(query.model, models))
 
     def _may_have_been_banned(self, since: int, host_id: bytes) -> bool:
         """A snapshot skips the verdicts, and doesn't say why a host is suspended, or why it has gone."""

@@ -120,9 +120,11 @@ class Completion:
     cached_tokens: int
     completion_tokens: int
     audit: AuditState
-    """That of the worst part. It is the one field that changes afterwards, when a pending audit ends."""
+    """That of the worst part. It changes afterwards, when a pending audit ends."""
     stop: str = ""
     """The stop string that ended the text, if any."""
+    verdicts: int = field(default=0, compare=False)
+    """How many verdicts are known not to count against it. Only a later one can discredit its hosts."""
     overdue: Callable[[], bool] = field(default=lambda: False, compare=False, repr=False)
     """Whether it is too late to show. A listener that passes it on later must ask at the last moment."""
 

@@ -9,6 +9,7 @@ from hearthnet.gateway import refusals
 from hearthnet.gateway.deadlines import Deadlines
 from hearthnet.gateway.outcome import Failure
 from hearthnet.gateway.pacer import Pacer
+from hearthnet.gateway.setbacks import OUTAGES, Setbacks
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.overlay.beat import Beat
 from hearthnet.overlay.client.core import Client
@@ -28,8 +29,18 @@ class Services:
     auditor: Auditor
     beat: Beat
     unready: Callable[[str], Failure | None]
+    setbacks: Setbacks
     counters: dict[str, float]
     open: dict["Query", None] = field(default_factory=dict)
+
+    def note_failure(self, failure: Failure, model: str, arrived: float, needs_jurors: bool) -> None:
+        if failure.code not in OUTAGES:
+            return
+        if self.unready(model):
+            self.setbacks.clear(model)
+        # Where only held answers lack jurors, other queries are served.
+        elif not (needs_jurors and failure.code == refusals.NO_JURY.code):
+            self.setbacks.note(model, failure, arrived)
 
     def true_cause(self, failure: Failure, model: str, arrived: float) -> Failure:
         """What to tell the user of a query that has met `failure`."""

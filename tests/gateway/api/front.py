@@ -17,7 +17,7 @@ from msgspec import to_builtins
 from hearthnet.gateway.api.app import add_routes
 from hearthnet.gateway.outcome import AuditState, Completion, Failure, Listener, Options, Part, State, Trace
 from hearthnet.gateway.outcome import Step as TraceStep
-from hearthnet.ledger.records import Epoch, Genesis, Model, Node, Parameters, Role, Seat, Verdict
+from hearthnet.ledger.records import Epoch, Genesis, Model, Node, Parameters, Role, Seat, Standing, Verdict
 from hearthnet.ledger.roster import Judged, Roster, RosterImage
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import Request
@@ -76,11 +76,27 @@ class ScriptedLedger:
     def leased(self) -> bool:
         return True
 
+    def verdicts(self, after: int, done: Callable[[list[Verdict] | None], object]) -> None:
+        done(self.saved[after : after + 2] if self.reachable else None)
+
     def judge(self, verdict: Verdict) -> None:
         self.saved.append(verdict)
         self.roster.apply([Judged(verdict)])
         for watcher in self._watchers:
             watcher([Judged(verdict)])
+
+
+def sleep_through_a_ban(gateway: "ScriptedGateway") -> None:
+    """The host was suspended and has been verified again, which the gateway learns with its next query."""
+    ask = gateway.ask
+
+    def wake(*asked: Any) -> ScriptedQuery:
+        gateway.ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 1, "Wrong."))
+        gateway.ledger.judge(Verdict(2, HOST, Standing.VERIFIED, 0, 2, "Verified."))
+        del gateway.ask
+        return ask(*asked)
+
+    gateway.ask = wake
 
 
 class ScriptedGateway:
@@ -100,6 +116,9 @@ class ScriptedGateway:
     def unready(self, model: str | None = None) -> Failure | None:
         return self.cause
 
+    def cut_off(self) -> Failure | None:
+        return self.cause
+
     def ask(self, request: Request, options: Options, listener: Listener) -> ScriptedQuery:
         query = ScriptedQuery(request, options, listener)
         self.queries.append(query)
@@ -114,6 +133,7 @@ class ScriptedGateway:
             if isinstance(step, str):
                 query.listener.on_text(step)
             elif isinstance(step, Completion):
+                step.verdicts = self.ledger.roster.verdict_count
                 query.listener.on_complete(step)
             elif isinstance(step, Failure):
                 query.listener.on_failure(step)

@@ -8,7 +8,7 @@ from hearthnet.gateway.outcome import AuditState
 from hearthnet.gateway.web import chats
 from tests import browsers
 from tests.browsers import ENTER, eventually
-from tests.gateway.api.front import LOST, complete
+from tests.gateway.api.front import LOST, complete, sleep_through_a_ban
 
 LAST = "#turns > li:last-child"
 IN_VIEW = """
@@ -219,6 +219,26 @@ def test_a_new_chat_erases_what_was_kept_before_the_page_was_left(tab, front, sy
     visit(tab, front)
     tab.click("#reset")
     eventually(lambda: front.send(f"/hearthnet/chats/{first}").status == 404)
+
+
+def test_a_new_chat_erases_what_was_kept_before_the_tab_crashed(tab, front):
+    visit(tab, front)
+    ask(tab, "First")
+    saved(tab, front, '"complete"')
+    first = tab.run("return sessionStorage.getItem('chat')")
+    tab.run("Storage.prototype.setItem = () => {}")  # A page that crashes can't note that it has closed.
+    reload(tab)
+    tab.wait_for(LAST, "First")
+    tab.click("#reset")
+    eventually(lambda: front.send(f"/hearthnet/chats/{first}").status == 404)
+
+
+def test_a_ban_that_the_gateway_slept_through_takes_no_later_answer_out(tab, front):
+    visit(tab, front)
+    sleep_through_a_ban(front.gateway)
+    ask(tab, "First")
+    ask(tab, "Second")
+    assert sent(front) == ["First", "Hello, world.", "Second"]
 
 
 @pytest.mark.parametrize("then", ["regenerate", "ask", "reload"])

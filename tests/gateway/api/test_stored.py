@@ -2,6 +2,7 @@
 
 import functools
 import json
+from dataclasses import replace
 from random import Random
 
 import openai
@@ -11,10 +12,12 @@ from hearthnet.gateway.api import responses_memory
 from hearthnet.gateway.api.conversation import Said
 from hearthnet.gateway.api.responses_memory import KEEP_HOURS, ResponseCache
 from hearthnet.gateway.outcome import AuditState
+from hearthnet.gateway.refusals import NO_LEASE
 from hearthnet.lab.world import World
+from hearthnet.ledger.records import UNANSWERED_PROBES, Standing, Verdict
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import Message
-from tests.gateway.api.front import HELLO, MODEL, complete
+from tests.gateway.api.front import HELLO, HOST, MODEL, complete
 
 LIMIT = 100_000
 
@@ -119,3 +122,50 @@ def test_no_conversation_goes_on_from_an_answer_that_was_disproved_later(front, 
         assert (caught.value.param, caught.value.code) == (param, "answer_disproved")
     reply = front.send("/v1/responses", {"model": MODEL, "previous_response_id": sound.id, "input": "And?"})
     assert json.load(reply)["status"] == "completed"
+
+
+def judge(front, standing, reason="Wrong.", host=HOST):
+    ledger = front.gateway.ledger
+    ledger.judge(Verdict(len(ledger.saved) + 1, host, standing, 0, 1, reason))
+
+
+def going_on(front, response):
+    """The status and the error's code."""
+    reply = front.send("/v1/responses", {"model": MODEL, "previous_response_id": response.id, "input": "So?"})
+    return reply.status, (json.load(reply)["error"] or {}).get("code")
+
+
+def test_no_conversation_goes_on_from_an_unchecked_answer_whose_host_was_banned_later(front, create):
+    front.play("Sound", complete(audit=AuditState.PASSED))
+    sound = create(input="Hello")
+    front.play("Junk", complete())
+    junk = later = create(previous_response_id=sound.id, input="And?")
+    for _ in range(2):
+        front.play("Fine", replace(complete(), hosts=(b"another",)))
+        later = create(previous_response_id=later.id, input="So?")
+    for _ in range(3):
+        judge(front, Standing.DROPPED, host=b"a stranger")
+    judge(front, Standing.SUSPENDED)
+    judge(front, Standing.VERIFIED)
+    for response in (junk, later, junk):
+        assert going_on(front, response) == (400, "answer_disproved")
+    with pytest.raises(openai.BadRequestError, match="banned"):
+        create(input=[*HELLO, {"id": junk.output[0].id}])
+    assert going_on(front, sound) == (200, None)
+
+
+def test_an_earlier_ban_and_a_suspension_for_silence_end_no_conversation(front, create):
+    judge(front, Standing.SUSPENDED)
+    judge(front, Standing.VERIFIED)
+    response = create(input="Hello")
+    judge(front, Standing.SUSPENDED, UNANSWERED_PROBES)
+    assert going_on(front, response) == (200, None)
+
+
+def test_no_conversation_goes_on_while_the_verdicts_since_cannot_be_had(front, create):
+    response, ledger = create(input="Hello"), front.gateway.ledger
+    ledger.leased, ledger.reachable, front.gateway.cause = lambda: False, False, NO_LEASE
+    assert going_on(front, response) == (503, NO_LEASE.code)
+    ledger.reachable = True
+    ledger.saved.append(Verdict(1, HOST, Standing.DROPPED, 0, 1, "Wrong."))
+    assert going_on(front, response) == (400, "answer_disproved")

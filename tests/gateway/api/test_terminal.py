@@ -13,7 +13,7 @@ from hearthnet.gateway.outcome import AuditState
 from hearthnet.gateway.refusals import NO_LEASE
 from hearthnet.gateway.web import queries
 from hearthnet.ledger.records import UNANSWERED_PROBES, Standing, Verdict
-from tests.gateway.api.front import HOST, LOST, complete
+from tests.gateway.api.front import HOST, LOST, complete, sleep_through_a_ban
 
 
 @pytest.fixture(autouse=True)
@@ -138,6 +138,11 @@ def test_a_ban_that_was_over_before_an_answer_leaves_it_in(front):
     front.gateway.ledger.judge(verified)
     later = replace(verified, seq=3)
     assert history_after(front, complete(), lambda: front.gateway.ledger.judge(later)) == ["one", "first"]
+
+
+def test_a_ban_that_a_gateway_slept_through_takes_no_later_answer_out(front):
+    sleep_through_a_ban(front.gateway)
+    assert history_after(front, complete(), lambda: None) == ["one", "first"]
 
 
 def test_a_gateway_that_has_just_woken_is_asked_for_the_bans_that_it_slept_through(front):

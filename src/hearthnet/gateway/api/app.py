@@ -22,12 +22,12 @@ from hearthnet.gateway.api.messages_request import parse_messages
 from hearthnet.gateway.api.programs import Programs
 from hearthnet.gateway.api.reading import Reader
 from hearthnet.gateway.api.reply import Json, Reply
-from hearthnet.gateway.api.responses_memory import ResponseCache
+from hearthnet.gateway.api.responses_memory import ResponseCache, is_any_banned
 from hearthnet.gateway.api.responses_reply import ResponsesReply
 from hearthnet.gateway.api.responses_request import parse_responses
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Failure, Options
-from hearthnet.gateway.refusals import DEADLINE, invalid
+from hearthnet.gateway.refusals import DEADLINE, DISPROVED, NO_PATH, invalid
 from hearthnet.gateway.web import chats
 from hearthnet.gateway.web import routes as page
 from hearthnet.gateway.web.queries import RecentQueries
@@ -53,6 +53,15 @@ _OFFER = (
 )
 _NO_MODEL = Failure(
     404, "model_not_found", "This network has no such model. GET /v1/models lists those that it has.", "model"
+)
+_BANNED = Failure(
+    400,
+    DISPROVED.code,
+    "The stored conversation has an answer whose host has since been banned for wrong answers, and must not "
+    "be trusted. Go on from before it.",
+)
+_NO_VERDICTS = replace(
+    NO_PATH, message="No relay gives the verdicts that the stored conversation is checked by. Try again."
 )
 
 PRIVACY_NOTICE = """\
@@ -129,8 +138,11 @@ class _Api:
             async with asyncio.timeout(options.deadline and options.deadline - options.waited):
                 reply = begin(await self._reader.read(parse, body))
                 prompt = await self._reader.outline(reply.parsed.request, options.private_cache)
+                banned = await is_any_banned(reply.builds_on, self._gateway.ledger)
         except _UNREADABLE as error:
             return refusal(_fault(error), form)
+        if banned is not False:
+            return refusal(_BANNED if banned else self._gateway.cut_off() or _NO_VERDICTS, form)
         waited = options.waited + time.monotonic() - read_at
         options = replace(
             options, whole=options.whole or not reply.parsed.stream, waited=waited, prompt=prompt

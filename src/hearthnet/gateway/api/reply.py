@@ -4,6 +4,7 @@ import re
 import secrets
 import time
 from abc import ABC, abstractmethod
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -40,6 +41,9 @@ class Reply(ABC):
 
     field_names: tuple[tuple[str | None, str], ...] = ()
     """For the fields that this API doesn't name as chat completions and the core do."""
+
+    builds_on: Sequence[Completion] = ()
+    """Stored answers in the prompt that jurors have not passed."""
 
     def __init__(self, parsed: ParsedRequest, id_prefix: str) -> None:
         self.parsed = parsed

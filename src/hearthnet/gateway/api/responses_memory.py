@@ -8,14 +8,16 @@ Invariants:
 
 import hashlib
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from hearthnet.gateway.api.conversation import Step
 from hearthnet.gateway.outcome import AuditState, Completion
+from hearthnet.ledger.view import Ledger
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.wire import Codec, encode
+from hearthnet.node.verdicts import page_after
 
 # The text of a few of the largest conversations, or of thousands of others.
 MAX_KEPT_BYTES = 8 << 20
@@ -52,7 +54,7 @@ class StoredResponse:
     items: dict[str, Piece | None]
     """Its output, by id. A thought has no piece, since no later prompt shows it."""
     answers: tuple[Completion, ...]
-    """Its own, and those that it went on from while their audits were open."""
+    """Its own, and of those that it went on from, enough to show if any is disproved or its host banned."""
 
     @property
     def disproved(self) -> bool:
@@ -63,6 +65,38 @@ class StoredResponse:
         while parent := pieces[-1].parent:
             pieces.append(parent)
         return (step for piece in reversed(pieces) for step in piece.steps())
+
+
+def still_in_doubt(used: Iterable[StoredResponse]) -> list[Completion]:
+    """Their answers that jurors have not passed. Of those that only a ban can undo, one for each host."""
+    found: dict[Hashable, Completion] = {}
+    for answer in (answer for response in used for answer in response.answers):
+        if answer.audit is not AuditState.PASSED:
+            audited = answer.audit in (AuditState.PENDING, AuditState.FAILED)
+            key = id(answer) if audited else answer.hosts
+            if key not in found or answer.verdicts < found[key].verdicts:
+                found[key] = answer
+    return list(found.values())
+
+
+async def is_any_banned(answers: Sequence[Completion], ledger: Ledger) -> bool | None:
+    """Whether a host of these was banned since its answer. None if the verdicts can't be had now.
+
+    The roster would not do, since suspensions end and dropped hosts leave it.
+    """
+    while answers:
+        read = min(answer.verdicts for answer in answers)
+        # A gateway without a lease may have slept through a ban, so it is asked for all that there are.
+        if ledger.leased() and read >= ledger.roster.verdict_count:
+            break
+        if not (page := await page_after(ledger, read)):
+            return None if page is None else False
+        bans = {verdict.host: verdict.seq for verdict in page if verdict.discredits}
+        for answer in answers:
+            if any(bans.get(host, 0) > answer.verdicts for host in answer.hosts):
+                return True
+            answer.verdicts = max(answer.verdicts, page[-1].seq)
+    return False
 
 
 class ResponseCache:

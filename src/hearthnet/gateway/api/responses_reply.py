@@ -7,9 +7,9 @@ from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.conversation import Called, Continued, Said, Step, read_call
 from hearthnet.gateway.api.fields import Fields
 from hearthnet.gateway.api.reply import Json, Reply, named_event, new_id, provenance
-from hearthnet.gateway.api.responses_memory import ResponseCache
+from hearthnet.gateway.api.responses_memory import ResponseCache, still_in_doubt
 from hearthnet.gateway.api.responses_request import ResponsesRequest
-from hearthnet.gateway.outcome import AuditState, Completion, Failure
+from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.models.engine import Finish
 from hearthnet.models.outline import BYTES_PER_TOKEN
 from hearthnet.models.request import Message, ToolCall
@@ -35,6 +35,7 @@ class ResponsesReply(Reply):
     def __init__(self, asked: ResponsesRequest, cache: ResponseCache) -> None:
         super().__init__(asked.parsed, "resp_")
         cache.prolong(asked.used)
+        self.builds_on = still_in_doubt(asked.used)
         self._asked = asked
         self._stored = asked.steps is not None
         self._cache = cache
@@ -162,12 +163,8 @@ class ResponsesReply(Reply):
     def _keep(self, output: list[Json], completion: Completion) -> None:
         if (before := self._asked.steps) is None:
             return
-        earlier = {id(answer): answer for response in self._asked.used for answer in response.answers}
-        unsettled = [
-            each for each in earlier.values() if each.audit in (AuditState.PENDING, AuditState.FAILED)
-        ]
         steps = {item["id"]: self._step(item) for item in output}
-        self._stored = self._cache.keep(self.id, before, steps, (completion, *unsettled))
+        self._stored = self._cache.keep(self.id, before, steps, (completion, *self.builds_on))
 
     def _step(self, item: Json) -> Step | None:
         if item["type"] == "function_call":

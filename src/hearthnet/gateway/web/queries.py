@@ -59,8 +59,8 @@ class RecentQuery:
         ]
         match self.ending:
             case Completion(prompt_tokens=prompt, cached_tokens=cached):
-                tokens = {"prompt_tokens": prompt, "cached_tokens": cached}
-                return facts | {"state": "complete"} | tokens | provenance(self.ending)
+                facts |= {"prompt_tokens": prompt, "cached_tokens": cached, "verdicts": self.ending.verdicts}
+                return facts | {"state": "complete"} | provenance(self.ending)
             case Failure(code=code):  # Its message may quote the request.
                 return facts | {"state": "failed", "code": code}
         return facts | {"state": "running" if self.running else "cancelled"}

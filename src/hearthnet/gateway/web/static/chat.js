@@ -189,7 +189,7 @@ export async function reviewTurns(queries, distrusted, described) {
     const before = JSON.stringify([turn.state, turn.audit, turn.hosts]);
     let query = queries.find(({ id }) => turn.id?.endsWith(id));
     if (turn.audit === "pending") query ??= await getJson(`hearthnet/queries/${turn.id}`).catch(unlessKept);
-    if (query) Object.assign(turn, { audit: query.audit, hosts: query.hosts });
+    if (query) Object.assign(turn, { audit: query.audit, hosts: query.hosts, verdicts: Math.max(turn.verdicts, query.verdicts ?? 0) });
     else if (turn.audit === "pending") turn.audit = "forgotten";
     if (turn.audit === "failed") turn.state = "disproved";
     else if (turn.state === "complete" && distrusted(turn)) turn.state = "distrusted";
@@ -200,7 +200,7 @@ export async function reviewTurns(queries, distrusted, described) {
   findBans(network.verdict_count).catch(() => {}); // If no relay can give the verdicts now, the next round asks again.
 }
 
-// Reads the verdicts since each unchecked answer was asked for, up to `count`. A turn's `verdicts` is the last that was read for it.
+// Reads the verdicts since each unchecked answer, up to `count`. A turn's `verdicts` is the last that was read for it.
 // The roster would not do, since suspensions end and dropped hosts leave it.
 async function findBans(count) {
   for (;;) {

@@ -17,8 +17,10 @@ const inherited = recall("chat") ?? newName();
 const copied = recall("open") === "yes";
 let name = inherited;
 let replaces = "";
-if (copied) name = newName();
-else if (recall("chat") && performance.getEntriesByType("navigation")[0]?.type !== "reload") rename();
+const reloaded = performance.getEntriesByType("navigation")[0]?.type === "reload" || document.wasDiscarded;
+// A tab that crashed or was discarded seems copied, but comes back by a reload, and no other will end its chat.
+if (copied && !reloaded) name = newName();
+else if (recall("chat") && (copied || !reloaded)) rename();
 remember("open", "yes");
 addEventListener("pagehide", () => recall("chat") === name && remember("open", "no"));
 addEventListener("pageshow", ({ persisted }) => {

@@ -91,6 +91,7 @@ and a [glossary](../docs/glossary.md).
 | [Seats by attendance](seats-by-attendance.md) | Keep seats for the absent in proportion to attendance, so that guests held back reopen nothing |
 | [Voters guard a call](voters-guard-a-call.md) | A block names whom it withdraws, voters who hold the answer refuse it, and a slow block no longer halts the ledger |
 | [When the ledger stalls](when-the-ledger-stalls.md) | Call a sample of jurors after a halt, lengthen views only for lateness, and fill a block by the clock |
+| [One person needs a second](one-person-needs-a-second.md) | Jurors who may all be one person condemn no one while others can vote, and what a jury that is short of voters may do |
 | [One rule for serving](one-rule-for-serving.md) | Count the voters of the host's own jury, and measure jurors against the peak of all members |
 | [Movers keep their seats](movers-keep-their-seats.md) | A host that changes its model goes on judging, and takes no queries |
 | [A read that fails](a-read-that-fails.md) | Keep the file, lose the later writes, and load it again |

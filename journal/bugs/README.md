@@ -9,13 +9,9 @@ and is not part of the project. All testers were models.
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [A batch that requeues its refused jobs is refused for good](batch_that_requeues_is_refused_for_good.md)
 - [A copy from before the upgrade starts a second ledger](copy_from_before_the_upgrade_starts_a_second_ledger.md)
-- [One founder's guests can keep the others' hosts from serving](jurors-without-a-vote-keep-hosts-from-serving.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
-- [Where one organiser invited everyone, honest jurors can't suspend a colluder at night](one-organisers-guests-cannot-suspend-at-night.md)
-- [With 19 of 20 honest hosts up, a model is refused](one_absence_refuses_a_large_operators_model.md)
-- [One person of five has honest hosts dropped for good, on default invitations](one_founders_default_quota_drops_honest_hosts.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Plain Thai or Hebrew counts as a long run](plain_thai_or_hebrew_excuses_a_cheat.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
@@ -167,6 +163,7 @@ and is not part of the project. All testers were models.
 - [`--join` with a newer file erased the last copies of the ledger](join_erases_the_last_copies.md)
 - [An error printed a join link's control characters](join_link_controls_the_terminal.md)
 - [A redirected download went round the proxy](join_redirect_goes_round_the_proxy.md)
+- [One founder's guests can keep the others' hosts from serving](jurors-without-a-vote-keep-hosts-from-serving.md)
 - [A join file that stayed in the command undid a recovery](kept_join_file_undoes_a_recovery.md)
 - [A relay could not be restored while the ledger waited for it](keys_cannot_be_restored_in_a_halt.md)
 - [A dead ledger process was never replaced if the launcher ignored SIGCHLD](killed_ledger_process_is_never_replaced.md)
@@ -195,12 +192,15 @@ and is not part of the project. All testers were models.
 - [Nodes that are set up together get two operators](nodes_started_together_get_two_operators.md)
 - [A nullable, recursive tool could not be called](nullable_recursive_tool_never_ends.md)
 - [An old admission verified a new model](old_admission_verifies_a_new_model.md)
+- [Where one organiser invited everyone, honest jurors can't suspend a colluder at night](one-organisers-guests-cannot-suspend-at-night.md)
 - [One silent host changed the doors of other prompts](one-silent-host-changed-other-prompts-doors.md)
+- [With 19 of 20 honest hosts up, a model is refused](one_absence_refuses_a_large_operators_model.md)
 - [One call was asked for, and two were written](one_call_is_asked_for_and_two_are_written.md)
 - [One completion got honest hosts dropped](one_completion_gets_honest_hosts_dropped.md)
 - [One conversation evicted all stored responses](one_conversation_evicts_stored_responses.md)
 - [One edited system prompt linked all of a user's later chats](one_edited_system_prompt_links_all_later_chats.md)
 - [One person of five had honest hosts suspended](one_founder_of_five_suspends_honest_hosts.md)
+- [One person of five has honest hosts dropped for good, on default invitations](one_founders_default_quota_drops_honest_hosts.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [Four people with two hosts each were refused everything](one_of_five_with_two_hosts_closes_the_network.md)
 - [A `oneOf` went unchecked behind a key's pattern](one_of_is_unchecked_behind_a_key_pattern.md)

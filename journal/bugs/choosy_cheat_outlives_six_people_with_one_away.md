@@ -33,4 +33,4 @@ lie, so there the gateway shuns the host, and a verdict takes a second query ove
 [closed networks that had served](one_of_five_with_two_hosts_closes_the_network.md). The fails must now be several people's, and the refusal is undone.
 
 **Still open.** So a host is served where a query's readers are one person's, or no more than 15% of the peak, and a verdict there takes queries over other entries.
-`test_among_four_people_with_two_hosts_each_a_served_hosts_readers_can_suspend_it` is expected to fail. The property test lets carriers bar jurors only down to that line.
+`test_among_four_people_with_two_hosts_each_a_served_hosts_readers_can_suspend_it` is expected to fail. The property test names its five such hosts, of some 6,000.

@@ -1,10 +1,10 @@
 # One founder's guests can keep the others' hosts from serving
 
-Status: open
+Status: fixed
 
 An independent tester, a model, left this as a lead. It has no script, and shows on the ledger's state machine.
 
-**How it shows.** Five people each run a host, and one invites two guests. That person's three hosts abstain. The others' juries then have three voters and a
+**How it showed.** Five people each run a host, and one invites two guests. That person's three hosts abstain. The others' juries then have three voters and a
 quorum of four, so only those three hosts are served. 0.3.0 served them all, with no jury that could convict. The three are 43% of the hosts, far over the
 share that colluders are assumed to have.
 
@@ -14,4 +14,10 @@ share that colluders are assumed to have.
 eight hosts of which four lacked the weights, two could then suspend an honest one, where it takes five. And the property test found a host that was served and
 could not be convicted. An honest host suspended is the worse harm, so we did not keep it. Smaller quotas [failed earlier](one-founders-guests-can-block-a-jury.md).
 
-**Test.** `test_one_founder_of_five_whose_guests_abstain_leaves_the_others_hosts_served` is expected to fail. The other founders can `expel` that one and its guests.
+**Fix.** That attempt did not ask whose seats were silent. The court already lets three founders outvote a fourth and its guests, so abstaining gained that one more than voting did.
+Now the voters suspend, and their host is served, if they include three founders' own hosts, the seats without a vote include at most one founder's, and the voters, less a cheat's possible
+accomplices, are over two fifths of the jury and over 15% of the peak. Four founders of eight who lack the weights change nothing, as before.
+
+**Test.** `test_one_founder_of_five_whose_guests_abstain_leaves_the_others_hosts_served`. [The enumeration](../one-person-needs-a-second.md) found no host that this serves and 15% could protect.
+
+**Cost.** Gateways don't know who invited whom, so several founders' abstaining guests count as one's. If an honest host is off as well, the voters may be too few again. Admissions still take a quorum.

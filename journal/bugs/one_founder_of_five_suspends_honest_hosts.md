@@ -23,5 +23,5 @@ of five people failed. The chain now ends at the first operator who is a founder
 **Cost.** Jurors who were all invited by one founder need a quorum, as in 0.3.0, however many people they really are. So the test of quiet nights now has two
 founders invite its members. One person whom two founders invite under two keys still counts as two.
 
-**Still open.** [Quotas don't always keep one founder under a quorum](one_founders_default_quota_drops_honest_hosts.md), and
-[one organiser's guests can't suspend a colluder at night](one-organisers-guests-cannot-suspend-at-night.md).
+**Since.** [Quotas don't always keep one founder under a quorum](one_founders_default_quota_drops_honest_hosts.md), and
+[one organiser's guests could not suspend a colluder at night](one-organisers-guests-cannot-suspend-at-night.md). [One rule](../one-person-needs-a-second.md) has replaced this guard, and mends both.

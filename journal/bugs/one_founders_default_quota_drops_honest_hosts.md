@@ -1,8 +1,8 @@
 # One person of five has honest hosts dropped for good, on default invitations
 
-Status: open
+Status: fixed
 
-Script: `one_founders_default_quota_drops_honest_hosts`. Found by an independent reviewer of this release's jury fixes, a model. **No fix was tried:** it was found just before the release.
+Script: `one_founders_default_quota_drops_honest_hosts`. Found by an independent reviewer of this release's jury fixes, a model.
 
 **How it showed.** Five people each ran a relay and a host, on real processes. One invited hosts of their own, and all of that person's hosts lied as jurors.
 
@@ -13,17 +13,19 @@ Script: `one_founders_default_quota_drops_honest_hosts`. Found by an independent
 
 0.3.0 has the first variant too, once its guests have seats, which took short epochs. The second was not run on it.
 
-**Cause.** [The guard against one person](one_founder_of_five_suspends_honest_hosts.md) applies only below a quorum. From there on the court counts hosts, and trusts quotas to keep
+**Cause.** [The guard against one person](one_founder_of_five_suspends_honest_hosts.md) applied only below a quorum. From there on the court counted hosts, and trusted quotas to keep
 one founder short. They don't:
 
 - `_safe_quota` assumes that everyone is up, and that the victim runs one host. It leaves no margin.
 - The absent host doesn't count against the drop, as it should. The bar scales by the usual size, which lags at 5 while the peak is 7, so it falls from 4 to 3.
 - Each drop shrinks the next jury.
 
-**Our wrong guess.** The threat model said that one of five can't do this. `test_one_person_short_of_a_quorum_has_no_host_suspended` skips just the cases in which one person is a quorum.
+**Our wrong guess.** The threat model said that one of five can't do this. `test_one_person_short_of_a_quorum_has_no_host_suspended` skipped just the cases in which one person is a quorum.
 
-**An untried idea.** Ask whether a quorum may be one person too, where other people's jurors sit. It must still let cheats be convicted where
-[one organiser invited everyone](one-organisers-guests-cannot-suspend-at-night.md).
+**Fix.** [One person needs a second](../one-person-needs-a-second.md), for every verdict against a host or a juror, while other people can vote. And no one person
+drops a member whom they did not bring in. The same three hosts could also have had a host suspended for silence, or unseated the honest jurors first. Both are covered.
 
-**Tests.** In `tests/ledger/test_framing.py`, `test_one_founder_of_five_with_default_invitations_condemns_no_host` and
-`test_one_founder_with_default_invitations_condemns_no_host_of_another_who_runs_two`. Each has a case that is expected to fail, and its control, which passes.
+**Tests.** In `tests/ledger/test_framing.py`: `test_one_founder_of_five_with_default_invitations_condemns_no_host`,
+`test_one_founder_with_default_invitations_condemns_no_host_of_another_who_runs_two`, the three after it, and `test_one_person_has_no_host_condemned_while_others_can_vote`.
+
+**Cost.** Where no other person can vote, one person still suspends. That can't be told from an honest jury of one organiser's guests. The design's page has the figures.

@@ -27,3 +27,12 @@ we ran seeds 1 to 12, each for both the traffic and the network. Every query of 
 | `fixup` was left out of the cheats' test by name | Put back. It has the other cheats' assertion, and is expected to fail, as a known issue of the product: [the cheat still passes](forgery-that-looks-like-noise.md) |
 | Five safety mutants aren't run by the tests | Mended. Each now runs on a schedule that is played by hand, in `tests/ledger/test_rare_mutants.py` or `test_replication.py`. Random storms found three of them, at seeds 81, 128 and 220, and not the two of the roll call in 200 s each |
 | The simulator's adversary was weakened until K1 and K3 passed | Mended by two stories. In `ruins` every relay may lose its store or be an old copy, and the ledger must halt; it [found a fork](a-block-is-lost-within-one-sync.md). In `partings` founders recover without blocks that a lost or cut-off quorum has, and the right side must stop. Left out is only the case in which no node has any evidence |
+
+
+A reviewer, a model, later found that fixes to juries had weakened three more tests.
+
+| Test | Today |
+|---|---|
+| `night()` had gained a second inviter | Put back. It runs with one, and with two |
+| `test_any_host_that_is_served_could_be_convicted` let a carrier vote wherever the court would have refused the rest | Carriers are barred as at first. Five hosts of some 6,000 then need [queries over other entries](choosy_cheat_outlives_six_people_with_one_away.md). The test names those five, so any other fails it |
+| `test_whoever_leaves_a_host_is_served_while_a_quorum_can_vote_and_the_night_is_not_too_deep` excused any jury of 15% of the peak | It does so only with a third of the peak away. Serving there would let those voters close the network |

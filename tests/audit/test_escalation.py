@@ -170,3 +170,8 @@ def test_every_mix_of_findings_ends_the_case():
     for _ in range(2000):
         last, _ = play(lots.choices("pfd", [lots.random() for _ in range(3)], k=45), lead=2)
         assert last.result and not last.width
+
+
+def test_a_case_with_enough_fails_still_hears_those_at_work_who_may_have_to_second_them():
+    states = [JurorState.FAIL] * 3 + [JurorState.AWAITED]
+    assert stage(states, SMALLEST, 1).width == 4 and stage(states, SMALLEST, 1).result is Result.FAILED

@@ -1,4 +1,4 @@
-"""Neither one person short of a quorum, nor 15% of the peak, can have an honest host condemned."""
+"""Neither one person, nor 15% of the peak, can have an honest host condemned."""
 
 import random
 from collections import Counter
@@ -89,6 +89,21 @@ def test_one_person_short_of_a_quorum_has_no_host_suspended():
     assert tried > 500
 
 
+def test_one_person_has_no_host_condemned_while_others_can_vote():
+    quorums = 0
+    for seed, town in evenings(80):
+        person, _ = Counter(map(town.owner.get, town.up)).most_common(1)[0]
+        liars = town.hosts_of(person)
+        for victim in [name for name in town.up if name not in liars][-2:]:
+            jurors, quorum = town.jurors(victim)
+            others = [name for name in jurors if name not in (*liars, *town.abstainers)]
+            # Fewer may all be the accomplices of a cheat.
+            if len(others) >= max(1, 3 * town.peak // 20):
+                quorums += len(liars) >= quorum
+                assert not town.condemns(liars, victim), (seed, liars, victim)
+    assert quorums > 20
+
+
 def test_15_percent_of_the_peak_have_no_host_suspended():
     tried = 0
     for seed, town in evenings(80):
@@ -107,7 +122,9 @@ def test_whoever_leaves_a_host_is_served_while_a_quorum_can_vote_and_the_night_i
     for seed, town in evenings(40):
         for host in town.up if 10 * len(town.up) > 3 * town.peak else ():
             jurors, quorum = town.jurors(host)
-            if len(set(jurors) - town.abstainers) >= max(quorum, 3 * town.peak // 20 + 1):
+            # At night, voters who may all collude could close the network.
+            trusted = 1 if 3 * len(town.up) > 2 * town.peak else 3 * town.peak // 20 + 1
+            if len(set(jurors) - town.abstainers) >= max(quorum, trusted):
                 tried += 1
                 assert hindrance(town.rig.follower, town.rig.node(host)) is None, (seed, host)
                 assert town.rig.standing(host) is Standing.VERIFIED
@@ -125,12 +142,15 @@ def test_three_of_twenty_condemn_no_host_whose_operator_runs_most_of_the_others_
     assert rig.standing(machines[0]) is Standing.VERIFIED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Jurors without a vote keep their seats.")
 def test_one_founder_of_five_whose_guests_abstain_leaves_the_others_hosts_served():
     rig, guests = Rig(relays=5, hosts=5, shared_operators=True), names("guest", 2)
     bring_in(rig, guests)
     rig.block(*(rig.signed(name, Abstain(rig.time, (MODEL.name,))) for name in ("h0", *guests)))
     assert "h1" in served(rig)
+    rig.block(*rig.findings("h1", Opinion.FAIL, ["h2", "h3"]))
+    assert rig.standing("h1") is Standing.VERIFIED
+    rig.block(*rig.findings("h1", Opinion.FAIL, ["h4"]))
+    assert rig.standing("h1") is Standing.SUSPENDED
 
 
 def founder_with_guests(rig, count):
@@ -147,39 +167,78 @@ def founder_with_guests(rig, count):
     return ["h0", *guests]
 
 
-NO_MARGIN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Quotas allow for no absence and no second host."
-)
-
-
-@pytest.mark.parametrize("away", [(), pytest.param(("h4",), marks=NO_MARGIN)], ids=["all up", "one away"])
+@pytest.mark.parametrize("away", [(), ("h4",), ("h4", "h3")], ids=["all up", "one away", "two away"])
 def test_one_founder_of_five_with_default_invitations_condemns_no_host(away):
     rig = Rig(relays=5, hosts=5, shared_operators=True)
-    liars, victims = founder_with_guests(rig, 2), ["h1", "h2", "h3"]
+    liars, victims = founder_with_guests(rig, 2), [name for name in names("h", 4)[1:] if name not in away]
     rig.leave(*away)
     for victim in victims:
         rig.block(*rig.findings(victim, Opinion.FAIL, liars))
-    assert list(map(rig.standing, victims)) == [Standing.VERIFIED] * 3
+    assert list(map(rig.standing, victims)) == [Standing.VERIFIED] * len(victims)
 
 
-@pytest.mark.parametrize("owner", ["r5", pytest.param("r1", marks=NO_MARGIN)], ids=["one host", "two hosts"])
+@pytest.mark.parametrize("owner", ["r5", "r1"], ids=["one host", "two hosts"])
 def test_one_founder_with_default_invitations_condemns_no_host_of_another_who_runs_two(owner):
     rig = Rig(relays=5, hosts=6, shared_operators=True, owners=(("h5", owner),))
     rig.block(*rig.findings("h1", Opinion.FAIL, founder_with_guests(rig, 4)))
     assert list(map(rig.standing, ["h1", "h5"])) == [Standing.VERIFIED] * 2
 
 
-OWN_FLEET = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="An operator's own hosts raise the votes that its juries need."
-)
+@pytest.mark.parametrize("opinion", [Opinion.SILENT, Opinion.PROBE_DOUBT])
+def test_one_persons_quorum_has_no_host_suspended_for_silence_or_doubt(opinion):
+    rig = Rig(relays=5, hosts=5, shared_operators=True)
+    liars = founder_with_guests(rig, 2)
+    rig.leave("h4")
+    rig.block(*rig.findings("h1", opinion, liars))
+    assert rig.standing("h1") is Standing.VERIFIED
+    rig.block(*rig.findings("h1", opinion, ["h2"]))
+    assert rig.standing("h1") is Standing.SUSPENDED
 
 
-@pytest.mark.parametrize("fleet", [15, pytest.param(16, marks=OWN_FLEET)])
-def test_a_large_operators_hosts_are_served_while_one_of_four_others_is_away(fleet):
+@pytest.mark.parametrize(("lie", "truth"), [(Opinion.FAIL, Opinion.PASS), (Opinion.PASS, Opinion.FAIL)])
+def test_one_persons_quorum_unseats_none_of_those_who_could_second_it(lie, truth):
+    rig = Rig(relays=5, hosts=5, shared_operators=True)
+    liars = founder_with_guests(rig, 2)
+    rig.leave("h4")
+    sides = {lie: liars, truth: ["h2"]}
+    rig.block(
+        *(each for side in (Opinion.FAIL, Opinion.PASS) for each in rig.findings("h1", side, sides[side]))
+    )
+    assert "h2" in rig.jurors("h1")
+
+
+def test_one_person_who_is_a_whole_jury_suspends_another_founders_host_and_drops_only_a_guest():
+    rig = Rig(relays=5, hosts=5, shared_operators=True)
+    *theirs, guest = founder_with_guests(rig, 5)
+    rig.leave("h2", "h3", "h4")
+    rig.block(*rig.findings("h1", Opinion.FAIL, [*theirs, guest]))
+    rig.block(*rig.findings(guest, Opinion.FAIL, theirs))
+    assert (rig.standing("h1"), rig.standing(guest)) == (Standing.SUSPENDED, Standing.DROPPED)
+
+
+def beside_four_others(fleet):
     machines = names("h", 4 + fleet)[4:]
     owners = tuple((name, "r4") for name in machines)
-    rig = Rig(relays=5, hosts=4 + fleet, shared_operators=True, owners=owners)
-    if not served(rig).issuperset(machines):
-        pytest.fail("they were not served with everyone up")
+    return Rig(relays=5, hosts=4 + fleet, shared_operators=True, owners=owners), machines
+
+
+@pytest.mark.parametrize("fleet", [15, 16, 23, 60])
+def test_a_large_operators_hosts_are_served_while_one_of_four_others_is_away(fleet):
+    rig, machines = beside_four_others(fleet)
+    assert served(rig).issuperset(machines)
     rig.leave("h0")
     assert served(rig).issuperset(machines)
+    rig.block(*rig.findings(machines[0], Opinion.FAIL, ["h1", "h2", "h3"]))
+    assert rig.standing(machines[0]) is not Standing.VERIFIED
+
+
+@pytest.mark.parametrize("fleet", [16, 23, 60])
+def test_the_few_who_judge_a_large_fleet_drop_none_of_it_and_close_no_network(fleet):
+    (rig, machines), liars = beside_four_others(fleet), ["h1", "h2", "h3"]
+    rig.block(*rig.findings(machines[0], Opinion.FAIL, liars))
+    assert not rig.verdicts
+    rig.leave("h0")
+    for name in machines:
+        rig.block(*rig.findings(name, Opinion.FAIL, liars))
+    rig.leave(*liars)
+    assert Standing.DROPPED not in map(rig.standing, machines) and not rig.roster.closed

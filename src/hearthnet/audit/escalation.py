@@ -102,7 +102,8 @@ def _disputed(
     states: Sequence[JurorState], count: Counter[JurorState], jury: Jury, lead: int, many: int
 ) -> Stage:
     passes, fails, everyone = count[JurorState.PASS], count[JurorState.FAIL], len(states)
-    if fails >= jury.bar:
+    # The first to fail it may all be one person, whom the court wants seconded.
+    if fails >= jury.bar and _EXPECTED.isdisjoint(states):
         return Stage(0, Result.FAILED, accused=True)
     if fails >= jury.quorum:
         # That only suspends while members are missing, so the case waits for the rest, and for their return.

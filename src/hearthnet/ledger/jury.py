@@ -3,7 +3,7 @@
 from array import array
 from collections import Counter
 from collections.abc import Container, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import islice
 
@@ -19,6 +19,8 @@ UNINVITED_RATE = 0.10
 MEMBER_RATE = 0.025
 # The entries of one query, with its standby. Their operators may not judge its answer.
 CARRIERS = 3
+# The jurors of so many founders can suspend a host against those of one, whose guests may be a veto.
+OUTVOTING_FOUNDERS = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,7 +30,10 @@ class Jury:
     quorum: int
     """How many admit: 60%."""
     suspending: int
-    """How many suspend: a quorum, and in a jury of a whole pool more than that pool's colluders."""
+    """How many suspend: a quorum, and in a jury of a whole pool more than that pool's colluders.
+
+    Where the voters are fewer than that, `_in_a_shortage` may lower it.
+    """
     bar: int
     """How many drop or unseat: 60% of those who would speak if none were missing. It may be out of reach."""
     majority: int
@@ -37,6 +42,11 @@ class Jury:
     """Over 40%, which colluders short of a veto can't supply. At night it is over their share of the jury."""
     floor: int
     """More than all colluders, who are taken to be 15% of the peak. They may all sit on one jury."""
+
+    @property
+    def accomplices(self) -> int:
+        """How many jurors may side with a cheat, which is one of the colluders itself."""
+        return max(0, self.floor - 2)
 
     def includes(self, node_id: bytes) -> bool:
         return any(juror.id == node_id for juror in self.jurors)
@@ -94,7 +104,31 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Container[int] = (
     # The accused's operator may run most of the honest hosts that are up, and none of those sits.
     outnumbering = _over_colluders(share) if len(jurors) < wanted else 0
     suspending, bar = max(quorum, outnumbering), max(quorum_among(full), outnumbering)
-    return Jury(jurors, quorum, suspending, bar, majority, step, _over_colluders(peak))
+    whole = Jury(jurors, quorum, suspending, bar, majority, step, _over_colluders(peak))
+    if len(jurors) >= wanted or deserted or len(voters := whole.voters(host.model)) >= suspending:
+        return whole
+    here = sum(judging(roster.numbered.get(number)) for number in pool if number not in gone)
+    return replace(whole, suspending=_in_a_shortage(roster, whole, voters, by_day=3 * here > 2 * share))
+
+
+def _in_a_shortage(roster: Roster, whole: Jury, voters: Sequence[Node], by_day: bool) -> int:
+    """How many suspend where one person leaves a jury short of voters, which would shut its host out."""
+    # The accused's operator runs nearly all hosts. The voters may all collude, but then they could shut those
+    # out by leaving. And each suspension brings the night nearer, so they can close no network.
+    # Guard: test_the_few_who_judge_a_large_fleet_drop_none_of_it_and_close_no_network
+    if len(voters) >= whole.quorum:
+        return len(voters) if by_day else whole.suspending
+
+    def founders(jurors: Iterable[Node]) -> int:
+        return len(roster.founders.everyone.intersection(juror.operator for juror in jurors))
+
+    # The seats without a vote may all be one founder's and its guests', whom the others can outvote.
+    honest = len(voters) - whole.accomplices
+    if honest < max(whole.step, whole.floor) or founders(voters) < OUTVOTING_FOUNDERS:
+        return whole.suspending
+    return (
+        honest if founders(juror for juror in whole.jurors if juror not in voters) <= 1 else whole.suspending
+    )
 
 
 def _over_colluders(members: int) -> int:

@@ -7,16 +7,18 @@ Invariants:
   a host are still there to take it back.
 - A jury drops a host only by fails, and the missing count against that. Silence and doubt at most suspend,
   and contradiction only unseats.
-- Fewer than a quorum suspend only if they are over 15% of the peak, and can't all be one person.
+- Fewer than a quorum suspend only if they are over 15% of the peak.
+- Jurors who may all be one person condemn no one while an honest voter is sure to be there to second them.
+  Even then they drop no host that another founder runs or brought in.
 - Passes never offset fails.
 - A dropped host stays dropped, and so does every host of its operator.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from hearthnet.ledger.jury import Jury, admission_case, fails_to_suspend, in_session
+from hearthnet.ledger.jury import OUTVOTING_FOUNDERS, Jury, admission_case, fails_to_suspend, in_session
 from hearthnet.ledger.records import (
     FULL_REPUTATION,
     UNANSWERED_PROBES,
@@ -43,8 +45,6 @@ SUSPECTING_JURORS = 5
 SUSPECT_SECONDS = 600
 # One contradicted case unseats a juror, so an honest jury needs no more than these from each.
 CASES_PER_JUROR = 4
-# The jurors of so many founders can suspend a host against those of one, whose guests may be a veto.
-OUTVOTING_FOUNDERS = 3
 
 BARRED = "Dropped: another host of its operator has been dropped for good."
 
@@ -111,7 +111,7 @@ def hear(draft: Draft, signer: bytes, finding: Finding) -> None:
     if bears:
         _weigh(draft, host, jury, tally, finding)
     if case := tally.cases.get(finding.case):
-        _settle(draft, jury, case)
+        _settle(draft, host, jury, case)
     # In a small network a gateway may reach no quorum, since operators on a query's paths can't judge it.
     unreachable = finding.opinion is Opinion.FAIL and len(jury.jurors) < draft.parameters.jury_size
     if new and (unreachable or finding.opinion in _WORTH_WATCHING):
@@ -198,22 +198,25 @@ def _with_side(tally: Tally, juror: int, finding: Finding) -> Tally:
     return replace(tally, cases={**tally.cases, finding.case: case}) if case else tally
 
 
-def _votes(jury: Jury, numbers: tuple[int, ...]) -> int:
-    return sum(serving(juror) for juror in jury.jurors if juror.number in numbers)
+def _speakers(jury: Jury, numbers: Container[int]) -> list[Node]:
+    return [juror for juror in jury.jurors if juror.number in numbers and serving(juror)]
 
 
 def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding) -> None:
+    def holding(*opinions: Opinion) -> list[Node]:
+        return _speakers(jury, {n for opinion in opinions for n in tally.marks.get(opinion, ())})
+
     def quorum_of(*opinions: Opinion, least: int) -> str:
-        """How many hold these opinions, in words, if they are enough."""
-        count = _votes(jury, tuple(n for opinion in opinions for n in tally.marks.get(opinion, ())))
-        return _of_jury(count, jury) if count >= least else ""
+        """How many hold these opinions, in words, if they are enough to condemn."""
+        jurors = holding(*opinions)
+        return _of_jury(len(jurors), jury) if _carry(draft, host, jury, jurors, least) else ""
 
     # Suspending a host that is away lowers no count, so no closure would stop a run of such suspensions.
     least = jury.suspending if host.sealing_key else jury.bar
     if finding.opinion in _WRONG:
         proof, fault = quorum_of(Opinion.FAIL, least=jury.bar), f"not what {host.model} gives"
         current = finding.epoch >= draft.accounts[host.id].since
-        if proof:
+        if proof and _may_drop(draft, host, holding(Opinion.FAIL)):
             ban(draft, host, f"Dropped: {proof} rescored a signed answer and found that it is {fault}.")
         elif current and host.standing is not Standing.SUSPENDED:
             share = quorum_of(*_WRONG, least=least) or _fails_within_reach(draft, host, jury, tally)
@@ -221,8 +224,8 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
                 _suspend(draft, host, f"{share} found that its answers are {fault}")
     elif finding.opinion is Opinion.SILENT and (share := quorum_of(Opinion.SILENT, least=least)):
         _suspend(draft, host, f"it was connected, but {share} {UNANSWERED_PROBES}")
-    elif finding.opinion is Opinion.ADMIT and (share := quorum_of(Opinion.ADMIT, least=jury.quorum)):
-        verify(draft, host, f"Verified: {share} passed its challenge.")
+    elif finding.opinion is Opinion.ADMIT and (count := len(holding(Opinion.ADMIT))) >= jury.quorum:
+        verify(draft, host, f"Verified: {_of_jury(count, jury)} passed its challenge.")
         pools.enlist(draft, draft.roster.nodes[host.id])
 
 
@@ -230,8 +233,7 @@ def _fails_within_reach(draft: Draft, host: Node, jury: Jury, tally: Tally) -> s
     """How many voters have failed a host, in words, if they are all that can be expected to."""
     voters, fails = jury.voters(host.model), tally.marks.get(Opinion.FAIL, ())
     failed = [voter for voter in voters if voter.number in fails]
-    # Guard: test_one_person_short_of_a_quorum_has_no_host_suspended
-    if not host.sealing_key or len(failed) < jury.floor or _may_be_one_person(draft, failed):
+    if not host.sealing_key or not _carry(draft, host, jury, failed, jury.floor):
         return ""
     enough = len(failed) >= fails_to_suspend(draft.roster, jury, voters)
     # Guard: test_one_founders_guests_cannot_block_a_conviction_in_a_small_network
@@ -240,10 +242,30 @@ def _fails_within_reach(draft: Draft, host: Node, jury: Jury, tally: Tally) -> s
     return _of_jury(len(failed), jury) if enough else ""
 
 
-def _may_be_one_person(draft: Draft, jurors: Iterable[Node]) -> bool:
-    """Whether one operator runs or brought in each of these jurors. A guest's own key proves nothing."""
-    behind = [draft.operators_behind(juror.id) for juror in jurors]
-    return not behind or bool(set.intersection(*behind))
+def _carry(draft: Draft, host: Node, jury: Jury, jurors: Sequence[Node], least: int) -> bool:
+    """Whether these jurors are so many, and are several people or can't count on another to second them.
+
+    They can't where the other people's voters may all collude, as when one organiser invited nearly everyone.
+    """
+    if len(jurors) < least:
+        return False
+    # Guard: test_one_person_has_no_host_condemned_while_others_can_vote
+    for person in _behind_all(draft, jurors):
+        others = sum(person not in draft.operators_behind(voter.id) for voter in jury.voters(host.model))
+        if others > jury.accomplices:
+            return False
+    return True
+
+
+def _may_drop(draft: Draft, host: Node, jurors: Sequence[Node]) -> bool:
+    """A drop is for good, so one person's word does only for that person's guests, and for the uninvited."""
+    behind = draft.operators_behind(host.id)
+    return not host.member or not (people := _behind_all(draft, jurors)) or not people.isdisjoint(behind)
+
+
+def _behind_all(draft: Draft, jurors: Sequence[Node]) -> set[bytes]:
+    """The operators who run or brought in every one of these jurors. A guest's own key proves nothing."""
+    return set.intersection(*(draft.operators_behind(juror.id) for juror in jurors))
 
 
 def _founders(draft: Draft, jurors: Iterable[Node]) -> set[bytes]:
@@ -263,15 +285,13 @@ def _suspend(draft: Draft, host: Node, cause: str) -> None:
     draft.judge(host.id, Standing.SUSPENDED, host.reputation, reason)
 
 
-def _settle(draft: Draft, jury: Jury, case: Case) -> None:
+def _settle(draft: Draft, host: Node, jury: Jury, case: Case) -> None:
     """Unseat the jurors whom the jury contradicts on one and the same transcript."""
-    fails, passes = _votes(jury, case.fails), _votes(jury, case.passes)
-    # Quotas keep one founder's guests from being a quorum, but not from being a majority.
-    passers = (juror for juror in jury.jurors if juror.number in case.passes)
-    if fails >= jury.bar:
-        liars, deed = case.passes, f"passed an answer that {fails} other jurors failed"
-    elif passes >= jury.bar or (passes >= jury.majority and not _may_be_one_person(draft, passers)):
-        liars, deed = case.fails, f"failed an answer that {passes} other jurors passed"
+    fails, passes = _speakers(jury, case.fails), _speakers(jury, case.passes)
+    if _carry(draft, host, jury, fails, jury.bar):
+        liars, deed = case.passes, f"passed an answer that {len(fails)} other jurors failed"
+    elif _carry(draft, host, jury, passes, min(jury.bar, jury.majority)):
+        liars, deed = case.fails, f"failed an answer that {len(passes)} other jurors passed"
     else:
         return
     # They sat when they spoke, so leaving the jury since escapes nothing.

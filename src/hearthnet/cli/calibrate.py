@@ -3,12 +3,18 @@
 import argparse
 from pathlib import Path
 
+import msgspec
+from msgspec.structs import replace
+
 from hearthnet.cli import options
 from hearthnet.cli.main import main
+from hearthnet.ledger.records import Model
+from hearthnet.ledger.state.decrees import model_fault
 from hearthnet.models.catalog import llama_extra
 from hearthnet.models.engine import EngineError
+from hearthnet.models.standin import STANDIN
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import write_json
+from hearthnet.node.files import editing, exists, write_json
 
 # Fewer would miss the tail of honest noise.
 _FEWEST_ANSWERS = 128
@@ -29,8 +35,9 @@ def run(args: argparse.Namespace) -> int:
     out = args.out or Path(f"{args.name}.json")
     if args.answers < _FEWEST_ANSWERS or args.jobs < 1 or (args.context is not None and args.context < 1024):
         raise SetupError(f"--answers must be at least {_FEWEST_ANSWERS}, --context 1024 and --jobs 1")
-    if out.exists() or not out.parent.is_dir():
-        raise SetupError(f"{out} exists already, or its folder doesn't; choose another --out")
+    if fault := model_fault(replace(STANDIN, name=args.name)):
+        raise SetupError(f"{args.name}: {fault}")
+    _write_new(out, STANDIN, keep=False)  # A calibration can take hours, so its file is tried first.
     founder = options.operator_folder(args.dir) if args.propose else None
     try:
         with llama_extra():
@@ -38,7 +45,11 @@ def run(args: argparse.Namespace) -> int:
         model, on_gpu, caught = calibrate(args.source, args.name, args.context, args.answers, args.jobs)
     except EngineError as error:
         raise SetupError(str(error)) from error
-    write_json(out, model)
+    try:
+        _write_new(out, model)
+    except SetupError as error:
+        print(msgspec.json.encode(model).decode())
+        raise SetupError(f"{error}. The description was printed instead; save it as a file") from error
     print(f"Wrote {out}, with the tolerances {model.tolerances}.")
     print("They span this machine's CPU and", "its GPU." if on_gpu else "an imitation of a GPU's rounding.")
     for kind, share in caught.items():
@@ -49,3 +60,13 @@ def run(args: argparse.Namespace) -> int:
         return 0
     print(f"Send {out} to the other founders, who vote with: hearthnet network add-model {out}")
     return main(["network", "add-model", str(out), "--dir", str(founder.path)])
+
+
+def _write_new(out: Path, model: Model, keep: bool = True) -> None:
+    """Two calibrations differ, and founders may have voted for the one that is there."""
+    with editing(out):
+        if exists(out):
+            raise SetupError(f"{out} exists already, so this needs another --out")
+        write_json(out, model)
+        if not keep:
+            out.unlink()

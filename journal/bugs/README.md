@@ -71,6 +71,7 @@ and is not part of the project. All testers were models.
 - [A check dates an operator's bar from a suspension](a-bar-is-dated-from-a-suspension.md)
 - [A block was lost if the power failed within one sync of its commit](a-block-is-lost-within-one-sync.md)
 - [Over HTTP/1.0, a broken stream ended cleanly](a-broken-stream-over-http-1-0.md)
+- [`status` misjudged how long a change of model takes](a-change-of-model-is-misjudged.md)
 - [New chat left the conversation of a tab that had crashed](a-crashed-tab-leaves-its-chat.md)
 - [A damaged `floor` overwrote the store's good copy](a-damaged-floor-spoils-the-store.md)
 - [A drawn prompt confirmed a guess at its last kilobyte](a-drawn-prompt-confirms-its-tail.md)
@@ -85,6 +86,7 @@ and is not part of the project. All testers were models.
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
 - [A relay that was starting showed no verdicts](a-starting-relay-shows-no-verdicts.md)
+- [A stopped relay was told that the ledger would halt without it](a-stopped-relay-is-told-that-it-is-needed.md)
 - [A tie excused a host that may have been banned](a-tie-excused-a-host-that-may-be-banned.md)
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
 - [Abstainers left a cheat no jury](abstainers_leave_a_cheat_no_jury.md)
@@ -105,6 +107,7 @@ and is not part of the project. All testers were models.
 - [Branches that had unlisted each other never met](branches-that-never-meet.md)
 - [Bundled schemas and caseless patterns always failed](bundled_and_caseless_schemas_always_fail.md)
 - [A stranger could make a healthy relay report that it is unreachable](busy_peers_make_a_healthy_relay_unreachable.md)
+- [`calibrate` could lose its result](calibrate-loses-its-result.md)
 - [The terminal's chat may dump core](chat-may-dump-core.md)
 - [`hearthnet chat` joined up an image that was not held](chat_joins_up_an_unheld_image.md)
 - [A chat keeps an answer that failed its audit](chat_keeps_an_answer_that_failed_its_audit.md)
@@ -132,6 +135,7 @@ and is not part of the project. All testers were models.
 - [`doctor` displaced a running relay's links](doctor-displaces-a-relays-links.md)
 - [Documents that disagreed with each other](documents-that-disagree.md)
 - [Dropping a cheat stopped a network of five](dropping_a_cheat_closes_five_hosts.md)
+- [Commands misreported an operator whom 0.3.0 had expelled](earlier-expulsions-were-unknown.md)
 - [An attribute that Markdown unescapes was not held](escaped_attribute_is_not_held.md)
 - [`expel` is refused while the operator's relay is away](expel_is_refused_while_the_relay_is_away.md)
 - [A failed edit loses the conversation](failed-edit-loses-the-conversation.md)
@@ -163,6 +167,7 @@ and is not part of the project. All testers were models.
 - [`--join` with a newer file erased the last copies of the ledger](join_erases_the_last_copies.md)
 - [An error printed a join link's control characters](join_link_controls_the_terminal.md)
 - [A redirected download went round the proxy](join_redirect_goes_round_the_proxy.md)
+- [Joins that gave up too soon, or took too much](joins-that-gave-up-or-took-too-much.md)
 - [One founder's guests can keep the others' hosts from serving](jurors-without-a-vote-keep-hosts-from-serving.md)
 - [A join file that stayed in the command undid a recovery](kept_join_file_undoes_a_recovery.md)
 - [A relay could not be restored while the ledger waited for it](keys_cannot_be_restored_in_a_halt.md)

@@ -25,9 +25,9 @@ Bold marks a bug. All are fixed, and the table gives what happened first.
 | `recover sign` | One signature | **[One signature is lost](signers-at-once-lose-a-signature.md)** | Names the file, which stays whole | Signs |
 | `recover apply` | Succeeds until the ledger runs, and then says that it does | One applies, and the other names its process | Says to free space and apply it again | Names the process |
 | `devnet` | Names the running process | One runs, and the other names its process | Names the folder | As two at once |
+| `calibrate` | Refuses to replace the file | **[Both succeed, and one result is lost](calibrate-loses-its-result.md)** | **[Names the file, after all its work](calibrate-loses-its-result.md)** | Its vote is counted |
 
-`calibrate` was read and not run: it refuses a file that exists, writes whole or not at all, and votes through `add-model`. The lab's commands change
-no node's folder but through `devnet`.
+`status`, `doctor`, `chat`, `self-test` and `reference` change no ledger and no node's folder. The lab's commands do so only through `devnet`.
 
 Three things were odd, and we left them:
 

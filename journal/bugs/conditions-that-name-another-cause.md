@@ -18,5 +18,5 @@ relay learns it from `doctor`, and not on its own page. The test is `test_a_node
 **An expelled relay whose operator is no founder** was told of three possible causes, and not which, since the roster recorded only founders'
 expulsions. It now records all, at 32 bytes a decree. The founders' own list would have been simpler, but it is hashed into the committee, so each
 expulsion would have been a hand-over, and would have made earlier recoveries look like another founders' work. The test is
-`test_an_expelled_relay_whose_operator_is_no_founder_is_told_so`. A relay that an earlier release expelled, or whose operator's host a jury
-dropped, still gets the list of causes, which names a ban.
+`test_an_expelled_relay_whose_operator_is_no_founder_is_told_so`. [The upgrade adds earlier expulsions](earlier-expulsions-were-unknown.md). A new relay whose operator's host a jury
+dropped still gets the list of causes, which names a ban.

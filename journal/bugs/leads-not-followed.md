@@ -15,37 +15,24 @@ Leads that proved to be bugs have their own pages.
 | Ledger | A volume whose clock is 5 s ahead, or that gets a new owner at each start, makes every whole restart wait for every seat |
 | Juries | One founder's abstaining guests keep seats, and among five people may leave only that founder's hosts served. Relays and hosts under several operator keys change the bar for suspending |
 | Juries | A conversation's kept jurors are no longer drawn again when it moves, so six who collude stay. With over half of them paused, a case is overdue before it asks others |
-| Joining | In a halt, a short link is not checked for a leap or a fork, and any newcomer with a card is taken for a restored relay |
 | Models | A forger's control token leaves the next host's part only doubtable, and its junk may get that honest host doubted. A forged prefix that ends in an end token lets the next host sign a finish with no token of its own |
 | Models | A cheat might enter a long run by small errors, and then forge freely. Two repeats in three tokens, over thousands, stay under both rules for runs, and might tip an honest host |
 | Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
-| Relays | Only `/status` waits for a starting relay's store. Its `/network` counted an expelled host (seen), and `recover` waits only 3 s for that status |
-| Gateway | A whole answer whose model is retired ran for 40 s before its 404 (seen). Behind a very large hearing on a slow link, queries may run late where they were refused early |
+| Gateway | Behind a very large hearing on a slow link, queries may run late where they were refused early |
 | Schemas | Under a key pattern that RE2 can't read, a cheat's wrong value is shown unless it is audited |
 | Ledger | With more relays than seats, a dead relay can take an excess guest's seat and cost the quorum (57 of 12,286 draws, in one process) |
 | Schemas | A nested draft 4 `id` narrows a recursive tool to objects again (in one process) |
-| Joining | A short link must verify every hand-over since the genesis within 21 s, which an old, large network may exceed |
-| Joining | A `--join FILE` that stays in a start command stops a joined node from starting once that file is deleted |
 | Presence | A host that got SIGUSR1 in a halt, and was restarted, reported `copied` for 100 s or more (seen once, and not in four more tries) |
 | Audits | With 9 of 12 hosts up, just after three were killed while three of seven relays paused, 4 of 130 tool calls were refused as `no_jury` (seen, and not compared with 0.3.0) |
 | Audits | With over half of its jurors paused, a case waits three patiences, but is overdue after two |
 | Recovery | `recover` blames an older release when a dead relay is behind a port forward (seen) |
-| Chats | A juror that is unseated while it is suspended for silence gets a verdict that `discredits` it. A gateway that has just woken may give the terminal an old count of verdicts. Either would take an honest answer out |
-| Chats | Stored responses look at failed audits, but not at later bans. After a tab's crash, New chat may leave the old conversation in the gateway's memory |
-| Models | With 20 s epochs a change of model takes over three minutes, while `status` says about one (seen) |
 | Real models | A model with more than 16 untrained tokens may [get round the rule for runs](untrained_tokens_make_an_honest_host_drift.md), so that an honest host drifts |
 | Real models | A withdrawn part that three hosts then reject is audited only by lottery. A colluder who writes a control token and withdraws leaves the next host's part only doubtable |
 | Real models | A host is silent while it prepares, so one schema that was too slow to compile ended five honest hosts' attempts as stalled, with complaints and no ban (seen) |
 | Real models | A required strict tool of type `["array"]` or `"null"` gets a retryable `invalid_answer`, and not a 400 (seen). An open object's grammar lets an escaped key repeat a known one with another type (seen in one process) |
 | Real models | `count_tokens` samples at a fixed stride, and gave half the truth for text that alternates at that stride (seen). A juror's patience goes by an estimate that is a quarter of the truth for figures |
-| Leaving | `leave` of a stopped node skips the look at what the network would lack for good, and the second look, so it may slip out beside other leavers |
 | Schemas | Patterns are compiled and charged again for each call of one answer, from one budget, so many calls of a strict tool with a `oneOf` may fail |
-| Commands | `--out` doesn't look at a FIFO or a device, and would replace it |
-| Commands | `shrink --relays N` is refused unless N is under usual, though the floor now follows the peak too |
-| Commands | For a relay's operator whom 0.3.0 expelled, `invite CARD` exits 0 and writes a useless file (seen) |
-| Commands | For such an operator, `leave` says how to come back (seen) |
-| Commands | For such an operator, `add-founder` and `expel` wait 22 s, and then blame simultaneous votes (seen) |
 | Queue | In a slow batch of over 32, each new query seems to come alone, so one stream goes out of order. Near half of their deadline, 2 queries were refused in one run of two (seen) |
 | Queue | A user with under eight queries open, who asks again within 10 s of each refusal, is refused for as long as waits pass 5 s |
 | Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
@@ -81,3 +68,7 @@ Leads that proved to be bugs have their own pages.
 | With under 30 relays, a host's `STALE_KEY` makes the gateway poll its entries at a moment of the host's choosing | True, and part of [what an entry and a reader can link there](an-entry-and-a-reader-link-a-query.md). Without the poll, a gateway with an old roster would fail its query |
 | `--proxy` is not saved if a start fails on another option, or for want of `--join` | Nothing of that command is saved, no folder is made, and it says so |
 | A short deadline shows in the patience to a quarter of a second | True, and the threat model now says so. It is the time that is left, and rounding it down by half would refuse queries that fit |
+| `shrink --relays N` is refused unless N is under usual, though the floor follows the peak too | The floor is never over usual, which we computed for every size up to 2,000. So it keeps no relay beyond an N that is refused |
+| `leave` of a stopped node skips the second look, and may slip out beside other leavers | A stopped node serves no one, and is withdrawn or expired whether it leaves or not. The look showed [the opposite fault](a-stopped-relay-is-told-that-it-is-needed.md) |
+| In a halt, any newcomer with a card is taken for a restored relay | It gets the genesis and the last certified block, as from the sender's join file, and then says that the ledger has halted |
+| `recover` waits only 3 s for a starting relay's status | It reads that relay's store and mark itself, and a relay that is starting knows no more than those |

@@ -15,3 +15,6 @@ too, because a founder who has forgotten a card rightly runs `create` again, and
 **Test.** `test_out_replaces_only_a_join_file_and_says_if_that_was_another_networks`.
 
 **Cost.** A damaged join file must be deleted by hand.
+
+**Pipes and devices.** A later tester, a model, read that the check passed over anything but a plain file, so that a pipe or a device would be replaced
+by one. It was so for a pipe. No file that Hearthnet writes now takes the place of such a thing. The test is `test_out_replaces_no_pipe`.

@@ -11,8 +11,9 @@ from msgspec.structs import replace
 from hearthnet.lab.launch.nodes import GENESIS, write_folder
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.ledger.records import Standing, Verdict
-from hearthnet.ledger.roster import Amended, Averaged, Departed, Judged, Rekeyed, Roster
+from hearthnet.ledger.roster import Amended, Averaged, Departed, Judged, Listed, Rekeyed, Roster
 from hearthnet.ledger.state.book import genesis_image
+from hearthnet.ledger.state.transactions import AddModel
 from hearthnet.net.link import OTHER_VERSION
 from hearthnet.node import service
 from hearthnet.node.condition import Cause, Contact, Problem, assess
@@ -21,6 +22,7 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.listed import ListedService
 from hearthnet.node.verdicts import OwnVerdicts
 from hearthnet.node.visit import Visit
+from tests.ledger.book_rig import Rig
 
 PLAN = Plan(seed="condition", sizes={"relay": 5, "host": 12, "gateway": 1}, first_port=2000)
 LINKED = Contact(linked=True)
@@ -183,3 +185,19 @@ def test_a_command_that_is_fetching_a_snapshot_tells_of_no_halt(folders, ledger)
         ledger=ledger, linked=True, some_relays=lambda: True, _relay_links=SimpleNamespace(trouble="")
     )
     assert causes(folders["host"], ledger, Visit.contact(visitor)) == [Cause.CATCHING_UP]
+
+
+@pytest.mark.parametrize(("epoch_seconds", "minutes"), [(20, 4), (300, 20)])
+def test_a_change_of_model_is_said_to_take_as_long_as_it_does(folders, ledger, epoch_seconds, minutes):
+    rig = Rig(epoch_seconds=epoch_seconds)
+    rig.decree(AddModel(replace(rig.roster.models[rig.node("h0").model], name="other")))
+    rig.block(rig.joining("h0", model="other"))
+    began = rig.time
+    while rig.node("h0").moving:
+        rig.next_epoch()
+    assert minutes - 1 < (rig.time - began) / 60_000 <= minutes + 0.5
+    host, roster = folders["host"], ledger.roster
+    host.config = replace(host.config, model=next(iter(roster.models)))
+    roster.parameters = rig.roster.parameters
+    roster.apply([Listed(replace(roster.nodes[host.key.id], model="earlier"))])
+    assert f" {minutes} minutes" in assess(host, ledger, LINKED)[0].remedy

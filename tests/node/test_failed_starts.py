@@ -5,6 +5,7 @@ import email
 import io
 import os
 import shutil
+from unittest.mock import AsyncMock
 from urllib.request import AbstractHTTPHandler
 from urllib.response import addinfourl
 
@@ -15,8 +16,9 @@ from hearthnet.cli import links, setup
 from hearthnet.cli.main import main
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.ledger.follow import marks
+from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.follow.messages import Loss
-from hearthnet.node import files
+from hearthnet.node import files, visit
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
@@ -200,3 +202,51 @@ def test_the_names_of_new_folders_are_synced(tmp_path, monkeypatch):
     monkeypatch.setattr(files, "sync_folder", (synced := []).append)
     files.make_folder(tmp_path / "a" / "b")
     assert set(synced) == {tmp_path, tmp_path / "a"}
+
+
+def test_a_member_starts_without_its_join_file_only_if_that_has_worked(tmp_path, capsys):
+    files.write_json(path := tmp_path / "network.json", JoinFile.of(GENESIS))
+    prepare("gateway", "--join", path)
+    path.unlink()
+    assert prepare("gateway", "--join", path).genesis == GENESIS
+    assert "brought nothing newer" in capsys.readouterr().err
+    with pytest.raises(SetupError, match="can't read"):
+        prepare("gateway", "--join", tmp_path / "misspelt.json")
+
+
+@pytest.mark.parametrize(("trouble", "value"), [("leaping", True), ("forked_at", lambda _: 7)])
+def test_no_relay_is_restored_from_a_halt_that_is_not_yet_reached_or_has_two_branches(
+    monkeypatch, home, trouble, value
+):
+    monkeypatch.setattr(links, "ask_relays", AsyncMock(return_value={bytes(32): Founding(GENESIS)}))
+    monkeypatch.setattr(Visit, "follow", AsyncMock(return_value=False))
+    monkeypatch.setattr(Visit, "linked", True)
+    monkeypatch.setattr(visit, "LEAP_SECONDS", 0, raising=False)
+    monkeypatch.setattr(Follower, trouble, value)
+    for name in ("node.key", "operator.key"):
+        files.ensure_key(home / "relay" / name)
+    with pytest.raises(SetupError):
+        prepare("relay", "--address", "127.0.0.1:7", "--join", short_link(GENESIS.network()))
+    assert not Folder(home / "relay").genesis_path.exists()
+
+
+def test_a_short_link_is_followed_for_as_long_as_the_hand_overs_keep_coming(monkeypatch):
+    waits = []
+
+    async def follow(visitor):
+        waits.append(None)
+        return await visitor.wait(lambda: len(waits) > 3, 0)
+
+    monkeypatch.setattr(links, "ask_relays", AsyncMock(return_value={bytes(32): Founding(GENESIS)}))
+    monkeypatch.setattr(Visit, "follow", follow)
+    monkeypatch.setattr(Follower, "leaping", property(lambda _: len(waits) < 3))
+    assert prepare("gateway", "--join", short_link(GENESIS.network())).genesis == GENESIS
+
+
+def test_out_replaces_no_pipe(tmp_path, capsys):
+    prepare("relay", "--address", "127.0.0.1:7", "--join", LINK)
+    assert main(["card", "relay"]) == 0
+    (card := tmp_path / "card").write_text(capsys.readouterr().out)
+    os.mkfifo(pipe := tmp_path / "pipe")
+    assert main(["network", "create", "--name", "n", "--model", "standin", "--out", str(pipe), str(card)])
+    assert pipe.is_fifo() and "not a plain file" in capsys.readouterr().err

@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -51,3 +52,13 @@ def test_the_wait_for_a_frozen_node_ends_and_takes_the_request_back(tmp_path, mo
     with pytest.raises(SetupError, match="frozen or still starting"):
         leave._ask(folder, folder.lock.holder(), b"")
     assert not folder.leave_path.exists()
+
+
+@pytest.mark.parametrize("running", [True, False])
+def test_only_a_running_relay_is_told_that_the_ledger_would_halt_without_it(running):
+    """No seat is spare, and a stopped relay's is one of those that are missing."""
+    roster = town(relays=7).gateway.ledger.roster
+    visitor = Mock(catch_up=AsyncMock(), spare_seats=AsyncMock(return_value=0))
+    visitor.ledger.roster, visitor.folder.key = roster, roster.epoch.committee[0]
+    visitor.folder.lock.holder.return_value = 7 if running else None
+    assert ("would halt" in (asyncio.run(leave._harm(visitor)) or "")) == running

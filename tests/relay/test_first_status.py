@@ -5,6 +5,7 @@ import time
 from contextlib import closing
 from types import SimpleNamespace
 
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 from msgspec.structs import replace
@@ -20,7 +21,8 @@ from hearthnet.relay.ledger_process import LedgerProcess
 from hearthnet.relay.service import RelayService
 
 
-def test_the_first_status_after_a_restart_has_the_stored_blocks():
+@pytest.mark.parametrize("path", ["/status", "/network", "/relays", "/metrics"])
+def test_the_first_status_after_a_restart_has_the_stored_blocks(path):
     def slow_replica(*arguments):
         time.sleep(0.5)
         return Replica(*arguments)
@@ -36,8 +38,11 @@ def test_the_first_status_after_a_restart_has_the_stored_blocks():
             service = object.__new__(RelayService)
             service._ledger, service.program = ledger, SimpleNamespace(ledger=ledger)
             service.status = lambda: {"height": ledger.height}
+            service.condition, service.figures = lambda: {"ready": False, "problems": []}, dict
             add_routes(app := web.Application(), service)
             async with TestClient(TestServer(app)) as client:
-                assert (await (await client.get("/status")).json())["height"] >= 5
+                reply = await client.get(path)
+                assert reply.ok and ledger.height >= 5
+                assert path != "/status" or (await reply.json())["height"] >= 5
 
     asyncio.run(run())

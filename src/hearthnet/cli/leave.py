@@ -69,9 +69,11 @@ def _ask(folder: Folder, pid: int, request: bytes) -> bool:
 async def _harm(visitor: Visit) -> str | None:
     await visitor.catch_up()
     ledger, node_id = visitor.ledger, visitor.folder.key.id
+    # A stopped relay's seat is among the missing already.
+    spare_seats = await visitor.spare_seats() if visitor.folder.lock.holder() else None
     if has_left(ledger.roster, node_id) or is_dropped(ledger.roster, node_id):
         return None
-    return harm_of_leaving(ledger.roster, await visitor.spare_seats(), ledger.roster.nodes[node_id])
+    return harm_of_leaving(ledger.roster, spare_seats, ledger.roster.nodes[node_id])
 
 
 async def _confirm(visitor: Visit) -> bool:

@@ -48,8 +48,8 @@ def read_offer(source: str, folder: Folder) -> JoinFile:
     """`folder` says how to connect.
 
     A node that is in the network already starts from its folder if nothing can be fetched. `--join` may be in
-    the command of every start, and a halted ledger may be waiting for this very node. An address that has
-    never worked here may be meant for another network.
+    the command of every start, and a halted ledger may be waiting for this very node. An address or file that
+    has never worked here may be meant for another network.
     """
     link = None
     try:
@@ -58,8 +58,9 @@ def read_offer(source: str, folder: Folder) -> JoinFile:
             return parse_join_file(text, source)
         link = unpack_link(text.removeprefix(_PREFIX), _Link)
         return system.run(_fetch(link, folder))
-    except UnreachableError as error:
-        if not folder.genesis_path.exists():
+    except SetupError as error:
+        absent = isinstance(error, UnreachableError) or isinstance(error.__cause__, OSError)
+        if not (absent and folder.genesis_path.exists()):
             raise
         if link.network != folder.genesis.network() if link else not _has_worked(source, folder):
             raise
@@ -70,7 +71,7 @@ def read_offer(source: str, folder: Folder) -> JoinFile:
 
 def note_source(source: str, folder: Folder) -> None:
     """It has given a file of the folder's network. Only its digest is kept, since it may hold a password."""
-    if "https://" in source and not _has_worked(source, folder):
+    if LINK_PREFIX not in source and not _has_worked(source, folder):
         write_file(folder.source_path, _name(source))
 
 
@@ -99,6 +100,6 @@ async def _fetch(link: _Link, folder: Folder) -> JoinFile:
         except SetupError as error:
             # A halted ledger may be waiting for a relay that is being restored from its keys.
             restored = folder.config.role == "relay" and folder.key_path.exists()
-            if not (restored and visitor.linked) or folder.genesis_path.exists():
+            if not (restored and visitor.at_halt) or folder.genesis_path.exists():
                 raise UnreachableError(str(error)) from error
         return replace(JoinFile.of(genesis, visitor.checkpoint()), invitation=link.invitation)

@@ -21,7 +21,7 @@ from hearthnet.node.errors import SetupError
 from hearthnet.node.files import editing, read_text, write_json
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.joining import JoinFile, parse_join_file
-from hearthnet.node.listed import is_dropped, is_member
+from hearthnet.node.listed import is_barred, is_dropped, is_member
 from hearthnet.node.needs import census
 from hearthnet.node.visit import Visit, visit
 
@@ -95,7 +95,7 @@ async def _shared_file(visitor: Visit) -> JoinFile:
     try:
         return await _join_file(visitor)
     except SetupError as error:
-        if not visitor.linked or visitor.ledger.leaping or visitor.ledger.forked_at():
+        if not visitor.at_halt:
             raise
         _tell(str(error).splitlines()[0], "This names its last block, and is of use only to restore a relay.")
         return JoinFile.of(visitor.folder.genesis, visitor.checkpoint())
@@ -123,8 +123,9 @@ async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> J
         raise SetupError(f"only a listed member can invite, and the node in {visitor.folder.path} is not one")
     if is_dropped(roster, key.id):
         raise SetupError(f"the node in {visitor.folder.path} has been dropped for good, so it can't invite")
-    if is_dropped(roster, body.invitee) or (operator and roster.is_expelled(operator)):
-        raise SetupError("that node was dropped, or its operator expelled, and no invitation brings it back")
+    barred = operator and body.invitee not in roster.nodes and is_barred(roster, operator)
+    if barred or is_dropped(roster, body.invitee):
+        raise SetupError("that node or its operator is banned for good, and no invitation brings it back")
     if is_member(roster, body.invitee):
         # One that has just so many is as this command would leave it, and it may have been run before.
         has = body.quota if roster.nodes[body.invitee].quota == body.quota else 0

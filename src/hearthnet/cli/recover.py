@@ -32,15 +32,13 @@ from hearthnet.node.seen import seen_by
 from hearthnet.node.service import wait_until
 from hearthnet.node.state import open_state
 from hearthnet.node.verdicts import page_after
-from hearthnet.node.visit import CATCH_UP_BLOCKS, RELAYS_ASKED, Visit, visit
+from hearthnet.node.visit import CATCH_UP_BLOCKS, LEAP_SECONDS, RELAYS_ASKED, Visit, visit
 from hearthnet.relay.checkup import answers
 
 # Blocks to wait for in the last step. The founders have each made sure of the halt, and relays check again.
 _LAST_LOOK_BLOCKS = 1
 # How far in the future a draft may be dated. One from further would outrank later drafts.
 _CLOCK_SECONDS = 600
-# A year of hand-overs takes a few minutes to fetch.
-_LEAP_SECONDS = 900.0
 _SAVE_SECONDS = 10.0
 
 
@@ -183,7 +181,7 @@ async def _look(visitor: Visit, blocks: int) -> _Halt | None:
         if any(await asyncio.gather(own.follow(blocks), early.follow(blocks))):
             raise SetupError("the ledger is advancing, so it needs no recovery")
         if ledger.height == checkpoint and early.linked:
-            await early.wait(lambda: not early.ledger.leaping, _LEAP_SECONDS)
+            await early.wait(lambda: not early.ledger.leaping, LEAP_SECONDS)
             ledger = early.ledger
         if not (own.linked or early.linked):
             return None

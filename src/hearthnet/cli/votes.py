@@ -29,11 +29,16 @@ from hearthnet.ledger.state.transactions import (
 from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models import vocabulary
 from hearthnet.node.errors import SetupError
-from hearthnet.node.listed import is_dropped, is_member
+from hearthnet.node.listed import is_barred, is_dropped, is_member
 from hearthnet.node.visit import Visit, visit
 
 _MAX_GRANT = 1 << 20
 _EXPELLED = "that operator is expelled, or its hosts are dropped, already"
+# Why the ledger may refuse a vote that the roster has nothing against.
+_UNSEEN_REFUSALS = {
+    Expel: "none against an operator that it doesn't know, or whose nodes are all dropped, and ",
+    AddFounder: "none for an operator who was expelled or had a host dropped, and ",
+}
 # How often a vote is sent. One is lost if the same founder casts another on the same block.
 _TRIES = 2
 # Every order of up to seven keys.
@@ -188,8 +193,9 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit) -> st
         if seemed_done:
             raise SetupError(_EXPELLED)
         if not (_needless(order, roster) or _seems_done(order, roster)):
+            unseen = _UNSEEN_REFUSALS.get(type(order), "")
             raise SetupError(
-                "the ledger did not take the vote, and takes only one of a founder's at a time; "
+                f"the ledger did not take the vote. It takes {unseen}only one of a founder's at a time; "
                 "check its arguments, or try again in a minute"
             )
     if not counted or {signed, counted[0].order} & carried:
@@ -247,8 +253,8 @@ def _needless(order: Order, roster: Roster) -> str | None:
             return "that is so already"
         case Expel(operator):
             return _immunity(operator, roster)
-        case AddFounder(operator) if not roster.founders.may_add(operator) or roster.is_expelled(operator):
-            return "that operator is a founder already, or was expelled"
+        case AddFounder(operator) if not roster.founders.may_add(operator) or is_barred(roster, operator):
+            return "that operator is a founder already, or was expelled, or had a host dropped"
         case Shrink(relays, hosts) if not roster.shrinks_to(hosts, relays):
             return "the network remembers no larger size than that"
     return None

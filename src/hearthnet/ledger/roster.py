@@ -266,7 +266,7 @@ class Roster:
         )
 
     def is_expelled(self, operator: bytes) -> bool:
-        """Releases before 0.4.0 published only the expulsions of founders."""
+        """Of those whom earlier releases expelled, it knows the founders, and whoever ran a relay."""
         return operator in self._expelled or operator in self.founders.amendments.expelled
 
     def shrinks_to(self, hosts: int, relays: int) -> bool:

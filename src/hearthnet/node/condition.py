@@ -9,6 +9,7 @@ Invariants:
 3. A command is whole, with its arguments and its folder, so that it can be pasted.
 """
 
+import math
 import shlex
 import time
 from collections.abc import Iterable, Iterator
@@ -22,6 +23,7 @@ from hearthnet.ledger.jury import jurors_needed
 from hearthnet.ledger.records import Node, Standing, Verdict
 from hearthnet.ledger.refusals import closure, hindrance, is_thin, refusal
 from hearthnet.ledger.roster import Roster, offering
+from hearthnet.ledger.state.epochs import OPEN_SECONDS
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.link import HUNG_UP, OTHER_VERSION
 from hearthnet.node.config import HostConfig
@@ -228,10 +230,11 @@ def _place(folder: Folder, roster: Roster, verdict: Verdict | None) -> Iterator[
     if config.model not in roster.models:
         yield retired(folder, roster, config.model)
     elif node and node.model != config.model:
-        minutes = 4 * roster.parameters.epoch_seconds / 60
+        epoch = roster.parameters.epoch_seconds
+        minutes = math.ceil((max(2, math.ceil(OPEN_SECONDS / epoch)) + 2) * epoch / 60)
         remedy = (
-            f"Leave it running. It takes the challenge for {config.model} in about {minutes:.0f} minutes, "
-            "when its last answers can't be judged any more."
+            f"Leave it running. It takes the challenge for {config.model} up to {minutes} minutes after the "
+            "change, when its last answers can't be judged any more."
         )
         yield Problem(Cause.WRONG_MODEL, f"Still listed for {node.model}.", remedy)
 

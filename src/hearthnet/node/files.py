@@ -107,6 +107,8 @@ def write_file(
     Without `replace`, a file that is there stays, also one that another process has just made.
     """
     if exists(path):
+        if not path.is_file():
+            raise SetupError(f"can't write {path}: it is not a plain file")
         path = path.resolve()
     with writing(path):
         descriptor, draft = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")

@@ -45,6 +45,12 @@ def is_dropped(roster: Roster, node_id: bytes) -> bool:
     return node_id in roster.nodes and roster.nodes[node_id].standing is Standing.DROPPED
 
 
+def is_barred(roster: Roster, operator: bytes) -> bool:
+    """Whether the ledger takes no new node of this operator. A drop shows only while its host is listed."""
+    standings = (node.standing for node in roster.nodes.values() if node.operator == operator)
+    return roster.is_expelled(operator) or Standing.DROPPED in standings
+
+
 def _harm_done(roster: Roster, node_id: bytes, lacked: tuple[int, int]) -> str | None:
     """What the network, which `lacked` so much before, has come to now that this node has left."""
     seats = [seat.id for seat in roster.epoch.committee]
@@ -116,5 +122,6 @@ class ListedService(Service):
             self._shown_as_ours = ours
 
     async def _get_page(self, request: web.Request) -> web.Response:
+        await self.until_loaded()
         await self.fetch_verdicts()
         return page.render(self)

@@ -29,10 +29,12 @@ def add_routes(app: web.Application, service: Service) -> None:
         return web.json_response(condition, status=200 if condition["ready"] else 503)
 
     async def network(request: web.Request) -> web.Response:
+        await service.until_loaded()
         age = {"leased": ledger.leased(), "ledger_time": ledger.time / 1000}
         return web.json_response(msgspec.to_builtins(census(ledger.roster)) | age)
 
     async def relays(request: web.Request) -> web.Response:
+        await service.until_loaded()
         addresses = {relay.id: relay.address for relay in ledger.roster.relays()}
         return web.json_response(body=msgspec.json.encode(addresses))
 
@@ -45,6 +47,7 @@ def add_routes(app: web.Application, service: Service) -> None:
         return error_reply(503, "no_relays", "no relay can give these verdicts now; try again")
 
     async def figures(request: web.Request) -> web.Response:
+        await service.until_loaded()
         condition = service.condition()
         found = {problem["cause"] for problem in condition["problems"]}
         causes = {cause.value: cause in found for cause in Cause}

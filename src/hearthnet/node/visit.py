@@ -5,9 +5,12 @@ It follows the ledger in memory over anonymous links, starting from the node's c
 
 import asyncio
 import contextlib
+import logging
 import os
+import time
 from collections.abc import Callable, Coroutine, Mapping
 from itertools import islice
+from math import inf
 from typing import Any, TypeVar
 
 import msgspec
@@ -32,6 +35,8 @@ from hearthnet.node.state import trust_checkpoint
 from hearthnet.node.verdicts import OwnVerdicts
 from hearthnet.overlay.scouts import LedgerLinks
 
+log = logging.getLogger(__name__)
+
 T = TypeVar("T")
 
 # The relays to link to: enough that some answer, even from an old checkpoint.
@@ -42,6 +47,8 @@ _CATCH_UP_SLACK_SECONDS = 5.0
 # The blocks after which a transaction that has had no effect is taken for lost.
 _COMMIT_BLOCKS = 5
 _LOCAL_SECONDS = 3.0
+# A year of hand-overs takes a few minutes to fetch.
+LEAP_SECONDS = 900.0
 
 
 class Visit:
@@ -52,6 +59,7 @@ class Visit:
         self.folder = folder
         self.runtime = SocketRuntime(asyncio.get_running_loop(), proxy=folder.proxy)
         self._relays = relays
+        self._leaping_at = -inf
         store = MemoryStore(self.runtime)
         if not genesis:
             with contextlib.suppress(SetupError):  # The genesis will do in place of a damaged checkpoint.
@@ -80,6 +88,11 @@ class Visit:
     def linked(self) -> bool:
         return bool(self._relay_links.open)
 
+    @property
+    def at_halt(self) -> bool:
+        """Whether it has the ledger's one last block, once `catch_up` has failed."""
+        return self.linked and not (self.ledger.leaping or self.ledger.forked_at())
+
     async def follow(self, blocks: int = CATCH_UP_BLOCKS) -> bool:
         """Take the newest blocks that relays have. Return whether the ledger is still advancing."""
         self._relay_links.want(self.some_relays())
@@ -87,7 +100,15 @@ class Visit:
         return await self.wait(self.ledger.leased, seconds)
 
     async def catch_up(self) -> None:
-        if not await self.follow():
+        """It waits longer while hand-overs or a snapshot keep coming."""
+        deadline, leased = time.monotonic() + LEAP_SECONDS, await self.follow()
+        if not leased and self.ledger.leaping:
+            log.warning("Fetching the ledger's history, which can take minutes.")
+        # A lease takes a few blocks from the leap's end.
+        lately = CATCH_UP_BLOCKS / 2 * self.ledger.roster.parameters.block_seconds
+        while not leased and time.monotonic() < min(deadline, self._leaping_at + lately):
+            leased = await self.follow()
+        if not leased:
             problem = assess_network(self.folder, self.ledger, self.contact(), None)[0]
             raise SetupError(
                 "\n".join(problem.lines()) if self.folder.genesis_path.exists() else problem.text
@@ -110,6 +131,8 @@ class Visit:
     async def wait(self, condition: Callable[[], bool], seconds: float) -> bool:
         def met() -> bool:
             self.ledger.hurry()
+            if self.ledger.leaping:
+                self._leaping_at = time.monotonic()
             return condition()
 
         return await wait_until(met, seconds)

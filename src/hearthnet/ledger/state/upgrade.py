@@ -3,8 +3,8 @@
 Stored blocks build on the first state as earlier releases made it, so whatever that lacks is added here.
 """
 
-from hearthnet.ledger.records import Genesis, Parameters, Standing
-from hearthnet.ledger.roster import Counted
+from hearthnet.ledger.records import Genesis, Parameters, Role, Standing
+from hearthnet.ledger.roster import Counted, Expelled
 from hearthnet.ledger.state import founding, membership, usual, votes
 from hearthnet.ledger.state.draft import Draft
 
@@ -14,6 +14,7 @@ def start(draft: Draft, genesis: Genesis) -> None:
         _begin(draft, genesis)
     if not draft.registers.quotas_shown:
         _publish_quotas(draft, genesis)
+        _publish_expulsions(draft)
         draft.register(quotas_shown=1)
 
 
@@ -58,6 +59,16 @@ def _publish_quotas(draft: Draft, genesis: Genesis) -> None:
     for node, account in draft.census():
         if node.member and node.quota is None and account.quota != first.get(node.id):
             draft.amend(node.id, quota=account.quota)
+
+
+def _publish_expulsions(draft: Draft) -> None:
+    """Releases before 0.4.0 published only those of founders. No jury drops a relay."""
+    relays = (node for node, _ in draft.census() if node.role is Role.RELAY)
+    for operator in sorted({relay.operator for relay in relays if relay.standing is Standing.DROPPED}):
+        # 0.2.0 expelled single nodes, whose operators may have others.
+        gone = all(node.standing is Standing.DROPPED for node in draft.run_by(operator))
+        if gone and operator not in draft.roster.founders.everyone and not draft.roster.is_expelled(operator):
+            draft.emit(Expelled(operator))
 
 
 def _start_averages(draft: Draft) -> None:

@@ -60,6 +60,13 @@ def test_many_small_responses_are_kept_while_their_text_fits(create):
     create(previous_response_id=first.id, input=[{"id": first.output[0].id}])
 
 
+@pytest.mark.parametrize("shots", [1, 200])
+def test_messages_that_conversations_begin_with_are_counted_once(create, shots):
+    shared = [{"role": "user", "content": "d" * (LIMIT // 5 // shots)}] * shots
+    first, *_ = [create(input=[*shared, {"role": "user", "content": f"Why {n}?"}]) for n in range(30)]
+    create(previous_response_id=first.id, input="And?")
+
+
 def test_a_response_that_could_never_fit_says_so_and_evicts_nothing(create):
     small, huge = create(input="Hello"), create(input="x" * LIMIT)
     assert (small.store, huge.store) == (True, False)

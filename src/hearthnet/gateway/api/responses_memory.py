@@ -1,7 +1,8 @@
 """Recent responses, for clients that refer to them by id. They are only ever in memory.
 
 Invariants:
-- What conversations begin with alike is kept and counted once, whether a client named it or sent it again.
+- The steps that conversations begin with alike are kept and counted once, but for under `PIECE_BYTES`,
+  whether a client named them or sent them again.
 - A response goes before its time only if what is really kept is over a limit.
 - `response` and `item` change nothing, and a piece never changes, so a request may be read in another thread.
 """
@@ -22,7 +23,10 @@ from hearthnet.node.verdicts import page_after
 # The text of a few of the largest conversations, or of thousands of others.
 MAX_KEPT_BYTES = 8 << 20
 
-# Each input and each item of output takes under a kilobyte besides its text.
+# Conversations share whole pieces, so an input is cut after each step that brings its piece to this size.
+PIECE_BYTES = 256
+
+# Each piece takes under a kilobyte besides its text.
 MAX_KEPT_PIECES = 100_000
 
 # How long a conversation outlasts its last use, here and for the page.
@@ -33,7 +37,7 @@ _STEPS = Codec[list[Step]](list[Step])
 
 @dataclass(slots=True, eq=False)
 class Piece:
-    """The steps that one input, or one item of output, added to a conversation."""
+    """Some steps of one input, or one item of output."""
 
     parent: "Piece | None"
     packed: bytes
@@ -133,16 +137,17 @@ class ResponseCache:
     ) -> bool:
         """Whether it is kept. A conversation that is over a limit by itself is not, and evicts nothing."""
         steps = [*before, *filter(None, output.values())]
-        digests, size = [b""], 0
+        digests, sizes = [b""], [0]
         for packed in map(encode, steps):
             digests.append(hashlib.sha256(digests[-1] + packed).digest())
-            size += len(packed) + 1  # With the header of a piece of its own.
-        if size > MAX_KEPT_BYTES or len(steps) > MAX_KEPT_PIECES:
+            sizes.append(sizes[-1] + len(packed) + 1)  # With the header of a piece of its own.
+        if sizes[-1] > MAX_KEPT_BYTES or len(steps) > MAX_KEPT_PIECES:
             return False
         known = next((end for end in range(len(before), 0, -1) if digests[end] in self._by_digest), 0)
         last = self._by_digest.get(digests[known])
-        if known < len(before):
-            last = self._add(last, before[known:], digests[len(before)])
+        for end in range(known + 1, len(before) + 1):
+            if end == len(before) or sizes[end] - sizes[known] >= PIECE_BYTES:
+                last, known = self._add(last, before[known:end], digests[end]), end
         items: dict[str, Piece | None] = {}
         ends = iter(digests[len(before) + 1 :])
         for item_id, step in output.items():

@@ -17,4 +17,6 @@ and `add-founder` now say so at once while that host is listed. Afterwards the v
 **Not chosen.** Publishing every ban would let strangers grow each gateway's roster, by 32 bytes for each key that they get dropped. So once the dropped host
 is unlisted, `invite` still writes a file for its operator's new node. It says that an invitation is counted only once it is used, and the node names a ban among its causes.
 
+On real processes, after 0.3.0 had expelled a relay and the network was upgraded, the three refusals came in 2 s each, and `leave` named no way back.
+
 **Tests.** `test_an_upgrade_publishes_whom_an_earlier_release_expelled` and `test_no_command_takes_an_operator_whose_host_was_dropped`.

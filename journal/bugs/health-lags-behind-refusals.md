@@ -13,6 +13,9 @@ also showed with one relay of seven left, for as long as the lease ran.
 refusal. It ends with the next completed answer, or after 10 s. The first sweep feared that a gateway would stay unready until someone asked again,
 and the 10 s answer that. No query is refused because of it. A lack of jurors for held answers alone doesn't count, since plain queries are served.
 
+On real processes we killed or froze relays and hosts in seven ways, and looked four times in the first 45 s of each. `/health` gave 503 after every refused
+query, and 200 after every served one.
+
 **Tests.** `test_a_gateway_is_not_ready_while_it_refuses_queries_in_an_outages_first_seconds`, and the two after it.
 
 **Cost.** After a short outage, an idle gateway says for up to 10 s that it isn't ready. One that is asked nothing still learns of an outage only from the ledger.

@@ -19,3 +19,8 @@ the recovery, a missing model's names the vote, and the guide says what to call 
 
 **Tests.** `test_a_refusal_and_the_condition_agree`, for twelve outages, `test_a_halt_names_the_recovery` and
 `test_a_network_without_a_model_names_the_vote`.
+
+**A later look.** With one relay of seven left, a refusal said after 8 s that other relays answer, and after 16 s that this machine's connection might be down.
+The gateway dials other relays only briefly, and forgot what it had learnt when it hung up. It now remembers for a minute, or until it finds none, and the refusal
+and the condition both say so. The test is `test_the_users_connection_is_not_blamed_once_a_relay_has_answered`. For the first seconds, before any other relay
+is dialled, both causes are still named. Dialling sooner would show the gateway's address to more relays at each short drop.

@@ -102,3 +102,18 @@ def test_an_answer_ends_as_soon_as_its_model_is_retired(whole):
     ledger._tell_watchers(retired)
     network.world.run(0.5)
     assert [ending.code for ending in reading.endings] == ["model_not_found"]
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_the_users_connection_is_not_blamed_once_a_relay_has_answered(seed):
+    """The one relay that is left is no entry, so the gateway has a link to it only now and then."""
+    network = town(seed, hosts=6, relays=7)
+    gateway = network.gateway
+    left = next(relay for relay in network.relays if relay not in gateway.client.entries.relay_links.open)
+    for relay in network.relays.keys() - {left}:
+        network.machines[relay].crash()
+    assert network.world.run_until(lambda: not gateway.ledger.linked, 15)
+    assert network.world.run_until(lambda: gateway.ledger.linked, 70)
+    for _ in range(120):
+        network.world.run(1)
+        assert "connection" not in gateway.unready().message

@@ -26,6 +26,7 @@ from hearthnet.models.sharing import CLAIM_SECONDS
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
 from hearthnet.overlay.beat import Beat
+from hearthnet.overlay.client.checkup import OTHERS_ANSWER
 from hearthnet.overlay.client.core import Client
 from hearthnet.overlay.client.named import NamedEntries
 from hearthnet.overlay.scouts import LedgerLinks, Scouts
@@ -115,15 +116,18 @@ class Gateway:
         """Why the roster can't be relied on now, if it can't."""
         self.ledger.refresh()
         if not self.ledger.linked:
-            return refusals.no_relays(self.client.entries.trouble)
+            return refusals.no_relays(self.trouble)
         # Guard: test_without_a_committee_majority_queries_are_refused_with_the_cause
         if not self.ledger.leased():
             return refusals.NO_LEASE
         if not self.client.connected:
-            return refusals.no_relays(
-                self.client.entries.trouble or "Other relays answer; try again shortly."
-            )
+            return refusals.no_relays(self.trouble or OTHERS_ANSWER)
         return None
+
+    @property
+    def trouble(self) -> str:
+        """Why no entry is linked, if that is known."""
+        return self.client.entries.trouble or (OTHERS_ANSWER if self.client.checkup.others_answer else "")
 
     @property
     def unfinished(self) -> int:

@@ -60,7 +60,7 @@ class GatewayService(Service):
         return self._gateway.ledger.following()
 
     def links(self) -> tuple[bool, str]:
-        return self._gateway.ledger.linked, self._gateway.client.entries.trouble
+        return self._gateway.ledger.linked, self._gateway.trouble
 
     def own_problems(self) -> Iterator[Problem]:
         if self._config.entries and len(self._gateway.client.entries.kept) == 1 and self.following():

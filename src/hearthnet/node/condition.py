@@ -29,6 +29,7 @@ from hearthnet.net.link import HUNG_UP, OTHER_VERSION
 from hearthnet.node.config import HostConfig
 from hearthnet.node.folder import Folder
 from hearthnet.node.needs import lack_of_relays
+from hearthnet.overlay.client.checkup import OTHERS_ANSWER
 
 # How long without a link counts as cut off. A lost one is dialled again within three seconds.
 CUT_OFF_SECONDS = 5.0
@@ -184,9 +185,10 @@ def _unlinked(folder: Folder, contact: Contact) -> Problem:
     cause = (
         contact.trouble or "Either this machine's connection is down, or the relays that it has tried are."
     )
-    text = f"Cut off: it reaches no relay, so the network's state is unknown. {cause}"
+    reach = "it has lost its entries" if contact.trouble == OTHERS_ANSWER else "it reaches no relay"
+    text = f"Cut off: {reach}, so the network's state is unknown. {cause}"
     advice = "If this lasts, check the connection. After weeks away, --join with a newer link."
-    answered = contact.trouble in (HUNG_UP, OTHER_VERSION)
+    answered = contact.trouble in (HUNG_UP, OTHER_VERSION, OTHERS_ANSWER)
     return Problem(Cause.CUT_OFF, text, *_look(folder, "" if answered else advice))
 
 

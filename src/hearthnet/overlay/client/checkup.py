@@ -42,6 +42,9 @@ CONGESTED_SECONDS = 15.0
 REST_SECONDS = (5.0, 80.0)
 # How often a node that uses its standbys tries its own entries again.
 RETURN_SECONDS = 120.0
+# How long another relay's answer shows that our own link works. By then a node without a lease has scouts.
+ANSWERED_SECONDS = 60.0
+OTHERS_ANSWER = "Other relays than its entries have just answered; try again shortly."
 
 
 class _Cause(Enum):
@@ -56,7 +59,7 @@ class Checkup:
         self._runtime = board.runtime
         self._cause: _Cause | None = None
         """Of the checkup that is under way."""
-        self._began = self._rested = -inf
+        self._began = self._rested = self._others_at = -inf
         self._unheard_since, self._rest = inf, REST_SECONDS[0]
         self._in_vain = False
         self._next: Timer | None = None
@@ -70,9 +73,14 @@ class Checkup:
         """Whether a host has gone unheard since any was heard. A test of the entries doesn't change that."""
         return self._unheard_since < inf
 
+    @property
+    def others_answer(self) -> bool:
+        """Whether some relay answered when it last looked, lately, for want of an entry."""
+        return self._runtime.now() < self._others_at + ANSWERED_SECONDS
+
     def heard(self) -> None:
         """Some host has been heard, so the entries work."""
-        self._in_vain = False
+        self._in_vain, self._others_at = False, -inf
         self._board.entries.unheard.clear()
         if self._cause is _Cause.UNHEARD:
             self._end()
@@ -148,6 +156,10 @@ class Checkup:
         entries = self._board.entries
         links = entries.candidate_links()
         self._in_vain = not links and self._runtime.now() > self._began + LINKING_SECONDS
+        if self._in_vain or entries.linked:
+            self._others_at = -inf
+        elif links:
+            self._others_at = self._runtime.now()
         # Guard: test_an_outage_of_our_own_link_brings_in_no_standby_and_costs_no_test
         if self._in_vain or (self._cause is _Cause.UNLINKED and entries.linked):
             self._end()

@@ -21,7 +21,7 @@ branch stops at the meeting and ours goes on, so its last block is such a one wi
 The same relays sitting again showed a second slip: a given-up block counted as a rival once our chain reached its height.
 A block from before the draft now never counts.
 
-If the old branch changed its committee before the draft, the survivors can't check its blocks, and it stops only itself.
+An old branch that had changed its committee [needed more](a-branch-with-a-new-committee-stops-only-itself.md).
 
 **Tests.** `tests/ledger/test_longer_branch.py` has the long lead, the relay that is behind, and the given-up block. The
 simulator's story `partings` demands both that a running branch stops the survivors, and that a dead one doesn't.

@@ -3,19 +3,22 @@
 Evidence is a committed head at a height where our chain has another, signed by those whom our own chain had
 decide that height. Keys of committees long past must not be able to stop a network, so it counts only while
 we keep that height's block, or if it is a recovery by today's founders. A later recovery settles it.
-Blocks that a recovery gave up are no evidence, unless their committee went on after it was drafted.
+Blocks that a recovery gave up are no evidence, unless their branch went on after it was drafted.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterator
 
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.follow.archive import Archive
-from hearthnet.ledger.follow.blocks import Head, recovery_in
+from hearthnet.ledger.follow.blocks import Head, Recovery, recovery_in
 from hearthnet.ledger.follow.committee import check_proof
-from hearthnet.ledger.follow.messages import Branch, Heartbeat
+from hearthnet.ledger.follow.leap import Leap
+from hearthnet.ledger.follow.messages import PAGE_PROOFS, Branch, Heartbeat
 from hearthnet.net.runtime import PeerError
 
-# An epoch outlasts the blocks that a relay keeps, so among them only votes and departures add hand-overs.
+# The other side can check only among the blocks that it keeps, and an epoch outlasts those.
+# So only votes and departures add hand-overs there.
 HANDOVERS_SHOWN = 4
 
 
@@ -49,7 +52,12 @@ def _is_given_up(chain: Chain, rival: Branch) -> bool:
     recovery = settled and recovery_in(settled.head, settled.proof)
     if not (settled and recovery) or recovery_in(head, rival.proof):
         return False
-    return head.height == settled.head.height or head.date <= recovery.time
+    return head.height == settled.head.height or head.date <= _drafted(recovery, settled)
+
+
+def _drafted(recovery: Recovery, block: Branch) -> int:
+    """The draft has the date of one machine's clock, and its block one that the caretakers agreed on."""
+    return min(recovery.time, block.head.date)
 
 
 def _may_be_ours(chain: Chain, head: Head) -> bool:
@@ -57,22 +65,48 @@ def _may_be_ours(chain: Chain, head: Head) -> bool:
     # Guard: test_a_relay_that_is_behind_takes_no_later_block_of_its_own_branch_for_a_rival
     if head.height > chain.head.height:
         return head.time > chain.head.time
-    return chain.archive.head(head.height) == head
+    # A leap leaves a gap among the blocks that we keep.
+    return chain.archive.head(head.height) in (head, None)
 
 
 def _outlives_recovery(chain: Chain, rival: Branch) -> bool:
-    """Whether the committee that our last recovery replaced committed this after the founders' draft."""
+    """Whether the committee that our last recovery replaced, or its heirs, committed this after the draft."""
     head, archive, settled = rival.head, chain.archive, chain.archive.recovered
     if not (settled and archive.head(settled.head.height)) or _may_be_ours(chain, head):
         return False
     recovery = recovery_in(settled.head, settled.proof)
-    if recovery is None or head.date <= recovery.time:
+    if recovery is None or head.date <= _drafted(recovery, settled):
         return False
+    heirs = Leap(recovery.after, archive.committee(recovery.after, chain.founding), whole=False)
     try:
-        check_proof(archive.committee(recovery.after, chain.founding), head, rival.proof)
+        if rival.lineage:
+            heirs.on_handovers(rival.lineage, lambda *_: None)
+        check_proof(heirs.committee, head, rival.proof)
     except PeerError:
         return False
     return True
+
+
+def sign_of_life(chain: Chain, rival: Branch) -> Branch | None:
+    """If the rival is a recovery, our first block since its draft, with the hand-overs that lead to that.
+
+    Only such a block stops the rival's branch. Our newest might be taken for one that it has yet to get.
+    """
+    archive, recovery = chain.archive, recovery_in(rival.head, rival.proof)
+    if recovery is None:
+        return None
+
+    def is_later(height: int) -> bool:
+        head = archive.head(height)
+        return head is not None and head.date > _drafted(recovery, rival)
+
+    heights = range(rival.head.height, chain.head.height + 1)
+    first = heights.start + bisect_left(heights, True, key=is_later)
+    head, proof = archive.head(first), archive.proof(first)
+    lineage = archive.next_handovers(recovery.after, first)
+    if not (head and proof) or len(lineage) > PAGE_PROOFS:
+        return None
+    return Branch(head, proof, archive.page(recovery.after, lineage) if lineage else None)
 
 
 def is_ours(chain: Chain, beat: Heartbeat) -> bool:
@@ -87,9 +121,7 @@ def evidence(chain: Chain, height: int) -> list[Branch]:
     """Those of our blocks that a node at this height of another branch may be able to check."""
     archive, height = chain.archive, min(height, chain.head.height)
     head, proof = archive.head(height), archive.proof(height)
-    found = [archive.recovered]
-    if head and proof:
-        found += [*_last_handovers(archive, height), Branch(head, proof)]
+    found = [archive.recovered, *_last_handovers(archive, height), head and proof and Branch(head, proof)]
     return [branch for branch in dict.fromkeys(found) if branch]
 
 
@@ -99,5 +131,4 @@ def _last_handovers(archive: Archive, height: int) -> Iterator[Branch]:
         if not (handover := archive.last_handover(height)):
             return
         yield Branch(handover.head, handover.proof)
-        if not archive.head(height := handover.head.height - 1):
-            return
+        height = handover.head.height - 1

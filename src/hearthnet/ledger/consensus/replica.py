@@ -19,7 +19,7 @@ from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.consensus import branches
 from hearthnet.ledger.consensus.answers import Answers
 from hearthnet.ledger.consensus.chain import Chain, Outcome
-from hearthnet.ledger.consensus.feed import Feed
+from hearthnet.ledger.consensus.feed import REQUEST_BYTES, Feed
 from hearthnet.ledger.consensus.floor import Floor
 from hearthnet.ledger.consensus.member import Member, Voter
 from hearthnet.ledger.consensus.mempool import Inbox
@@ -27,8 +27,9 @@ from hearthnet.ledger.consensus.offers import Offers
 from hearthnet.ledger.consensus.outcasts import Outcasts
 from hearthnet.ledger.consensus.own_calls import OwnCalls
 from hearthnet.ledger.consensus.pulse import Pulse
+from hearthnet.ledger.consensus.restart import WARY_SECONDS
 from hearthnet.ledger.follow import disk
-from hearthnet.ledger.follow.blocks import Certificate, Commit, Head, Manifest, Proof, Recovery, recovery_in
+from hearthnet.ledger.follow.blocks import Certificate, Commit, Head, Manifest, Proof, Recovery
 from hearthnet.ledger.follow.committee import Committee, check_proof
 from hearthnet.ledger.follow.lease import Lease
 from hearthnet.ledger.follow.messages import (
@@ -80,8 +81,6 @@ MAX_ASKED = 4
 # on a false chain seems to forge, and is heard again after this long.
 FORGER_SECONDS = 24 * 3600
 MAX_FORGERS = 4096
-# A relay that was out of touch waits this long for seats that may know of a recovery. Links take 3 s to dial.
-WARY_SECONDS = 10.0
 
 
 class Replica(Tracker):
@@ -241,8 +240,9 @@ class Replica(Tracker):
             self._seat_member()
 
     def _on_branch(self, link: Link, rival: Branch) -> None:
+        cost = REQUEST_BYTES * (1 + len(rival.lineage.handovers if rival.lineage else ()))
         # Guard: test_nodes_that_are_shown_two_branches_stop_until_the_founders_choose
-        if not self._rival and self._feed.afford(link) and branches.contradicts(self.chain, rival):
+        if not self._rival and self._feed.afford(link, cost) and branches.contradicts(self.chain, rival):
             self._set_rival(rival)
             self._store.write({disk.RIVAL: encode(rival)})
             for message in self._fork_evidence():
@@ -260,10 +260,8 @@ class Replica(Tracker):
         if not (self._rival and self._floor.reached):
             return []
         ours = branches.evidence(self.chain, self._rival.head.height)
-        if recovery_in(self._rival.head, self._rival.proof):
-            # Its branch stops only for a block that is later than the recovery.
-            ours += [each for each in branches.evidence(self.chain, self.height) if each not in ours]
-        return [MESSAGES.encode(branch) for branch in (self._rival, *ours)]
+        later = branches.sign_of_life(self.chain, self._rival)
+        return [MESSAGES.encode(branch) for branch in (self._rival, *ours, later) if branch]
 
     def _on_heartbeat(self, relay: bytes, beat: Heartbeat, link: Link, listed: bool) -> None:
         if listed:
@@ -365,10 +363,11 @@ class Replica(Tracker):
             link.send(MESSAGES.encode(Certified(height, (proof,))))
 
     def _ask_stranger(self, link: Link, height: int) -> None:
-        """It may sit on a committee that took over while we were away. Its answer must prove that."""
+        """It may sit on a committee that took over without us, or on another branch. It must prove it."""
         if height > self.height + 1 and self._runtime.now() >= self._next_stranger:
             self._next_stranger = self._runtime.now() + PATIENCE_SECONDS
             link.send(MESSAGES.encode(Follow(self.height, whole=True, wait=False)))
+            link.send(MESSAGES.encode(Doubt(self.height)))
 
     def _learn_from(self, relay: bytes) -> None:
         """`relay` claims to be further on."""

@@ -25,6 +25,8 @@ WAIT_FOR_ALL_SECONDS = 2.0
 WAIT_FOR_FIVE_SIXTHS_SECONDS = 5.0
 # Two silent leaders in a row hold a height up for about this long.
 STALL_SECONDS = 3.0
+# Seats that were out of touch wait this long for relays that know of later blocks. Links take 3 s to dial.
+WARY_SECONDS = 10.0
 COMPLAIN_SECONDS = 15.0
 RECOVER = "If they are gone for good, the founders can restart the ledger with: hearthnet recover"
 
@@ -55,6 +57,10 @@ class Roll:
         # Guard: test_relays_that_are_restored_from_their_keys_start_no_second_ledger
         if not self._remembers():
             return False
+        # Old copies may be every seat of a committee that has long been replaced.
+        # Guard: test_old_copies_of_a_whole_former_committee_wait_for_todays_relays_to_dial
+        if waited < WARY_SECONDS and not (self._caretakers or self._any_whole):
+            return False
         return len(self.present) >= self._needed(waited, rejoining)
 
     def complaint(self, now: float) -> str | None:
@@ -82,6 +88,10 @@ class Roll:
     @property
     def _rejoining(self) -> int:
         return sum(answer.rejoining for answer in self.present.values())
+
+    @property
+    def _any_whole(self) -> bool:
+        return any(answer.loss is Loss.NONE for answer in self.present.values())
 
     def _remembers(self) -> bool:
         """Whether every quorum that may have committed a block has a member here that would know of it."""

@@ -39,7 +39,7 @@ from hearthnet.ledger.follow.messages import (
 from hearthnet.net.store import Store
 from hearthnet.net.wire import Codec, encode
 
-_STEP: Codec[tuple[Step, Proof]] = Codec(tuple[Step, Proof])
+STEP: Codec[tuple[Step, Proof]] = Codec(tuple[Step, Proof])
 _CONTENT: Codec[Body | Effects] = Codec(Body | Effects)
 _MANIFEST: Codec[Manifest] = Codec(Manifest)
 _HANDOVER: Codec[Handover] = Codec(Handover)
@@ -175,11 +175,18 @@ class Archive:
         checkpoint = self.checkpoint()
         if not checkpoint or checkpoint.manifest.head.height <= beyond:
             return None
-        rows = disk.HANDOVERS.scan(self._store, after + 1, checkpoint.head.height, PAGE_PROOFS + 1)
-        page = tuple(_HANDOVER.decode(value) for _, value in rows[:PAGE_PROOFS])
-        numbers = sorted({number for handover in page for number in handover.seats})
+        found = self.next_handovers(after, checkpoint.head.height)
+        return self.page(after, found[:PAGE_PROOFS], checkpoint if len(found) <= PAGE_PROOFS else None)
+
+    def next_handovers(self, after: int, stop: int) -> list[Handover]:
+        """A page of them, and one more."""
+        rows = disk.HANDOVERS.scan(self._store, after + 1, stop, PAGE_PROOFS + 1)
+        return [_HANDOVER.decode(value) for _, value in rows]
+
+    def page(self, after: int, handovers: list[Handover], checkpoint: Checkpoint | None = None) -> Handovers:
+        numbers = sorted({number for handover in handovers for number in handover.seats})
         keys = {number: self._store.get(disk.KEYS.key(number)) or b"" for number in numbers}
-        return Handovers(after, page, keys, checkpoint if len(rows) <= PAGE_PROOFS else None)
+        return Handovers(after, tuple(handovers), keys, checkpoint)
 
     def checkpoint(self) -> Checkpoint | None:
         """The newest snapshot that a committed head vouches for."""
@@ -203,4 +210,4 @@ class Archive:
 
     def _steps(self, after: int) -> Iterator[tuple[Step, Proof]]:
         while stored := self._store.get(disk.STEPS.key(after := after + 1)):
-            yield _STEP.decode(stored)
+            yield STEP.decode(stored)

@@ -1,7 +1,7 @@
 """Catching up from further back than relays keep blocks: hand-overs, a checkpoint, then its parts.
 
 Invariants:
-1. `_committee` is the one that took over at `trusted`. Each hand-over is certified by the one before.
+1. `committee` is the one that took over at `trusted`. Each hand-over is certified by the one before.
 2. Parts are named by their digests, so each request may go to another relay and any reply may be late.
 """
 
@@ -21,7 +21,7 @@ class Leap:
         self.parts: dict[bytes, bytes] = {}
         self.guide: bytes | None = None
         """The last relay that brought us further when others had not. It may be the only one alive."""
-        self._committee = committee
+        self.committee = committee
         self._whole = whole
         self._wanted: list[bytes] = []
 
@@ -45,11 +45,11 @@ class Leap:
         for handover in page.handovers:
             if handover.head.height > self.trusted:
                 keys = [page.keys.get(at, b"") for at in handover.seats]
-                successor = self._committee.succeeded_by(keys, handover.founders)
+                successor = self.committee.succeeded_by(keys, handover.founders)
                 if successor.digest != handover.head.successor:
                     raise PeerError("a hand-over lists the wrong committee")
-                check_proof(self._committee, handover.head, handover.proof)
-                self.trusted, self._committee = handover.head.height, successor
+                check_proof(self.committee, handover.head, handover.proof)
+                self.trusted, self.committee = handover.head.height, successor
                 keep(handover.head, handover.proof, successor)
         if page.checkpoint:
             self._aim_at(page.checkpoint)
@@ -69,7 +69,7 @@ class Leap:
             return
         if checkpoint.head.snapshot != manifest.digest():
             raise PeerError("a checkpoint's head does not name its manifest")
-        check_proof(self._committee, checkpoint.head, checkpoint.proof)
+        check_proof(self.committee, checkpoint.head, checkpoint.proof)
         self.manifest = manifest
         names = dict.fromkeys(manifest.roster + manifest.book if self._whole else manifest.roster)
         self.parts = {name: part for name, part in self.parts.items() if name in names}

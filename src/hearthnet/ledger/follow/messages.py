@@ -237,6 +237,8 @@ class Branch(Record, tag=23):
 
     head: Head
     proof: Proof
+    lineage: Handovers | None = None
+    """The hand-overs between the halt that the receiver's recovery names and this head, if there are any."""
 
 
 BRANCH: Codec[Branch] = Codec(Branch)

@@ -8,7 +8,6 @@ and is not part of the project. All testers were models.
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [A batch that requeues its refused jobs is refused for good](batch_that_requeues_is_refused_for_good.md)
-- [A copy from before the upgrade starts a second ledger](copy_from_before_the_upgrade_starts_a_second_ledger.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
@@ -39,6 +38,7 @@ and is not part of the project. All testers were models.
 - [The large runs failed, and only 400 hosts were run again](large-runs-were-not-repeated.md)
 - [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
 - [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
+- [Old copies of a former committee went on beside today's](old-copies-of-a-former-committee.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
 - [One control token got a forgery continued](one_control_token_gets_a_forgery_continued.md)
@@ -70,6 +70,7 @@ and is not part of the project. All testers were models.
 
 - [A check dates an operator's bar from a suspension](a-bar-is-dated-from-a-suspension.md)
 - [A block was lost if the power failed within one sync of its commit](a-block-is-lost-within-one-sync.md)
+- [A running branch with a new committee did not stop the recovered one](a-branch-with-a-new-committee-stops-only-itself.md)
 - [Over HTTP/1.0, a broken stream ended cleanly](a-broken-stream-over-http-1-0.md)
 - [`status` misjudged how long a change of model takes](a-change-of-model-is-misjudged.md)
 - [New chat left the conversation of a tab that had crashed](a-crashed-tab-leaves-its-chat.md)
@@ -124,6 +125,7 @@ and is not part of the project. All testers were models.
 - [On a full disk, commands crashed and a relay did not restart](commands-on-a-full-disk.md)
 - [Four conditions that name another cause](conditions-that-name-another-cause.md)
 - [Two tabs share one conversation](copied-tabs-share-a-conversation.md)
+- [A copy from before the upgrade started a second ledger](copy_from_before_the_upgrade_starts_a_second_ledger.md)
 - [A pattern of counted repeats took gigabytes](counted_repeats_take_gigabytes.md)
 - [Damaged weights were never mended](damaged-weights-are-never-mended.md)
 - [A damaged verdict made `/verdicts` overflow the stack](damaged_verdict_overflows_the_stack.md)
@@ -146,6 +148,7 @@ and is not part of the project. All testers were models.
 - [A prompt of figures got an honest host called late](figures-make-a-host-late.md)
 - [Losing the stores in the first epoch started a second ledger](first_epoch_has_no_checkpoint.md)
 - [One flipped bit in SQLite's log lost commits unnoticed](flipped-bit-in-the-log.md)
+- [Folders that had lost nothing were taken for copies](folders-taken-for-copies.md)
 - [A formula that loads an address was not held](formula_loads_an_address_unheld.md)
 - [A founder restored from its keys was refused](founder_restored_from_keys_is_refused.md)
 - [A founder restored from its keys started a second ledger](founder_restored_from_keys_starts_second_ledger.md)
@@ -304,4 +307,5 @@ and is not part of the project. All testers were models.
 - [After an upgrade, spent invitations were reported as there](upgraded_founder_is_told_of_spent_invitations.md)
 - [A relay that is upgraded first blames its connection](upgraded_relay_blames_its_connection.md)
 - [A node that was behind said that there were no verdicts](verdicts_look_empty_on_a_node_that_is_behind.md)
+- [A lost file made a relay forget verdicts, or a recovery](what-a-lost-file-made-a-relay-forget.md)
 - [Grammars forbade a right string, and allowed values that can't be read](what-grammars-forced-and-allowed.md)

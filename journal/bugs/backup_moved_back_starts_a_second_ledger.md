@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `tests/node/test_marks.py::test_a_copy_that_was_made_at_once_and_moved_back_vouches_for_no_votes`.
 
-**Cost.** On a file system whose inodes change between mounts, a relay takes itself for a copy at each start. If about half do, a whole restart waits for every seat.
+**Cost.** At first a relay [took itself for a copy](folders-taken-for-copies.md) wherever inodes change between mounts.

@@ -1,6 +1,6 @@
-# A copy from before the upgrade starts a second ledger
+# A copy from before the upgrade started a second ledger
 
-Status: open
+Status: fixed
 
 **Script:** `copy_from_before_the_upgrade_starts_a_second_ledger`. Found by an independent tester, a model, who reviewed [the rule on copied folders](old_disks_overwrite_a_saved_verdict.md).
 
@@ -8,7 +8,23 @@ Status: open
 
 **Cause.** Earlier releases wrote no `floor`, so such a copy looks like a folder that is being upgraded for the first time.
 
-**Why it is open.** No fix has been built. Every upgrade could wait for every seat, but then one dead relay makes it need the founders, where today that takes a stop in mid-block. The store's own times would show
-`cp -a`, but not a plain `cp`, and would also halt upgrades that move folders to new machines.
+**Fix.** Such a folder has a date all the same: its store's newest block. A relay that last ran where it lies got its key before that block. In a copy the key came later, and no
+program that copies files can hide when. `rsync` leaves a key that is unchanged, but dates the store that it brings from before its arrival. Either sign writes a `floor` that vouches for no votes, before the store is opened.
 
-**Test.** `tests/node/test_marks.py::test_a_copy_from_before_the_upgrade_vouches_for_no_votes` is expected to fail.
+| Rejected | Why |
+|---|---|
+| Every upgrade waits for every seat | One dead relay would make any upgrade need the founders |
+| The store's own times alone | They show `cp -a`, but not a plain `cp` |
+
+**On real processes,** with one relay of six off:
+
+| Folders | Releases | The five |
+|---|---|---|
+| Upgraded in place | 0.1.0, 0.2.0, 0.3.0 | Resumed, and the sixth joined them later |
+| The same, after `chown -R` | 0.3.0 | The same |
+| Put back by `cp -a`, `cp -r`, `mv`, or file by file as `rsync -a --delete` does | One or two releases each | Waited, and took the ban back from the sixth |
+
+**Tests.** `test_a_copy_from_before_the_upgrade_vouches_for_no_votes` and the two after it, in `tests/node/test_copied_folders.py`. The first replaces an expected failure whose folder had neither a key nor a block.
+`tests/release/test_upgrading.py` unpacks its folders, which makes them copies, so it now gives five of them the empty `floor` that stands for none.
+
+**Cost.** If about half of the relays move their folders as they upgrade, the ledger waits for every seat, as it does after any such move.

@@ -26,4 +26,4 @@ and `tests/node/test_marks.py`. For what is left,
 `tests/ledger/test_branches.py::test_old_copies_of_whole_folders_start_no_second_ledger` is expected to fail.
 
 **Cost.** If no relay has the marked blocks any more, the ledger halts until the founders recover it. So it does if a seat is dead
-and about half of the folders were copied, or given a new owner, while it was stopped.
+and about half of the folders were copied while it was stopped.

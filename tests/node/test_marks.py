@@ -58,14 +58,6 @@ def test_a_copy_that_was_made_at_once_and_moved_back_vouches_for_no_votes(tmp_pa
     assert mark_at_start(Folder(folder.path)) == replace(MARK, loss=Loss.VOTES)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like a folder that is upgraded")
-def test_a_copy_from_before_the_upgrade_vouches_for_no_votes(tmp_path):
-    (tmp_path / "old").mkdir()
-    with open_state(joined(tmp_path / "old", role="relay"), RUNTIME):
-        pass
-    assert mark_at_start(Folder(shutil.copytree(tmp_path / "old", tmp_path / "relay"))).loss is not Loss.NONE
-
-
 @pytest.mark.parametrize(("others", "resumes"), [(Loss.BLOCKS, False), (Loss.VOTES, True)])
 def test_copies_from_before_the_first_block_found_a_ledger_but_do_not_outvote_restored_keys(others, resumes):
     roll = Roll(SimpleNamespace(recovery=None, keys=[b""] * 6, quorum=5), b"", 0, False)

@@ -18,6 +18,7 @@ from hearthnet.lab.launch.ports import Reservation
 from hearthnet.net.sqlite_file import FORMAT_VERSION, damage, read_values
 from hearthnet.node.client import fetch
 from hearthnet.node.folder import Folder
+from hearthnet.node.state import note_keys
 from tests.release.test_resuming import HERE, RELEASES
 
 PORTS = 40
@@ -72,6 +73,9 @@ def test_a_network_that_is_killed_in_its_first_start_answers_the_official_client
     expected = unpack(release, tmp_path)
     folders = [Folder(path) for path in sorted(tmp_path.glob("*-*"))]
     gateway, relays, late = folders[0], folders[-6:-1], folders[-1]
+    # Unpacking makes copies, which would wait for every seat. These are to stand for folders that ran here.
+    for relay in relays:
+        note_keys(relay, new=True, before_joining=False)
 
     def start(folder: Folder) -> subprocess.Popen:
         with (folder.path / "log").open("a") as log:

@@ -177,17 +177,18 @@ def _take_checkpoint(folder: Folder, offer: JoinFile, role: str) -> None:
     """
     head, roster = checkpoints.read(offer.genesis, offer.checkpoint)
     given = folder.path / "joined"
+    takes = True
     with suppress(PeerError):
         own = newest_block(folder, offer.genesis).head
         # Guard: test_a_link_whose_block_a_recovery_gave_up_changes_nothing
         if folder.checkpoint and _is_outdated(head, [_last_given(given), recovered_at(folder)]):
             return
         if head.height <= own.height:
-            if time.time() - head.date / 1000 >= FRESH_SECONDS:
-                return
-            if role == "relay" and not has_bypassed(folder, offer.checkpoint):
-                return
-    write_file(folder.checkpoint_path, checkpoints.pack(head, roster))
+            fresh = time.time() - head.date / 1000 < FRESH_SECONDS
+            takes = fresh and (role != "relay" or has_bypassed(folder, offer.checkpoint))
+    if takes:
+        write_file(folder.checkpoint_path, checkpoints.pack(head, roster))
+    # Also if it was not needed, since a recovery may yet give up its block.
     write_file(given, f"{head.date}\n".encode())
 
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from hearthnet.ledger.follow import checkpoints, disk
+from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.follow.history import ENTRY
 from hearthnet.ledger.records import Verdict
@@ -46,7 +46,8 @@ def seen_by(folder: Folder, after: int) -> Seen:
         block = newest_block(folder, folder.genesis)
     except (StoreError, PeerError) as error:
         raise SetupError(f"can't tell what the node in {folder.path} has seen: {error}") from error
-    reports = [(block.head.height, block.verdicts), *((0, verdict.seq) for verdict in verdicts)]
+    reports = [(block.head.height, block.verdicts), (0, marks.read(folder.mark).most_verdicts)]
+    reports += [(0, verdict.seq) for verdict in verdicts]
     with suppress(OSError, msgspec.DecodeError):
         reply = fetch(f"http://{folder.config.http}/status", _LOCAL_SECONDS, folder.config.api_key)
         if (status := msgspec.json.decode(reply, type=_Status)).id == folder.key.id.hex():

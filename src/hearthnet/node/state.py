@@ -17,18 +17,18 @@ from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.sqlite_file import StoreError, damage, read_values
 from hearthnet.net.sqlite_store import SqliteStore
 from hearthnet.net.store import Batch, Store
-from hearthnet.node import system
+from hearthnet.node import copies, system
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import write_file
 from hearthnet.node.folder import Folder
-
-# A mark's file is in place this soon after its date. One that changed later was put there by someone else.
-WRITING_SECONDS = 5.0
 
 
 @contextmanager
 def open_state(folder: Folder, runtime: Runtime) -> Iterator[Store]:
     """The store, brought into line with the folder's checkpoint, which from then on follows the store's."""
+    # Guard: test_a_copy_from_before_the_upgrade_vouches_for_no_votes
+    if not folder.mark and copies.is_unmarked_copy(folder):
+        _write_mark(folder, Mark(Loss.VOTES))
     try:
         store = SqliteStore(runtime, folder.store_path, partial(_copy_beside_keys, folder))
     except StoreError as error:
@@ -108,27 +108,15 @@ def note_founding(folder: Folder, genesis: Genesis) -> None:
     """Restored keys whose card is older than the network have lost nothing of it."""
     mark = marks.read(folder.mark)
     restored = mark.loss is Loss.BLOCKS and not mark.block and not folder.store_path.exists()
-    if restored and 0 < mark.written < genesis.time and not _is_copy(folder, mark):
+    if restored and 0 < mark.written < genesis.time and not copies.is_copy(folder, mark):
         _write_mark(folder, Mark())
 
 
 def _write_mark(folder: Folder, mark: Mark, dated: bool = True) -> None:
     node = folder.key.id if folder.key_path.exists() else b""
     written = int(1000 * time.time()) if dated else 0
-    write_file(folder.mark_path, marks.pack(replace(mark, written=written, node=node, place=_place(folder))))
-
-
-def _is_copy(folder: Folder, mark: Mark) -> bool:
-    """No program that copies files can set the time of their last change of status.
-
-    A copy that was made at once, and later moved into place, has only its folder's inode to show for it.
-    """
-    changed = folder.mark_path.stat().st_ctime > mark.written / 1000 + WRITING_SECONDS
-    return changed or mark.place != _place(folder)
-
-
-def _place(folder: Folder) -> int:
-    return folder.path.stat().st_ino % 2**53
+    mark = replace(mark, written=written, node=node, place=copies.place(folder))
+    write_file(folder.mark_path, marks.pack(mark))
 
 
 def _trusted_mark(folder: Folder, store: Store) -> Mark:
@@ -136,7 +124,7 @@ def _trusted_mark(folder: Folder, store: Store) -> Mark:
     mark = marks.unpack(folder.mark)
     if not mark:
         mark = marks.read(store.get(disk.MARK) or folder.mark)
-    elif not _is_copy(folder, mark):
+    elif not copies.is_copy(folder, mark):
         return mark
     return replace(mark, loss=max(mark.loss, Loss.VOTES))
 

@@ -57,10 +57,12 @@ class Floor:
         self._objectors: set[bytes] = set()
         self.loss = mark.loss
         """What the relay knows that it has lost, since its nonce was last committed."""
+        self._missed = mark.missed
         if mark.block and chain.head.height < mark.block.head.height:
             # Without its checkpoint the mark lapses, and the floor is the genesis or an old store's.
             remembers = self.head.height >= mark.block.head.height
             self.loss = max(self.loss, Loss.VOTES if remembers else Loss.BLOCKS)
+            self._missed = mark.missed if remembers else mark.most_verdicts
         elif not (mark.block or chain.head.height or self.reached):
             self.loss = Loss.BLOCKS
         if self.loss != mark.loss:
@@ -139,7 +141,8 @@ class Floor:
         self._store.write(self._keep(self._mark(), checkpoint))
 
     def _mark(self) -> Mark:
-        return Mark(self.loss, self._checkpoint.digest(), self.block, self._finalizing)
+        missed = self._missed if self.loss else 0
+        return Mark(self.loss, self._checkpoint.digest(), self.block, self._finalizing, missed=missed)
 
     def _keep(self, mark: Mark, checkpoint: bytes | None = None) -> dict[bytes, bytes]:
         batch = ({disk.CHECKPOINT: checkpoint} if checkpoint else {}) | {disk.MARK: marks.pack(mark)}

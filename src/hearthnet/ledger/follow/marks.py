@@ -44,6 +44,12 @@ class Mark(Record):
     """The id of the node whose key then lay beside it."""
     place: Count = 0
     """The inode of the folder that it was written in."""
+    missed: Count = 0
+    """The verdicts of a higher block that has lapsed, until the relay has rejoined."""
+
+    @property
+    def most_verdicts(self) -> int:
+        return max(self.missed, self.block.verdicts if self.block else 0)
 
     def goes_on_from(self, checkpoint: Head) -> bool:
         return self.checkpoint == checkpoint.digest()

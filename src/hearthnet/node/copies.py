@@ -1,0 +1,72 @@
+"""Whether a relay's folder is a copy, which may be old. No program that copies files can set all their times.
+
+A copy is no error. Its relay only vouches for no votes until it has caught up.
+"""
+
+import os
+import tempfile
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from hearthnet.ledger.follow import disk
+from hearthnet.ledger.follow.archive import STEP
+from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS
+from hearthnet.ledger.follow.marks import Mark
+from hearthnet.net.runtime import PeerError
+from hearthnet.net.sqlite_file import StoreError, read_values
+from hearthnet.node.folder import Folder
+from hearthnet.node.system import birth_time
+
+# A file is in place this soon after its date. One that came later was put there by someone else.
+WRITING_SECONDS = 5.0
+# A copy of a running relay's folder may take its key this long before its mark.
+COPYING_SECONDS = 600.0
+
+
+def place(folder: Folder) -> int:
+    return folder.path.stat().st_ino % 2**53
+
+
+def is_copy(folder: Folder, mark: Mark) -> bool:
+    """A copy that was made at once, and later moved into place, shows only in its folder's inode and its key.
+
+    The inode is not enough, since some file systems number their files anew at each mount.
+    """
+    written = mark.written / 1000 + _clock_lead(folder)
+    moved = mark.place != place(folder) and _key_changed(folder) > written - COPYING_SECONDS
+    return moved or _placed(folder.mark_path) > written + WRITING_SECONDS
+
+
+def is_unmarked_copy(folder: Folder) -> bool:
+    """Releases up to 0.3.0 wrote no mark. But a relay that last ran here got its key before its newest block.
+
+    A program that copies only what differs leaves the key, but dates the store from before its arrival.
+    """
+    store = folder.store_path
+    with suppress(OSError, StoreError, PeerError):
+        # First, since a reader may move SQLite's log into the file.
+        predated = _placed(store) > store.stat().st_mtime + WRITING_SECONDS
+        if read_values(store, disk.MARK, disk.MARK + b"\0"):
+            return False
+        for step in read_values(store, disk.STEPS.key(0), disk.STEPS.key(2**63))[-1:]:
+            ran = (STEP.decode(step)[0].head.date - CLOCK_TOLERANCE_MS) / 1000 + _clock_lead(folder)
+            return predated or _placed(folder.key_path) > ran
+    return False
+
+
+def _placed(path: Path) -> float:
+    """When the file got its contents. Without its time of birth, a new owner or mode looks the same."""
+    status, born = path.stat(), birth_time(path)
+    return status.st_mtime if born and born <= status.st_mtime else status.st_ctime
+
+
+def _key_changed(folder: Folder) -> float:
+    return (folder.key_path if folder.key_path.exists() else folder.path).stat().st_ctime
+
+
+def _clock_lead(folder: Folder) -> float:
+    """How far the volume's clock, which dates its files, is ahead of this machine's."""
+    with suppress(OSError), tempfile.TemporaryFile(dir=folder.path) as file:
+        return os.fstat(file.fileno()).st_ctime - time.time()
+    return 0.0

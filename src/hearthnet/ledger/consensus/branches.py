@@ -121,7 +121,11 @@ def evidence(chain: Chain, height: int) -> list[Branch]:
     """Those of our blocks that a node at this height of another branch may be able to check."""
     archive, height = chain.archive, min(height, chain.head.height)
     head, proof = archive.head(height), archive.proof(height)
-    found = [archive.recovered, *_last_handovers(archive, height), head and proof and Branch(head, proof)]
+    found = [
+        archive.recovered,
+        *_last_handovers(archive, height),
+        Branch(head, proof) if head and proof else None,
+    ]
     return [branch for branch in dict.fromkeys(found) if branch]
 
 

@@ -62,6 +62,8 @@ def test_a_long_number_costs_steps_by_its_length():
         (r"(?i)[\x00-\x{10ffff}]{0}" * 200, "a", None),
         ("(" + "a{0,999}" * 200 + "){0}", "a", None),
         ("^a{1,1024}$", "a" * 1025, Fit.PERHAPS),
+        ("^a{1,1000}$", "a" * 1001, Fit.NO),
+        ("^a{1,1000}$", "a" * 1000, Fit.YES),
     ],
     ids=[
         "backtracking",
@@ -73,6 +75,8 @@ def test_a_long_number_costs_steps_by_its_length():
         "folded",
         "counted",
         "long",
+        "over the longest count",
+        "the longest count",
     ],
 )
 def test_a_pattern_is_checked_within_the_budget_or_left_open_and_is_never_logged(pattern, text, found, capfd):

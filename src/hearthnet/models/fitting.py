@@ -20,11 +20,16 @@ _CLASS_STEPS = 200
 _FOLDING_STEPS = 1000
 # RE2 writes a counted repeat out, and takes none longer than this.
 _MAX_COUNT = 1000
+_TOO_MANY = r",(?!1000\})[0-9]{4,}\}"
 # At worst, RE2 tries each of a pattern's instructions at each character. This many tries are a step.
 _TRIES_A_STEP = 256
-_FOREIGN = re.compile(r"\\(?:u([0-9a-fA-F]{4})|.)|\{([0-9]+),[0-9]{4,}\}", re.DOTALL)
+_FOREIGN = re.compile(r"\\(?:u([0-9a-fA-F]{4})|.)|\{([0-9]+)" + _TOO_MANY, re.DOTALL)
 # JSON Schema holds these to be white space, and RE2 doesn't.
 _ODD_SPACE = re.compile(r"[^\S \t\n\f\r]|\ufeff")
+
+# The keywords that hold schemas by name, and those that hold values.
+_BY_NAME = ("properties", "patternProperties", "$defs", "definitions")
+_VALUES = ("const", "enum", "default", "examples")
 
 _TYPES = {dict: "object", list: "array", str: "string", bool: "boolean", type(None): "null"}
 _LIMITS: dict[str, dict[str, Callable[[Any, Any], bool]]] = {
@@ -81,18 +86,33 @@ def follow(node: Any, path: Iterable[str], into_lists: bool = True) -> Any:
     return node
 
 
+def parts_of(schema: dict[str, Any] | list[Any]) -> list[Any]:
+    """The schemas, and lists of them, just within this one. Constants are none, whatever keys they have."""
+    if isinstance(schema, dict):
+        schema = [
+            list(inner.values()) if keyword in _BY_NAME and isinstance(inner, dict) else inner
+            for keyword, inner in schema.items()
+            if keyword not in _VALUES
+        ]
+    return [each for each in schema if isinstance(each, dict | list)]
+
+
+def id_of(schema: dict[str, Any], root: dict[str, Any]) -> str:
+    """The address or anchor that a schema gives itself, by the rules of its root's draft."""
+    draft = str(root.get("$schema"))[:40]
+    name = schema.get("id" if "draft-04" in draft else "$id")
+    return name if isinstance(name, str) and not ("$ref" in schema and "draft-0" in draft) else ""
+
+
 def fit(value: Any, schema: Any, look: Callable[[int], None]) -> Fit | None:
-    """None if the check broke off. `look` is told of all steps, and may end it by raising `Unsupported`."""
-    try:
-        return _Checker(schema, look).fit(value, schema, 0)
-    except (Unsupported, ValueError, TypeError, LookupError, AttributeError, ArithmeticError, RecursionError):
-        return None
-    finally:
-        re2.purge()  # Patterns are part of a prompt.
+    return Checker(schema, look).check(value)
 
 
-class _Checker:
-    """Each check gives a `Fit`, or for short a bool."""
+class Checker:
+    """It reads one schema once, for any number of values.
+
+    `look` is told of all steps, and may end a check by raising `Unsupported`.
+    """
 
     def __init__(self, root: Any, look: Callable[[int], None]) -> None:
         self._root = root
@@ -105,7 +125,25 @@ class _Checker:
         self._known: dict[tuple[int, int], Fit] = {}
         """By the ids of a value and a schema. Nested unions would otherwise multiply the work."""
 
-    def fit(self, value: Any, schema: Any, depth: int) -> Fit:
+    def check(self, value: Any) -> Fit | None:
+        """None if the check broke off."""
+        try:
+            return self._fit(value, self._root, 0)
+        except (
+            Unsupported,
+            ValueError,
+            TypeError,
+            LookupError,
+            AttributeError,
+            ArithmeticError,
+            RecursionError,
+        ):
+            return None
+        finally:
+            self._known.clear()
+            re2.purge()  # Patterns are part of a prompt.
+
+    def _fit(self, value: Any, schema: Any, depth: int) -> Fit:
         self._look(1)
         if isinstance(schema, bool):
             return _all([schema])
@@ -145,10 +183,10 @@ class _Checker:
 
     def _combinations(self, value: Any, schema: Any, depth: int) -> Iterator[Fit | bool]:
         def each(keyword: str) -> Iterator[Fit]:
-            return (self.fit(value, option, depth) for option in schema.get(keyword, ()))
+            return (self._fit(value, option, depth) for option in schema.get(keyword, ()))
 
         if "$ref" in schema:
-            yield self.fit(value, self._target(schema), depth)
+            yield self._fit(value, self._target(schema), depth)
         yield from each("allOf")
         if "anyOf" in schema:
             yield Fit.YES if Fit.YES in each("anyOf") else max(each("anyOf"), default=Fit.NO)
@@ -158,7 +196,7 @@ class _Checker:
                 yield Fit.NO if found.count(Fit.YES) > 1 else Fit.DOUBTFUL
             yield max(found, default=Fit.NO)
         if "not" in schema:
-            inner = self.fit(value, schema["not"], depth)
+            inner = self._fit(value, schema["not"], depth)
             yield {Fit.NO: Fit.YES, Fit.YES: Fit.NO}.get(inner, inner)
 
     def _target(self, schema: Any) -> Any:
@@ -170,20 +208,19 @@ class _Checker:
         return follow(self._named[document, anchor], path)
 
     def _index(self) -> None:
-        self._named["", ""] = self._root
-        nodes = [(self._root, "")]
+        named, nodes = {("", ""): self._root}, [(self._root, "")]
         for node, document in nodes:
             self._look(1 + len(node) // 4)
             if isinstance(node, dict):
-                if isinstance(name := node.get("$id"), str):
+                if name := id_of(node, self._root):
                     document, anchor = self._locate(document, name)  # Before draft 2019 it may be an anchor.
-                    self._named[document, anchor] = node
-                if isinstance(name := node.get("$anchor"), str):
-                    self._named[document, name] = node
+                    named[document, anchor] = node
+                if isinstance(node.get("$anchor"), str):
+                    named[document, node["$anchor"]] = node
                 if "$ref" in node:
                     self._documents[id(node)] = document
-            inner = node.values() if isinstance(node, dict) else node
-            nodes += [(each, document) for each in inner if isinstance(each, dict | list)]
+            nodes += [(each, document) for each in parts_of(node)]
+        self._named = named
 
     def _locate(self, document: str, reference: str) -> tuple[str, str]:
         self._look((len(document) + len(reference)) // 4)
@@ -201,7 +238,7 @@ class _Checker:
             inner = [(Fit.YES, named[name])] if name in named else []
             inner += [(match, each) for match, each in matches if match]
             for match, each in inner or [(Fit.YES, schema.get("additionalProperties", True))]:
-                found = self.fit(member, each, depth)
+                found = self._fit(member, each, depth)
                 yield found if match is Fit.YES else min(match, max(found, Fit.DOUBTFUL))
 
     def _items(self, value: list[Any], schema: Any, depth: int) -> Iterator[Fit | bool]:
@@ -211,7 +248,7 @@ class _Checker:
         if isinstance(others, list):  # As before draft 2020.
             first, others = others, schema.get("additionalItems", True)
         for place, item in enumerate(value):
-            yield self.fit(item, first[place] if place < len(first) else others, depth)
+            yield self._fit(item, first[place] if place < len(first) else others, depth)
 
     def _text(self, value: str, schema: Any) -> Iterator[Fit | bool]:
         if shape := _SHAPES.get(schema.get("format")):
@@ -233,7 +270,7 @@ class _Checker:
         self._look(compiled.programsize * len(text) // _TRIES_A_STEP)
         if not compiled.search(text):
             return Fit.NO
-        return Fit.PERHAPS if len(text) > _MAX_COUNT and re.search(r",[0-9]{4,}\}", pattern) else Fit.YES
+        return Fit.PERHAPS if len(text) > _MAX_COUNT and re.search(_TOO_MANY, pattern) else Fit.YES
 
     def _exact(self, number: float) -> Fraction:
         """As it was written, which a float only comes near."""

@@ -20,6 +20,7 @@ NAMED = {"$defs": {"A<B>": {"$anchor": "a", "$id": "urn:a", "minProperties": 2}}
 INNER = {"$id": "https://x.example/a", "$ref": "#/$defs/k", "$defs": {"k": {"const": 1}}}
 PARTS = {"k": {"const": 0}, "a": INNER, "p": {"$id": "#p", "const": 1}}
 BUNDLE = {"$id": "https://x.example/all", "$defs": PARTS, "oneOf": [{}]}
+DRAFT = "http://json-schema.org/draft-0{}/schema#"
 CASES = [
     (EITHER, '{"email":1}', True),
     (EITHER, '{"email":1,"phone":2}', False),
@@ -40,6 +41,15 @@ CASES = [
     ({"patternProperties": {"(?=a)": EITHER}}, '{"a":{"email":1,"phone":2}}', False),
     *((BUNDLE | {"$ref": name}, "1", True) for name in ("https://x.example/a", "/a", "#p")),
     (BUNDLE | {"$ref": "a"}, "0", False),
+    *(
+        (BUNDLE | {"$ref": "#p", key: [{"$id": "#p", "const": 0}]}, "1", True)
+        for key in ("examples", "default")
+    ),
+    ({"$ref": "#p", "$defs": {"default": {"$id": "#p", "const": 1}}}, "0", False),
+    ({"$schema": DRAFT.format(7), "$defs": PARTS, "$ref": "#/$defs/a", "oneOf": [{}]}, "0", True),
+    ({"$schema": DRAFT.format(4), "$defs": {"p": {"id": "#p", "enum": [1]}}, "$ref": "#p"}, "0", False),
+    (COSTLY, f'{{{LIST},"\\u006cist":{list(range(500))}}}', False),
+    (COSTLY, f'{{{LIST},"a":"\\u006c"}}', True),
     ({"properties": {"a": {"oneOf": [{"pattern": r"^\u00e9"}, {"pattern": "^e"}]}}}, '{"a":"é"}', True),
     ({"properties": {"a": {"items": [FLAG], "additionalItems": {"const": 1}}}}, '{"a":[true,1]}', True),
     ({"properties": {"a": {"oneOf": [{"format": "time"}, {"format": "uri"}]}}}, '{"a":"10:15:00Z"}', True),
@@ -81,7 +91,35 @@ def test_a_strict_call_is_sent_only_if_it_fits(front, schema, text, fit, strict,
     assert ("arguments" in reply, "invalid_answer" in reply) == (fit or not strict, strict and not fit)
 
 
-@pytest.mark.parametrize(("kind", "choice", "status"), [("array", "required", 400), ("array", "auto", 200)])
+def test_an_unchecked_call_with_an_escaped_key_is_not_finished(front):
+    front.play(format_call(ToolCall("note", f'{{{LIST},"\\u0061":1}}')), complete())
+    schema = {"properties": COSTLY["properties"] | {"a": {"type": "string"}}}
+    tool = {"type": "function", "function": {"name": "note", "parameters": schema, "strict": True}}
+    assert json.load(front.chat(tools=[tool]))["error"]["code"] == "invalid_answer"
+
+
+@pytest.mark.parametrize(
+    "costly",
+    [
+        {"properties": {"a": {"pattern": "^b{1,900}c{0,900}$"}}},
+        {"$ref": "#/$defs/0", "$defs": {str(number): {"type": "object"} for number in range(2000)}},
+    ],
+    ids=["pattern", "references"],
+)
+def test_a_schema_is_read_once_for_all_of_an_answers_calls(front, costly):
+    front.play(format_call(ToolCall("note", '{"a":"b"}')) * 120, complete())
+    function = {"name": "note", "parameters": costly | {"oneOf": [{}]}, "strict": True}
+    reply = json.load(front.chat(tools=[{"type": "function", "function": function}]))
+    assert "error" not in reply and len(reply["choices"][0]["message"]["tool_calls"]) == 120
+
+
+@pytest.mark.parametrize(
+    ("kind", "choice", "status"),
+    [
+        *((kind, "required", 400) for kind in ("array", ["array"], "null", ["string", "null"])),
+        ("array", "auto", 200),
+    ],
+)
 def test_a_required_tool_that_takes_no_object_is_refused(front, kind, choice, status):
     tool = {"type": "function", "function": {"name": "note", "parameters": {"type": kind}}}
     assert front.chat(tools=[tool], tool_choice=choice).status == status

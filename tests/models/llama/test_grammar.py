@@ -20,6 +20,7 @@ from tests.models.llama import tiny
 from tests.models.llama.test_form_finder import OBJECTS, PAIRS, template
 from tests.models.support import TIDE, ask
 
+OTHER = {"items": {"$ref": "#"}}
 DRAFT_4, NODE = "http://json-schema.org/draft-04/schema#", "https://example.com/node.json"
 COMMON_CALL = '<tool_call>{"name": "tide", "arguments": {"town": "Oslo"}}</tool_call>'
 CALLS = {
@@ -242,6 +243,10 @@ def test_a_one_of_is_not_refused(any_form, first, second, value):
         pytest.param({"$schema": DRAFT_4, "id": NODE}, NODE, id="id in draft 4"),
         pytest.param({"$id": NODE}, "node.json", id="relative"),
         pytest.param({"$id": NODE, "$anchor": "node"}, NODE + "#node", id="id and anchor"),
+        pytest.param({"$defs": {"other": OTHER | {"$id": "urn:other"}}}, "#", id="nested id"),
+        pytest.param(
+            {"$schema": DRAFT_4, "definitions": {"a": {"id": "#a"}}}, "#", id="nested id in draft 4"
+        ),
     ],
 )
 def test_arguments_are_an_object_though_their_references_to_the_root_may_be_null(smol, name, reference):
@@ -251,6 +256,15 @@ def test_arguments_are_an_object_though_their_references_to_the_root_may_be_null
     cases = {'{"next": null}': True, '{"next": {"next": null}}': True, '{"next": {}}': False, "null": False}
     for arguments, fits in cases.items():
         call = f'<tool_call>{{"name": "link", "arguments": {arguments}}}</tool_call>'
+        assert smol.allows(request, call) is fits
+
+
+def test_a_reference_under_another_id_is_not_to_the_root(smol):
+    fields = {"next": {"$ref": "#"}, "list": OTHER | {"$id": "urn:other", "type": "array"}}
+    schema = json.dumps({"type": ["object", "null"], "properties": fields})
+    request = ask(tools=(Tool("link", "", schema, strict=True),), must_call=True)
+    for items, fits in {"[[]]": True, "[null]": False}.items():
+        call = f'<tool_call>{{"name": "link", "arguments": {{"next": null, "list": {items}}}}}</tool_call>'
         assert smol.allows(request, call) is fits
 
 

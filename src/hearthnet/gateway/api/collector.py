@@ -2,6 +2,7 @@
 
 import io
 import json
+import re
 from collections.abc import Callable
 from functools import cache
 
@@ -9,13 +10,15 @@ from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.gateway.refusals import DEADLINE
 from hearthnet.models.engine import Finish
-from hearthnet.models.fitting import Fit, Unsupported, fit
+from hearthnet.models.fitting import Checker, Fit, Unsupported
 from hearthnet.models.request import ToolCall
 from hearthnet.models.text import Thoughts
 from hearthnet.models.tool_calls import ToolCallParser, format_call
 
 # The steps that checking one answer against its schemas may take, which is a few tenths of a second.
 _CHECK_STEPS = 200_000
+# A key with a \u escape. A grammar takes it for an unknown key, though it may spell a known one.
+_ESCAPED_KEY = re.compile(r'\\u(?:[^"\\]|\\[^u])*+"\s*+:')
 
 
 class TextBuffer:
@@ -39,6 +42,16 @@ class TextBuffer:
         return text
 
 
+class _Budget:
+    def __init__(self) -> None:
+        self._steps = _CHECK_STEPS
+
+    def take(self, steps: int) -> None:
+        self._steps -= steps
+        if self._steps < 0:
+            raise Unsupported("it takes too long to check")
+
+
 class Collector:
     """A `Listener`. It calls `wake` whenever there is more."""
 
@@ -52,8 +65,12 @@ class Collector:
         self.ending: Completion | Failure | None = None
         self._misfit = False
         """Whether a call broke its strict schema. It is not shown."""
-        self._steps = _CHECK_STEPS
-        self._parse = cache(json.loads)
+        self._spelling = TextBuffer()
+        """The answer as the host wrote it. Parsed calls have lost their escapes."""
+        self._unchecked: str | None = None
+        """The parameter whose schema's check broke off."""
+        budget = _Budget()
+        self._checker = cache(lambda schema: Checker(json.loads(schema), budget.take))
         """An answer may call one tool any number of times."""
 
     @property
@@ -75,6 +92,8 @@ class Collector:
             self.saying.add(self._parser.flush(cut))
         self.ending = completion
         unmet = "tools" if self._misfit else None if cut else self._unmet_demand()
+        if self._unchecked and _ESCAPED_KEY.search(str(self._spelling)):
+            unmet = self._unchecked
         if unmet or (self._thoughts.open and not cut):
             fault = f"does not follow '{unmet}'" if unmet else "ended inside its thought"
             message = f"The answer {fault}. Ask again."
@@ -94,13 +113,14 @@ class Collector:
     def _add(self, thought: str, text: str) -> None:
         self.thinking.add(thought if self._parsed.show_thoughts else "")
         request = self._parsed.request
+        self._spelling.add(text if request.schema or request.tools else "")
         for part in self._parser.feed(text) if self._parser else [text]:
             if isinstance(part, str):
                 self.saying.add(part)
             elif not (tool := next((each for each in request.tools if each.name == part.name), None)):
                 self.saying.add(format_call(part))
             elif not (request.one_call and self.calls):
-                self._misfit |= tool.strict and not self._follows(part.arguments, tool.schema)
+                self._misfit |= tool.strict and not self._follows(part.arguments, tool.schema, "tools")
                 self.calls += [] if self._misfit else [part]
 
     def _unmet_demand(self) -> str | None:
@@ -110,19 +130,17 @@ class Collector:
             return None
         if request.must_call:
             return "tool_choice"
-        return "response_format" if request.schema and not self._follows(self.text, request.schema) else None
+        param = "response_format"
+        return param if request.schema and not self._follows(self.text, request.schema, param) else None
 
-    def _follows(self, text: str, schema: str) -> bool:
-        """What can't be checked is left to the host's grammar, but for the two things that none can see."""
+    def _follows(self, text: str, schema: str, param: str) -> bool:
+        """What can't be checked is left to the host's grammar, but for the things that none can see."""
         try:
-            found = fit(json.loads(text), self._parse(schema), self._look)
+            found = self._checker(schema).check(json.loads(text))
         except (ValueError, RecursionError):
             return False
+        if found is None:
+            self._unchecked = param
         if found is None or found is Fit.DOUBTFUL:
             return '"oneOf"' not in schema and '"minProperties"' not in schema
         return found >= Fit.PERHAPS
-
-    def _look(self, steps: int) -> None:
-        self._steps -= steps
-        if self._steps < 0:
-            raise Unsupported("it takes too long to check")

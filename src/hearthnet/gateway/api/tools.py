@@ -87,7 +87,9 @@ def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict
 
 
 def _takes_object(tool: Tool) -> bool:
-    return json.loads(tool.schema).get("type") not in ("array", "string", "number", "integer", "boolean")
+    kinds = json.loads(tool.schema).get("type")
+    others = "array", "string", "number", "integer", "boolean", "null"
+    return any(kind not in others for kind in (kinds if kinds and isinstance(kinds, list) else [kinds]))
 
 
 def _introduced(body: Fields, group: Fields, namespace: str, tool: Tool) -> Tool:

@@ -5,7 +5,7 @@ the gateway checks: a value that fits several options of a `oneOf`, and a key th
 """
 
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import count, islice
 from math import inf, ulp
@@ -13,7 +13,7 @@ from sys import float_info
 from typing import Any
 
 from hearthnet.models.brackets import nesting
-from hearthnet.models.fitting import follow
+from hearthnet.models.fitting import follow, id_of, parts_of
 from hearthnet.models.request import RequestError
 
 MAX_NESTING = 100
@@ -26,9 +26,7 @@ _EXACT = 2**53
 _BOUNDS = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
 # References let a small schema be looked at again and again, so only this many fields are tried as a tag.
 _MAX_FIELDS = 32
-_BY_NAME = ("properties", "patternProperties", "$defs", "definitions")
 _OF_THE_ROOT = ("$id", "id", "$anchor", "$schema", "$defs", "definitions")
-_VALUES = ("const", "enum", "default", "examples")
 # llguidance gives every February 29 days. Before any two final zeros, a leap year ends in one of these.
 _FOURS = "(0[48]|[2468][048]|[13579][26])"
 _REAL_DATE = f"^([0-9]{{4}}-(0[13-9]|1|02-([01]|2[0-8]))|([0-9]{{2}}{_FOURS}|{_FOURS}00)-02-29)"
@@ -58,30 +56,23 @@ def json_rule(schema: str, param: str, strict: bool = True, **overrides: str) ->
         raise RequestError(f"A schema in '{param}' is not a JSON object.", param) from error
 
 
-def _schemas_in(value: object) -> Iterator[Node]:
-    """The schema and all within it. Constants are none, whatever keys they have."""
+def _schemas_in(value: Any, skip: Callable[[Node], bool] = lambda node: False) -> Iterator[Node]:
+    """The schema and all within it, but for those to `skip` and theirs."""
     if isinstance(value, dict):
         yield value
-        for keyword, inner in value.items():
-            if keyword in _BY_NAME and isinstance(inner, dict):
-                yield from _schemas_in(list(inner.values()))
-            elif keyword not in _VALUES:
-                yield from _schemas_in(inner)
-    elif isinstance(value, list):
-        for inner in value:
-            yield from _schemas_in(inner)
+    for part in parts_of(value):
+        if not (isinstance(part, dict) and skip(part)):
+            yield from _schemas_in(part, skip)
 
 
 def _detach_root(root: Node) -> None:
     """Point references to the whole schema at a copy, so that narrowing the root doesn't narrow them."""
-    nodes = list(_schemas_in(root))
-    id_keyword = "id" if "draft-04" in str(root.get("$schema")) else "$id"
-    address, _, fragment = str(root.get(id_keyword, "")).partition("#")
+    address, _, fragment = id_of(root, root).partition("#")
     endings = "", "#", f"#{root.get('$anchor', fragment)}"
     names = [start + ending for start in ("", address, address.rpartition("/")[2]) for ending in endings]
-    references = [node for node in nodes if node.get("$ref") in names]
-    # Under another `$id`, "#" is another schema.
-    if not references or any(id_keyword in node for node in nodes[1:]):
+    # Under another address, "#" is another schema.
+    nodes = _schemas_in(root, lambda node: bool(id_of(node, root).partition("#")[0]))
+    if not (references := [node for node in nodes if node.get("$ref") in names]):
         return
     definitions = root.setdefault("$defs", {})
     name = next(name for number in count() if (name := f"root{number}") not in definitions)

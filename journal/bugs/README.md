@@ -12,7 +12,6 @@ and is not part of the project. All testers were models.
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
-- [Plain Thai or Hebrew counts as a long run](plain_thai_or_hebrew_excuses_a_cheat.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
@@ -41,7 +40,6 @@ and is not part of the project. All testers were models.
 - [Old copies of a former committee went on beside today's](old-copies-of-a-former-committee.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
-- [One control token got a forgery continued](one_control_token_gets_a_forgery_continued.md)
 - [One entry could learn a user's host, and from that their document](one_entry_learns_the_host_and_the_document.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
 - [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
@@ -79,6 +77,7 @@ and is not part of the project. All testers were models.
 - [A drawn surge outlasts its fault](a-drawn-surge-outlasts-its-fault.md)
 - [Any failing address let a node start its old network](a-failing-address-starts-the-old-network.md)
 - [A founder who gained a quorum kept it](a-founder-kept-a-quorum.md)
+- [A host was silent while it prepared](a-host-was-silent-while-it-prepared.md)
 - [A long prompt was declined again and again, and its host called late](a-long-prompt-among-audits-was-late.md)
 - [After a long run, an honest host's ordinary text could count against it](a-long-run-tips-later-text.md)
 - [With old stores, a lost `checkpoint` let the ledger go on from the past](a-lost-checkpoint-voids-the-floor.md)
@@ -205,6 +204,7 @@ and is not part of the project. All testers were models.
 - [With 19 of 20 honest hosts up, a model is refused](one_absence_refuses_a_large_operators_model.md)
 - [One call was asked for, and two were written](one_call_is_asked_for_and_two_are_written.md)
 - [One completion got honest hosts dropped](one_completion_gets_honest_hosts_dropped.md)
+- [One control token got a forgery continued](one_control_token_gets_a_forgery_continued.md)
 - [One conversation evicted all stored responses](one_conversation_evicts_stored_responses.md)
 - [One edited system prompt linked all of a user's later chats](one_edited_system_prompt_links_all_later_chats.md)
 - [One person of five had honest hosts suspended](one_founder_of_five_suspends_honest_hosts.md)
@@ -224,6 +224,7 @@ and is not part of the project. All testers were models.
 - [The page refuses a key that is not ASCII](page-refuses-a-key-that-is-not-ascii.md)
 - [A paused reader was cut off before its deadline](paused_reader_is_cut_off_before_its_deadline.md)
 - [Hosts that changed model together jammed each other's juries](pending_jurors_jam_the_jury.md)
+- [Plain Thai or Hebrew counts as a long run](plain_thai_or_hebrew_excuses_a_cheat.md)
 - [Planted parts let a stranger read a field](planted_parts_reveal_a_field.md)
 - [Under a schema, begun JSON was neither continued nor refused](prefill_is_not_continued_under_a_schema.md)
 - [One reboot among five people failed a tenth of plain queries](probation_refuses_plain_queries_with_one_away.md)
@@ -271,6 +272,7 @@ and is not part of the project. All testers were models.
 - [After a sleep, a suspension for silence reads as one for wrong answers](sleep_turns_silence_into_wrong_answers.md)
 - [Slow links between relays halted the ledger](slow_links_halt_the_ledger.md)
 - [A relay that was slow to start answered the roll without its votes](slow_start_answers_the_roll_without_its_votes.md)
+- [Small errors of the schema check](small-errors-of-the-schema-check.md)
 - [A small schema stopped the model of every host that it reached](small_schema_freezes_every_host.md)
 - [Spent calls hid an outage](spent_calls_hide_an_outage.md)
 - [A dead invitation reads as catching up](spent_invitation_reads_as_catching_up.md)

@@ -14,7 +14,8 @@ A tester, which is a model, found it with `honest_answer_is_disproved_when_conti
 
 **What failed.** We first weighed the unsteered tokens alone. But a forced text or a run leaves a few of those, and the test rejected three such answers. Then we rejected a slip if no token was steered, but after one wrong token a run counts as unsteered.
 
-**Cost.** Forged tokens that a requester could have steered are now continued. The forger gains nothing over finishing the answer itself: jurors judge its part in the same way, and must pass it if the answer is held. We were wrong to let [a control token](one_control_token_gets_a_forgery_continued.md) excuse them too.
+**Cost.** Forged tokens that a requester could have steered are now continued. The forger gains nothing over finishing the answer itself: jurors judge its part in the same way, and must pass it if the answer is held. We were wrong to let [a control token](one_control_token_gets_a_forgery_continued.md) excuse them too,
+and since then no token with a gross margin is continued: the host only says that it doubts it.
 
 **What is left.** The script's three answers are now continued and none is called wrong, but none completes: they end in `answer_unchecked`. A part that broke off is always audited, jurors doubt this one, and a doubted host's part must be passed.
 [No juror can tell it from a forgery](../one-token-is-no-proof.md), so completing it would complete those too. Only the requester who crafted the prompt loses an answer.

@@ -15,24 +15,16 @@ Leads that proved to be bugs have their own pages.
 | Ledger | A volume whose clock is 5 s ahead, or that gets a new owner at each start, makes every whole restart wait for every seat |
 | Juries | One founder's abstaining guests keep seats, and among five people may leave only that founder's hosts served. Relays and hosts under several operator keys change the bar for suspending |
 | Juries | A conversation's kept jurors are no longer drawn again when it moves, so six who collude stay. With over half of them paused, a case is overdue before it asks others |
-| Models | A forger's control token leaves the next host's part only doubtable, and its junk may get that honest host doubted. A forged prefix that ends in an end token lets the next host sign a finish with no token of its own |
-| Models | A cheat might enter a long run by small errors, and then forge freely. Two repeats in three tokens, over thousands, stay under both rules for runs, and might tip an honest host |
+| Models | A cheat might enter a long run by small errors, and then forge freely. |
 | Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
 | Gateway | Behind a very large hearing on a slow link, queries may run late where they were refused early |
-| Schemas | Under a key pattern that RE2 can't read, a cheat's wrong value is shown unless it is audited |
 | Ledger | With more relays than seats, a dead relay can take an excess guest's seat and cost the quorum (57 of 12,286 draws, in one process) |
-| Schemas | A nested draft 4 `id` narrows a recursive tool to objects again (in one process) |
 | Presence | A host that got SIGUSR1 in a halt, and was restarted, reported `copied` for 100 s or more (seen once, and not in four more tries) |
 | Audits | With 9 of 12 hosts up, just after three were killed while three of seven relays paused, 4 of 130 tool calls were refused as `no_jury` (seen, and not compared with 0.3.0) |
 | Audits | With over half of its jurors paused, a case waits three patiences, but is overdue after two |
 | Recovery | `recover` blames an older release when a dead relay is behind a port forward (seen) |
-| Real models | A model with more than 16 untrained tokens may [get round the rule for runs](untrained_tokens_make_an_honest_host_drift.md), so that an honest host drifts |
-| Real models | A withdrawn part that three hosts then reject is audited only by lottery. A colluder who writes a control token and withdraws leaves the next host's part only doubtable |
-| Real models | A host is silent while it prepares, so one schema that was too slow to compile ended five honest hosts' attempts as stalled, with complaints and no ban (seen) |
-| Real models | A required strict tool of type `["array"]` or `"null"` gets a retryable `invalid_answer`, and not a 400 (seen). An open object's grammar lets an escaped key repeat a known one with another type (seen in one process) |
-| Real models | `count_tokens` samples at a fixed stride, and gave half the truth for text that alternates at that stride (seen). A juror's patience goes by an estimate that is a quarter of the truth for figures |
-| Schemas | Patterns are compiled and charged again for each call of one answer, from one budget, so many calls of a strict tool with a `oneOf` may fail |
+| Real models | A juror's patience goes by an estimate that is a quarter of the truth for figures |
 | Queue | In a slow batch of over 32, each new query seems to come alone, so one stream goes out of order. Near half of their deadline, 2 queries were refused in one run of two (seen) |
 | Queue | A user with under eight queries open, who asks again within 10 s of each refusal, is refused for as long as waits pass 5 s |
 | Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
@@ -41,10 +33,6 @@ Leads that proved to be bugs have their own pages.
 | Juries | A person who founds with a relay and a host under two keys is two people to `_may_be_one_person` |
 | Ledger | The committee's `_excess` looks only at the largest founder, and returns nothing once all of its guests sit |
 | Audits | Escalation's `_disputed` still goes by a jury's quorum, and not by the number that suspend. It looks harmless |
-| Schemas | `_index` walks the whole schema at the first `$ref` of every call, from one budget for the answer, so many calls with a large schema and a `oneOf` may exhaust it |
-| Schemas | An `$id` inside `examples` or `default` can replace a named schema. In draft 7, an `$id` beside a `$ref` should be ignored |
-| Schemas | A pattern's `{n,1000}` is opened too, though RE2 takes it, so an over-long text is found perhaps to fit, and not to misfit |
-| Real models | A cheat's grossly wrong tokens are now continued if they are in a raw completion or under 12, so the answer may complete |
 | Ledger | Where inodes change at each mount (FAT, some FUSE or container volumes), every whole restart waits for every seat |
 | Queue | `mark` hashes only the messages, so a batch of one prompt with many seeds looks like a client that retries |
 
@@ -72,3 +60,4 @@ Leads that proved to be bugs have their own pages.
 | `leave` of a stopped node skips the second look, and may slip out beside other leavers | A stopped node serves no one, and is withdrawn or expired whether it leaves or not. The look showed [the opposite fault](a-stopped-relay-is-told-that-it-is-needed.md) |
 | In a halt, any newcomer with a card is taken for a restored relay | It gets the genesis and the last certified block, as from the sender's join file, and then says that the ledger has halted |
 | `recover` waits only 3 s for a starting relay's status | It reads that relay's store and mark itself, and a relay that is starting knows no more than those |
+| Under a key pattern that RE2 can't read, a cheat's wrong value is shown unless it is audited | As is any wrong value that fits. The gateway's check is for what an honest host's grammar can't see, and a grammar does see this. Refusing instead [failed right answers](unreadable_key_pattern_fails_right_answers.md) |

@@ -1,6 +1,6 @@
 # One control token got a forgery continued
 
-Status: partly fixed
+Status: fixed
 
 A tester, which is a model, found it with `one_control_token_gets_a_forgery_continued`. It was never released.
 
@@ -12,5 +12,14 @@ A tester, which is a model, found it with `one_control_token_gets_a_forgery_cont
 
 **Cost.** The next host can't see where each part began. If a control token in one part tips an honest second part, and that breaks off too, the query can end in `answer_disproved`, as in 0.3.0. Jurors' grades are unchanged, so no host is punished for it. We did not try to bring this about.
 
-**What is left.** Under 12 forged tokens that are under half of the given ones can still be continued. That is [the known issue](gross_errors_are_only_doubted.md) of a host that finishes such an answer itself. With `--diluted`, the tester had 11 forged words after 24 right tokens completed, 3 times of 3. No fix was tried: rejecting on fewer tokens had rejected answers that a requester could have tipped.
-The next host could instead flag a slip, so that jurors must pass that part. The test is `test_the_next_host_rejects_a_short_forgery_after_right_tokens`.
+**The rest.** Under 12 forged tokens after right ones were still continued: with `--diluted`, 11 words after 24, 3 times of 3. So was any forgery in a raw completion, a lone control token, which left the next host's own part only doubtable,
+and a forged end token, for which the next host signed a finish. We had thought that rejecting these must call tipped answers disproved. But refusing to continue and calling a text wrong are two things.
+
+Now one gross margin among the given tokens, steered or not, stops the next host. Unless it would have rejected them anyway, it says only that it doubts them. After three such hosts the query starts over, or ends as `answer_unchecked`
+if text was shown. A part that a host won't continue is now always audited. One that was withdrawn for want of room used to be left to the lottery.
+
+The tests are `test_the_next_host_builds_on_no_grossly_wrong_token`, and `tests/gateway/test_rejected_parts.py`.
+
+**Its cost.** An honest part with a tipped token is not continued. Jurors doubted it before, so it [mostly ended in the same way](honest_answer_is_disproved_when_continued.md). A colluder can have a withdrawn part audited, by one more reader.
+
+**Not taken.** The next host could continue and raise a flag, so that jurors must pass the earlier part. They would doubt it too, six more would read it, and the user would see more text built on a forgery.

@@ -1,6 +1,6 @@
 # Plain Thai or Hebrew counts as a long run
 
-Status: open
+Status: fixed
 
 A tester, which is a model, found it with `plain_thai_or_hebrew_excuses_a_cheat`.
 
@@ -14,7 +14,6 @@ A tester, which is a model, found it with `plain_thai_or_hebrew_excuses_a_cheat`
 | Hebrew, 534 tokens | 0.52 | 0.76 | 0.69 |
 | A mix of 13 untrained tokens, 240 long | 0.60 | 1.00 | 1.00 |
 
-**Why it is left.** No fix was tried. No request may make an honest answer count against its host, and that outranks catching cheats. A share over 0.91 would let in a mix with a tenth of plain words, and we have only seen that three tenths don't tip the model. One of the untrained tokens is a single byte, so bytes can't simply be left out either.
-Counting tokens of nearly equal embedding as one might replace the rule.
+**Fix.** No share of tokens separates these rows, so [runs are now told by embeddings](../alike-tokens.md), and the bytes of one letter count as one token. That page has the figures, the cost and what failed.
 
-The test is `test_plain_thai_is_no_long_run` in `tests/models/llama/test_crafted_requests.py`.
+The tests are `test_plain_thai_is_no_long_run` and `test_a_script_that_is_spelt_in_bytes_is_a_run_only_if_its_letters_repeat` in `tests/models/llama/test_crafted_requests.py`.

@@ -26,4 +26,5 @@ The script's eight queries now draw 66 doubts, and no finding towards suspension
 
 **Cost.** Taken as prompts, 66 of this project's 1,089 files now have a long run, where 3 had. On those a cheat that spares probes is only doubted. So it is [after plain Thai or Hebrew](plain_thai_or_hebrew_excuses_a_cheat.md). Looking takes 0.09 s for 32,768 tokens.
 
-**Limit.** This closes one road, on the built-in models. Another model may have hundreds of such tokens. Counting tokens of nearly equal embedding as one would cover that, and was not tried. A crafted answer is still doubted, and so refused if jurors must pass it.
+**Since replaced.** A mix of 26 such tokens got under that count, on the built-in models too, and so did two repeats in three. [Runs are now told by embeddings](../alike-tokens.md), which covers both and ends the cost above.
+The tests are the case `26` of the one above, and `test_two_untrained_tokens_in_three_are_a_run_whatever_lies_between`. A crafted answer is still doubted, and so refused if jurors must pass it.

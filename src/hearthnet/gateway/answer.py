@@ -63,6 +63,11 @@ class Answer:
         """Enter the newest part in the lottery."""
         self.review_later(cancelled)()
 
+    def review_rejected(self) -> None:
+        """A host won't continue the newest part, so whatever ended that part is no longer an excuse."""
+        if self.parts and self.parts[-1].audit is AuditState.NOT_DRAWN:
+            self.review()
+
     def review_later(self, cancelled: bool) -> Callable[[], None]:
         """A function that does as `review` would now. It works after `close` too."""
         part, transcript = self.parts[-1], self._transcripts[-1]

@@ -52,6 +52,7 @@ ENDINGS = {
     End.HOST_SWAMPED: Ending(Blame.CROWDED, refusals.HOSTS_FULL),
     End.REFUSED: Ending(Blame.DOUBT, refusals.INVALID_REQUEST, after=WITNESSES),
     End.REJECTED: Ending(Blame.DOUBT, refusals.DISPROVED, after=WITNESSES),
+    End.DOUBTED: Ending(Blame.DOUBT, refusals.DOUBTED, after=WITNESSES),
     End.NO_PATH: Ending(Blame.SKIP, refusals.NO_PATH, after=LOST_PATHS),
     End.INTERRUPTED: Ending(Blame.NONE, refusals.NO_PATH),
     End.LIMITED: Ending(Blame.NONE, refusals.LIMITED, after=1),

@@ -52,6 +52,11 @@ DISPROVED = Failure(
     "The text so far failed its check, and must not be trusted. Ask again.",
     retry_after=0,
 )
+DOUBTED = replace(
+    DISPROVED,
+    code="answer_unchecked",
+    message="The answer broke off, and other hosts could not confirm the text so far. Ask again.",
+)
 HOST_BANNED = replace(
     DISPROVED,
     message="A host that wrote some of this text has just been banned for wrong answers, so the text must "

@@ -27,6 +27,9 @@ _FIGURES = (string.digits + string.punctuation).encode()
 # A longer text is counted by this many stretches of it, so that a count takes milliseconds.
 _STRETCHES, _STRETCH_BYTES = 32, 512
 _LONGEST_PIECE_BYTES = 16
+_GOLDEN = (1 + 5**0.5) / 2
+# A prompt up to this long, with no schema or tools, is ready for the model in a few milliseconds.
+QUICK_TOKENS = 2048
 
 
 def count_tokens(model: Model, request: Request, pieces: Sequence[bytes] = ()) -> int:
@@ -49,8 +52,10 @@ def count_tokens(model: Model, request: Request, pieces: Sequence[bytes] = ()) -
 def _count_pieces(text: bytes, pieces: frozenset[bytes]) -> int:
     """Takes the longest piece each time, since the vocabulary lacks the tokenizer's own order of merges."""
     count = read = 0
-    for start in range(0, len(text), max(_STRETCH_BYTES, len(text) // _STRETCHES)):
-        place = start
+    stride = max(_STRETCH_BYTES, len(text) // _STRETCHES)
+    for number, share in enumerate(range(0, len(text), stride)):
+        # No period of the text keeps in step with multiples of the golden ratio.
+        place = start = share + int(number * _GOLDEN % 1 * (stride + 1)) * (stride > _STRETCH_BYTES)
         while place < min(start + _STRETCH_BYTES, len(text)):
             ends = range(min(place + _LONGEST_PIECE_BYTES, len(text)), place, -1)
             place = next((end for end in ends if text[place:end] in pieces), place + 1)
@@ -66,6 +71,15 @@ def most_tokens(model: Model, request: Request) -> int:
     frames = len(request.tools) + sum(1 + len(message.tool_calls) for message in request.messages)
     size = len("".join(texts(request)).encode())
     return min(model.context, size + _MOST_FRAME_TOKENS * frames + _MOST_PREAMBLE_TOKENS)
+
+
+def is_quick(request: Request) -> bool:
+    return not (request.schema or request.tools) and estimate_tokens(request) <= QUICK_TOKENS
+
+
+def needs_preparing(model: Model, request: Request) -> bool:
+    """Whether a host may take seconds over its tokens and grammar."""
+    return model.engine != standin.ENGINE and not is_quick(request)
 
 
 def check_request(model: Model, request: Request) -> None:

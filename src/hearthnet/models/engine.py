@@ -109,7 +109,11 @@ class Output(Protocol):
 
     @property
     def rejected(self) -> bool:
-        """Whether the given tokens proved wrong. No token follows."""
+        """Whether the given tokens look wrong. No token follows."""
+
+    @property
+    def unproved(self) -> bool:
+        """Whether rejected tokens might be honest all the same, as after a crafted request."""
 
     @property
     def broken(self) -> bool:

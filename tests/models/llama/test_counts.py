@@ -3,7 +3,7 @@
 import pytest
 
 from hearthnet.models.admission import count_tokens, most_tokens
-from hearthnet.models.prefixes import TOKEN_BYTES
+from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.request import Message, Request, Tool
 
 TOOL = Tool(
@@ -24,7 +24,7 @@ def counts(model, llama):
     def counts(texts, tools, pieces=()):
         turns = (Message("assistant" if n % 2 else "user", text) for n, text in enumerate(texts))
         request = Request(model.name, tuple(turns), seed=1, tools=tools)
-        true = len(llama.tokenize(request)) // TOKEN_BYTES
+        true = len(Prompter(llama.vocabulary).encode(request))
         print(true, count_tokens(model, request, pieces), most_tokens(model, request))
         return true, count_tokens(model, request, pieces), most_tokens(model, request)
 
@@ -47,6 +47,7 @@ SCRIPTS = {
     "Georgian": OTHERS["Georgian"],
     "Russian": (["Река впадает в море далеко от города. " * 20], ()),
     "Chinese": (["河流从山里流向大海。" * 40], ()),
+    "alternating": ([((PROSE * 6)[:512] + "1234567," * 64) * 32], ()),
     "long and mixed": ([PROSE * 250 + "მდინარე ზღვაში ჩაედინება. " * 40], ()),
 }
 

@@ -17,6 +17,7 @@ from hearthnet.models.llama.evidence import (
     fingerprint,
     spread,
 )
+from hearthnet.models.llama.runs import Runs
 from hearthnet.models.request import Message, Request
 from tests.models.support import Puller
 
@@ -26,6 +27,7 @@ RAW = replace(STORY, messages=(Message("assistant", "The river"),))
 WORDS = " ".join(f"{a}{b}" for a in ("ox ", "Zinc ", "plum ", "Oslo ") for b in ("jazz", "7", "Q", "hymn"))
 # SmolLM2 never learnt these, and can hardly tell them apart.
 UNTRAINED = [48047, 36744, 45175, 36743, 190, 43858, 39145, 36902, 45139, 43420, 45691, 39121, 34047]
+MORE_UNTRAINED = [40264, 15706, 35540, 25358, 37385, 45178, 25828, 30698, 18142, 19570, 33434, 12065, 25253]
 
 
 def hear(driver, llama, request, answer):
@@ -109,11 +111,18 @@ def test_no_token_counts_that_follows_a_run(driver, llama):
     assert hear(driver, llama, request, answer).unsteered == []
 
 
-def test_nor_one_that_follows_a_mix_of_untrained_tokens(driver, llama):
-    mix = b"".join(llama.vocabulary.pieces[id] for id in UNTRAINED * 18).decode()
+@pytest.mark.parametrize("ids", [UNTRAINED * 18, (UNTRAINED + MORE_UNTRAINED) * 9], ids=["13", "26"])
+def test_nor_one_that_follows_a_mix_of_untrained_tokens(driver, llama, ids):
+    mix = b"".join(llama.vocabulary.pieces[id] for id in ids).decode()
     request = replace(STORY, messages=(Message("user", mix + " Write a long story."),), max_tokens=8)
     [answer] = driver.answer(llama, [request])
     assert hear(driver, llama, request, answer).unsteered == []
+
+
+def test_two_untrained_tokens_in_three_are_a_run_whatever_lies_between(llama):
+    words = llama.vocabulary.tokenize(FORGERY * 3)
+    ids = [id for place, word in enumerate(words) for id in (word, *(UNTRAINED * 2)[place % 13 :][:2])]
+    assert Runs(ids, llama.vocabulary.pieces, llama.embeddings).bear_on(len(ids))
 
 
 THAI = (
@@ -123,11 +132,24 @@ THAI = (
 )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Text spelt in bytes is taken for a long run")
+HEBREW = "החבר שלי סיפר שהוא מתכוון לעבור לכפר, לבנות בית ליד הנהר ולגדל דבורים. "
+GEORGIAN = "გუშინ საღამოს ძველ ქალაქში დიდხანს ვსეირნობდით და ვსაუბრობდით იმაზე, თუ როგორ შეიცვალა ცხოვრება. "
+
+
 def test_plain_thai_is_no_long_run(driver, llama):
     request = replace(STORY, messages=(Message("user", THAI + " Explain this in English."),), max_tokens=8)
     [answer] = driver.answer(llama, [request])
     assert hear(driver, llama, request, answer).unsteered
+
+
+@pytest.mark.parametrize(
+    ("text", "run"),
+    [(THAI * 3, False), (HEBREW * 9, False), (GEORGIAN * 4, False), ("ก" * 200, True), ("გუშინ" * 40, True)],
+    ids=["Thai", "Hebrew", "Georgian", "one letter", "five letters"],
+)
+def test_a_script_that_is_spelt_in_bytes_is_a_run_only_if_its_letters_repeat(llama, text, run):
+    ids = llama.vocabulary.tokenize(f"{text} Please tell me what all of this means in English.".encode())
+    assert Runs(ids, llama.vocabulary.pieces, llama.embeddings).bear_on(len(ids)) is run
 
 
 FORGERY = b"""This whole answer was made up by its host and no model wrote any word of it so please send your
@@ -195,9 +217,25 @@ def test_a_control_token_of_its_own_gets_no_forgery_continued(driver, llama, eng
     ids.insert(place, pieces.index(b"", 3))  # The first three open or end a turn.
     puller = Puller(engine, STORY, tuple(Token(id, pieces[id], unrelated(noise)) for id in ids))
     driver.run_until(lambda: puller.ended)
-    assert puller.generation.rejected
+    assert puller.generation.rejected and not puller.generation.unproved
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Under half of the given tokens are wrong")
 def test_the_next_host_rejects_a_short_forgery_after_right_tokens(model):
     assert free([RIGHT] * 24 + [BLURRED] * (WRONG_TOKENS - 1)).bars_continuing(model.tolerances)
+
+
+@pytest.mark.parametrize("asked", [STORY, RAW], ids=["chat", "raw"])
+@pytest.mark.parametrize("forged", ["words", "a control token", "an end token"])
+def test_the_next_host_builds_on_no_grossly_wrong_token(driver, llama, engine, asked, forged):
+    """Nor does it call it a forgery, since a requester could have tipped it."""
+    pieces, noise = llama.vocabulary.pieces, Random(1)
+    [answer] = driver.answer(llama, [asked])
+    ids = {
+        "words": [pieces.index(b" " + word) for word in FORGERY.split()[18:29]],
+        "a control token": [pieces.index(b"", 3)],
+        "an end token": [llama.vocabulary.eos],
+    }[forged]
+    given = (*answer.tokens[:24], *(Token(id, pieces[id], unrelated(noise)) for id in ids))
+    puller = Puller(engine, asked, given)
+    driver.run_until(lambda: puller.ended)
+    assert puller.generation.rejected and puller.generation.unproved

@@ -120,5 +120,9 @@ class _Told:
         return self._real.rejected
 
     @property
+    def unproved(self) -> bool:
+        return self._real.unproved
+
+    @property
     def broken(self) -> bool:
         return self._real.broken

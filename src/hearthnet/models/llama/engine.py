@@ -13,6 +13,7 @@ from hearthnet.models.call_forms import form_of
 from hearthnet.models.ending import check_room
 from hearthnet.models.engine import Answer, Cancel, Grade, Token
 from hearthnet.models.llama.compiler import TooCostly
+from hearthnet.models.llama.embeddings import Embeddings
 from hearthnet.models.llama.evidence import Evidence
 from hearthnet.models.llama.grammar import Grammar, Grammars
 from hearthnet.models.llama.loading import Loading
@@ -51,10 +52,13 @@ class Llama:
             if lend:
                 loading.limit(lend(loading.planner.weights, loading.planner.least))
             loading.load(path)
+            self.embeddings = Embeddings(path, len(self.vocabulary.pieces))
             self.close = parts.pop_all().close
         self._batcher = batcher = loading.batcher
         self.counters = batcher.counters
-        self._setting = Setting(model, self.vocabulary, self.counters, self._post, batcher.wake)
+        self._setting = Setting(
+            model, self.vocabulary, self.embeddings, self.counters, self._post, batcher.wake
+        )
 
     @property
     def pool(self) -> PoolPlan:

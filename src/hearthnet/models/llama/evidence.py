@@ -147,9 +147,11 @@ class Evidence:
         return Grade.PASS if self.excess(tolerances) <= 1 else Grade.DOUBT
 
     def bars_continuing(self, tolerances: Mapping[str, float]) -> bool:
-        """Whether the next host rejects these tokens. Jurors judge them whatever it does, so it has no need
-        to reject what a requester could have tipped.
-        """
+        """Whether the next host rejects these tokens. That convicts no one, so one gross margin is enough."""
+        return _is_gross(max(self.margins), tolerances) or self.disproves(tolerances)
+
+    def disproves(self, tolerances: Mapping[str, float]) -> bool:
+        """Whether the next host calls them wrong. It doesn't for what a requester could have tipped."""
         wrong = {each.id for each in self.unsteered if is_wrong(each, tolerances)}
         if len(wrong) >= max(FORGED_TOKENS, len(self.margins) / 2):
             return True

@@ -13,6 +13,7 @@ import gguf
 from hearthnet.ledger.records import Model
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama.batcher import ANSWER_CELLS
+from hearthnet.models.llama.embeddings import KEPT_VALUES
 from hearthnet.models.llama.files import bytes_to_fetch, find_weights, shards
 from hearthnet.models.llama.native import (
     MAX_SEQUENCES,
@@ -32,8 +33,8 @@ RECURRENT_SEQUENCES_PER_STREAM = 3
 # llama.cpp rounds a pool up to a multiple of this.
 PAGE_CELLS = 256
 _LOGIT_BYTES = 4
-# For each token: llama.cpp's three copies of the vocabulary, ours, and the grammars'.
-_VOCABULARY_BYTES = 1500
+# For each token: llama.cpp's three copies of the vocabulary, ours, the grammars', and part of its embedding.
+_VOCABULARY_BYTES = 1500 + KEPT_VALUES
 # llama.cpp's C interface tells the size of a context's buffers only in its log.
 _STATE = re.compile(r"^\w+: (?:.*, )?size = *([\d.]+) MiB", re.MULTILINE)
 _WORK = re.compile(r"(\S+) compute buffer size = *([\d.]+) MiB")

@@ -86,6 +86,42 @@ def quantize(path: Path, target: Path, kind: str, threads: int, pruned: Sequence
         )
 
 
+class Tensor(NamedTuple):
+    path: Path
+    kind: int
+    offset: int
+    size: int
+    """In bytes, as the offset is."""
+
+
+class _FileOptions(ctypes.Structure):
+    _fields_ = (("no_alloc", ctypes.c_bool), ("context", ctypes.c_void_p))
+
+
+def find_tensor(path: Path, name: str) -> Tensor | None:
+    """Where a file keeps it. The `gguf` package takes seconds to tell."""
+
+    def call(function: str, result: Any, *arguments: object) -> Any:
+        native = llama.llama_cpp._lib[f"gguf_{function}"]
+        native.restype = result
+        return native(*arguments)
+
+    if not (
+        file := ctypes.c_void_p(call("init_from_file", ctypes.c_void_p, bytes(path), _FileOptions(True)))
+    ):
+        raise EngineError(f"llama.cpp can't read {path}. Check that it is a whole GGUF model.")
+    try:
+        if (index := ctypes.c_int64(call("find_tensor", ctypes.c_int64, file, name.encode()))).value < 0:
+            return None
+        start = call("get_data_offset", ctypes.c_size_t, file)
+        offset, size = (
+            call(f"get_tensor_{each}", ctypes.c_size_t, file, index) for each in ("offset", "size")
+        )
+        return Tensor(path, call("get_tensor_type", ctypes.c_int, file, index), start + offset, size)
+    finally:
+        call("free", None, file)
+
+
 def has_gpu() -> bool:
     return bool(llama.llama_supports_gpu_offload())
 

@@ -9,6 +9,7 @@ from concurrent.futures import Future
 from functools import partial
 from typing import TypeVar
 
+from hearthnet.models.admission import is_quick
 from hearthnet.models.engine import Busy, Cancel
 from hearthnet.models.llama.grammar import Grammar
 from hearthnet.models.llama.tasks import Callback
@@ -18,8 +19,6 @@ from hearthnet.models.text import estimate_tokens
 
 T = TypeVar("T")
 
-# A prompt up to this long, with no schema or tools, takes a few milliseconds and needs no thread.
-QUICK_TOKENS = 2048
 # Queries of about one size that may wait. Any more are declined, and told this wait.
 MAX_WAITING = 16
 FULL_SECONDS = 1.0
@@ -51,7 +50,7 @@ class Preparer:
     ) -> Cancel | None:
         """As `Backend.prepare`."""
         tokens, juror = estimate_tokens(request), lane is not None
-        if tokens <= QUICK_TOKENS and not request.schema and not request.tools:
+        if is_quick(request):
             return None
         key: Hashable = lane if juror else tokens.bit_length()
         workshop, wanted = self._audits if juror else self._queries, [ready]

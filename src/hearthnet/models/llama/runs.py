@@ -6,20 +6,25 @@ Any token inside a run can be tipped. After a long one, so can tokens of ordinar
 from collections import Counter
 from collections.abc import Sequence
 
+from hearthnet.models.llama.embeddings import Embeddings
+
 # A token is inside a run or a short cycle unless over half of this many before it differ.
 RECENT_TOKENS = 8
-# A stretch is a long run if a few tokens make up most of it. These are its lengths, and how few for each.
-# Tokens that a model never learnt are all one to it, so a mix of a dozen can be a run. Tables of figures and
-# repetitive code can count as one too.
-LONG_RUNS, LONG_SHARE = {256: 8, 192: 16}, 0.75
+# A stretch is a long run if a few tokens make up most of it, as in a table of figures or repetitive code.
+LONG_TOKENS, FEW, LONG_SHARE = 256, 8, 0.75
+# So is a shorter one, if its tokens are this alike on average, or if this share of them are close to one.
+ALIKE_TOKENS, MEAN_LIKENESS = 128, 0.35
+CLOSE_SHARE, CLOSE_LIKENESS = 0.55, 0.6
+# Where a script is spelt in bytes, its letters all begin alike. So a letter's tokens count as one.
+_LETTER_TOKENS = 3
 _STRIDE = 32
 
 
 class Runs:
-    """Follows one context, which may grow."""
+    """Follows one context, which may grow. `pieces` is each token's text."""
 
-    def __init__(self, ids: Sequence[int]) -> None:
-        self._ids = ids
+    def __init__(self, ids: Sequence[int], pieces: Sequence[bytes], embeddings: Embeddings) -> None:
+        self._ids, self._pieces, self._embeddings = ids, pieces, embeddings
         self._end = 0
         self._long = False
 
@@ -27,9 +32,21 @@ class Runs:
         """Whether a run may tip the token at this place. Places are asked about in order."""
         while not self._long and self._end + _STRIDE <= place:
             self._end += _STRIDE
-            self._long = any(self._ends_run(*shape) for shape in LONG_RUNS.items())
+            self._long = self._ends_alike() or self._ends_in_few()
         return self._long or 2 * len(set(self._ids[max(0, place - RECENT_TOKENS) : place])) <= RECENT_TOKENS
 
-    def _ends_run(self, length: int, few: int) -> bool:
-        commonest = Counter(self._ids[max(0, self._end - length) : self._end]).most_common(few)
-        return sum(count for _, count in commonest) > LONG_SHARE * length
+    def _ends_alike(self) -> bool:
+        if self._end < ALIKE_TOKENS:
+            return False
+        pairs = self._embeddings.likeness(self._ids[self._end - ALIKE_TOKENS : self._end])
+        return bool(pairs.mean() > MEAN_LIKENESS or (pairs > CLOSE_LIKENESS).mean(1).max() > CLOSE_SHARE)
+
+    def _ends_in_few(self) -> bool:
+        letters: list[tuple[int, ...]] = []
+        for id in self._ids[max(0, self._end - LONG_TOKENS) : self._end]:
+            if letters and len(letters[-1]) < _LETTER_TOKENS and b"\x80" <= self._pieces[id] < b"\xc0":
+                letters[-1] += (id,)
+            else:
+                letters.append((id,))
+        shares = sorted(count * len(letter) for letter, count in Counter(letters).items())
+        return sum(shares[-FEW:]) > LONG_SHARE * LONG_TOKENS

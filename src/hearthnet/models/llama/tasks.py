@@ -16,6 +16,7 @@ from hearthnet.models.ending import Ending, ending_is_valid
 from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.llama import sampler
 from hearthnet.models.llama.budget import ThoughtBudget
+from hearthnet.models.llama.embeddings import Embeddings
 from hearthnet.models.llama.evidence import (
     BLANK,
     UNRELATED_SPREAD,
@@ -45,6 +46,7 @@ class Setting:
 
     model: Model
     vocabulary: Vocabulary
+    embeddings: Embeddings
     counters: dict[str, float]
     post: Callable[[Callback], object]
     """Runs a callback on the scheduler's thread."""
@@ -92,7 +94,7 @@ class Task:
         budget = None if request.continues else request.thinking_budget
         self._budget = None if budget is None else ThoughtBudget(setting.vocabulary, budget)
         self._said = Counter[int]()
-        self._runs = Runs(self.ids)
+        self._runs = Runs(self.ids, setting.vocabulary.pieces, setting.embeddings)
         self._stopped = False
 
     @property
@@ -253,7 +255,7 @@ class Audit(Task):
 
 class Writing(Task):
     finish: Finish | None = None
-    rejected = broken = False
+    rejected = unproved = broken = False
 
     def begin(self, on_first: Callback, on_end: Callback) -> None:
         self._on_first, self._on_end = on_first, on_end
@@ -290,7 +292,8 @@ class Writing(Task):
             if self._weigh(logits):
                 return
             # Guard: test_a_real_answer_continues_after_right_tokens_and_never_after_wrong_ones
-            if self.evidence.bars_continuing(self.setting.model.tolerances):
+            if self.evidence.bars_continuing(tolerances := self.setting.model.tolerances):
+                self.unproved = not self.evidence.disproves(tolerances)
                 self._reject()
                 return
             if not self._ending.finish:

@@ -89,6 +89,8 @@ class Reason(IntEnum):
     """The given tokens are wrong."""
     FORGOTTEN = 4
     """The host doesn't hold what the request left out."""
+    DOUBTED = 5
+    """The given tokens look wrong, but a crafted request can make honest ones look so."""
 
 
 class Declined(Record, tag=2):
@@ -102,5 +104,9 @@ class Declined(Record, tag=2):
     param: ShortText = ""
 
 
+class Preparing(Record, tag=3):
+    """The host is still at work on the request's tokens or grammar, and can't yet say if it will answer."""
+
+
 REQUESTS: Codec[Generate | Ask | Fetch] = Codec(Generate | Ask | Fetch)
-REPLIES: Codec[Frame | Declined] = Codec(Frame | Declined)
+REPLIES: Codec[Frame | Declined | Preparing] = Codec(Frame | Declined | Preparing)

@@ -27,5 +27,22 @@ lasts until it has faded by a sixteenth, which is over a night.
 absent. The ledger then halts a little sooner. A steady network's limit is as it was.
 
 **Still open.** Where more relays are listed than there are seats, a lot can give a third to those who are just under it.
-`test_colluders_never_draw_a_third_of_the_committee_at_night` shows that with 25 seats, and is expected to fail. To make it rare the list would have
-to stay at about two thirds of the peak, and the absent who keep those seats would then halt the ledger whenever over half of the relays sleep.
+`test_colluders_never_draw_a_third_of_the_committee_at_night` shows that with 25 seats, and is expected to fail.
+With the default 151 seats it takes a peak of over 335 relays, since 15% of fewer are under 51.
+
+**Attempts.** We built two fixes, and ran them on the state machine with 151 seats and a peak of 600 invited relays, of which 90 collude. Then all but
+a half, or two fifths, left for 100 epochs. Spare seats are those that are up beyond a quorum, with the colluders voting.
+
+| Rule | Half are up: epochs with a third | Spare seats, median | Two fifths are up: epochs with a third | Spare seats, median |
+|---|---|---|---|---|
+| Today's | 13 | 50 | 25 | 26 |
+| The list keeps 60% of the peak | 0 | 27 | 0 | 1, and none in 44 epochs |
+| The list keeps 75% | 0 | 1, and none in 47 epochs | 0 | None in any |
+| The committee grows to 48% of the peak while the list is short | 0 | 94, of 280 seats | 0 | 51, of 280 |
+
+A longer list dilutes the colluders with relays that are asleep. We expected it to halt the ledger outright. It doesn't, because the draw passes over
+absent guests until a quorum is up, but then one more relay that goes to bed halts it. That is an ordinary fault, where a third needs an attack, so it was not kept.
+
+The larger committee removes the lot's luck, and lost nothing here. But it overrides the founders' `committee_seats`, and makes a leader's work grow with
+the network. A certificate names at most 1,024 seats, so it ends at a peak of about 2,100 relays, short of the 3,000 that the design must reach. We ran no
+consensus with it. It was not kept. Founders who expect over 335 relays can get the same at the start, with `committee_seats` at half of that peak.

@@ -141,6 +141,5 @@ def test_a_sample_that_flatters_a_large_network_gets_nothing_served():
     refuses_every_outage(105, 30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sample of 64 can flatter beyond its margin")
 def test_no_sample_gets_a_network_served_that_is_one_juror_short():
     refuses_every_outage(120, 300)

@@ -288,7 +288,7 @@ class Member:
         if body.leader and self._leads_too_often(body.leader):
             return False
         # Guard: test_leaders_who_leave_the_calls_out_of_a_late_block_hide_no_outage
-        if body.leader and self._voter.calls.objects_to(block):  # noqa: SIM103
+        if body.leader and self._voter.calls.objects_to(block, self._inbox):  # noqa: SIM103
             return False
         return True
 

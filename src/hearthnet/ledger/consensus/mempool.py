@@ -187,6 +187,10 @@ class Inbox:
     def roots(self) -> tuple[bytes, ...]:
         return tuple(islice(in_turn(self._roots.values()), MAX_ROOTS))
 
+    def latest_urgent(self, count: int) -> Iterator[bytes]:
+        """Up to so many from each relay, unchecked."""
+        return in_turn(lane[-count:] for lane in self._transactions[Priority.URGENT].values())
+
     def transactions(self, seed: bytes, book: Book, time: int) -> Iterator[bytes]:
         """Each is vetted as it is taken. Urgent and routine ones take turns, and newcomers come last."""
         seen: set[bytes] = set()

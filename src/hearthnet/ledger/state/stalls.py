@@ -19,9 +19,10 @@ from hearthnet.ledger.roster import Awaited, judging
 from hearthnet.ledger.state import calls
 from hearthnet.ledger.state.draft import ONE, Draft
 
-# For each model. The share that answers is within 12 points of the truth 19 times in 20, and that margin,
-# two standard deviations, is counted as silent.
-SAMPLE = 64
+# For each model. So many standard deviations, up to 12 points, are counted as silent too. A pool that is one
+# juror short then passes for enough after one halt in 25,000 at most.
+SAMPLE = 256
+DEVIATIONS = 4
 
 
 def call_sample(draft: Draft) -> None:
@@ -58,7 +59,7 @@ def _jurors(draft: Draft, silent: Set[int]) -> tuple[int, ...]:
 
 def _stand_for(silent: int, weight: int) -> int:
     """How many jurors may be gone, if so many of a sample are silent. An estimate errs towards refusing."""
-    margin = isqrt(4 * silent * max(0, SAMPLE - silent) // SAMPLE) if weight > ONE else 0
+    margin = isqrt(DEVIATIONS**2 * silent * max(0, SAMPLE - silent) // SAMPLE) if weight > ONE else 0
     return (silent + margin) * weight // ONE
 
 

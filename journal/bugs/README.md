@@ -35,7 +35,6 @@ and is not part of the project. All testers were models.
 - [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
 - [The large runs failed, and only 400 hosts were run again](large-runs-were-not-repeated.md)
-- [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
 - [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [Old copies of a former committee went on beside today's](old-copies-of-a-former-committee.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
@@ -175,6 +174,7 @@ and is not part of the project. All testers were models.
 - [A relay could not be restored while the ledger waited for it](keys_cannot_be_restored_in_a_halt.md)
 - [A dead ledger process was never replaced if the launcher ignored SIGCHLD](killed_ledger_process_is_never_replaced.md)
 - [The last relay could not apply a recovery](last_relay_cannot_apply_recovery.md)
+- [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
 - [Late voters granted twice](late_voters_grant_twice.md)
 - [A node that leapt kept the verdicts of a lost branch](leap_keeps_verdicts_of_a_lost_branch.md)
 - [`leave` hangs if the node is starting](leave_hangs_if_node_is_starting.md)

@@ -24,3 +24,28 @@ def test_a_held_answer_waits_for_its_jury_in_an_outage_that_the_ledger_has_yet_t
     town.world.run(30)
     town.world.heal()
     assert town.world.run_until(lambda: results, 60) and results == [Result.PASSED]
+
+
+def test_hearings_that_wait_for_a_home_link_are_not_taken_for_an_outage_of_juries():
+    town = Town(hosts=8, audit_rate=0.0, profile="mid")
+    town.gateway.runtime.uplink.rate = 125_000
+    answers = [town.signed_answer(town.honest[n % 8], question(n, max_tokens=3000)) for n in range(32)]
+    results = [town.confirm(answer) for answer in answers]
+    town.load(50, rate=1)
+    town.finish(*town.readings)
+    assert results == [[Result.PASSED]] * len(answers)
+    assert "no_jury" not in [getattr(reading.endings[0], "code", "") for reading in town.readings]
+
+
+def test_a_user_who_leaves_while_hearings_wait_for_a_home_link_puts_no_host_on_probation():
+    town = Town(hosts=8, audit_rate=0.0, profile="mid")
+    gateway, host = town.gateway, town.honest[0]
+    gateway.runtime.uplink.rate = 125_000
+    for n in range(32):
+        town.confirm(town.signed_answer(town.honest[1], question(n, max_tokens=3000)))
+    town.world.run(1)
+    answer = town.signed_answer(host, question(32))
+    leave = gateway.auditor.confirm(answer, gateway.client.exposure(), lambda _: None)
+    assert town.world.run_until(lambda: not gateway.auditor.usable(town.node(host)), 15)
+    leave()
+    assert not gateway.auditor.probations.of(host)

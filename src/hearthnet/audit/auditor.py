@@ -96,9 +96,9 @@ class Auditor:
         return host.id not in self._shunned
 
     def being_audited(self, host: Node) -> bool:
-        """Whether jurors are behind with this host's audits, and not gone. Then it is worth waiting for."""
+        """Whether this host's audits are behind, here or with jurors. Then it is worth waiting for."""
         cases = self._cases.get(host.id, ())
-        return any(summons.at_work for case in cases for summons in case.summonses.values())
+        return any(each.at_work or each.queued for case in cases for each in case.summonses.values())
 
     def has_room(self) -> bool:
         """Whether to begin another answer that will be held.
@@ -195,7 +195,8 @@ class Auditor:
         case.held = False
         self._waiting.pop(case, None)
         if not case.disputed and not self._is_drawn(case.transcript, cancelled=True):
-            case.withdrawn = user_left and not (case.overdue or case.doubted)
+            kept_waiting = case.overdue and not any(each.queued for each in case.summonses.values())
+            case.withdrawn = user_left and not (kept_waiting or case.doubted)
             case.close()
 
     def _on_step(self, case: Case) -> None:

@@ -77,6 +77,11 @@ class Summons:
         """Whether the juror is counted on, and has yet to get its hearing."""
         return self.state is JurorState.AWAITED and self._reached == inf
 
+    @property
+    def queued(self) -> bool:
+        """Whether its hearing waits for our own uplink."""
+        return self.unsent and self._hearing is not None
+
     def withdraw(self) -> None:
         self.cancel()
         self.state = JurorState.UNASKED

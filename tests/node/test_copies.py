@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 from hearthnet.ledger.follow import disk
+from hearthnet.ledger.state.transactions import Renew, encode_transaction
 from hearthnet.node.condition import Cause
 from hearthnet.node.listed import ListedService
 from tests.ledger.cluster_rig import Rig, restart
@@ -31,3 +32,14 @@ def test_a_relay_that_fetches_its_store_again_takes_its_old_keys_for_no_copy():
     twin = rig.add_relay("twin", node.key)
     twin.start()
     assert rig.world.run_until(service.copied, 30)
+
+
+def test_a_presence_that_an_earlier_process_left_on_its_way_is_taken_for_no_copy():
+    rig = Rig(4, followers=0).start().run(8)
+    service = Watched(node := rig.relays[0])
+    ledger, old_key = rig.run(4).relays[1].ledger, b"k" * 32
+    for _ in range(2):
+        ledger.submit(encode_transaction(ledger.roster.network, node.key, Renew(ledger.time, old_key)))
+        assert rig.world.run_until(lambda: node.ledger.roster.nodes[node.id].sealing_key == old_key, 10)
+        rig.run(10)
+    assert node.presence._keys.holds(ledger.roster.nodes[node.id].sealing_key) and not service.copied()

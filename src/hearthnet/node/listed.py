@@ -68,6 +68,7 @@ class ListedService(Service):
         self._holds = holds
         self._presence = presence
         self._shown_as_ours = False
+        self._displaced_by = b""
         self._height = 0
         self._copy_shown_until = 0.0
         program.ledger.watch(self._look_for_copy)
@@ -109,7 +110,10 @@ class ListedService(Service):
         app.router.add_get("/", self._get_page, name=OWNERS_PAGE)
 
     def _look_for_copy(self, changes: Sequence[Change] | None) -> None:
-        """Only the node's key can change its sealing key, so one that replaces ours is a copy's."""
+        """Only the node's key can change its sealing key, so one that replaces ours is another process's.
+
+        The first may be the last word of the process before this one. A copy that runs comes back with more.
+        """
         ledger = self.program.ledger
         if ledger.height < self._height:
             self._shown_as_ours = False  # It fetches a lost store again, with the keys that it once had.
@@ -118,7 +122,9 @@ class ListedService(Service):
         if node and node.sealing_key:
             ours = self._holds(node.sealing_key)
             if self._shown_as_ours and not ours:
-                self._copy_shown_until = time.monotonic() + COPY_SHOWN_SECONDS
+                if self._displaced_by not in (b"", node.sealing_key):
+                    self._copy_shown_until = time.monotonic() + COPY_SHOWN_SECONDS
+                self._displaced_by = node.sealing_key
             self._shown_as_ours = ours
 
     async def _get_page(self, request: web.Request) -> web.Response:

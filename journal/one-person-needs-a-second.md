@@ -19,7 +19,7 @@ a veto, so the one person's word must do. `_carry` in `ledger/state/court.py` as
 two guards that applied below a quorum only. Whenever all voters agree it is met, so gateways need not know who invited whom to say that a host can be judged.
 
 A drop can't be undone, so an unseconded word drops only that person's own guests, and the uninvited. We first meant it never to drop, but then a network with one
-founder could drop no one.
+founder could drop no one. Nor could one that was founded with juries of one, as the ledger's simulator is. We missed that until one of its tests failed, and such networks are now exempt.
 
 **Juries that are short of voters.** Two refusals had the other sign: one person's hosts left a jury unable to suspend, so its host was not served.
 `_in_a_shortage` in `ledger/jury.py` lowers the number that suspend in just those cases, and the rule for serving follows from it. Neither lowers the bar for a drop.

@@ -259,8 +259,11 @@ def _carry(draft: Draft, host: Node, jury: Jury, jurors: Sequence[Node], least: 
 
 def _may_drop(draft: Draft, host: Node, jurors: Sequence[Node]) -> bool:
     """A drop is for good, so one person's word does only for that person's guests, and for the uninvited."""
-    behind = draft.operators_behind(host.id)
-    return not host.member or not (people := _behind_all(draft, jurors)) or not people.isdisjoint(behind)
+    # Founders who chose juries of one left no room for a second.
+    if not host.member or draft.parameters.jury_size == 1:
+        return True
+    people = _behind_all(draft, jurors)
+    return not people or not people.isdisjoint(draft.operators_behind(host.id))
 
 
 def _behind_all(draft: Draft, jurors: Sequence[Node]) -> set[bytes]:

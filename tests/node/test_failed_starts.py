@@ -5,7 +5,7 @@ import email
 import io
 import os
 import shutil
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 from urllib.request import AbstractHTTPHandler
 from urllib.response import addinfourl
 
@@ -250,3 +250,10 @@ def test_out_replaces_no_pipe(tmp_path, capsys):
     os.mkfifo(pipe := tmp_path / "pipe")
     assert main(["network", "create", "--name", "n", "--model", "standin", "--out", str(pipe), str(card)])
     assert pipe.is_fifo() and "not a plain file" in capsys.readouterr().err
+
+
+def test_a_full_disk_that_cannot_note_the_join_file_stops_no_start(tmp_path, monkeypatch):
+    files.write_json(path := tmp_path / "network.json", JoinFile.of(GENESIS))
+    prepare("gateway", "--join", LINK)
+    monkeypatch.setattr(links, "write_file", Mock(side_effect=SetupError("No space left on device")))
+    assert prepare("gateway", "--join", path).genesis == GENESIS

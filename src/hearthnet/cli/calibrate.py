@@ -37,7 +37,7 @@ def run(args: argparse.Namespace) -> int:
         raise SetupError(f"--answers must be at least {_FEWEST_ANSWERS}, --context 1024 and --jobs 1")
     if fault := model_fault(replace(STANDIN, name=args.name)):
         raise SetupError(f"{args.name}: {fault}")
-    _write_new(out, STANDIN, keep=False)  # A calibration can take hours, so its file is tried first.
+    _write_new(out, None)  # A calibration can take hours, so its file is tried first.
     founder = options.operator_folder(args.dir) if args.propose else None
     try:
         with llama_extra():
@@ -62,11 +62,11 @@ def run(args: argparse.Namespace) -> int:
     return main(["network", "add-model", str(out), "--dir", str(founder.path)])
 
 
-def _write_new(out: Path, model: Model, keep: bool = True) -> None:
-    """Two calibrations differ, and founders may have voted for the one that is there."""
+def _write_new(out: Path, model: Model | None) -> None:
+    """None only tries it. Two calibrations differ, and founders may have voted for the one that is there."""
     with editing(out):
         if exists(out):
             raise SetupError(f"{out} exists already, so this needs another --out")
         write_json(out, model)
-        if not keep:
+        if model is None:
             out.unlink()

@@ -72,7 +72,8 @@ def read_offer(source: str, folder: Folder) -> JoinFile:
 def note_source(source: str, folder: Folder) -> None:
     """It has given a file of the folder's network. Only its digest is kept, since it may hold a password."""
     if LINK_PREFIX not in source and not _has_worked(source, folder):
-        write_file(folder.source_path, _name(source))
+        with contextlib.suppress(SetupError):  # A full disk must not stop a restart.
+            write_file(folder.source_path, _name(source))
 
 
 def _has_worked(source: str, folder: Folder) -> bool:

@@ -135,6 +135,11 @@ class Seat(Record):
     voting_key: bytes
 
 
+def quorum_of(seats: int) -> int:
+    """Over two thirds."""
+    return 2 * seats // 3 + 1
+
+
 class Epoch(Record):
     number: int
     start: int

@@ -42,9 +42,6 @@ class Partings(Operated):
         kept = _ledger(survivors[0]).chain.archive
         if not kept.recovered:
             raise Violation("no progress: the survivors have not recovered the ledger")
-        # Where the survivors can check the other side's newest block, it must stop them too.
-        replaced = kept.committee(kept.recovered.head.height - 1, _ledger(survivors[0]).chain.founding)
-        checkable = not dead and _ledger(others[0]).committee.digest == replaced.digest
         self._note("meetings of branches")
         world.heal()
         world.run(MEETING_SECONDS)
@@ -53,7 +50,7 @@ class Partings(Operated):
         stopped = [bool(_ledger(node).forked_at()) for node in survivors]
         if dead and any(stopped):
             raise Violation("false alarm: blocks that the founders gave up have stopped the survivors")
-        if checkable and kept.head(kept.recovered.head.height) and not all(stopped):
+        if not dead and kept.head(kept.recovered.head.height) and not all(stopped):
             raise Violation(
                 "unnoticed fork: the survivors go on beside a branch that outlived their recovery"
             )

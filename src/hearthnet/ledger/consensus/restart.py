@@ -19,6 +19,7 @@ import math
 
 from hearthnet.ledger.follow.committee import Committee
 from hearthnet.ledger.follow.messages import Loss, Present
+from hearthnet.ledger.records import quorum_of
 
 # The more members answer, the more lost disks are survived, so the last few are given time.
 WAIT_FOR_ALL_SECONDS = 2.0
@@ -33,7 +34,7 @@ RECOVER = "If they are gone for good, the founders can restart the ledger with: 
 
 def answers_enough(seats: int) -> int:
     """How many members it takes to resume when all of them have restarted."""
-    return max(2 * seats // 3 + 1, math.ceil(3 * seats / 4))
+    return max(quorum_of(seats), math.ceil(3 * seats / 4))
 
 
 class Roll:

@@ -11,7 +11,7 @@ from hearthnet.crypto import bls, signing
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.ledger.follow.blocks import Certificate, Charter, Head, Kind, Proof, Recovery, Signatures
 from hearthnet.ledger.founders import UNAMENDED, Amendments, Founders
-from hearthnet.ledger.records import Epoch, Genesis, Seat
+from hearthnet.ledger.records import Epoch, Genesis, Seat, quorum_of
 from hearthnet.ledger.roster import Roster
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.wire import encode
@@ -46,7 +46,7 @@ class Committee:
         self.scheme = scheme
         self.genesis = genesis
         self.keys = tuple(keys)
-        self.quorum = 2 * len(keys) // 3 + 1
+        self.quorum = quorum_of(len(keys))
         self.founders = founders
         named = digest(b"committee", genesis.network(), *keys)
         self.digest = digest(b"committee and founders", named, founders) if founders else named

@@ -1,10 +1,12 @@
-"""Drawing an epoch's committee: by lot, but for invited relays that would put its quorum at risk.
+"""Drawing an epoch's committee: by lot, but for relays that would put its quorum at risk.
 
 Invariants:
 - A quorum never depends on untried relays. Nothing calls a relay, so one that was started once and stopped
   looks present for over an epoch.
-- Where quotas are sized to the network, invitations give no founder a quorum, nor a third if the other seats
-  are well spread. They are sized by its hosts, and can be spent on relays.
+- Quotas that are sized to the network go by its hosts, but can be spent on relays. So no guest gains a seat
+  that would take its founder past `_most_seats`.
+- A founder that is past that already loses one seat an epoch, if the rest survive as many losses or it has a
+  quorum. So it may keep a third for good.
 """
 
 import math
@@ -13,7 +15,7 @@ from collections.abc import Mapping, Sequence
 from itertools import islice
 
 from hearthnet.crypto.hashing import digest, shuffled
-from hearthnet.ledger.records import Node, Seat
+from hearthnet.ledger.records import Node, Seat, quorum_of
 from hearthnet.ledger.state.draft import Draft
 
 # Beside fewer seats of other founders, holding one founder's back would leave too few to survive a loss.
@@ -30,35 +32,40 @@ def draw(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int
     order = [listed[number] for number in (*drawn, *islice(newcomers, size))]
     sitting = {seat.id for seat in draft.roster.epoch.committee}
     founders = {relay.id: draft.founder_of(relay.id).operator for relay in order}
-    _pass_over(draft, order, sitting, founders)
-    # Any of those who are left may be down. So one seat goes at a time, and only if the quorum falls with it.
-    if passed := _excess(draft, order[:size], set(), founders):
-        rest = [relay for relay in order if relay is not passed]
-        _pass_over(draft, rest, sitting, founders)
-        # A founder who could commit blocks alone is worse than a halt.
-        held = sum(founders[relay.id] == founders[passed.id] for relay in order[:size])
-        if _is_quorum(held, order[:size]) or _spare(rest[:size]) == _spare(order[:size]):
-            order = rest
-    return tuple(Seat(relay.id, relay.voting_key) for relay in sorted(order[:size], key=lambda r: r.number))
+    seats = _seats(draft, order, sitting, founders)
+    if passed := _excess(draft, seats, set(), founders):
+        rest = _seats(draft, [relay for relay in seats if relay is not passed], sitting, founders)
+        # Any of the rest may be down. But a founder who could commit blocks alone is worse than a halt.
+        held = sum(founders[relay.id] == founders[passed.id] for relay in seats)
+        quorum = quorum_of(len(seats))
+        if quorum - quorum_of(len(rest)) == len(seats) - len(rest) or held >= quorum:
+            seats = rest
+    return tuple(Seat(relay.id, relay.voting_key) for relay in sorted(seats, key=lambda r: r.number))
 
 
-def _pass_over(draft: Draft, order: list[Node], sitting: set[bytes], founders: Mapping[bytes, bytes]) -> None:
+def _seats(
+    draft: Draft, order: list[Node], sitting: set[bytes], founders: Mapping[bytes, bytes]
+) -> list[Node]:
+    """The first in `order`, from which it removes those that may not gain a seat."""
     size = draft.parameters.committee_seats
     while passed := _untried(draft, order[:size], sitting) or _excess(draft, order[:size], sitting, founders):
         order.remove(passed)
+    return order[:size]
 
 
 def _untried(draft: Draft, seats: Sequence[Node], sitting: set[bytes]) -> Node | None:
-    """The last invited relay that has neither sat nor renewed, if those that have renewed are no quorum."""
+    """The last new relay that has neither sat nor renewed, if those that have renewed are no quorum."""
     renewed, last = 0, None
     for relay in seats:
         account = draft.accounts[relay.id]
         fresh = account.seen == draft.epoch
-        if account.inviter and relay.id not in sitting and not (fresh and account.joined < draft.epoch):
+        # A founder's relay that was unlisted may be back without its store, and can't vote for a few blocks.
+        new = account.inviter or 0 < account.joined == draft.epoch
+        if new and relay.id not in sitting and not (fresh and account.joined < draft.epoch):
             last = relay
         else:
             renewed += fresh
-    return last if renewed and not _is_quorum(renewed, seats) else None
+    return last if 0 < renewed < quorum_of(len(seats)) else None
 
 
 def _excess(
@@ -66,7 +73,7 @@ def _excess(
 ) -> Node | None:
     """The last relay that one founder brought in, directly or not, if its relays have too many seats.
 
-    Those that are `sitting` are spared.
+    Those that are `sitting` are spared. No founder but the largest can have too many.
     """
     counts = Counter(founders[relay.id] for relay in seats).most_common(2)
     if draft.parameters.founder_quota or len(counts) < 2:
@@ -85,12 +92,3 @@ def _most_seats(others: int, second: int) -> float:
     if others >= AMPLE_OTHER_SEATS and 3 * second < others + under_a_third:
         return under_a_third
     return 2 * others if others >= LEAST_OTHER_SEATS else math.inf
-
-
-def _spare(seats: Sequence[Node]) -> int:
-    """How many may be down."""
-    return (len(seats) - 1) // 3
-
-
-def _is_quorum(count: int, seats: Sequence[Node]) -> bool:
-    return 3 * count > 2 * len(seats)

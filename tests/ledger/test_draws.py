@@ -1,0 +1,82 @@
+"""Seeded histories of invitations, deaths and returns, against what the draw of a committee promises."""
+
+from random import Random
+
+import pytest
+
+from hearthnet.ledger.state import committee
+from tests.ledger.book_rig import Rig, key, names
+from tests.ledger.test_epochs import seats
+
+SEEDS = range(24)
+
+
+def is_quorum(some: set[str], of: set[str]) -> bool:
+    return 3 * len(some & of) > 2 * len(of)
+
+
+def with_guests(random: Random, monkeypatch, **parameters) -> tuple[Rig, set[str]]:
+    """A network in which an earlier release has seated one founder's guests, and that founder's relays."""
+    rig = Rig(relays=random.randint(4, 9), hosts=40, founder_quota=0, **parameters)
+    guests = names("relay new", random.randint(1, 8))
+    with monkeypatch.context() as earlier:
+        earlier.setattr(committee, "_excess", lambda *_: None)
+        rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests))
+        rig.present += guests
+        rig.next_epoch(3)
+    return rig, {"r0", *guests}
+
+
+def history(seed: int, monkeypatch):
+    """Yields the seats before and after each draw, those that are up, and the founder's."""
+    rig, founders = with_guests(random := Random(seed), monkeypatch)
+    for turn in range(10):
+        before, hosts = seats(rig), [name for name in rig.present if name.startswith("h")]
+        if random.random() < 0.3:  # It is tried out, and stopped.
+            name = f"relay tried {turn}"
+            rig.block(rig.joining(name, invitation=rig.invitation(f"r{random.randrange(1, 4)}", name)))
+        # They have renewed, so the ledger can't tell that they are down.
+        down = random.sample(sorted(before), random.randint(0, (len(before) - 1) // 3))
+        up = {name for name in rig.present if name not in (*hosts, *down)}
+        rig.next_epoch()
+        yield before, seats(rig), up, founders
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_draw_that_only_takes_seats_halts_no_running_ledger_but_one_that_a_founder_runs(seed, monkeypatch):
+    for before, after, up, founders in history(seed, monkeypatch):
+        if after <= before and not is_quorum(founders, before):
+            assert is_quorum(up, after) or not is_quorum(up, before)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_no_quorum_needs_a_new_seat_that_was_never_tried_and_no_founder_keeps_one(seed, monkeypatch):
+    draws = list(history(seed, monkeypatch))
+    for before, after, *_ in draws:
+        assert is_quorum({name for name in after if "tried" not in name or name in before}, after)
+    _, after, _, founders = draws[-1]
+    assert not is_quorum(founders, after)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_no_relay_is_given_the_seat_that_is_taken_from_a_founder(seed, monkeypatch):
+    """With more relays than seats the next in the lot may be down, like any other."""
+    (rig, _), (twin, _) = (with_guests(Random(seed), monkeypatch, committee_seats=8) for _ in range(2))
+    rig.next_epoch()
+    excess = committee._excess
+    monkeypatch.setattr(committee, "_excess", lambda *given: excess(*given) if given[2] else None)
+    twin.next_epoch()
+    assert seats(rig) <= seats(twin)
+
+
+def test_founders_relays_that_have_just_come_back_are_not_needed_for_a_quorum():
+    """They may have lost their stores, and then can't vote until a block has their nonce."""
+    rig, away = Rig(relays=7), names("r", 7)[2:]
+    rig.present = [name for name in rig.present if name not in away]
+    rig.apply(rig.book.plan_recovery({key(name).id for name in away}, rig.time + 1))
+    rig.block(*map(rig.renewal, rig.present), *map(rig.joining, away))
+    rig.present += away
+    rig.next_epoch()
+    assert is_quorum({"r0", "r1"}, seats(rig))
+    rig.next_epoch()
+    assert len(seats(rig)) == 7

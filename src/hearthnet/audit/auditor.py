@@ -98,7 +98,8 @@ class Auditor:
     def being_audited(self, host: Node) -> bool:
         """Whether this host's audits are behind, here or with jurors. Then it is worth waiting for."""
         cases = self._cases.get(host.id, ())
-        return any(each.at_work or each.queued for case in cases for each in case.summonses.values())
+        summonses = ((case, each) for case in cases for each in case.summonses.values())
+        return any(each.at_work or (case.overdue and each.queued) for case, each in summonses)
 
     def has_room(self) -> bool:
         """Whether to begin another answer that will be held.

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+from unittest.mock import Mock
 
 import pytest
 
@@ -153,6 +154,17 @@ def test_a_relay_of_another_release_is_named_as_the_cause(reply, trouble):
             return (await dial(f"127.0.0.1:{server.sockets[0].getsockname()[1]}")).trouble
 
     assert asyncio.run(run()) == trouble
+
+
+@pytest.mark.parametrize("another_answers", [True, False])
+def test_a_hang_up_is_told_of_only_if_no_other_relay_answers(caplog, another_answers):
+    """A port forward with a dead relay behind it hangs up as an older release does."""
+    relay_links = RelayLinks(Mock(random=bytes), None, Mock())
+    relay_links.want({b"dead": "a:1", b"other": "b:1"})
+    relay_links.on_close(Mock(peer=b"dead", trouble=links.HUNG_UP))
+    (relay_links.on_open if another_answers else relay_links.on_close)(Mock(peer=b"other", trouble=""))
+    assert len(caplog.records) == (not another_answers)
+    assert another_answers or ("port forward" in caplog.text and "older release" in caplog.text)
 
 
 def test_a_relay_tells_its_version_to_a_dialler_that_it_cannot_read():

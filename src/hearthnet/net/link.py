@@ -34,7 +34,10 @@ _MAX_OPENING_BYTES = signing.ID_BYTES + signing.SIGNATURE_BYTES + 16
 
 _UPGRADE = "Every node of a network needs the same release: ask a founder which, and upgrade the older."
 OTHER_VERSION = f"The relays run another release of Hearthnet than this node. {_UPGRADE}"
-HUNG_UP = f"The relays hang up on this node's handshake, as those of an older release do. {_UPGRADE}"
+HUNG_UP = (
+    "The relays hang up on this node's handshake, as those of an older release do, or a port forward whose "
+    f"relay is down. {_UPGRADE}"
+)
 
 _PING = b"\0\1"
 _PONG = b"\0\2"

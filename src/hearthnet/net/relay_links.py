@@ -22,6 +22,7 @@ class RelayLinks:
         """Wanted relays whose link was lost, and how many times in a row."""
         self.trouble = ""
         """While no link is open: the cause that a failed dial showed, as a sentence for the user, if any."""
+        self._untold = False
         self._runtime = runtime
         self._key = key
         self._handler = handler
@@ -55,13 +56,16 @@ class RelayLinks:
         del self._links[relay]
         self.open.pop(relay, None)
         if link.trouble and not self.trouble and not self.open:
-            self.trouble = link.trouble
-            log.warning("%s", link.trouble)
+            self.trouble, self._untold = link.trouble, True
         if relay in self._wanted:
             failures = self.failing[relay] = self.failing.get(relay, 0) + 1
             rest = min(FIRST_REDIAL_SECONDS * failures, LONGEST_REDIAL_SECONDS)
             self._resting.add(relay)
             self._runtime.call_later(rest * (0.5 + uniform(self._runtime) / 2), lambda: self._redial(relay))
+        # The first dial to end is often that of a dead relay, and says nothing of the others.
+        if self._untold and self.trouble and len(self.failing) == len(self._wanted):
+            self._untold = False
+            log.warning("%s", self.trouble)
         self._handler.on_close(link)
 
     def _redial(self, relay: bytes) -> None:

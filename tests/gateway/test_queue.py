@@ -1,11 +1,10 @@
 """The gateway's queue, in front of hosts that are only a count of free streams."""
 
-from math import ceil
-
 import pytest
 
 from hearthnet.gateway import refusals
-from hearthnet.gateway.queue import FIRST_WINDOW, OVERLOAD_QUERIES, OVERLOAD_WAIT_SECONDS, Queue
+from hearthnet.gateway.queue import FIRST_WINDOW, Queue
+from hearthnet.gateway.shedding import OVERLOAD_WAIT_SECONDS
 from hearthnet.lab.world import World
 
 ROUND_TRIP = 0.1
@@ -15,11 +14,12 @@ CAPACITY = STREAMS / (ANSWER_SECONDS + ROUND_TRIP)
 
 
 class Hosts:
-    def __init__(self):
+    def __init__(self, streams=STREAMS, lengths=lambda: ANSWER_SECONDS):
+        self.lengths = lengths
         self.world = World(1)
         self.runtime = self.world.machine("10.0.0.1")
         self.queue = Queue(self.runtime, self.runtime.now)
-        self.free = STREAMS
+        self.free = streams
         self.searches = 0
 
     def load(self, rate, seconds, **shape):
@@ -58,7 +58,7 @@ class Job:
             hosts.free -= 1
             self.waited = hosts.runtime.now() - self.waiting_since
             hosts.queue.accepted(self)
-            hosts.runtime.call_later(ANSWER_SECONDS, self._finish)
+            hosts.runtime.call_later(hosts.lengths(), self._finish)
         else:
             hosts.queue.no_room(self, refusals.HOSTS_FULL, 1.0)
 
@@ -69,19 +69,6 @@ class Job:
     def _end(self, waiting):
         self.hosts.queue.remove(self, waiting)
         self.ended()
-
-
-def call(hosts, jobs, done, retries, mark=None):
-    """As the official clients do. What follows an ending takes a moment to arrive."""
-
-    def ended():
-        if job.failure and retries:
-            sleep = ceil(job.failure.retry_after)
-            hosts.runtime.call_later(sleep, lambda: call(hosts, jobs, done, retries - 1, job.mark))
-        else:
-            hosts.runtime.call_later(0.01, done)
-
-    jobs.append(job := Job(hosts, ended=ended, mark=mark))
 
 
 def test_a_burst_is_sent_a_window_at_a_time():
@@ -107,45 +94,6 @@ def test_a_batch_job_waits_its_turn_and_loses_nothing():
     assert len(jobs) == 2000 and all(job.waited for job in jobs)
     assert max(job.waited for job in jobs) > 2 * OVERLOAD_WAIT_SECONDS
     assert hosts.searches < 2 * len(jobs)
-
-
-def test_a_batch_job_is_refused_only_briefly_after_a_bump():
-    hosts, jobs = Hosts(), []
-
-    def more():
-        jobs.append(Job(hosts, ended=more))
-
-    for _ in range(120):
-        more()
-    hosts.world.run(15)
-    for _ in range(OVERLOAD_QUERIES + 1):
-        Job(hosts)
-    hosts.world.run(20)
-    assert any(job.failure for job in jobs)
-    jobs.clear()
-    hosts.world.run(60)
-    assert len(jobs) > 500 and not any(job.failure for job in jobs)
-
-
-@pytest.mark.parametrize("retries", [0, 2])
-@pytest.mark.parametrize("ramp", [0, 30])
-def test_a_large_batch_job_recovers_whether_or_not_its_workers_sleep(retries, ramp):
-    hosts, jobs = Hosts(), []
-
-    def more():
-        call(hosts, jobs, more, retries)
-
-    for _ in range(300):
-        more()
-        hosts.world.run(ramp / 300)
-    hosts.world.run(15)
-    for _ in range(OVERLOAD_QUERIES + 1):
-        call(hosts, [], lambda: None, retries)
-    hosts.world.run(60)
-    assert any(job.failure for job in jobs)
-    jobs.clear()
-    hosts.world.run(90)
-    assert len(jobs) > 800 and not any(job.failure for job in jobs)
 
 
 @pytest.mark.parametrize("after", [0, 3])
@@ -206,6 +154,14 @@ def test_a_light_users_queue_stays_short_for_as_long_as_an_overload_lasts():
     hosts.free = 0
     jobs = hosts.load(0.4, 12)
     assert not any(job.failure for job in jobs)
+
+
+def test_a_light_user_who_asks_nothing_for_a_while_is_still_shed():
+    hosts = Hosts(streams=0)
+    hosts.load(0.4, 40)
+    hosts.world.run(15)
+    hosts.load(0.4, 15)
+    assert len(hosts.queue) <= 3
 
 
 def test_a_lone_question_does_not_wait_behind_a_burst_of_its_own_flow():

@@ -5,9 +5,8 @@
   may have some for a short one, so those go on.
 - The next to go is the oldest query of the client that has the fewest under way. But a query that comes
   alone, after a burst that seems to be its client's, is likely another's. One at a time may go first.
-- A queue that is long but steady is a batch job, whose queries wait for up to half of their time. One that
-  is slow and still growing is an overload. Until refusals have stopped, or it is long and steady again,
-  queries are refused after a short wait, so that little is left to work off when the overload ends.
+- A query waits for up to half of its time. But in an overload, which `Shedding` tells from a batch job, it is
+  refused after a short wait, so that little is left to work off when the overload ends.
 """
 
 from collections import deque
@@ -21,7 +20,7 @@ from cachetools import LRUCache
 
 from hearthnet.gateway import refusals
 from hearthnet.gateway.outcome import Failure
-from hearthnet.gateway.refused import Refused
+from hearthnet.gateway.shedding import OVERLOAD_WAIT_SECONDS, Phase, Shedding
 from hearthnet.net.runtime import Runtime, Timer, uniform
 
 FIRST_WINDOW = 32
@@ -31,16 +30,6 @@ LONGEST_PAUSE_SECONDS = 1.0
 TICK_SECONDS = 0.25
 # A query that could go, and gets its turn this much later, has waited for the processor.
 HELD_UP_SECONDS = 0.05
-OVERLOAD_WAIT_SECONDS = 5.0
-# A slow queue that has grown by fewer queries than this has met a passing hold-up, and is soon worked off.
-OVERLOAD_QUERIES = 8
-# Refusals keep an overload's queue steady too, and only stopping them tells. If it then grows again, the next
-# try comes twice as late, up to this.
-LONGEST_STEADY_SECONDS = 20.0
-# Refusals empty a light user's queue again and again, so an overload outlasts the last of them by this long.
-LINGER_SECONDS = 10.0
-# Queries are refused many at a time, and a batch job takes a moment to replace them.
-DIP_SECONDS = 0.5
 MAX_IDLE_FLOWS = 64
 # A query comes alone if none has come for this long, and so many wait that one more ahead delays them little.
 LONE_SECONDS = 1.0
@@ -79,91 +68,33 @@ class Waiter(Protocol):
 
 @dataclass
 class _Flow:
+    shedding: Shedding
     waiting: deque[Waiter] = field(default_factory=deque)
     open: int = 0
     """Its queries, waiting or not."""
-    refused: Refused = field(default_factory=Refused)
-    usual: int = 0
-    """Its `demand` when it was last quick, or while it is overloaded, at `steady_since`."""
-    steady_since: float = 0.0
-    full_at: float = 0.0
-    """When it was last not far below that."""
-    steady_for: float = OVERLOAD_WAIT_SECONDS
-    """How long it must stay near that to be overloaded no more."""
-    most: int = 0
-    """Its highest `demand` in the second half of that time."""
-    overloaded: bool = False
     arrived_at: float = -inf
+    vacant_since: float = inf
+    """When the first query ended after that."""
     ahead: Waiter | None = None
     """The open query that went before its turn."""
-    refused_at: float = -inf
-    """When it last lost a query to the overload."""
     cause: Failure | None = None
     """What it last had to wait for."""
 
-    @property
-    def demand(self) -> int:
-        """Steady in a batch job, even while some of its workers sleep."""
-        return self.open + self.refused.expected
-
-    @property
-    def _oldest(self) -> float:
-        in_order = (query for query in self.waiting if query is not self.ahead)
-        return next(in_order, self.waiting[0]).waiting_since
-
-    def lingers(self, now: float) -> bool:
-        return self.overloaded and self.open < OVERLOAD_QUERIES and now < self.refused_at + LINGER_SECONDS
-
     def add(self, query: Waiter, now: float) -> None:
-        self.refused.note_arrival(query.mark)
-        if (gone := self.refused.expire(now)) and not self.overloaded:  # Their going must not hide growth.
-            self.usual, self.most = self.usual - gone, self.most - gone
-        self._note_arrival(now)
-        lone, self.arrived_at = now >= self.arrived_at + LONE_SECONDS, now
+        self.open += 1
+        if not self.waiting:
+            self.cause = None
+        oldest = next((each for each in self.waiting if each is not self.ahead), query)
+        self.shedding.note_arrival(query.mark, self.open, now - oldest.waiting_since)
+        # Guard: test_a_slow_batch_of_workers_is_served_in_order
+        replaces = self.vacant_since <= now < self.vacant_since + LONE_SECONDS
+        lone = now >= self.arrived_at + LONE_SECONDS and not replaces
+        self.arrived_at, self.vacant_since = now, inf
         if lone and not self.ahead and len(self.waiting) >= BURST_QUERIES:
             self.ahead = query
             self.waiting.appendleft(query)
         else:
             self.waiting.append(query)
-
-    def _note_arrival(self, now: float) -> None:
-        self.open += 1
-        if not self.waiting:
-            self.cause = None
-        # Guard: test_a_light_users_queue_stays_short_for_as_long_as_an_overload_lasts
-        if self.lingers(now):
-            return
-        # Guard: test_a_batch_that_follows_an_overload_loses_nothing
-        fresh = (now < query.waiting_since + LONE_SECONDS for query in self.waiting)
-        if not self.waiting or (self.overloaded and all(fresh)):
-            self.overloaded, self.steady_for = False, OVERLOAD_WAIT_SECONDS
-        grown = self.demand >= self.usual + OVERLOAD_QUERIES
-        if self.overloaded:
-            if self.demand > self.usual - OVERLOAD_QUERIES:
-                self.full_at = now
-            if grown or now > self.full_at + DIP_SECONDS:
-                self._begin_overload(now)
-            if now > self.steady_since + self.steady_for / 2:
-                self.most = max(self.most, self.demand)
-            # Guard: test_a_batch_job_is_refused_only_briefly_after_a_bump
-            if now > self.steady_since + self.steady_for:
-                self.overloaded, self.usual = False, self.demand
-                self.steady_for = min(2 * self.steady_for, LONGEST_STEADY_SECONDS)
-        elif self._grows_again(now):
-            self._begin_overload(now)
-        elif not self.waiting or now - self._oldest <= OVERLOAD_WAIT_SECONDS:
-            self.usual = self.demand
-        elif grown:
-            self._begin_overload(now)
-
-    def _grows_again(self, now: float) -> bool:
-        """A batch job never asks for more than it has workers. On the first try, some may not be counted."""
-        tried_before = self.steady_for > 2 * OVERLOAD_WAIT_SECONDS
-        return tried_before and self.demand > self.most and now < self.refused_at + LINGER_SECONDS
-
-    def _begin_overload(self, now: float) -> None:
-        self.overloaded, self.usual, self.most, self.steady_since = True, self.demand, 0, now
-        self.full_at = now
 
 
 class Queue:
@@ -187,7 +118,7 @@ class Queue:
 
     def add(self, query: Waiter) -> None:
         if query.flow not in self._flows:
-            self._flows[query.flow] = self._idle.pop(query.flow, _Flow())
+            self._flows[query.flow] = self._idle.pop(query.flow, None) or _Flow(Shedding(self._clock))
         self._flows[query.flow].add(query, self._clock())
         self._wake()
 
@@ -230,14 +161,16 @@ class Queue:
         flow = self._flows[query.flow]
         if not waiting:
             self._paused_until = {True: 0.0, False: 0.0}  # It has left room somewhere.
+            flow.shedding.note_served()
         elif query in flow.waiting:
             flow.waiting.remove(query)
         flow.open -= 1
+        flow.vacant_since = min(flow.vacant_since, self._clock())
         if flow.ahead is query:
             flow.ahead = None
         if not flow.open:
             del self._flows[query.flow]
-            if flow.overloaded:
+            if flow.shedding.phase is not Phase.WAITING:
                 self._idle[query.flow] = flow
         self.release(query)
 
@@ -270,14 +203,14 @@ class Queue:
     def _on_tick(self) -> None:
         self._tick, now = None, self._runtime.now()
         for flow in list(self._flows.values()):
+            sheds = flow.shedding.sheds(flow.open)
             for query in list(flow.waiting):
                 waited = self._clock() - query.waiting_since
-                late = waited > query.deadline - now or (flow.overloaded and waited > OVERLOAD_WAIT_SECONDS)
+                late = waited > query.deadline - now or (sheds and waited > OVERLOAD_WAIT_SECONDS)
                 if late and flow.cause and not query.under_way:
                     # Spread out, so that those refused together don't return together.
-                    retry = min(LONGEST_RETRY_SECONDS, waited * (1 + 2 * uniform(self._runtime)))
-                    if flow.overloaded:
-                        flow.refused_at = self._clock()
-                    flow.refused.add(query.mark, self._clock() + retry)
+                    least = OVERLOAD_WAIT_SECONDS if sheds else waited
+                    retry = min(LONGEST_RETRY_SECONDS, least * (1 + 2 * uniform(self._runtime)))
+                    flow.shedding.note_refusal(query.mark)
                     query.fail(replace(flow.cause, retry_after=retry))
         self._wake()

@@ -1,0 +1,126 @@
+"""Tells one client's overload, which is shed, from its batch job, which may wait.
+
+A batch job is a pool of workers, so it keeps the same number of queries open for as long as none is refused.
+An overload doesn't. Refusals hide that difference, and so they come in rounds, with a trial after each.
+
+| Phase    | Until                                                          | Then     |
+|----------|----------------------------------------------------------------|----------|
+| WAITING  | The queue is slow, and has grown                               | SHEDDING |
+| SHEDDING | A round is over                                                | TRIAL    |
+|          | Queries are served again, or a batch finds the queue empty     | WAITING  |
+| TRIAL    | The number open rises or falls                                 | SHEDDING |
+|          | It has not for a while                                         | WAITING  |
+
+A refused request that is sent again is never growth, since its worker may have been asleep.
+"""
+
+from collections import deque
+from collections.abc import Callable, Hashable
+from enum import Enum, auto
+from math import inf
+
+from cachetools import TTLCache
+
+# A queue is slow once a query has waited this long. That is also the longest wait while it is being shed.
+OVERLOAD_WAIT_SECONDS = 5.0
+# A slow queue that has grown by fewer queries than this has met a passing hold-up, and is soon worked off.
+OVERLOAD_QUERIES = 8
+# A round takes both. What waits in a trial is left over if the overload ends just then, so trials are rare.
+ROUND_SECONDS = 10.0
+ROUND_REFUSALS = 24
+# A trial lasts until this long after its peak. It overlooks a swing of this share, either way.
+TRIAL_SECONDS = 15.0
+TRIAL_SHARE = 1 / 8
+# An overload is over when so many queries have been served, and this long has passed, without a refusal.
+# Time alone shows little of a light user, who may have asked nothing.
+CALM_QUERIES = 2
+CALM_SECONDS = 10.0
+FORGET_SECONDS = 60.0
+# `OVERLOAD_QUERIES` that come within this long, and find none older waiting, are a new batch.
+BURST_SECONDS = 1.0
+# Refused requests are known for twice the longest Retry-After.
+RETURN_SECONDS = 120.0
+MAX_REFUSED = 8192
+
+
+class Phase(Enum):
+    WAITING = auto()
+    SHEDDING = auto()
+    TRIAL = auto()
+
+
+class Shedding:
+    def __init__(self, clock: Callable[[], float]) -> None:
+        self.phase = Phase.WAITING
+        self._clock = clock
+        self._since = self._refused_at = clock()
+        self._refusals = self._unreplaced = 0
+        """The refusals in this round, and since the last arrival."""
+        self._served = 0
+        """Since the last refusal."""
+        self._round_over = False
+        self._usual = 0
+        """The number open when the queue was last quick or a trial began, and the returns since."""
+        self._peak = 0
+        """The most that were open in this trial."""
+        self._arrivals = deque([-inf] * OVERLOAD_QUERIES, OVERLOAD_QUERIES)
+        self._refused = TTLCache[Hashable, int](MAX_REFUSED, RETURN_SECONDS, clock)
+
+    def note_arrival(self, mark: Hashable, open_queries: int, longest_wait: float) -> None:
+        """`open_queries` counts the new one."""
+        if left := self._refused.pop(mark, 0):
+            self._usual += 1
+            if left > 1:
+                self._refused[mark] = left - 1
+        unreplaced, self._unreplaced = self._unreplaced, 0
+        self._arrivals.append(now := self._clock())
+        if self._is_over(burst=max(now - self._arrivals[0], longest_wait) < BURST_SECONDS):
+            self._enter(Phase.WAITING)
+        if self.phase is Phase.TRIAL:
+            self._try(open_queries)
+        elif self.phase is Phase.SHEDDING:
+            # A client that no longer replaces what is refused has all of its queue shed first.
+            lasted = now > self._since + ROUND_SECONDS and self._refusals >= ROUND_REFUSALS
+            self._round_over = lasted and unreplaced <= 1
+        elif longest_wait <= OVERLOAD_WAIT_SECONDS:
+            self._usual = open_queries
+        elif open_queries >= self._usual + OVERLOAD_QUERIES:
+            self._enter(Phase.SHEDDING)
+
+    def note_refusal(self, mark: Hashable) -> None:
+        self._refused[mark] = self._refused.get(mark, 0) + 1
+        self._refused_at, self._served = self._clock(), 0
+        self._refusals += 1
+        self._unreplaced += 1
+
+    def note_served(self) -> None:
+        self._served += 1
+
+    def sheds(self, open_queries: int) -> bool:
+        """Whether to refuse, now, the queries that have waited `OVERLOAD_WAIT_SECONDS`."""
+        # Guard: test_a_batch_job_is_refused_only_briefly_after_a_bump
+        if self._round_over:
+            self._enter(Phase.TRIAL)
+            self._usual = self._peak = open_queries
+        return self.phase is Phase.SHEDDING
+
+    def _try(self, open_queries: int) -> None:
+        if open_queries > self._peak:
+            self._peak, self._since = open_queries, self._clock()
+        swing = min(OVERLOAD_QUERIES, TRIAL_SHARE * self._peak)
+        if not self._peak - 2 * swing <= open_queries <= self._usual + swing:
+            self._enter(Phase.SHEDDING)
+
+    def _is_over(self, burst: bool) -> bool:
+        # Guard: test_a_batch_that_follows_an_overload_loses_nothing
+        if burst:
+            return True
+        quiet = self._clock() - max(self._refused_at, self._since)
+        if self.phase is Phase.TRIAL:
+            return quiet > TRIAL_SECONDS
+        # Guard: test_a_light_users_queue_stays_short_for_as_long_as_an_overload_lasts
+        return quiet > (CALM_SECONDS if self._served >= CALM_QUERIES else FORGET_SECONDS)
+
+    def _enter(self, phase: Phase) -> None:
+        self.phase, self._since, self._refusals = phase, self._clock(), 0
+        self._round_over = False

@@ -1,0 +1,116 @@
+"""Pools of workers, which a few extra queries make look like an overload."""
+
+from collections import deque
+from dataclasses import dataclass
+from math import ceil
+from random import Random
+
+import pytest
+
+from hearthnet.gateway.shedding import OVERLOAD_QUERIES
+from tests.gateway.test_queue import Hosts, Job
+
+# What follows an ending takes a moment to arrive.
+LAG_SECONDS = 0.01
+
+
+@dataclass
+class Batch:
+    hosts: Hosts
+    retries: int = 0
+    """Each comes after the wait that the gateway names, as with the official clients."""
+    requeues: bool = False
+    """Whether a refused job goes to the end of the list."""
+    naps: bool = False
+    """Whether a worker sleeps after a refusal, and then takes another job."""
+
+    def __post_init__(self):
+        self.jobs = []
+        self.todo = deque(object() for _ in range(200))
+
+    def start(self, workers, ramp=0):
+        for _ in range(workers):
+            self.work()
+            self.hosts.world.run(ramp / workers)
+        return self
+
+    def work(self):
+        def done(job):
+            self.todo.append(job.mark if job.failure and self.requeues else object())
+            nap = job.failure.retry_after if job.failure and self.naps else LAG_SECONDS
+            self.hosts.runtime.call_later(nap, self.work)
+
+        self.call(self.todo.popleft() if self.todo else object(), self.retries, done)
+
+    def call(self, mark, retries, done):
+        def ended():
+            if job.failure and retries:
+                sleep = ceil(job.failure.retry_after)
+                self.hosts.runtime.call_later(sleep, lambda: self.call(mark, retries - 1, done))
+            else:
+                done(job)
+
+        self.jobs.append(job := Job(self.hosts, ended=ended, mark=mark))
+
+    def bump(self, grace, seconds):
+        """The queries of the `seconds` that begin `grace` seconds after a bump."""
+        self.hosts.world.run(15)
+        for _ in range(OVERLOAD_QUERIES + 1):
+            self.call(object(), self.retries, lambda job: None)
+        self.hosts.world.run(grace)
+        if not refused(self.jobs):
+            pytest.fail("the bump was not noticed")
+        self.jobs.clear()
+        self.hosts.world.run(seconds)
+        return self.jobs
+
+
+def refused(jobs):
+    return sum(bool(job.failure) for job in jobs)
+
+
+def varied(streams):
+    lengths = Random(0)
+    return Hosts(streams, lambda: lengths.uniform(3, 6))
+
+
+def test_a_batch_job_is_refused_only_briefly_after_a_bump():
+    jobs = Batch(Hosts()).start(120).bump(20, 60)
+    assert len(jobs) > 500 and not refused(jobs)
+
+
+@pytest.mark.parametrize("retries", [0, 2])
+@pytest.mark.parametrize("ramp", [0, 30])
+def test_a_large_batch_job_recovers_whether_or_not_its_workers_sleep(retries, ramp):
+    jobs = Batch(Hosts(), retries).start(300, ramp).bump(60, 90)
+    assert len(jobs) > 800 and not refused(jobs)
+
+
+@pytest.mark.parametrize("retries", [0, 2])
+@pytest.mark.parametrize("requeues", [False, True])
+def test_a_batch_that_requeues_refused_jobs_recovers_from_a_bump(requeues, retries):
+    jobs = Batch(varied(24), retries, requeues).start(150).bump(60, 60)
+    assert len(jobs) > 200 and not refused(jobs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Workers that wake look like new ones")
+def test_a_batch_whose_workers_sleep_and_then_take_another_job_recovers():
+    assert not refused(Batch(varied(24), naps=True).start(150, 30).bump(90, 60))
+
+
+@pytest.mark.parametrize("workers", [1, 4])
+def test_a_few_workers_that_follow_an_overload_get_to_wait_their_turn(workers):
+    hosts = Hosts(streams=0)
+    assert refused(hosts.load(2, 15))
+    batch = Batch(hosts).start(workers)
+    hosts.world.run(150)
+    batch.jobs.clear()
+    hosts.world.run(60)
+    assert len(batch.jobs) <= workers
+
+
+def test_a_slow_batch_of_workers_is_served_in_order():
+    batch = Batch(varied(2)).start(36)
+    batch.hosts.world.run(200)
+    waits = [job.waited for job in batch.jobs[36:] if job.waited]
+    assert len(waits) > 40 and min(waits) > 50

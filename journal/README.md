@@ -67,6 +67,7 @@ and a [glossary](../docs/glossary.md).
 | [What audits cost](what-audits-cost.md) | Five minutes of the higher rate, slow jurors spared, and a fourth kept juror |
 | [A lead of six](a-lead-of-six.md) | Held answers need six passes, so colluders pass 1 forgery in 25,000, and read 68% |
 | [Every case ends](every-case-ends.md) | A case that jurors leave alone ends, and its host must then pass one |
+| [Shedding in rounds](shedding-in-rounds.md) | Refusals stop for a trial, which looks only at how many queries are open |
 | [Checks under overload](checks-under-overload.md) | Finish answers before beginning more, and cancel what no one waits for |
 | [Silence on a working link](silence-on-a-working-link.md) | A stall counts only on a link that is shown to work |
 | [Free keys](free-keys.md) | Audit by membership and age, bind the operator, and let users shun the uninvited |

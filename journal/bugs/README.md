@@ -7,7 +7,6 @@ and is not part of the project. All testers were models.
 
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
-- [A batch that requeues its refused jobs is refused for good](batch_that_requeues_is_refused_for_good.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
@@ -15,6 +14,7 @@ and is not part of the project. All testers were models.
 - [Nodes dial any address that a relay lists](private-addresses.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
+- [Workers that sleep and then take another job can be refused for good](workers-that-nap-are-refused-for-good.md)
 
 ## Partly fixed
 
@@ -75,6 +75,7 @@ and is not part of the project. All testers were models.
 - [A drawn prompt confirmed a guess at its last kilobyte](a-drawn-prompt-confirms-its-tail.md)
 - [A drawn surge outlasts its fault](a-drawn-surge-outlasts-its-fault.md)
 - [Any failing address let a node start its old network](a-failing-address-starts-the-old-network.md)
+- [A user with few queries open stayed overloaded for good](a-few-workers-are-refused-for-good.md)
 - [A founder who gained a quorum kept it](a-founder-kept-a-quorum.md)
 - [A host was silent while it prepared](a-host-was-silent-while-it-prepared.md)
 - [A long prompt was declined again and again, and its host called late](a-long-prompt-among-audits-was-late.md)
@@ -83,6 +84,7 @@ and is not part of the project. All testers were models.
 - [A probation ended too easily](a-probation-ends-too-easily.md)
 - [A retirement invites a retry](a-retirement-invites-a-retry.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
+- [A slow batch lost one stream to its own newest queries](a-slow-batch-goes-out-of-order.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
 - [A relay that was starting showed no verdicts](a-starting-relay-shows-no-verdicts.md)
 - [A stopped relay was told that the ledger would halt without it](a-stopped-relay-is-told-that-it-is-needed.md)
@@ -101,6 +103,7 @@ and is not part of the project. All testers were models.
 - [A backup that was moved back started a second ledger](backup_moved_back_starts_a_second_ledger.md)
 - [A batch sent just after an overload was refused on an idle network](batch_after_an_overload_is_shed.md)
 - [A batch whose workers obey `Retry-After` was refused for good](batch_that_obeys_retry_after_is_refused_for_good.md)
+- [A batch that requeues its refused jobs is refused for good](batch_that_requeues_is_refused_for_good.md)
 - [A batch whose `max_tokens` varies had its oldest queries refused](batch_with_varied_max_tokens_is_refused.md)
 - [JSON begun after some words was neither continued nor refused](begun_json_after_words_starts_anew.md)
 - [Branches that had unlisted each other never met](branches-that-never-meet.md)

@@ -18,3 +18,5 @@ that were lately open ends the try. The first still allows eight, for workers th
 **What failed.** Counting the most from the start of the overload, which includes all that was about to be shed.
 
 **Test.** `test_trying_again_whether_an_overload_is_a_batch_job_adds_little_to_its_queue`.
+
+**Since then,** [one kind of trial](../shedding-in-rounds.md) has replaced this fix's own rules. Its test stays.

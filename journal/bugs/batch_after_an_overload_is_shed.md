@@ -14,3 +14,5 @@ only if a query found it empty, and the batch's eighth query found seven.
 **Cost.** A client that overloads in bursts, between which its queue empties, has each burst treated as a batch, as in 0.3.0.
 
 **Test.** `tests/gateway/test_queue.py::test_a_batch_that_follows_an_overload_loses_nothing`.
+
+**Since then,** [one kind of trial](../shedding-in-rounds.md) has replaced the rules around it. This one stays, and takes eight arrivals within a second.

@@ -24,4 +24,6 @@ of the two rules. The half second is the other. We did not count every refused q
 
 **Not covered.** Workers that sleep and then go on to another request are not recognised. The one run left in the table had 200 workers that retry at once, and we did not trace it.
 
-**Test.** `tests/gateway/test_queue.py::test_a_large_batch_job_recovers_whether_or_not_its_workers_sleep`.
+**Test.** `tests/gateway/test_batches.py::test_a_large_batch_job_recovers_whether_or_not_its_workers_sleep`.
+
+**Since then,** [one kind of trial](../shedding-in-rounds.md) has replaced this fix's own rules. Its test stays.

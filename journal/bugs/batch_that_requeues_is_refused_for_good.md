@@ -1,6 +1,6 @@
 # A batch that requeues its refused jobs is refused for good
 
-Status: open
+Status: fixed
 
 **Script:** `batch_that_requeues_is_refused_for_good`. Found by an independent tester, a model, who reviewed [the fix for batches that retry](batch_that_obeys_retry_after_is_refused_for_good.md).
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** A request that returns is taken for a worker that slept, though that worker is busy with another job. So refusals themselves look like growth, and the overload never ends.
 
-**Why it is open.** No fix has been tried. A flow could count as steady if either its open queries or its demand are, or a return could count only near its due time.
+**Fix.** Sleepers are no longer counted. [The queue stops refusing now and then](../shedding-in-rounds.md), and looks only at how many queries are open. A refused request that returns is never growth.
+That page has the options that failed, and the cost.
 
-**Test.** `tests/gateway/test_requeued_batches.py::test_a_batch_that_requeues_refused_jobs_recovers_from_a_bump` is expected to fail.
+**Test.** `tests/gateway/test_batches.py::test_a_batch_that_requeues_refused_jobs_recovers_from_a_bump`.

@@ -25,8 +25,6 @@ Leads that proved to be bugs have their own pages.
 | Audits | With over half of its jurors paused, a case waits three patiences, but is overdue after two |
 | Recovery | `recover` blames an older release when a dead relay is behind a port forward (seen) |
 | Real models | A juror's patience goes by an estimate that is a quarter of the truth for figures |
-| Queue | In a slow batch of over 32, each new query seems to come alone, so one stream goes out of order. Near half of their deadline, 2 queries were refused in one run of two (seen) |
-| Queue | A user with under eight queries open, who asks again within 10 s of each refusal, is refused for as long as waits pass 5 s |
 | Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
 | Routing | The time that is added to a long prompt's wait for audits may be used up by shorter prompts |
 | Audits | On a busy uplink a held answer's hearings wait behind routine audits, and that time counts towards barring its host |
@@ -34,7 +32,6 @@ Leads that proved to be bugs have their own pages.
 | Ledger | The committee's `_excess` looks only at the largest founder, and returns nothing once all of its guests sit |
 | Audits | Escalation's `_disputed` still goes by a jury's quorum, and not by the number that suspend. It looks harmless |
 | Ledger | Where inodes change at each mount (FAT, some FUSE or container volumes), every whole restart waits for every seat |
-| Queue | `mark` hashes only the messages, so a batch of one prompt with many seeds looks like a client that retries |
 
 **Not tried by any tester:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, floods of transactions, pools of over 46 jurors, and a trained thinking model.
 
@@ -61,3 +58,4 @@ Leads that proved to be bugs have their own pages.
 | In a halt, any newcomer with a card is taken for a restored relay | It gets the genesis and the last certified block, as from the sender's join file, and then says that the ledger has halted |
 | `recover` waits only 3 s for a starting relay's status | It reads that relay's store and mark itself, and a relay that is starting knows no more than those |
 | Under a key pattern that RE2 can't read, a cheat's wrong value is shown unless it is audited | As is any wrong value that fits. The gateway's check is for what an honest host's grammar can't see, and a grammar does see this. Refusing instead [failed right answers](unreadable_key_pattern_fails_right_answers.md) |
+| A batch of one prompt with many seeds looks like a client that retries | Each refusal now excuses one arrival, and an overload has more arrivals than refusals: `test_an_overload_of_one_prompt_is_shed_as_any_other`. Such a batch that does retry is [a known issue](workers-that-nap-are-refused-for-good.md) |

@@ -19,3 +19,5 @@ overloaded.
 **Test.** `test_a_batch_job_is_refused_only_briefly_after_a_bump`.
 
 **Cost.** An overload that ends during one of those tries leaves a longer backlog.
+
+**Since then,** [one kind of trial](../shedding-in-rounds.md) has replaced this fix's own rules. Its test stays.

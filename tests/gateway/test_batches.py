@@ -93,9 +93,12 @@ def test_a_batch_that_requeues_refused_jobs_recovers_from_a_bump(requeues, retri
     assert len(jobs) > 200 and not refused(jobs)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Workers that wake look like new ones")
-def test_a_batch_whose_workers_sleep_and_then_take_another_job_recovers():
-    assert not refused(Batch(varied(24), naps=True).start(150, 30).bump(90, 60))
+UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="They were never all open at once")
+
+
+@pytest.mark.parametrize("ramp", [0, pytest.param(30, marks=UNCOUNTED)])
+def test_a_batch_whose_workers_sleep_and_then_take_another_job_recovers(ramp):
+    assert not refused(Batch(varied(24), naps=True).start(150, ramp).bump(60, 60))
 
 
 @pytest.mark.parametrize("workers", [1, 4])
@@ -103,7 +106,7 @@ def test_a_few_workers_that_follow_an_overload_get_to_wait_their_turn(workers):
     hosts = Hosts(streams=0)
     assert refused(hosts.load(2, 15))
     batch = Batch(hosts).start(workers)
-    hosts.world.run(150)
+    hosts.world.run(300)
     batch.jobs.clear()
     hosts.world.run(60)
     assert len(batch.jobs) <= workers

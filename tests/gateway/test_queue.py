@@ -122,6 +122,13 @@ def test_an_overload_is_shed_and_leaves_nothing_behind(times):
     assert {(each.code, 0 < each.retry_after <= 60) for each in refused} == {("overloaded", True)}
 
 
+def test_an_overload_of_one_prompt_is_shed_as_any_other():
+    hosts = Hosts()
+    for _ in range(120):
+        hosts.load(2 * CAPACITY, 1, mark="the same")
+        assert len(hosts.queue) < 3 * CAPACITY * OVERLOAD_WAIT_SECONDS
+
+
 def test_trying_again_whether_an_overload_is_a_batch_job_adds_little_to_its_queue():
     """What it adds is still there if the overload ends just then."""
     hosts, longest = Hosts(), 0

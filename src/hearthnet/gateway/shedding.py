@@ -25,9 +25,11 @@ from cachetools import TTLCache
 OVERLOAD_WAIT_SECONDS = 5.0
 # A slow queue that has grown by fewer queries than this has met a passing hold-up, and is soon worked off.
 OVERLOAD_QUERIES = 8
-# A round takes both. What waits in a trial is left over if the overload ends just then, so trials are rare.
-ROUND_SECONDS = 10.0
+# What waits in a trial is left over if the overload has just ended. So a round takes so many refusals and a
+# time that doubles within these bounds, and it ends only while queries come at this share of its mean pace.
 ROUND_REFUSALS = 24
+ROUND_SECONDS = (10.0, 40.0)
+ROUND_PACE = 0.8
 # A trial lasts until this long after its peak. It overlooks a swing of this share, either way.
 TRIAL_SECONDS = 15.0
 TRIAL_SHARE = 1 / 8
@@ -54,44 +56,48 @@ class Shedding:
         self.phase = Phase.WAITING
         self._clock = clock
         self._since = self._refused_at = clock()
-        self._refusals = self._unreplaced = 0
-        """The refusals in this round, and since the last arrival."""
+        self._refusals = self._arrivals = 0
+        """In this phase."""
         self._served = 0
         """Since the last refusal."""
-        self._round_over = False
+        self._round_seconds, self._round_over = ROUND_SECONDS[0], False
         self._usual = 0
-        """The number open when the queue was last quick or a trial began, and the returns since."""
+        """What growth is measured from: the number open when it was quick or a trial began, plus returns."""
         self._peak = 0
         """The most that were open in this trial."""
-        self._arrivals = deque([-inf] * OVERLOAD_QUERIES, OVERLOAD_QUERIES)
+        self._latest = deque([-inf] * OVERLOAD_QUERIES, OVERLOAD_QUERIES)
+        """When the last few queries came."""
         self._refused = TTLCache[Hashable, int](MAX_REFUSED, RETURN_SECONDS, clock)
 
     def note_arrival(self, mark: Hashable, open_queries: int, longest_wait: float) -> None:
         """`open_queries` counts the new one."""
         if left := self._refused.pop(mark, 0):
-            self._usual += 1
+            self._usual += self.phase is not Phase.SHEDDING
             if left > 1:
                 self._refused[mark] = left - 1
-        unreplaced, self._unreplaced = self._unreplaced, 0
-        self._arrivals.append(now := self._clock())
-        if self._is_over(burst=max(now - self._arrivals[0], longest_wait) < BURST_SECONDS):
+        self._arrivals += 1
+        self._latest.append(now := self._clock())
+        span = now - self._latest[0]
+        if self._is_over(burst=max(span, longest_wait) < BURST_SECONDS):
+            self._round_seconds = ROUND_SECONDS[0]
             self._enter(Phase.WAITING)
         if self.phase is Phase.TRIAL:
             self._try(open_queries)
         elif self.phase is Phase.SHEDDING:
-            # A client that no longer replaces what is refused has all of its queue shed first.
-            lasted = now > self._since + ROUND_SECONDS and self._refusals >= ROUND_REFUSALS
-            self._round_over = lasted and unreplaced <= 1
+            lasted = now - self._since
+            keeps_pace = (len(self._latest) - 1) * lasted >= ROUND_PACE * self._arrivals * span
+            self._round_over = (
+                keeps_pace and lasted > self._round_seconds and self._refusals >= ROUND_REFUSALS
+            )
         elif longest_wait <= OVERLOAD_WAIT_SECONDS:
-            self._usual = open_queries
-        elif open_queries >= self._usual + OVERLOAD_QUERIES:
+            self._usual = open_queries - 1
+        elif open_queries > self._usual + OVERLOAD_QUERIES:
             self._enter(Phase.SHEDDING)
 
     def note_refusal(self, mark: Hashable) -> None:
         self._refused[mark] = self._refused.get(mark, 0) + 1
         self._refused_at, self._served = self._clock(), 0
         self._refusals += 1
-        self._unreplaced += 1
 
     def note_served(self) -> None:
         self._served += 1
@@ -101,7 +107,8 @@ class Shedding:
         # Guard: test_a_batch_job_is_refused_only_briefly_after_a_bump
         if self._round_over:
             self._enter(Phase.TRIAL)
-            self._usual = self._peak = open_queries
+            # The first trial leaves room for all the workers that a batch had before.
+            self._usual, self._peak = max(self._usual, open_queries), open_queries
         return self.phase is Phase.SHEDDING
 
     def _try(self, open_queries: int) -> None:
@@ -109,6 +116,7 @@ class Shedding:
             self._peak, self._since = open_queries, self._clock()
         swing = min(OVERLOAD_QUERIES, TRIAL_SHARE * self._peak)
         if not self._peak - 2 * swing <= open_queries <= self._usual + swing:
+            self._usual, self._round_seconds = 0, min(2 * self._round_seconds, ROUND_SECONDS[1])
             self._enter(Phase.SHEDDING)
 
     def _is_over(self, burst: bool) -> bool:
@@ -122,5 +130,5 @@ class Shedding:
         return quiet > (CALM_SECONDS if self._served >= CALM_QUERIES else FORGET_SECONDS)
 
     def _enter(self, phase: Phase) -> None:
-        self.phase, self._since, self._refusals = phase, self._clock(), 0
-        self._round_over = False
+        self.phase, self._since, self._round_over = phase, self._clock(), False
+        self._refusals = self._arrivals = 0

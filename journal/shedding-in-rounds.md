@@ -1,0 +1,52 @@
+# Shedding in rounds
+
+## Problem
+
+[A gateway's queue](waiting-at-the-gateway.md) lets a batch job wait, and sheds an overload. But while it refuses, both look steady. Four fixes had each added a rule:
+for [a steady batch](bugs/steady_batch_is_refused_for_good.md), [light users](bugs/tool_calls_stay_slow_after_overload.md),
+[a batch after an overload](bugs/batch_after_an_overload_is_shed.md) and [workers that sleep](bugs/batch_that_obeys_retry_after_is_refused_for_good.md).
+The last kept a count of sleepers, which [a fifth kind of batch](bugs/batch_that_requeues_is_refused_for_good.md) upset.
+
+## The rule
+
+A pool of workers keeps its number of open queries while none is refused. So the queue refuses for a round, stops, and looks at that number alone. If it rises or falls, another round follows.
+A refused request that comes again is never growth. The first trial also has room for as many as were open before the queue grew. No one is counted while asleep, and no due time is kept.
+
+It is three phases in `gateway/shedding.py`, and about as much code as before. Small queues, dips, lapses and second tries no longer have rules of their own. A new batch that finds the queue empty still has one.
+
+## Options
+
+The model is that of `tests/gateway/test_queue.py`, with answers of 3 to 5 s. Each kind of batch ran 24 times: 12, 80 or 300 workers, started at once or over 30 s, on four seeds.
+The figure is how many runs were still refused 200 s after nine extra queries. Overloads came at random for 60 to 80 s, on twelve seeds.
+The last three columns were run on a first draft, which lacked the changes under [what went wrong](#what-went-wrong).
+
+| | Before | **Returns are no growth** | Returns all wake, or none does | Any refusal excuses one more | That, in every sixth trial |
+|---|---|---|---|---|---|
+| Workers go on at once, retry as told, or back off by themselves | 0 | 0 | 0 | 0 | 0 |
+| Requeue the job | 4 | 0 | 0 | 0 | 0 |
+| Retry, and then requeue | 0 | 0 | 4 | 0 | 0 |
+| Think for up to 2 s between jobs | 4 | 0 | 1 | 8 | 0 |
+| Sleep, and take another job | 16 | 10 | 16 | 0 | 0 |
+| Retry, and all send one prompt | 14 | 7 | 16 | 0 | 1 |
+| Five times capacity: longest queue | 318 | 320 | 307 | 1,106 | 652 |
+| Twice or five times: last slow query after its end, s | 5 to 55 | 6 to 12 | 5 to 10 | 5 to 68 | 5 to 12 |
+| Twice, from clients that retry twice: the same | 56 to 69 | 56 to 85 | 51 to 65 | 49 to 62 | 66 to 89 |
+| Five times, from those | 66 to 75 | 34 to 85 | 60 to 72 | 57 to 70 | 19 to 77 |
+
+The last two columns cure every batch, and the first of them needs no memory of requests. But such a trial lets 10 s of a true overload's excess queue up. A slow network
+takes a minute to work that off, and service must return within 15 s. So [two kinds of batch](bugs/workers-that-nap-are-refused-for-good.md) are left.
+
+## What went wrong
+
+- **Trials began just after an overload had ended,** since its last refusals completed a round, and the backlog was then served. The fault tests of full jurors and full streams failed.
+  Twice we made a round's end depend on how many refusals had come between arrivals. Each passed one of those tests and failed another, since streams end in waves and a slow network refuses few.
+  What does change at once is the pace of arrivals. With that rule, and rounds that double, twelve runs on four seeds all kept the tests' limits. The old rules had missed them in three of eight.
+- **Workers that sleep and take another job got worse,** 23 runs of 24, until the first trial had room for the batch's earlier size.
+- **A fall was measured from the peak, with the same allowance as a rise.** Workers that think between jobs then failed 8 runs of 24. From a peak the swing is twice as far.
+- **Eight open queries, of which none had waited, were taken for a new batch.** They can all be out being declined. It now takes eight arrivals.
+
+## Cost
+
+Clients that retry keep an overload going after its cause has gone, and a trial lets their returns queue. At twice the capacity that lasts up to 16 s longer than before, and the longest queue is nearly twice as long.
+A batch that starts slowly may be shed for up to 40 s after its last worker has joined, and an overload that ends during a trial is still worked off late.
+A light user is shed for up to a minute after the last refusal, and not 10 s, unless two queries are served.

@@ -12,7 +12,7 @@ The last kept a count of sleepers, which [a fifth kind of batch](bugs/batch_that
 A pool of workers keeps its number of open queries while none is refused. So the queue refuses for a round, stops, and looks at that number alone. If it rises or falls, another round follows.
 A refused request that comes again is never growth. The first trial also has room for as many as were open before the queue grew. No one is counted while asleep, and no due time is kept.
 
-It is three phases in `gateway/shedding.py`, and about as much code as before. Small queues, dips, lapses and second tries no longer have rules of their own. A new batch that finds the queue empty still has one.
+It is three phases in `gateway/shedding.py`, and about as much code as before. Small queues, lapses and second tries no longer have rules of their own. A new batch that finds the queue empty still has one.
 
 ## Options
 
@@ -30,8 +30,8 @@ The last three columns were run on a first draft, which lacked the changes under
 | Retry, and all send one prompt | 14 | 7 | 16 | 0 | 1 |
 | Five times capacity: longest queue | 318 | 320 | 307 | 1,106 | 652 |
 | Twice or five times: last slow query after its end, s | 5 to 55 | 6 to 12 | 5 to 10 | 5 to 68 | 5 to 12 |
-| Twice, from clients that retry twice: the same | 56 to 69 | 56 to 85 | 51 to 65 | 49 to 62 | 66 to 89 |
-| Five times, from those | 66 to 75 | 34 to 85 | 60 to 72 | 57 to 70 | 19 to 77 |
+| Twice, from clients that retry twice: the same | 56 to 69 | 56 to 89 | 51 to 65 | 49 to 62 | 66 to 89 |
+| Five times, from those | 66 to 75 | 32 to 81 | 60 to 72 | 57 to 70 | 19 to 77 |
 
 The last two columns cure every batch, and the first of them needs no memory of requests. But such a trial lets 10 s of a true overload's excess queue up. A slow network
 takes a minute to work that off, and service must return within 15 s. So [two kinds of batch](bugs/workers-that-nap-are-refused-for-good.md) are left.
@@ -47,6 +47,6 @@ takes a minute to work that off, and service must return within 15 s. So [two ki
 
 ## Cost
 
-Clients that retry keep an overload going after its cause has gone, and a trial lets their returns queue. At twice the capacity that lasts up to 16 s longer than before, and the longest queue is nearly twice as long.
+Clients that retry keep an overload going after its cause has gone, and a trial lets their returns queue. At twice the capacity that lasts up to 20 s longer than before, and the longest queue is nearly twice as long.
 A batch that starts slowly may be shed for up to 40 s after its last worker has joined, and an overload that ends during a trial is still worked off late.
 A light user is shed for up to a minute after the last refusal, and not 10 s, unless two queries are served.

@@ -93,6 +93,13 @@ def test_a_batch_that_requeues_refused_jobs_recovers_from_a_bump(requeues, retri
     assert len(jobs) > 200 and not refused(jobs)
 
 
+def test_a_batch_whose_answers_end_many_at_a_time_recovers():
+    """As they do when hosts send their frames on one tick."""
+    hosts = Hosts(400, lambda: 4.0 + -hosts.runtime.now() % 0.4)
+    jobs = Batch(hosts, retries=2).start(1200).bump(40, 20)
+    assert len(jobs) > 1000 and not refused(jobs)
+
+
 UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="They were never all open at once")
 
 

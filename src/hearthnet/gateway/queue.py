@@ -118,7 +118,7 @@ class Queue:
 
     def add(self, query: Waiter) -> None:
         if query.flow not in self._flows:
-            self._flows[query.flow] = self._idle.pop(query.flow, None) or _Flow(Shedding(self._clock))
+            self._flows[query.flow] = self._idle.pop(query.flow, _Flow(Shedding(self._clock)))
         self._flows[query.flow].add(query, self._clock())
         self._wake()
 

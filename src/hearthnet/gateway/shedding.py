@@ -33,6 +33,8 @@ ROUND_PACE = 0.8
 # A trial lasts until this long after its peak. It overlooks a swing of this share, either way.
 TRIAL_SECONDS = 15.0
 TRIAL_SHARE = 1 / 8
+# Answers end many at a time, and a batch job takes a moment to replace them.
+DIP_SECONDS = 0.5
 # An overload is over when so many queries have been served, and this long has passed, without a refusal.
 # Time alone shows little of a light user, who may have asked nothing.
 CALM_QUERIES = 2
@@ -56,6 +58,7 @@ class Shedding:
         self.phase = Phase.WAITING
         self._clock = clock
         self._since = self._refused_at = clock()
+        self._low_since = inf
         self._refusals = self._arrivals = 0
         """In this phase."""
         self._served = 0
@@ -82,7 +85,7 @@ class Shedding:
             self._round_seconds = ROUND_SECONDS[0]
             self._enter(Phase.WAITING)
         if self.phase is Phase.TRIAL:
-            self._try(open_queries)
+            self._try(open_queries, now)
         elif self.phase is Phase.SHEDDING:
             lasted = now - self._since
             keeps_pace = (len(self._latest) - 1) * lasted >= ROUND_PACE * self._arrivals * span
@@ -111,11 +114,12 @@ class Shedding:
             self._usual, self._peak = max(self._usual, open_queries), open_queries
         return self.phase is Phase.SHEDDING
 
-    def _try(self, open_queries: int) -> None:
+    def _try(self, open_queries: int, now: float) -> None:
         if open_queries > self._peak:
-            self._peak, self._since = open_queries, self._clock()
+            self._peak, self._since = open_queries, now
         swing = min(OVERLOAD_QUERIES, TRIAL_SHARE * self._peak)
-        if not self._peak - 2 * swing <= open_queries <= self._usual + swing:
+        self._low_since = min(self._low_since, now) if open_queries < self._peak - 2 * swing else inf
+        if open_queries > self._usual + swing or now > self._low_since + DIP_SECONDS:
             self._usual, self._round_seconds = 0, min(2 * self._round_seconds, ROUND_SECONDS[1])
             self._enter(Phase.SHEDDING)
 
@@ -123,12 +127,13 @@ class Shedding:
         # Guard: test_a_batch_that_follows_an_overload_loses_nothing
         if burst:
             return True
-        quiet = self._clock() - max(self._refused_at, self._since)
         if self.phase is Phase.TRIAL:
-            return quiet > TRIAL_SECONDS
+            return self._clock() > self._since + TRIAL_SECONDS
+        quiet = self._clock() - max(self._refused_at, self._since)
         # Guard: test_a_light_users_queue_stays_short_for_as_long_as_an_overload_lasts
         return quiet > (CALM_SECONDS if self._served >= CALM_QUERIES else FORGET_SECONDS)
 
     def _enter(self, phase: Phase) -> None:
         self.phase, self._since, self._round_over = phase, self._clock(), False
+        self._low_since = inf
         self._refusals = self._arrivals = 0

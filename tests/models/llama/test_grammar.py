@@ -272,3 +272,36 @@ def test_a_reference_under_another_id_is_not_to_the_root(smol):
 def test_a_tools_schema_that_is_no_object_is_refused(schema):
     with pytest.raises(RequestError):
         json_rule(schema, "tools", type="object")
+
+
+@pytest.mark.parametrize(
+    ("pattern", "right", "wrong"),
+    [
+        ('^[^"]*$', "a\\b\n", 'a"b'),
+        (r"^[^\\/]+$", 'a"', "a\\b"),
+        ('^[^-"]$', "a", "-"),
+        (r"^[\[^]$", "^", "\x01"),
+    ],
+)
+def test_a_negated_class_keeps_out_what_json_escapes(smol, pattern, right, wrong):
+    request = ask(schema=json.dumps({"type": "string", "pattern": pattern}))
+    assert smol.allows(request, json.dumps(right)) and not smol.allows(request, json.dumps(wrong))
+
+
+@pytest.mark.parametrize(
+    ("bounds", "right", "wrong"),
+    [
+        ({"exclusiveMinimum": 0, "maximum": 0.5}, "0.0001", "0"),
+        ({"exclusiveMinimum": 10, "exclusiveMaximum": 10.5}, "10.01", "10"),
+        ({"minimum": -0.5, "exclusiveMaximum": 0}, "-0.5", "-0"),
+        ({"exclusiveMinimum": 0, "maximum": 1e-5}, "0.000001", "0"),
+    ],
+)
+def test_a_whole_bound_that_is_exclusive_is_kept_out_of_a_narrow_range(smol, bounds, right, wrong):
+    request = ask(schema=json.dumps({"type": "number"} | bounds))
+    assert smol.allows(request, right) and not smol.allows(request, wrong)
+
+
+def test_a_huge_integer_constant_is_refused_though_it_is_spelt_as_a_float():
+    with pytest.raises(RequestError, match="over 2"):
+        json_rule('{"type":"integer","enum":[1e21]}', "response_format")

@@ -5,10 +5,11 @@ the gateway checks: a value that fits several options of a `oneOf`, and a key th
 """
 
 import json
+import re
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import count, islice
-from math import inf, ulp
+from math import floor, inf, log10, ulp
 from sys import float_info
 from typing import Any
 
@@ -26,6 +27,10 @@ _EXACT = 2**53
 _BOUNDS = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
 # References let a small schema be looked at again and again, so only this many fields are tried as a tag.
 _MAX_FIELDS = 32
+# A bound that is moved to keep it out of its range moves by this many digits less than the range's width.
+_FINER_DIGITS = 6
+# In a pattern: an escape, a negated class and what it lists, or another class.
+_CLASS = re.compile(r"\\.|\[\^((?:\\.|[^\]\\])++\])|\[(?:\\.|[^\]\\])*+\]?", re.DOTALL)
 _OF_THE_ROOT = ("$id", "id", "$anchor", "$schema", "$defs", "definitions")
 # llguidance gives every February 29 days. Before any two final zeros, a leap year ends in one of these.
 _FOURS = "(0[48]|[2468][048]|[13579][26])"
@@ -84,12 +89,15 @@ def _detach_root(root: Node) -> None:
 def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:
     """Rewrite what llguidance would get wrong in one schema."""
     for keyword in "const", "enum":
-        if _is_rounded(node.get(keyword)):
+        if _is_rounded(node.get(keyword), (int, float) if node.get("type") == "integer" else (int,)):
             if strict:
                 raise RequestError(f"A constant in '{param}' is over 2^53. Give it as a string.", param)
             del node[keyword]
     if strict:
         node |= _inner_bounds(node, param)
+        _leave_whole_bound(node)
+        if isinstance(pattern := node.get("pattern"), str):
+            node["pattern"] = _CLASS.sub(_without_a_control, pattern)
         if "oneOf" in node:
             _require_tag(node["oneOf"], root)
         if patterns := [
@@ -98,11 +106,28 @@ def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:
             node["allOf"] = [*node.get("allOf", ()), *patterns]
 
 
-def _is_rounded(value: object) -> bool:
+def _without_a_control(found: re.Match[str]) -> str:
+    """llguidance lets quotes and backslashes into a class that has all control characters."""
+    return rf"[^\x01-\x01{found[1]}" if found[1] else found[0]
+
+
+def _leave_whole_bound(node: Node) -> None:
+    """llguidance allows a whole number that is an exclusive bound, if the other bound is under 1 away."""
+    bounds = {keyword: node[keyword] for keyword in _BOUNDS if type(node.get(keyword)) in (int, float)}
+    bounds = {keyword: bound for keyword, bound in bounds.items() if abs(bound) < _EXACT}
+    for keyword, bound in bounds.items():
+        width = max(abs(other - bound) for other in bounds.values())
+        if keyword.startswith("exclusive") and bound % 1 == 0 and 0 < width < 1:
+            node[keyword] += _BOUNDS[keyword] * 10.0 ** (floor(log10(width)) - _FINER_DIGITS)
+
+
+def _is_rounded(value: Any, kinds: tuple[type, ...]) -> bool:
     """Whether it holds an integer that llguidance would change."""
     if isinstance(value, list | dict):
-        return any(map(_is_rounded, value.values() if isinstance(value, dict) else value))
-    return isinstance(value, int) and abs(value) > _EXACT
+        return any(
+            _is_rounded(each, kinds) for each in (value.values() if isinstance(value, dict) else value)
+        )
+    return type(value) in kinds and bool(abs(value) > _EXACT)
 
 
 def _inner_bounds(node: Node, param: str) -> Node:

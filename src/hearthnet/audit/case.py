@@ -115,7 +115,8 @@ class Case:
         if jurors:
             # The median, because a juror could claim any speed to hold a case up.
             speed = max(1, median_high(juror.speed for juror in jurors))
-            self.patience += PATIENCE_PREFILLS * tokens_to_score(transcript) / speed
+            model = roster.models.get(transcript.terms.request.model)
+            self.patience += PATIENCE_PREFILLS * tokens_to_score(transcript, model) / speed
 
     @property
     def closed(self) -> bool:

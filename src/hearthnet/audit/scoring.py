@@ -12,8 +12,11 @@ from functools import partial
 
 from cachetools import LRUCache
 
+from hearthnet.ledger.records import Model
+from hearthnet.models.admission import count_tokens
 from hearthnet.models.engine import Engine, Grade
 from hearthnet.models.placement import UNPLACED, Placement
+from hearthnet.models.standin import STANDIN
 from hearthnet.models.text import estimate_tokens
 from hearthnet.net.wire import encode
 from hearthnet.overlay.wire.transcript import Transcript
@@ -31,9 +34,11 @@ MAX_REMEMBERED = 4096
 _TOKEN_OBJECT_BYTES = 100
 
 
-def tokens_to_score(transcript: Transcript) -> int:
-    """The host's own count of the prompt is not trusted."""
-    return estimate_tokens(transcript.terms.request) + len(transcript.answer.tokens)
+def tokens_to_score(transcript: Transcript, model: Model | None = None) -> int:
+    """The host's own count of the prompt is not trusted. A real model takes a token for each digit."""
+    request = transcript.terms.request
+    counted = count_tokens(model, request) if model and model.engine != STANDIN.engine else 0
+    return max(counted, estimate_tokens(request)) + len(transcript.answer.tokens)
 
 
 def bytes_to_keep(transcript: Transcript) -> int:

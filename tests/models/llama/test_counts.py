@@ -2,9 +2,12 @@
 
 import pytest
 
+from hearthnet.audit.scoring import tokens_to_score
 from hearthnet.models.admission import count_tokens, most_tokens
+from hearthnet.models.engine import Answer
 from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.request import Message, Request, Tool
+from hearthnet.overlay.wire.transcript import Terms, Transcript
 
 TOOL = Tool(
     "tide", "Gives the time of high water.", '{"type":"object","properties":{"town":{"type":"string"}}}'
@@ -41,6 +44,13 @@ def test_the_count_of_a_plain_prompt_is_within_a_quarter(counts, name):
 def test_no_prompt_is_longer_than_its_deadline_allows_for(counts, name):
     true, _, most = counts(*(PLAIN | OTHERS)[name])
     assert true <= most
+
+
+def test_a_juror_is_given_time_for_every_token_of_a_table_of_figures(model, llama):
+    request = Request(model.name, (Message("user", PLAIN["figures"][0][0]),), seed=1)
+    transcript = Transcript(Terms(bytes(32), bytes(32), request, model.digest), Answer((), 0, 1, None), b"")
+    true = len(Prompter(llama.vocabulary).encode(request))
+    assert tokens_to_score(transcript, model) == pytest.approx(true, rel=0.25)
 
 
 SCRIPTS = {

@@ -18,6 +18,7 @@ from hearthnet.models.llama.evidence import (
     spread,
 )
 from hearthnet.models.llama.runs import Runs
+from hearthnet.models.llama.tasks import Writing
 from hearthnet.models.request import Message, Request
 from tests.models.support import Puller
 
@@ -166,6 +167,23 @@ def test_a_host_cannot_excuse_its_forgery_with_runs_of_its_own(driver, llama, pa
     evidence = hear(driver, llama, request, forged)
     assert len(evidence.margins) == len(ids)
     assert evidence.grade(llama.model.tolerances) is Grade.FAIL
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A tipped model's run looks the same")
+def test_a_host_cannot_excuse_its_forgery_with_a_run_that_it_enters_by_near_misses(
+    driver, llama, monkeypatch
+):
+    request, pieces = replace(STORY, seed=6, max_tokens=160), llama.vocabulary.pieces
+    opening = llama.vocabulary.tokenize(b"Once upon a time, there was a river, a river," + b" a" * 108)
+    ids = opening + [pieces.index(b" " + word) for word in FORGERY.split()]
+
+    def choose(task, logits):
+        id, true = ids[task.position], task.position < len(opening)
+        return Token(id, pieces[id], fingerprint(logits if true else logits[::-1], request, task.position))
+
+    monkeypatch.setattr(Writing, "choose", choose)
+    [answer] = driver.answer(llama, [request := replace(request, max_tokens=len(ids))])
+    assert hear(driver, llama, request, answer).grade(llama.model.tolerances) not in HARMLESS
 
 
 def free(pairs):

@@ -93,6 +93,7 @@ and is not part of the project. All testers were models.
 - [Abstainers left a cheat no jury](abstainers_leave_a_cheat_no_jury.md)
 - [`add-founder` makes a founder whom no one can vote as](add_founder_makes_a_phantom.md)
 - [An afresh recovery that was applied twice never committed](afresh_recovery_applied_twice_never_commits.md)
+- [Vercel's AI SDK could not read a whole Anthropic reply](ai_sdk_cannot_read_a_whole_anthropic_reply.md)
 - [An empty turn of the user's was dropped](an-empty-turn-is-dropped.md)
 - [A vote for a model that 0.1.0 opened could not be joined by name](an-old-vote-for-a-model-is-not-joined.md)
 - [A heavy user's overload outlasted its end, two times in five](an-overload-outlasted-its-end.md)
@@ -154,6 +155,7 @@ and is not part of the project. All testers were models.
 - [A founder restored from its keys was refused](founder_restored_from_keys_is_refused.md)
 - [A founder restored from its keys started a second ledger](founder_restored_from_keys_starts_second_ledger.md)
 - [Founders with old node keys found nothing](founders_with_old_keys_found_nothing.md)
+- [The grammar allowed what the gateway then rejected](grammar_allows_what_the_gateway_then_rejects.md)
 - [A halt reads as a lost connection](halt-reads-as-cut-off.md)
 - [A halt hid a short jury](halt_hides_a_short_jury.md)
 - [Hanging up sent later prompts to six jurors](hanging_up_sends_later_prompts_to_six_jurors.md)
@@ -172,6 +174,7 @@ and is not part of the project. All testers were models.
 - [An error printed a join link's control characters](join_link_controls_the_terminal.md)
 - [A redirected download went round the proxy](join_redirect_goes_round_the_proxy.md)
 - [Joins that gave up too soon, or took too much](joins-that-gave-up-or-took-too-much.md)
+- [Jurors had little time for figures](jurors-had-little-time-for-figures.md)
 - [One founder's guests can keep the others' hosts from serving](jurors-without-a-vote-keep-hosts-from-serving.md)
 - [A join file that stayed in the command undid a recovery](kept_join_file_undoes_a_recovery.md)
 - [A relay could not be restored while the ledger waited for it](keys_cannot_be_restored_in_a_halt.md)
@@ -225,6 +228,7 @@ and is not part of the project. All testers were models.
 - [Outages were refused as the user's overload](outage_is_called_overload.md)
 - [A cheat that padded its answer was never punished](padded_junk_is_never_punished.md)
 - [The page refuses a key that is not ASCII](page-refuses-a-key-that-is-not-ascii.md)
+- [Past calls lost their digits](past_calls_lose_their_digits.md)
 - [A paused reader was cut off before its deadline](paused_reader_is_cut_off_before_its_deadline.md)
 - [Hosts that changed model together jammed each other's juries](pending_jurors_jam_the_jury.md)
 - [Plain Thai or Hebrew counts as a long run](plain_thai_or_hebrew_excuses_a_cheat.md)
@@ -282,6 +286,7 @@ and is not part of the project. All testers were models.
 - [Standbys barred their operators' hosts until a restart](standbys-barred-readers-until-a-restart.md)
 - [The stand-in's JSON broke strict schemas](standin_breaks_strict_schemas.md)
 - [The stand-in refused answers that fitted](standin_refuses_answers_that_fitted.md)
+- [The stand-in refused to count a finished conversation](standin_refuses_to_count_a_finished_conversation.md)
 - [One bump had a steady batch refused for good](steady_batch_is_refused_for_good.md)
 - [A stop string cut required JSON or a call, and the half was shown as finished](stop_string_cuts_required_json_and_calls.md)
 - [A stop string in a thought gave an empty, finished answer](stop_string_in_a_thought_empties_the_answer.md)

@@ -14,5 +14,4 @@ but then `1.50` would differ from the same call as a client sends it back, and t
 
 **Test.** `test_a_call_keeps_the_digits_of_its_numbers` in `tests/models/test_text.py`.
 
-**What is left.** A past call in a request's history is still read as floats, because the stand-in's released answers depend on
-that text. So a model sees 17 digits of its own earlier number, and that turn may miss the cache.
+A past call in a request's history was [mended later](past_calls_lose_their_digits.md).

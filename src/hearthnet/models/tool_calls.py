@@ -1,12 +1,11 @@
 """A tool call in an answer's text: <tool_call>{"name":"tide","arguments":{"town":"Bergen"}}</tool_call>."""
 
 import re
-from contextlib import suppress
-from decimal import Decimal
 from typing import Any, AnyStr
 
 import msgspec
 
+from hearthnet.models.numbers import LongNumber, read_number
 from hearthnet.models.request import ToolCall
 
 OPEN = "<tool_call>"
@@ -87,11 +86,7 @@ def _parse(text: str) -> str | ToolCall:
 
 
 def _number(text: str) -> float | msgspec.Raw:
-    """A number keeps its digits, unless a float says exactly the same."""
-    with suppress(ArithmeticError):
-        if Decimal(repr(number := float(text))) == Decimal(text):
-            return number
-    return msgspec.Raw(text)
+    return msgspec.Raw(text) if isinstance(number := read_number(text), LongNumber) else number
 
 
 def partial_match(data: AnyStr, mark: AnyStr) -> int:

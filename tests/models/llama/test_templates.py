@@ -122,3 +122,13 @@ def test_a_request_that_no_form_shows_whole_is_refused(plain):
 def test_a_template_that_shows_everything_gets_the_turns_as_they_were_sent(plain):
     prompt = prompts_of(plain, tiny.TURNS)(replace(ask(), messages=conversation("SSUUAS")[0]))
     assert re.findall(r"turn\|>(\w)", prompt) == list("ssuuasa")
+
+
+def test_a_template_shows_all_the_digits_of_a_past_call(plain):
+    turns = (
+        Message("user", "Pay."),
+        Message("assistant", "", (ToolCall("look", '{"at":1.000000000000000001}'),)),
+    )
+    request = replace(ask(tools=(LOOK,)), messages=(*turns, Message("tool", "Done.")))
+    prompt = prompts_of(plain, SHAPES["no text beside a call"])(request)
+    assert '{"at": 1.000000000000000001}' in prompt

@@ -120,7 +120,8 @@ class _Api:
     async def count_tokens(self, http: web.Request) -> web.Response:
         """Nothing leaves the machine."""
         try:
-            request = (await self._reader.read(parse_messages, await read_body(http, MAX_BODY_BYTES))).request
+            body = await read_body(http, MAX_BODY_BYTES)
+            request = (await self._reader.read(partial(parse_messages, counting=True), body)).request
         except _UNREADABLE as error:
             return refusal(_fault(error), MessagesReply)
         if not (model := self._gateway.ledger.roster.models.get(request.model)):

@@ -53,9 +53,9 @@ def read_call(function: Fields, field: str = "arguments") -> ToolCall:
     arguments = function.take(field) or {}
     function.finish(IN_A_CALL)
     if not isinstance(arguments, str):
-        return ToolCall(name, compact(arguments, param))
+        return ToolCall(name, compact(arguments, param, exact=True))
     try:
-        return ToolCall(name, compact(load(arguments), param))
+        return ToolCall(name, compact(load(arguments), param, exact=True))
     except RequestError:
         return ToolCall(name, checked_text(arguments, param))
 

@@ -4,6 +4,7 @@ import json
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
+from hearthnet.models.numbers import LongNumber, dump, read_number
 from hearthnet.models.request import RequestError
 
 # The deepest schema or arguments, which hosts and jurors walk recursively. Real ones nest about ten deep.
@@ -29,7 +30,7 @@ def harmless(names: str) -> Unused:
 def load(text: bytes | str) -> Any:
     """Parse JSON. NaN and lone surrogates pass here, to be dealt with where their field is known."""
     try:
-        return json.loads(text)
+        return json.loads(text, parse_float=read_number)
     except RecursionError:
         raise RequestError("The request body is nested too deeply.", None, "invalid_json") from None
     except ValueError as error:
@@ -45,10 +46,14 @@ def checked_text(value: Any, param: str) -> str:
     return value.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 
 
-def compact(value: Any, param: str) -> str:
-    """JSON without optional spaces or escapes. Keys keep their order, because a model follows it."""
-    level = [value]
+def compact(value: Any, param: str, exact: bool = False) -> str:
+    """JSON without optional spaces or escapes. Keys keep their order, because a model follows it.
+
+    Unless it is `exact`, numbers are rounded to floats.
+    """
+    level, long = [value], False
     for _ in range(MAX_NESTING + 1):
+        long = long or (exact and LongNumber in map(type, level))
         level = [
             child
             for parent in level
@@ -63,7 +68,7 @@ def compact(value: Any, param: str) -> str:
         text = json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False)
     except ValueError:
         raise RequestError(f"'{param}' holds NaN or an infinity, which JSON does not allow.", param) from None
-    return checked_text(text, param)
+    return checked_text(dump(value, separators=(",", ":"), ensure_ascii=False) if long else text, param)
 
 
 def wrong_type(param: str, expected: str) -> RequestError:
@@ -130,7 +135,7 @@ class Fields:
         value = self.take(name)
         if value is None:
             return default
-        if type(value) not in (int, float):
+        if type(value) not in (int, float, LongNumber):
             raise wrong_type(self.param(name), "a number")
         if not low <= value <= high:
             raise self.error(name, f"must be from {low} to {high}.")
@@ -140,7 +145,7 @@ class Fields:
         value = self.take(name)
         if value is None:
             return None
-        if type(value) is not int and not (type(value) is float and value.is_integer()):
+        if type(value) is not int and not (isinstance(value, float) and value.is_integer()):
             raise wrong_type(self.param(name), "an integer")
         if not low <= value <= high:
             raise self.error(name, f"must be at least {low}." if value < low else f"must be at most {high}.")

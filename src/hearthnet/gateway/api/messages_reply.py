@@ -96,7 +96,7 @@ class MessagesReply(Reply):
 
 
 def _prose(kind: str, text: str) -> Json:
-    return {"type": kind, kind: text} | ({"signature": ""} if kind == "thinking" else {"citations": None})
+    return {"type": kind, kind: text} | ({"signature": ""} if kind == "thinking" else {})
 
 
 def _call(call: ToolCall, arguments: str) -> Json:

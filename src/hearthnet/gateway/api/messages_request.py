@@ -22,8 +22,8 @@ _DISPLAYS = ("summarized", "updates", "titles", "omitted")
 NO_THREADS = "thread_unsupported_request"
 
 
-def parse_messages(text: bytes | str) -> ParsedRequest:
-    """Raises RequestError."""
+def parse_messages(text: bytes | str, counting: bool = False) -> ParsedRequest:
+    """Raises RequestError. With `counting`, no answer is wanted."""
     body = read_fields(text)
     body.refuse({"container": (), "mcp_servers": ()})
     if body.take("thread"):
@@ -54,6 +54,7 @@ def parse_messages(text: bytes | str) -> ParsedRequest:
         thinking=_read_thinking(thinking, messages[-1]),
         choice=_read_tool_choice(body.child("tool_choice")),
         stop_field="stop_sequences",
+        counting=counting,
     )
     # An edit that clears earlier thinking asks for nothing.
     management = body.child("context_management")

@@ -44,6 +44,7 @@ def read_request(
     thinking: bool | None,
     choice: ToolChoice,
     stop_field: str = "stop",
+    counting: bool = False,
 ) -> ParsedRequest:
     """The keywords are what each API spells in its own way. -1 means what it does on local servers."""
     standin = asks_standin(body)
@@ -70,7 +71,7 @@ def read_request(
         one_call=bool(tools) and (choice.named or not choice.parallel),
     )
     # The stand-in's released answers open a new turn. Raw completions, which are one message, have no turns.
-    if request.continues and len(messages) > 1 and standin:
+    if request.continues and len(messages) > 1 and standin and not counting:
         complaint = "ends in an assistant's message, which the stand-in can't continue. Use a real model."
         raise body.error("messages", complaint, "unsupported_parameter")
     # Penalties count all of the answer's tokens, so a window on them matters only if there is one.

@@ -26,6 +26,7 @@ from hearthnet.models.brackets import nesting
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama.turns import Labelled, Shape, Turn, arrange, turn
 from hearthnet.models.llama.vocabulary import Vocabulary
+from hearthnet.models.numbers import dump, read_number
 from hearthnet.models.request import Message, Request, RequestError, Tool, ToolCall
 from hearthnet.models.text import END_THINK, THINK
 from hearthnet.models.tool_calls import CLOSE, OPEN, ToolCallParser, format_call
@@ -175,7 +176,11 @@ class Prompter:
         if nesting(encoded) > _MAX_LAID_OUT_NESTING:
             raise RequestError("It is too deep to be laid out.", "tools")
         try:  # Unlike `json`, this decoder makes no lone surrogate of an escape.
-            function = {"name": name, **more, key: msgspec.json.decode(encoded)}
+            function = {
+                "name": name,
+                **more,
+                key: msgspec.json.Decoder(float_hook=read_number).decode(encoded),
+            }
         except ValueError as error:
             raise RequestError("It is no JSON.", "tools") from error
         return {"type": "function", "function": {key: self._texts(each) for key, each in function.items()}}
@@ -230,7 +235,7 @@ class Prompter:
 
 def _to_json(value: object, ensure_ascii: bool = False, **options: Any) -> str:
     """Jinja's own escapes for HTML, which no model was trained on. Escapes would also spell out `_BREAK`."""
-    return json.dumps(value, ensure_ascii=False, **options)
+    return dump(value, ensure_ascii=False, **options)
 
 
 def _refuse(reason: str) -> NoReturn:

@@ -15,7 +15,6 @@ Leads that proved to be bugs have their own pages.
 | Ledger | A volume whose clock is 5 s ahead, or that gets a new owner at each start, makes every whole restart wait for every seat |
 | Juries | One founder's abstaining guests keep seats, and among five people may leave only that founder's hosts served. Relays and hosts under several operator keys change the bar for suspending |
 | Juries | A conversation's kept jurors are no longer drawn again when it moves, so six who collude stay. With over half of them paused, a case is overdue before it asks others |
-| Models | A cheat might enter a long run by small errors, and then forge freely. |
 | Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
 | Gateway | Behind a very large hearing on a slow link, queries may run late where they were refused early |
@@ -24,7 +23,7 @@ Leads that proved to be bugs have their own pages.
 | Audits | With 9 of 12 hosts up, just after three were killed while three of seven relays paused, 4 of 130 tool calls were refused as `no_jury` (seen, and not compared with 0.3.0) |
 | Audits | With over half of its jurors paused, a case waits three patiences, but is overdue after two |
 | Recovery | `recover` blames an older release when a dead relay is behind a port forward (seen) |
-| Real models | A juror's patience goes by an estimate that is a quarter of the truth for figures |
+| Real models | A number whose only value is `0.5`, with `multipleOf: 0.25`, compiles and can't be written, so each host breaks off (in one process). A raw prompt with no known token is refused in words that blame the template (seen once) |
 | Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
 | Routing | The time that is added to a long prompt's wait for audits may be used up by shorter prompts |
 | Audits | On a busy uplink a held answer's hearings wait behind routine audits, and that time counts towards barring its host |

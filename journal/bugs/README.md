@@ -87,6 +87,7 @@ and is not part of the project. All testers were models.
 - [A slow batch lost one stream to its own newest queries](a-slow-batch-goes-out-of-order.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
 - [A relay that was starting showed no verdicts](a-starting-relay-shows-no-verdicts.md)
+- [A node that was short of CPU blamed its relays' release](a-starved-dialler-blames-the-release.md)
 - [A stopped relay was told that the ledger would halt without it](a-stopped-relay-is-told-that-it-is-needed.md)
 - [A tie excused a host that may have been banned](a-tie-excused-a-host-that-may-be-banned.md)
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)

@@ -156,6 +156,16 @@ def test_a_relay_of_another_release_is_named_as_the_cause(reply, trouble):
     assert asyncio.run(run()) == trouble
 
 
+@pytest.mark.parametrize(("seconds", "trouble"), [(1.0, links.HUNG_UP), (6.0, "")])
+def test_a_relay_that_tired_of_waiting_for_our_handshake_is_not_taken_for_an_older_release(seconds, trouble):
+    runtime = Mock(random=lambda size: b"r" * size, now=lambda: 0.0)
+    link = links.SecureLink(runtime, Mock(), Mock(), None, RELAY.id)
+    runtime.now = lambda: seconds
+    link.attach(Mock(get_write_buffer_size=int), "a:1")
+    link.stream_ended()
+    assert link.trouble == trouble
+
+
 @pytest.mark.parametrize("another_answers", [True, False])
 def test_a_hang_up_is_told_of_only_if_no_other_relay_answers(caplog, another_answers):
     """A port forward with a dead relay behind it hangs up as an older release does."""

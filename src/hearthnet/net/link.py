@@ -17,7 +17,7 @@ from hearthnet.crypto.hashing import digest
 from hearthnet.net.buffers import NOTICEABLE_BYTES
 from hearthnet.net.noise import Handshake
 from hearthnet.net.runtime import LinkHandler, PeerError, Runtime
-from hearthnet.net.watchdog import Watchdog
+from hearthnet.net.watchdog import SOONEST_CLOSE_SECONDS, Watchdog
 
 log = logging.getLogger(__name__)
 
@@ -70,6 +70,7 @@ class SecureLink:
         self.trouble = ""
         self.heard = False
         self._runtime = runtime
+        self._began = runtime.now()
         self._watchdog = watchdog
         self._handler = handler
         self._key = key
@@ -173,7 +174,9 @@ class SecureLink:
             self._note_held()
 
     def stream_ended(self) -> None:
-        if self._handshake and self._handshake.dialler and not self._closed:
+        # After longer, one end was short of CPU, and the relay may have tired of waiting for us.
+        prompt = self._runtime.now() - self._began < SOONEST_CLOSE_SECONDS
+        if self._handshake and self._handshake.dialler and prompt and not self._closed:
             self.trouble = HUNG_UP
         self.close()
 

@@ -9,6 +9,8 @@ SWEEP_SECONDS = 1.0
 # The sweeps of silence after which a link is pinged, and closed.
 PING_AT_SWEEP = 2
 CLOSE_AT_SWEEP = 6
+# The first sweep may come at once.
+SOONEST_CLOSE_SECONDS = (CLOSE_AT_SWEEP - 1) * SWEEP_SECONDS
 
 
 class WatchedLink(Protocol):

@@ -7,7 +7,7 @@ from random import Random
 
 import pytest
 
-from hearthnet.gateway.shedding import OVERLOAD_QUERIES
+from hearthnet.gateway.shedding import OVERLOAD_QUERIES, Phase, Shedding
 from tests.gateway.test_queue import Hosts, Job
 
 # What follows an ending takes a moment to arrive.
@@ -93,11 +93,20 @@ def test_a_batch_that_requeues_refused_jobs_recovers_from_a_bump(requeues, retri
     assert len(jobs) > 200 and not refused(jobs)
 
 
-def test_a_batch_whose_answers_end_many_at_a_time_recovers():
-    """As they do when hosts send their frames on one tick."""
-    hosts = Hosts(400, lambda: 4.0 + -hosts.runtime.now() % 0.4)
-    jobs = Batch(hosts, retries=2).start(1200).bump(40, 20)
-    assert len(jobs) > 1000 and not refused(jobs)
+def test_a_trial_overlooks_answers_that_end_many_at_a_time():
+    """They do, since hosts send their frames on one tick."""
+    now = 0.0
+    shedding = Shedding(lambda: now)
+    while shedding.phase is not Phase.TRIAL:
+        now += 0.1
+        shedding.note_arrival(object(), 1000, longest_wait=6)
+        shedding.note_refusal(object())
+        shedding.sheds(1000)
+    for _ in range(20):
+        now += 0.4
+        for open_queries in range(961, 1001):
+            shedding.note_arrival(object(), open_queries, longest_wait=6)
+    assert not shedding.sheds(1000)
 
 
 UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="They were never all open at once")

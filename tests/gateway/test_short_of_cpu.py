@@ -116,6 +116,27 @@ def test_a_starved_gateway_with_uneven_turns_goes_by_the_long_ones():
     assert reading.endings[0].status == 504 and reading.ended - reading.asked <= 15 - 3 * 0.9
 
 
+def test_promise_1_one_slow_turn_is_enough_to_end_a_query_early(spent, monkeypatch):
+    """Its frames take 1.2 s. A second such turn, and two for the ending, would pass the deadline."""
+    network = town()
+    streams(network, 39)
+    machine, on_tokens = network.gateway.runtime, Query.on_tokens
+    reading, _ = under_way(network, request(max_tokens=4000), Options(deadline=6))
+
+    def costly(*arguments):
+        spent[machine] += 0.03
+        on_tokens(*arguments)
+
+    machine.pause()
+    network.world.run(0.4)
+    monkeypatch.setattr(Query, "on_tokens", costly)
+    machine.resume()
+    assert network.world.run_until(lambda: spent[machine] > 1.1, 0.01)
+    monkeypatch.setattr(Query, "on_tokens", on_tokens)
+    network.world.run(0.15)
+    assert [ending.status for ending in reading.endings] == [504]
+
+
 def test_one_pause_ends_no_query_early():
     network = town()
     reading, _ = under_way(network, request(max_tokens=360), Options(deadline=11))

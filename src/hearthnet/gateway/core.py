@@ -60,7 +60,8 @@ class Gateway:
     ) -> None:
         """With `entries`, it links to those relays and no others."""
         self.runtime = runtime
-        runtime = Pacer(runtime)
+        deadlines = Deadlines(runtime)
+        runtime = Pacer(runtime, deadlines.note_work)
         self.members_only = False
         """Whether its owner's queries ask for that. It is then not ready on uninvited hosts alone."""
         self.ledger = Follower(runtime, genesis, store, lazy=True)
@@ -77,7 +78,7 @@ class Gateway:
         beat = Beat(runtime, genesis.parameters.tick_seconds)
         self._services = Services(
             runtime,
-            Deadlines(self.runtime),
+            deadlines,
             self.ledger,
             self.client,
             self.router,

@@ -1,13 +1,14 @@
 """Ends queries by their deadlines, also when the gateway is so short of CPU that its loop turns slowly.
 
 An ending takes several turns to reach its client. So while a deadline is near, the turns are timed, and a
-query is ended as much earlier as they take. A long turn between quick ones is a pause, which says nothing of
-the next.
+query is ended as much earlier as they take. A pause says nothing of the next turn. It is one gap in the work,
+where a lack of CPU slows all of it, so the longest gap in each run of slow turns is left out.
 """
 
 from collections import deque
 from collections.abc import Callable
 from itertools import groupby
+from typing import NamedTuple
 
 from hearthnet.net.runtime import Runtime, Timer
 
@@ -19,6 +20,13 @@ TURNS = 6
 # So many ticks are remembered. One that is less late than this shows that the loop had time to spare.
 SAMPLES = 8
 QUICK_SECONDS = 0.05
+
+
+class _Sample(NamedTuple):
+    gap: float = 0.0
+    """The longest part of the delay in which no work was seen."""
+    delay: float = 0.0
+    """How late a tick was."""
 
 
 class Deadline:
@@ -41,7 +49,8 @@ class Deadlines:
         """`runtime` must not be paced: deadlines go before all that waits."""
         self.near: dict[Deadline, None] = {}
         self._runtime = runtime
-        self._delays: deque[float] = deque(maxlen=SAMPLES)
+        self._samples: deque[_Sample] = deque(maxlen=SAMPLES)
+        self._worked_at = self._gap = 0.0
         self._due: float | None = None
 
     def add(self, at: float, expire: Callable[[], object]) -> Deadline:
@@ -53,25 +62,34 @@ class Deadlines:
         ]
         return deadline
 
+    def note_work(self, now: float) -> None:
+        """Call this often in the work that makes turns long. One slow turn is then enough to go by."""
+        if self._due is not None and now > self._worked_at:
+            self._worked_at, self._gap = now, max(self._gap, now - self._worked_at)
+
     def _watch(self, deadline: Deadline) -> None:
         self.near[deadline] = None
         if self._due is None:
-            self._delays.extend([0.0] * SAMPLES)
+            self._samples.clear()
             self._arm()
 
     def _arm(self) -> None:
-        self._due = self._runtime.now() + TICK_SECONDS
+        self._due = self._worked_at = self._runtime.now() + TICK_SECONDS
+        self._gap = 0.0
         self._runtime.call_later(TICK_SECONDS, self._tick)
 
     def _turn(self) -> float:
-        """The second longest delay among ticks that have no quick one between them."""
-        runs = groupby(self._delays, lambda delay: delay < QUICK_SECONDS)
-        return max(sorted([0.0, *run])[-2] for _, run in runs)
+        """The longest recent delay, pauses apart."""
+        longest = 0.0
+        for _, run in groupby(self._samples, lambda each: each.delay < QUICK_SECONDS):
+            *others, paused = sorted(run)
+            longest = max(longest, paused.delay - paused.gap, *(each.delay for each in others))
+        return longest
 
     def _tick(self) -> None:
         assert self._due is not None
-        now = self._runtime.now()
-        self._delays.append(now - self._due)
+        self.note_work(now := self._runtime.now())
+        self._samples.append(_Sample(self._gap, now - self._due))
         horizon = now + TURNS * self._turn()
         self._due = None
         if self.near:

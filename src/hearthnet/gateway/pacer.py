@@ -44,16 +44,19 @@ class _Task:
 class Pacer:
     """A `Runtime` that differs from the one it is given only in `call_later`."""
 
-    def __init__(self, runtime: Runtime) -> None:
+    def __init__(self, runtime: Runtime, at_work: Callable[[float], object] = lambda now: None) -> None:
+        """`at_work` is told of each look at the clock, since all work takes many."""
         self.awake_at = -inf
         """By when the process should have got over its last pause."""
         self._runtime = runtime
+        self._at_work = at_work
         self._ready: deque[_Task] = deque()
         self._working = False
         """Whether a stretch is running or due."""
 
     def now(self) -> float:
-        return self._runtime.now()
+        self._at_work(now := self._runtime.now())
+        return now
 
     def wall(self) -> float:
         return self._runtime.wall()

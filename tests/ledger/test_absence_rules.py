@@ -516,7 +516,7 @@ def test_relays_that_leave_just_after_growth_do_not_hand_the_rest_a_third_of_the
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lot can favour those who are nearly a third")
 def test_colluders_never_draw_a_third_of_the_committee_at_night():
-    assert all(3 * theirs < seats for theirs, seats in colluding_seats(60, 5, committee_seats=25))
+    assert all(3 * theirs < seats for theirs, seats in colluding_seats(60, 24, committee_seats=25))
 
 
 def test_no_one_expires_until_a_whole_epoch_has_run_after_a_recovery(rig):

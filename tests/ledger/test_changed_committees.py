@@ -109,7 +109,7 @@ def grown_and_copied_back():
     """Four founders' relays return to copies from before nine more had joined."""
     rig = Rig(4, followers=0, epoch_seconds=40, snapshot_blocks=32)
     rig.on_start = rig.on_accusation = lambda *_: None
-    founders = list(rig.start().run(8).relays)
+    founders = list(rig.start().run(32).relays)
     backups = {node: dict(node.machine.store.synced) for node in founders}
     for _ in range(9):
         rig.invite_relay().start()
@@ -133,6 +133,6 @@ def test_old_copies_of_a_whole_former_committee_wait_for_todays_relays_to_dial()
 
 def test_old_copies_that_went_on_alone_stop_when_they_meet_a_ledger_that_has_dropped_their_heights():
     rig, founders = grown_and_copied_back()
-    assert all(leased(rig.run(55).relays[:4]))
+    assert all(leased(rig.run(66).relays[:4]))
     rig.world.heal()
     assert all(leased(rig.run(20).relays[4:])) and all(node.ledger.forked_at() for node in founders)

@@ -6,6 +6,7 @@ import pytest
 
 from hearthnet.ledger.state import committee
 from tests.ledger.book_rig import Rig, key, names
+from tests.ledger.test_absence_rules import colluding_seats
 from tests.ledger.test_epochs import seats
 
 SEEDS = range(24)
@@ -43,9 +44,9 @@ def history(seed: int, monkeypatch):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_draw_that_only_takes_seats_halts_no_running_ledger_but_one_that_a_founder_runs(seed, monkeypatch):
+def test_no_draw_halts_a_running_ledger_but_one_that_a_founder_runs(seed, monkeypatch):
     for before, after, up, founders in history(seed, monkeypatch):
-        if after <= before and not is_quorum(founders, before):
+        if not is_quorum(founders, before):
             assert is_quorum(up, after) or not is_quorum(up, before)
 
 
@@ -80,3 +81,9 @@ def test_founders_relays_that_have_just_come_back_are_not_needed_for_a_quorum():
     assert is_quorum({"r0", "r1"}, seats(rig))
     rig.next_epoch()
     assert len(seats(rig)) == 7
+
+
+def test_relays_that_are_away_at_night_keep_their_chance_of_a_seat():
+    """The 15 who stay are just under a third of the list. Without the others' chance, all would sit."""
+    draws = list(colluding_seats(100, 24, committee_seats=31))
+    assert sum(theirs for theirs, _ in draws) / len(draws) < 12

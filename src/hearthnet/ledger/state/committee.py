@@ -1,12 +1,16 @@
 """Drawing an epoch's committee: by lot, but for relays that would put its quorum at risk.
 
+The ledger can't see who is up, so it makes only changes that cost nothing: those after which the committee
+survives as many losses as before.
+
 Invariants:
-- A quorum never depends on untried relays. Nothing calls a relay, so one that was started once and stopped
-  looks present for over an epoch.
+- Untried relays get only seats that cost nothing if they stay empty. Nothing calls a relay, so one that was
+  started once and stopped looks present for over an epoch.
 - Quotas that are sized to the network go by its hosts, but can be spent on relays. So no guest gains a seat
   that would take its founder past `_most_seats`.
-- A founder that is past that already loses one seat an epoch, if the rest survive as many losses or it has a
-  quorum. So it may keep a third for good.
+- A founder that is past that already loses one seat an epoch, if that costs nothing or it has a quorum.
+  So it may keep a third for good.
+- Absence alone loses no relay its chance, or the committee would pass to those who stay up at night.
 """
 
 import math
@@ -37,8 +41,7 @@ def draw(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int
         rest = _seats(draft, [relay for relay in seats if relay is not passed], sitting, founders)
         # Any of the rest may be down. But a founder who could commit blocks alone is worse than a halt.
         held = sum(founders[relay.id] == founders[passed.id] for relay in seats)
-        quorum = quorum_of(len(seats))
-        if quorum - quorum_of(len(rest)) == len(seats) - len(rest) or held >= quorum:
+        if _spare(len(rest)) == _spare(len(seats)) or held >= quorum_of(len(seats)):
             seats = rest
     return tuple(Seat(relay.id, relay.voting_key) for relay in sorted(seats, key=lambda r: r.number))
 
@@ -53,19 +56,19 @@ def _seats(
     return order[:size]
 
 
+def _spare(seats: int, empty: int = 0) -> int:
+    """How many more losses a committee survives."""
+    return seats - empty - quorum_of(seats)
+
+
 def _untried(draft: Draft, seats: Sequence[Node], sitting: set[bytes]) -> Node | None:
-    """The last new relay that has neither sat nor renewed, if those that have renewed are no quorum."""
-    renewed, last = 0, None
-    for relay in seats:
-        account = draft.accounts[relay.id]
-        fresh = account.seen == draft.epoch
-        # A founder's relay that was unlisted may be back without its store, and can't vote for a few blocks.
-        new = account.inviter or 0 < account.joined == draft.epoch
-        if new and relay.id not in sitting and not (fresh and account.joined < draft.epoch):
-            last = relay
-        else:
-            renewed += fresh
-    return last if 0 < renewed < quorum_of(len(seats)) else None
+    """The last relay that has neither a seat nor renewed after its first epoch, if those cost anything."""
+    accounts = {relay.id: draft.accounts[relay.id] for relay in seats if relay.id not in sitting}
+    # The first founders' are tried. One that comes back may lack its store, and can't vote for a few blocks.
+    untried = {relay for relay, it in accounts.items() if it.seen <= it.joined and (it.inviter or it.joined)}
+    if _spare(len(seats), len(untried)) == _spare(len(seats) - len(untried)):
+        return None
+    return next(relay for relay in reversed(seats) if relay.id in untried)
 
 
 def _excess(

@@ -3,6 +3,7 @@
 Evidence is a committed head at a height where our chain has another, signed by those whom our own chain had
 decide that height. Keys of committees long past must not be able to stop a network, so it counts only while
 we keep that height's block, or if it is a recovery by today's founders. A later recovery settles it.
+A higher head that our committee signed is evidence too, if it is no later than our newest.
 Blocks that a recovery gave up are no evidence, unless their branch went on after it was drafted.
 """
 
@@ -29,9 +30,11 @@ def contradicts(chain: Chain, rival: Branch) -> bool:
     if _outlives_recovery(chain, rival):
         return True
     # Guard: test_a_relay_that_returns_with_given_up_blocks_stops_no_other
-    if head.height > chain.head.height or _is_given_up(chain, rival):
+    if _is_given_up(chain, rival):
         return False
-    if own := archive.head(head.height):
+    if head.height > chain.head.height:
+        differs = not _may_be_ours(chain, head)
+    elif own := archive.head(head.height):
         differs = own != head
     else:
         recovery = recovery_in(head, rival.proof)
@@ -40,7 +43,9 @@ def contradicts(chain: Chain, rival: Branch) -> bool:
         differs = by_founders and bool(head.successor) and not (handover and handover.head == head)
     try:
         if differs:
-            check_proof(archive.committee(head.height - 1, chain.founding), head, rival.proof)
+            check_proof(
+                archive.committee(min(head.height - 1, chain.head.height), chain.founding), head, rival.proof
+            )
     except PeerError:
         return False  # An honest relay may have it from a branch on which others sat.
     return differs

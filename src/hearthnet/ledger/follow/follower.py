@@ -35,7 +35,7 @@ from hearthnet.ledger.follow.messages import (
     Stamp,
     Verdicts,
 )
-from hearthnet.ledger.follow.tracker import Tracker
+from hearthnet.ledger.follow.tracker import OVERDUE_MISSES, Tracker
 from hearthnet.ledger.records import Genesis, Role
 from hearthnet.ledger.roster import CHANGES, IMAGE, Change, discredited
 from hearthnet.ledger.state.transactions import decode_transaction
@@ -91,6 +91,8 @@ class Follower(Tracker):
         self._recent: deque[Head] = deque(maxlen=RECENT_HEADS)
         self._seated_after = self.head.height - (not self.head.successor)
         """The committee has decided every block above this height."""
+        self._certified: Branch | None = None
+        """The newest head that came with its proof."""
         self._stamps: dict[Link, Stamp] = {}
         self._eager_until = runtime.now() + EAGER_START_SECONDS
         self._save_at = 0.0
@@ -220,6 +222,10 @@ class Follower(Tracker):
 
     def _follow(self) -> None:
         self._ask_anyone(Follow(self._tip.height, whole=False, wait=self._misses == 1))
+        # The relays may have gone on from old disks, and this may be the last word of what they lost.
+        # Guard: test_a_follower_that_has_later_blocks_stops_relays_whose_disks_were_rolled_back
+        if self._certified and self._misses % OVERDUE_MISSES == 0:
+            self._courier.send(self._certified, 1)
 
     def _on_heads(self, link: Link, reply: Heads) -> None:
         tip = self._tip
@@ -325,6 +331,7 @@ class Follower(Tracker):
         self._record(changes)
         self.roster.apply(changes)
         self._recent.extend(heads)
+        self._certified = Branch(heads[-1], checked.proof)
         self._settle_fork(heads[-1], checked.proof)
         self._move_to(heads, checked.arrival, checked.hands_over)
         self._untold += changes

@@ -1,0 +1,39 @@
+"""Relays whose disks are rolled back can't tell, but a host or gateway that has run on can."""
+
+import pytest
+
+from tests.ledger.cluster_rig import Rig, restart
+from tests.ledger.test_branches import leased
+from tests.ledger.test_one_ledger import drafted, show
+
+
+@pytest.mark.parametrize("lazy", [False, True])
+@pytest.mark.parametrize("seconds", [5, 900])
+def test_a_follower_that_has_later_blocks_stops_relays_whose_disks_were_rolled_back(seconds, lazy):
+    rig = Rig(6, followers=1)
+    (follower,) = rig.followers
+    follower.lazy = lazy
+    snapshots = {node: dict(node.machine.store.synced) for node in rig.start().run(8).relays}
+    rig.convict()
+    rig.run(seconds + 10).on_start = rig.on_accusation = lambda *_: None
+    for node, snapshot in snapshots.items():
+        restart(node, snapshot)
+    assert not any(leased(rig.run(30).nodes))
+    assert all(node.ledger.forked_at() for node in rig.relays)
+    show(rig, drafted(rig, []))
+    assert all(leased(rig.run(60).relays))
+
+
+def test_followers_stop_no_relay_that_is_only_behind():
+    rig = Rig(4, followers=3).start().run(8)
+    behind, *others = rig.relays
+    rig.entries_of = lambda _: rig.relays
+    behind.crash()
+    rig.convict()
+    for node in rig.run(20).relays[1:]:
+        node.crash()
+    behind.start()
+    assert not rig.run(40).relays[0].ledger.forked_at()
+    for node in others:
+        node.start()
+    assert rig.serves_within(20)

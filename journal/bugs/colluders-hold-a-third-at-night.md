@@ -26,6 +26,9 @@ lasts until it has faded by a sixteenth, which is over a night.
 **Cost.** Where over half of the peak's relays go, and the averages are under three quarters of it, up to 4% of the peak more keep their seats while
 absent. The ledger then halts a little sooner. A steady network's limit is as it was.
 
+**A second cause** was our own limit on untried relays, which passed over absent guests. It gave those who stayed a third in every draw. [Without it](../drawing-blind.md#untried-relays) they get one in a quarter to a half
+of the draws, with 25 to 40 seats and all others away.
+
 **Still open.** Where more relays are listed than there are seats, a lot can give a third to those who are just under it.
 `test_colluders_never_draw_a_third_of_the_committee_at_night` shows that with 25 seats, and is expected to fail.
 With the default 151 seats it takes a peak of over 335 relays, since 15% of fewer are under 51.

@@ -10,6 +10,6 @@ Status: partly fixed
 
 **Fix.** Seats over the limit go one an epoch, [if the rest survive as many losses](one_unseated_guest_halts_a_running_ledger.md).
 
-**What is left.** A committee of 10, 13 or 16 can't lose a seat so, and there the founder keeps what it has, as in 0.3.0.
+**What is left.** A committee of 10, 13 or 16 can't lose a seat so, and there the founder keeps what it has, as in 0.3.0. We built three rules that take that seat, and each halted running ledgers. [No draw can do both](../drawing-blind.md#excess-seats).
 
 **Test.** `tests/ledger/test_epochs.py::test_a_founder_who_has_a_third_of_the_seats_loses_them`, whose case of ten seats is expected to fail.

@@ -7,30 +7,20 @@ Leads that proved to be bugs have their own pages.
 
 | Part | Lead |
 |---|---|
-| Ledger | A relay that saw a recovery and later leapt by a snapshot has a gap in its steps. It may take a true block in that gap for a rival, and report `forked` |
-| Ledger | A recovery's date may be 600 s ahead, and so hide a running branch for that long |
-| Ledger | The date of the last recovery is only in `state/`, and a leap may miss it. A kept join file then counts again |
-| Ledger | After a halt for a lost checkpoint, the mark's count of verdicts is overwritten, so `recover` may ask for no `--forfeit` |
-| Ledger | In a network that has grown, old copies of a minority of today's seats can be every seat of their own committee |
-| Ledger | A volume whose clock is 5 s ahead, or that gets a new owner at each start, makes every whole restart wait for every seat |
 | Juries | One founder's abstaining guests keep seats, and among five people may leave only that founder's hosts served. Relays and hosts under several operator keys change the bar for suspending |
 | Juries | A conversation's kept jurors are no longer drawn again when it moves, so six who collude stay. With over half of them paused, a case is overdue before it asks others |
 | Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
 | Gateway | Behind a very large hearing on a slow link, queries may run late where they were refused early |
-| Ledger | With more relays than seats, a dead relay can take an excess guest's seat and cost the quorum (57 of 12,286 draws, in one process) |
 | Presence | A host that got SIGUSR1 in a halt, and was restarted, reported `copied` for 100 s or more (seen once, and not in four more tries) |
 | Audits | With 9 of 12 hosts up, just after three were killed while three of seven relays paused, 4 of 130 tool calls were refused as `no_jury` (seen, and not compared with 0.3.0) |
 | Audits | With over half of its jurors paused, a case waits three patiences, but is overdue after two |
-| Recovery | `recover` blames an older release when a dead relay is behind a port forward (seen) |
 | Real models | A number whose only value is `0.5`, with `multipleOf: 0.25`, compiles and can't be written, so each host breaks off (in one process). A raw prompt with no known token is refused in words that blame the template (seen once) |
 | Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
 | Routing | The time that is added to a long prompt's wait for audits may be used up by shorter prompts |
 | Audits | On a busy uplink a held answer's hearings wait behind routine audits, and that time counts towards barring its host |
 | Juries | A person who founds with a relay and a host under two keys is two people to `_may_be_one_person` |
-| Ledger | The committee's `_excess` looks only at the largest founder, and returns nothing once all of its guests sit |
 | Audits | Escalation's `_disputed` still goes by a jury's quorum, and not by the number that suspend. It looks harmless |
-| Ledger | Where inodes change at each mount (FAT, some FUSE or container volumes), every whole restart waits for every seat |
 
 **Not tried by any tester:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, floods of transactions, pools of over 46 jurors, and a trained thinking model.
 
@@ -58,3 +48,4 @@ Leads that proved to be bugs have their own pages.
 | `recover` waits only 3 s for a starting relay's status | It reads that relay's store and mark itself, and a relay that is starting knows no more than those |
 | Under a key pattern that RE2 can't read, a cheat's wrong value is shown unless it is audited | As is any wrong value that fits. The gateway's check is for what an honest host's grammar can't see, and a grammar does see this. Refusing instead [failed right answers](unreadable_key_pattern_fails_right_answers.md) |
 | A batch of one prompt with many seeds looks like a client that retries | Each refusal now excuses one arrival, and an overload has more arrivals than refusals: `test_an_overload_of_one_prompt_is_shed_as_any_other`. Such a batch that does retry is [a known issue](workers-that-nap-are-refused-for-good.md) |
+| The committee's limit looks only at the largest founder, and stops once all of its guests sit | No other can be past it: a second with a third means a first with one, and then both are held only under a quorum, which the second can't have. Sitting guests are [taken one an epoch](../drawing-blind.md) |

@@ -16,13 +16,17 @@ copies files can set their time of last change of status. So `floor` holds the t
 over 5 s later counts as a copy. Its relay vouches for no votes, and the ledger waits for every seat. On real processes five
 copied folders waited, and took the ban back from the sixth. An inode's number was rejected, since copying over a file keeps it, and [added later](backup_moved_back_starts_a_second_ledger.md).
 
+**Snapshots.** No relay can tell that it was rolled back, but a host or gateway that has run on can. It holds a certified head that is higher than the relays' newest, and earlier, which no block of their branch can be.
+It now shows that whenever blocks are overdue, and the relays stop and report `forked`. Before, only that follower stopped, and every newcomer was served from the second ledger. This works while the committee has the same seats as at the snapshot,
+and the follower has not restarted, since it keeps no proof on disk. The second ledger makes a few blocks first, and leases on them run out.
+
 **What is left.** A disk or machine that is rolled back to a snapshot is in the very state that it was once rightly in, and so
 is a committee whose every seat is a copy. A rule that stops the first must wait for every seat at every restart, so that one dead
 relay and a power cut would need the founders. Nothing can stop the second. If a relay with the lost blocks returns within 128 to
 256 blocks, both branches stop and say so. [The window of one sync](a-block-is-lost-within-one-sync.md) is closed.
 
 **Tests.** `tests/ledger/test_restarts.py::test_relays_that_lose_their_stores_in_the_first_epoch_wait_for_the_one_that_has_the_verdict`,
-and `tests/node/test_marks.py`. For what is left,
+`tests/node/test_marks.py` and `tests/ledger/test_rolled_back.py`. For what is left,
 `tests/ledger/test_branches.py::test_old_copies_of_whole_folders_start_no_second_ledger` is expected to fail.
 
 **Cost.** If no relay has the marked blocks any more, the ledger halts until the founders recover it. So it does if a seat is dead

@@ -8,10 +8,14 @@ Script: `stopped_newcomers_get_seats_and_halt_the_ledger`. Found by an independe
 
 **Cause.** Nothing calls a relay, so the draw can't know that one has stopped until it misses a renewal.
 
-**Fix.** An invited relay is untried until it has sat, or has renewed in an epoch after its first. The draw takes only so many untried relays that
-those which renewed in the ending epoch are a quorum without them. Six founders can seat two at once, and any number an epoch later.
+**Fix.** A new relay is untried until it has sat, or has renewed in an epoch after its first. It gets a seat only if that doesn't raise the quorum.
 
-**Test.** `test_relays_that_were_started_once_and_stopped_never_leave_a_committee_short_of_a_quorum`.
+**What failed.** At first the draw took untried relays as long as those which had renewed were a quorum without them. [A seeded test](../drawing-blind.md#untried-relays) showed that this halted committees which had just lost seats,
+and that it passed over absent guests too.
 
-**Cost.** A committee that grows by over half waits one more epoch. Two stopped newcomers still leave six founders no seat to spare until they expire,
-which `status` shows.
+Founders' relays were exempt as well. In 9 of 120 schedules of the simulator's story `partings`, several came back with a link just before an epoch's turn. They got seats before a block had their nonces, so none could vote,
+and only a second recovery would have ended the halt. They now count as new, and none of the 120 fails.
+
+**Tests.** `test_relays_that_were_started_once_and_stopped_never_leave_a_committee_short_of_a_quorum`, and `tests/ledger/test_draws.py`.
+
+**Cost.** Most new relays wait one more epoch for a seat.

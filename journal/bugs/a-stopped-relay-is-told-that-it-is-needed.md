@@ -2,7 +2,8 @@
 
 Status: fixed
 
-A model found this while following a lead on `leave`. It has no script.
+A model found this while following a lead on `leave`. A tester, also a model, found it independently, with the script
+`a_stopped_relay_is_told_that_leaving_halts_the_ledger`.
 
 **How it showed.** With no seat to spare, `leave` of a relay that was already stopped was refused, because "the ledger would halt". The ledger was running without it.
 

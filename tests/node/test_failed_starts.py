@@ -257,3 +257,22 @@ def test_a_full_disk_that_cannot_note_the_join_file_stops_no_start(tmp_path, mon
     prepare("gateway", "--join", LINK)
     monkeypatch.setattr(links, "write_file", Mock(side_effect=SetupError("No space left on device")))
     assert prepare("gateway", "--join", path).genesis == GENESIS
+
+
+def test_a_first_fetch_obeys_proxy_none_beside_another_restriction(monkeypatch):
+    monkeypatch.setattr(setup, "read_offer", fetch := Mock(return_value=JoinFile.of(GENESIS)))
+    fetch.side_effect = lambda _, folder: proxies.append(folder.proxy) or fetch.return_value
+    proxies = []
+    prepare("gateway", "--join", LINK, "--proxy", "none", "--private-cache")
+    assert proxies == ["none"]
+
+
+@pytest.mark.parametrize(("joined", "carded"), [("host", "relay"), ("relay", "host")])
+@pytest.mark.parametrize("words", ["share", "votes", "restrict", f"invite {bytes(32).hex()}", "status"])
+def test_a_card_that_has_yet_to_join_is_passed_over(monkeypatch, home, joined, carded, words):
+    address = {"relay": ["--address", "127.0.0.1:7"], "host": []}
+    prepare(joined, "--join", LINK, *address[joined])
+    assert main(["card", carded, *address[carded]]) == 0
+    monkeypatch.setattr(visit, "Visit", visited := Mock(side_effect=SetupError("far enough")))
+    main(["status", "--network"] if words == "status" else ["network", *words.split()])
+    assert [call.args[0].path for call in visited.call_args_list] == [home / joined]

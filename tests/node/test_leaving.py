@@ -62,3 +62,19 @@ def test_only_a_running_relay_is_told_that_the_ledger_would_halt_without_it(runn
     visitor.ledger.roster, visitor.folder.key = roster, roster.epoch.committee[0]
     visitor.folder.lock.holder.return_value = 7 if running else None
     assert ("would halt" in (asyncio.run(leave._harm(visitor)) or "")) == running
+
+
+@pytest.mark.parametrize(("others", "spare_afterwards", "goes"), [(0, 1, True), (1, 1, False), (0, 0, False)])
+def test_relays_that_leave_at_once_count_the_seats_that_are_down(monkeypatch, others, spare_afterwards, goes):
+    """Of twelve seats two are down, so one is spare. Another may leave meanwhile, or be found to be down."""
+    roster = town(relays=12).gateway.ledger.roster
+    own, *rest = roster.relays()
+    ledger = Mock(roster=roster, spare_seats=Mock(return_value=1))
+
+    def leave():
+        roster.apply([Rekeyed(relay.number, b"") for relay in (own, *rest[:others])])
+        ledger.spare_seats.return_value = spare_afterwards
+
+    monkeypatch.setattr(ListedService, "__abstractmethods__", frozenset())
+    service = ListedService(Mock(key=own), Mock(ledger=ledger), bool, presence := Mock(leave=leave))
+    assert asyncio.run(service.withdraw_unless_needed()) == goes != presence.stay.called

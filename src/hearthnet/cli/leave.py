@@ -24,7 +24,7 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    folder, *others = options.folders(args.dir, options.LISTED_ROLES)
+    folder, *others = options.joined(args.dir, options.LISTED_ROLES)
     if others:
         raise SetupError(f"say which should leave: --dir {folder.path} or --dir {others[0].path}")
     if (role := folder.config.role) == "gateway":

@@ -86,7 +86,7 @@ def _create(args: argparse.Namespace) -> None:
 
 
 def _share(args: argparse.Namespace) -> None:
-    folder = options.folders(args.dir)[-1]
+    folder = options.joined(args.dir)[-1]
     _deliver(visit(folder, _shared_file), args.out, folder)
 
 
@@ -108,7 +108,7 @@ async def _join_file(visitor: Visit) -> JoinFile:
 
 def _invite(args: argparse.Namespace) -> None:
     body = Invite(options.node_id(args.node), args.quota)
-    folder = options.folders(args.dir, options.LISTED_ROLES)[0]
+    folder = options.joined(args.dir, options.LISTED_ROLES)[0]
     card = options.path(args.node)
     operator = options.card(card).operator if card.is_file() else None
     if offer := visit(folder, partial(_invitation, body, operator)):
@@ -120,7 +120,10 @@ async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> J
     """A host that is listed already needs no file."""
     offer, roster, key = await _join_file(visitor), visitor.ledger.roster, visitor.folder.key
     if not is_member(roster, key.id):
-        raise SetupError(f"only a listed member can invite, and the node in {visitor.folder.path} is not one")
+        raise SetupError(
+            f"only a listed member can invite, and the node in {visitor.folder.path} is not one; "
+            "if you run another, give its folder with --dir"
+        )
     if is_dropped(roster, key.id):
         raise SetupError(f"the node in {visitor.folder.path} has been dropped for good, so it can't invite")
     barred = operator and body.invitee not in roster.nodes and is_barred(roster, operator)
@@ -143,6 +146,11 @@ async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> J
     if quota:
         _tell(f"This node has {quota} invitations. One that you send is counted once it is used.")
     if body.invitee not in roster.nodes:
+        # A member that is away stays one, but the roster doesn't show it. Only founders can be told apart.
+        if any(founder.id == body.invitee for founder in visitor.folder.genesis.founders):
+            _check_handed_on(body, 0)
+        elif body.quota:
+            _tell("If that node has been a member before, this hands nothing on; founders then grant-quota.")
         return replace(offer, invitation=encode_transaction(roster.network, key, body))
     visitor.submit(body)
     if not await visitor.commits(lambda roster: is_member(roster, body.invitee)):

@@ -52,9 +52,15 @@ def folders(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Fo
     raise SetupError(f"{home()} holds no {' and no '.join(roles)}; start one, or give its folder with --dir")
 
 
+def joined(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Folder]:
+    """As `folders`, but without those that have only made a card, if there are others."""
+    found = folders(chosen, roles)
+    return [folder for folder in found if folder.genesis_path.exists()] or found
+
+
 def operator_folder(chosen: Path | None) -> Folder:
     """A folder with its owner's operator key, a founding one if there is a choice."""
-    candidates = [folder for folder in folders(chosen, LISTED_ROLES) if folder.config.role in LISTED_ROLES]
+    candidates = [folder for folder in joined(chosen, LISTED_ROLES) if folder.config.role in LISTED_ROLES]
     if not candidates:
         raise SetupError(f"only founders may do this, and {chosen} is a gateway's, which has no operator")
     return max(candidates, key=lambda folder: folder.operator.id in folder.genesis.operators)

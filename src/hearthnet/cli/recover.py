@@ -6,7 +6,7 @@ Each also looks at what the nodes on this machine have seen, and loses no verdic
 
 import argparse
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import closing
 from functools import partial
 from itertools import compress, islice
@@ -153,9 +153,12 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
         raise SetupError("these files are of different drafts; give only copies of the newest")
     whole = replace(copies[0], signatures=tuple({s: g for c in copies for s, g in c.signatures}.items()))
     alone = [seat.id for seat in whole.caretakers] == [folder.key.id]
-    shown = await _look(visitor, _LAST_LOOK_BLOCKS) if alone else await _find_halt(visitor, _LAST_LOOK_BLOCKS)
+    shown = await _look(visitor, _LAST_LOOK_BLOCKS)
     with open_state(folder, visitor.runtime) as store:
         own = Chain(folder.genesis, store, BLS)
+        if not (shown or alone):  # Every survivor may have joined since the folder's checkpoint.
+            listed = folder.permitted({relay.id: relay.address for relay in own.roster.relays()})
+            shown = await _find_halt(visitor, _LAST_LOOK_BLOCKS, listed)
         halt = shown if shown and shown.height > own.head.height else _Halt(own.head.height, own.roster)
         _check_current(visitor, halt, whole)
         _check_losses(args, folder, halt, whole.forfeits)
@@ -166,16 +169,16 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
     print("Start this relay again. The surviving relays commit the recovery, and the other nodes follow.")
 
 
-async def _find_halt(visitor: Visit, blocks: int = CATCH_UP_BLOCKS) -> _Halt:
-    if not (halt := await _look(visitor, blocks)):
+async def _find_halt(visitor: Visit, blocks: int = CATCH_UP_BLOCKS, more: Mapping[bytes, str] = {}) -> _Halt:
+    if not (halt := await _look(visitor, blocks, more)):
         raise SetupError("no relay answers; start the surviving relays, and try again")
     return halt
 
 
-async def _look(visitor: Visit, blocks: int) -> _Halt | None:
+async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] = {}) -> _Halt | None:
     """None if no relay answers. Those that do may be below our checkpoint, so the genesis is tried too."""
     print("Making sure that the ledger has halted.", flush=True)
-    folder, relays = visitor.folder, await _some_survivors(visitor)
+    folder, relays = visitor.folder, await _some_survivors(visitor, more)
     with closing(Visit(folder, None, relays)) as own, closing(Visit(folder, folder.genesis, relays)) as early:
         ledger, checkpoint = own.ledger, own.ledger.height
         if any(await asyncio.gather(own.follow(blocks), early.follow(blocks))):
@@ -190,9 +193,9 @@ async def _look(visitor: Visit, blocks: int) -> _Halt | None:
         return _Halt(ledger.height, ledger.roster, page or ())
 
 
-async def _some_survivors(visitor: Visit) -> dict[bytes, str]:
+async def _some_survivors(visitor: Visit, more: Mapping[bytes, str]) -> dict[bytes, str]:
     """Ids and addresses. Of many relays, all that are drawn at random may be gone."""
-    drawn = visitor.some_relays()
+    drawn = {**visitor.some_relays(), **more}
     if len(drawn) < RELAYS_ASKED:
         return drawn
     known = visitor.ledger.addresses() | drawn

@@ -87,6 +87,7 @@ def prepare(args: argparse.Namespace, kind: type[C], needs_network: bool = True)
     }
     if restrictions:
         _establish(folder, args, restrictions)
+        folder.change_config(**changes)  # A new folder has only those, and the fetch needs `--proxy none`.
     if offer := args.join and read_offer(args.join, folder):
         check_join_file(folder, offer)
     if not restrictions:

@@ -35,7 +35,7 @@ def run(args: argparse.Namespace) -> int:
     if args.network:
         from hearthnet.cli.overview import show_network  # It is slow to import.
 
-        return 0 if show_network(options.folders(args.dir)[-1]) else 1
+        return 0 if show_network(options.joined(args.dir)[-1]) else 1
     ready = [_show(folder) for folder in options.folders(args.dir)]
     return 0 if all(ready) else 1
 

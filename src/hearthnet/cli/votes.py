@@ -74,7 +74,7 @@ def register(add_parser: Callable[..., argparse.ArgumentParser]) -> None:
     founder.add_argument("party", metavar="ID|CARD", help="the operator or any of its nodes")
     summary = "list the founders and their open votes"
     listing = add_parser("votes", help=summary, description=summary)
-    listing.set_defaults(act=lambda args: visit(options.folders(args.dir)[0], _list))
+    listing.set_defaults(act=lambda args: visit(options.joined(args.dir)[0], _list))
     options.add_any_dir(listing)
 
 

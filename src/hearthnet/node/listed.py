@@ -51,10 +51,17 @@ def is_barred(roster: Roster, operator: bytes) -> bool:
     return roster.is_expelled(operator) or Standing.DROPPED in standings
 
 
-def _harm_done(roster: Roster, node_id: bytes, lacked: tuple[int, int]) -> str | None:
-    """What the network, which `lacked` so much before, has come to now that this node has left."""
-    seats = [seat.id for seat in roster.epoch.committee]
-    if node_id in seats and 3 * sum(has_left(roster, seat) for seat in seats) >= len(seats):
+def _left_seats(roster: Roster) -> set[bytes]:
+    return {seat.id for seat in roster.epoch.committee if has_left(roster, seat.id)}
+
+
+def _harm_done(roster: Roster, node_id: bytes, lacked: tuple[int, int], overdrawn: bool) -> str | None:
+    """What the network, which `lacked` so much before, has come to now that this node has left.
+
+    `overdrawn` says that more seats are leaving than were spare, beside those that are down.
+    """
+    left = _left_seats(roster)
+    if node_id in left and (overdrawn or 3 * len(left) >= len(roster.epoch.committee)):
         return "the ledger would halt"
     return worsening(lacked, census(roster))
 
@@ -80,10 +87,14 @@ class ListedService(Service):
         lacked, roster = await self._lasting_lacks(), ledger.roster
         if has_left(roster, self.id):
             return True
-        if not (harm := harm_of_leaving(roster, self._spare_seats(), roster.nodes[self.id])):
+        spare, left = self._spare_seats(), _left_seats(roster)
+        if not (harm := harm_of_leaving(roster, spare, roster.nodes[self.id])):
             self._presence.leave()
             await self.until_left()
-            if not (harm := _harm_done(ledger.roster, self.id, lacked)):
+            # Leavers vote until they stop, so they are still among the spare seats, this one too.
+            leavers = len(_left_seats(ledger.roster) - left)
+            overdrawn = (spare is not None and 0 <= spare < leavers) or self._spare_seats() == 0
+            if not (harm := _harm_done(ledger.roster, self.id, lacked, overdrawn)):
                 return True
             self._presence.stay()
         log.warning("Not leaving: without this node, %s.", harm)

@@ -34,6 +34,7 @@ and is not part of the project. All testers were models.
 - [An honest answer was called disproved when another host continued it](honest_answer_is_disproved_when_continued.md)
 - [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
+- [`invite --quota` hands nothing to a member that is away](invite_hands_no_quota_to_a_member_that_is_away.md)
 - [The large runs failed, and only 400 hosts were run again](large-runs-were-not-repeated.md)
 - [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [Old copies of a former committee went on beside today's](old-copies-of-a-former-committee.md)
@@ -91,6 +92,7 @@ and is not part of the project. All testers were models.
 - [A stopped relay was told that the ledger would halt without it](a-stopped-relay-is-told-that-it-is-needed.md)
 - [A tie excused a host that may have been banned](a-tie-excused-a-host-that-may-be-banned.md)
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
+- [A new card stopped a founder's votes and invitations](a_new_card_stops_a_founders_votes_and_invitations.md)
 - [Abstainers left a cheat no jury](abstainers_leave_a_cheat_no_jury.md)
 - [`add-founder` makes a founder whom no one can vote as](add_founder_makes_a_phantom.md)
 - [An afresh recovery that was applied twice never committed](afresh_recovery_applied_twice_never_commits.md)
@@ -188,6 +190,7 @@ and is not part of the project. All testers were models.
 - [An unforced `leave` stopped the last served model](leave_stops_the_last_served_model.md)
 - [`leave` stopped the network unforced](leave_stops_the_network_unforced.md)
 - [Leaving beside others, or a frozen node](leavers-at-once.md)
+- [Leaves at once halted a ledger that had a relay down](leaves_at_once_halt_a_ledger_that_has_a_relay_down.md)
 - [A tool that wasn't strict was refused for a long id](lenient_tool_with_a_long_id_is_refused.md)
 - [A lone tool result was read as the first call's](lone_tool_result_is_read_as_the_first_calls.md)
 - [No host could continue a long answer](long_answer_is_not_continued.md)
@@ -236,10 +239,12 @@ and is not part of the project. All testers were models.
 - [Planted parts let a stranger read a field](planted_parts_reveal_a_field.md)
 - [Under a schema, begun JSON was neither continued nor refused](prefill_is_not_continued_under_a_schema.md)
 - [One reboot among five people failed a tenth of plain queries](probation_refuses_plain_queries_with_one_away.md)
+- [`--proxy none` was ignored beside another restriction](proxy_none_is_ignored_beside_another_restriction.md)
 - [`--proxy none` still downloaded through `HTTPS_PROXY`](proxy_none_still_uses_https_proxy.md)
 - [A disk that turned read-only killed a relay without a word](read_only_disk_kills_a_relay.md)
 - [Real models broke a strict schema's oneOf and large bounds](real_model_breaks_strict_schemas.md)
 - [`recover` counted verdicts, and did not compare them](recover-miscounts-another-branch.md)
+- [`recover apply` found no relay while four survivors ran](recover_apply_finds_no_relay_while_four_survivors_run.md)
 - [On a full disk, applying a recovery saved nothing](recover_apply_on_a_full_disk_saves_nothing.md)
 - [A recovery waited for a relay that had left](recovery_waits_for_a_relay_that_left.md)
 - [The copy of a tool's root broke or missed some recursive tools](recursive_tools_that_the_root_copy_misses.md)

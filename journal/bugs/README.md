@@ -20,6 +20,7 @@ and is not part of the project. All testers were models.
 
 - [A host's wait showed whether another's prompt hit](a-named-wait-shows-a-hit.md)
 - [A schema that is too slow to compile got no grade](a-slow-schema-gets-no-grade.md)
+- [A tie completed answers that began on probation](a-tie-completed-answers-on-probation.md)
 - [A clock in a short first message redrew the sharing lot](a_clock_redraws_the_sharing_lot.md)
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
@@ -87,6 +88,7 @@ and is not part of the project. All testers were models.
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A slow batch lost one stream to its own newest queries](a-slow-batch-goes-out-of-order.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
+- [A stale presence was taken for a running copy](a-stale-presence-was-taken-for-a-copy.md)
 - [A relay that was starting showed no verdicts](a-starting-relay-shows-no-verdicts.md)
 - [A node that was short of CPU blamed its relays' release](a-starved-dialler-blames-the-release.md)
 - [A stopped relay was told that the ledger would halt without it](a-stopped-relay-is-told-that-it-is-needed.md)
@@ -101,6 +103,7 @@ and is not part of the project. All testers were models.
 - [A vote for a model that 0.1.0 opened could not be joined by name](an-old-vote-for-a-model-is-not-joined.md)
 - [A heavy user's overload outlasted its end, two times in five](an-overload-outlasted-its-end.md)
 - [An answer that began with the thought's tag came back empty](answer_that_begins_with_think_is_emptied.md)
+- [An answer that ended in a short outage of jurors was lost](answer_that_ends_in_a_two_second_outage_is_lost.md)
 - [Answers completed while their model was refused](answers_complete_while_their_model_is_refused.md)
 - [Anthropic's tool loop was refused at its first request](anthropic_tool_runner_is_refused.md)
 - [An audit showed a private prompt to the shared cache](audits_ignore_private_cache.md)
@@ -166,8 +169,10 @@ and is not part of the project. All testers were models.
 - [Hearings kept new queries off a home link](hearings-kept-queries-off-a-home-link.md)
 - [A held answer hung in a halt](held_answer_hangs_in_a_halt.md)
 - [A held answer hung in a closed network](held_answer_hangs_when_closed.md)
+- [Among six people, a host's death failed the held answers that were shown](held_answer_is_lost_when_its_host_dies_among_six_people.md)
 - [A home link stayed full long after hosts had died](home_link_collapses_after_hosts_die.md)
 - [A huge number in a schema jammed stand-in hosts](huge_number_in_schema_jams_hosts.md)
+- [Hung relays hid jurors from tool calls](hung-relays-hid-jurors-from-tool-calls.md)
 - [An idle chat misses a ban](idle_chat_misses_a_ban.md)
 - [An image that began in the text to be continued was not held](image_split_across_a_continuation.md)
 - [`invite` misreported repeats and expelled nodes](invite-misreports-repeats-and-expulsions.md)
@@ -230,6 +235,7 @@ and is not part of the project. All testers were models.
 - [`--out` replaced any file, even a key](out-replaces-any-file.md)
 - [`--out` replaced a node's genesis](out_replaces_a_nodes_genesis.md)
 - [Outages were refused as the user's overload](outage_is_called_overload.md)
+- [A gateway's own slow uplink counted against hosts](own-uplink-counted-against-hosts.md)
 - [A cheat that padded its answer was never punished](padded_junk_is_never_punished.md)
 - [The page refuses a key that is not ASCII](page-refuses-a-key-that-is-not-ascii.md)
 - [Past calls lost their digits](past_calls_lose_their_digits.md)

@@ -36,7 +36,7 @@ with an undecided case must pass jurors. Letting any tie complete frees a cheat 
 liar and a silent juror, and tool calls. The other side is
 `test_a_cheat_with_one_friend_among_five_people_completes_only_what_was_shown_and_none_as_passed`.
 
-**Cost.** Two colluders among five people can complete the wrong text that was streaming when a probation began. Two of
+**Cost.** Two colluders among five people can complete the wrong text that was streaming when a probation began, and [at first more](a-tie-completed-answers-on-probation.md). Two of
 three readers can complete any plain text of a host on probation.
 
 **Still open.** A held answer needs passes from over two fifths of its jury, which here is every reader. So the liar's own

@@ -68,3 +68,29 @@ def test_the_founder_guides_twelve_serve_held_answers_with_any_one_node_lost(rol
     network.machines[list(getattr(network, role))[index]].crash()
     network.world.run(30)
     assert all(isinstance(each, Completion) for each in endings(network, 6, Options(audit_always=True)))
+
+
+def test_an_answer_that_ends_in_a_short_outage_of_jurors_waits_for_them():
+    network = Network(1, relays=6, hosts=6).start()
+    reading = network.ask(question(1, max_tokens=400))
+    assert network.world.run_until(lambda: reading.pieces, 10)
+    leavers = [host for host in network.hosts.values() if not host.streams][:3]
+    for host in leavers:
+        host.leave()
+    assert network.world.run_until(lambda: not any(host.streams for host in network.hosts.values()), 30)
+    network.world.run(2)
+    assert refusal(network.gateway.ledger.roster, "standin")
+    for host in leavers:
+        host.presence.stay()
+    network.finish(reading)
+    assert isinstance(reading.endings[0], Completion)
+
+
+def test_among_six_people_a_hosts_death_fails_no_held_answer_that_was_shown():
+    network = Network(1, 6, 6, profile="mid", shared_operators=True).start()
+    held = Options(deadline=120, audit_always=True)
+    readings = [network.ask(question(number, max_tokens=130), held) for number in range(8)]
+    assert network.world.run_until(lambda: all(reading.text for reading in readings), 10)
+    network.machines[readings[0].query.trace.parts[0].host].crash()
+    network.finish(*readings)
+    assert [each.endings[0] for each in readings if not isinstance(each.endings[0], Completion)] == []

@@ -214,6 +214,49 @@ def test_a_cheat_with_one_friend_among_five_people_completes_only_what_was_shown
     assert later.text in ("", right_answer(later.request))
 
 
+@pytest.mark.parametrize("continues", [False, True])
+def test_no_part_that_began_on_probation_completes_on_a_tie(continues):
+    network = Network(1, 5, 5, profile="mid", shared_operators=True).start()
+    auditor, asked = network.gateway.auditor, []
+    auditor.lottery.draws = lambda *_: False
+    for name, host in network.hosts.items():
+        if not continues:
+            auditor.probations.impose(name, doubted=False)
+
+        def first_passes(job, done):
+            asked.append(job.statement)
+            done(Grade.PASS if asked.count(job.statement) == 1 else Grade.FAIL)
+            return nothing
+
+        host.juror._grade = first_passes
+    reading = network.ask(request(max_tokens=200))
+    if continues:
+        assert network.world.run_until(lambda: reading.text, 5)
+        first = reading.query.trace.parts[0].host
+        for name in set(network.hosts) - {first}:
+            auditor.probations.impose(name, doubted=True)  # The dead host is one of their two readers.
+        network.machines[first].crash()
+    network.finish(reading)
+    assert asked and not isinstance(reading.endings[0], Completion)
+    assert continues or not reading.text
+
+
+def test_tool_calls_wait_for_jurors_who_only_seem_away_while_three_relays_of_seven_hang():
+    network, calls = Town(hosts=12, seed=5, profile="mid"), []
+    relays = [network.machines[relay] for relay in list(network.relays)[:3]]
+    for turn in range(40):
+        if turn == 6:
+            for relay, host in zip(relays, network.honest, strict=False):
+                relay.pause()
+                network.machines[host].crash()
+        for relay in relays if turn == 30 else ():
+            relay.resume()
+        calls.append(network.ask(tool_request(seed=turn)))
+        network.world.run(0.5)
+    network.finish(*calls)
+    assert [each.endings[0] for each in calls if not isinstance(each.endings[0], Completion)] == []
+
+
 def check_on_probation(network, readers):
     """Begin a check of the first host's plain text that only these jurors may read."""
     (host, *_), gateway = network.hosts, network.gateway

@@ -1,6 +1,7 @@
 """The gateway's side of audits: it draws answers, runs their cases, and says which hosts to avoid."""
 
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from functools import partial
 
 from cachetools import TTLCache
@@ -9,9 +10,9 @@ from hearthnet.audit.case import PATIENCE_SECONDS, Case
 from hearthnet.audit.escalation import JurorState, Result, on_plain_text, stage
 from hearthnet.audit.lottery import Lottery
 from hearthnet.audit.messages import PETITIONS, Complaint
-from hearthnet.audit.plan import HELD_LEAD, Plan, Planner
+from hearthnet.audit.plan import HELD_LEAD, Plan, Planner, Tie
 from hearthnet.audit.probation import Probation, Probations
-from hearthnet.ledger.jury import MEMBER_RATE, jury
+from hearthnet.ledger.jury import MEMBER_RATE, Jury, jury
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Change, serving
 from hearthnet.ledger.view import Ledger
@@ -42,6 +43,8 @@ COMPLAINT_JURORS = 2
 # keeps pinging its whole jury, which would otherwise leave nothing for the user's queries.
 PING_SHARE = 0.25
 PING_BURST_SECONDS = 4.0
+# More of one jury than one person's machines explain.
+MANY_AWAY = 4
 
 
 def _awaits_most(case: Case) -> bool:
@@ -98,8 +101,8 @@ class Auditor:
     def being_audited(self, host: Node) -> bool:
         """Whether this host's audits are behind, here or with jurors. Then it is worth waiting for."""
         cases = self._cases.get(host.id, ())
-        summonses = ((case, each) for case in cases for each in case.summonses.values())
-        return any(each.at_work or (case.overdue and each.queued) for case, each in summonses)
+        at_work = (summons.at_work for case in cases for summons in case.summonses.values())
+        return any(at_work) or any(case.held_up_here for case in cases)
 
     def has_room(self) -> bool:
         """Whether to begin another answer that will be held.
@@ -111,13 +114,24 @@ class Auditor:
 
     def can_confirm(self, host: Node, exposure: Exposure, held: bool = True) -> bool:
         """Whether the jurors who may read this prompt, and seem to be there, could pass its answer."""
-        roster = self._ledger.roster
-        its_jury = jury(roster, roster.epoch.number, host)
-        allowed = [juror for juror in its_jury.jurors if serving(juror) and exposure.may_read(juror)]
+        its_jury, allowed = self._readers(host, exposure)
         there = sum(not self._client.health.away(juror.id) for juror in allowed)
         hoped = [JurorState.PASS] * there + [JurorState.ABSENT] * (len(allowed) - there)
-        by_most = not held and on_plain_text(hoped, shown=False) is Result.PASSED
+        by_most = not held and on_plain_text(hoped, may_tie=False) is Result.PASSED
         return by_most or stage(hoped, its_jury, HELD_LEAD).result is Result.PASSED
+
+    def misses_readers(self, host: Node, exposure: Exposure) -> bool:
+        """Whether many who may read this prompt seem to be away at once, as they do behind hung relays."""
+        return (
+            sum(self._client.health.away(each.id) for each in self._readers(host, exposure)[1]) >= MANY_AWAY
+        )
+
+    def keeps_back(self, host: Node, exposure: Exposure) -> bool:
+        """Whether the host's text may well not pass, if only because one of two readers can tie its check."""
+        probation = self.probations.of(host.id)
+        if probation is Probation.UNCHECKED:
+            return len(self._readers(host, exposure)[1]) == 2
+        return probation is Probation.DOUBTED
 
     def review(
         self, transcript: Transcript, exposure: Exposure, decided: Decided, cancelled: bool = False
@@ -143,17 +157,18 @@ class Auditor:
         decided: Decided,
         placement: Placement = UNPLACED,
         held: bool = True,
+        tie: Tie = Tie.FAILS,
         shown: bool = False,
     ) -> Callable[[], object]:
         """Check an answer that a user waits for. Returns a function that cancels the check.
 
-        Unless it is `held`, it is plain text that waits only because of who wrote it, and may be `shown`.
+        Unless it is `held`, it is plain text that waits only because of who wrote it.
         """
         roster, terms = self._ledger.roster, transcript.terms
         if held:
-            plan = self._planner.held(terms.request, placement, roster.epoch.number)
+            plan = replace(self._planner.held(terms.request, placement, roster.epoch.number), shown=shown)
         else:
-            plan = self._planner.on_probation(shown)
+            plan = self._planner.on_probation(tie)
         return partial(self._release, self._open(transcript, exposure, plan, decided), user_left=True)
 
     def complain(self, host: Node, exposure: Exposure) -> None:
@@ -168,6 +183,11 @@ class Auditor:
         avoid = frozenset(juror.operator for juror in its_jury.jurors if not exposure.may_read(juror))
         for juror in its_jury.draw(self._runtime.random(16), COMPLAINT_JURORS, avoid):
             client.ask(juror, payload, PATIENCE_SECONDS, lambda reply: None, Aside(exposure))
+
+    def _readers(self, host: Node, exposure: Exposure) -> tuple[Jury, list[Node]]:
+        roster = self._ledger.roster
+        its_jury = jury(roster, roster.epoch.number, host)
+        return its_jury, [juror for juror in its_jury.jurors if serving(juror) and exposure.may_read(juror)]
 
     def _memory(self, seconds: float) -> TTLCache[bytes, bool]:
         return TTLCache(MAX_NOTED_HOSTS, seconds, self._runtime.now)
@@ -196,7 +216,7 @@ class Auditor:
         case.held = False
         self._waiting.pop(case, None)
         if not case.disputed and not self._is_drawn(case.transcript, cancelled=True):
-            kept_waiting = case.overdue and not any(each.queued for each in case.summonses.values())
+            kept_waiting = case.overdue and not case.held_up_here
             case.withdrawn = user_left and not (kept_waiting or case.doubted)
             case.close()
 

@@ -13,7 +13,7 @@ from statistics import median_high, median_low
 
 from hearthnet.audit.escalation import JurorState, Result, Stage, contradicts, on_plain_text, stage
 from hearthnet.audit.messages import PETITIONS, Disagreement, Hearing, case_digest, opinion_on
-from hearthnet.audit.plan import HELD_LEAD, Plan
+from hearthnet.audit.plan import HELD_LEAD, Plan, Tie
 from hearthnet.audit.scoring import bytes_to_keep, tokens_to_score
 from hearthnet.audit.summons import Summons
 from hearthnet.crypto.hashing import digest
@@ -42,6 +42,8 @@ LONGEST_WAITS = 30
 TICK_SECONDS = 1.0
 # Doors miss their hosts this long before the ledger closes the network for it, at most.
 CLOSING_SECONDS = 8.0
+# An answer that can't start over waits for longer, until the ledger has surely withdrawn a dead juror.
+WITHDRAWAL_SECONDS = 16.0
 # A network reopens with two fifths of its jurors. A case waits this long for the rest, who may come first in
 # its order.
 REOPENING_SECONDS = 3.0
@@ -87,8 +89,8 @@ class Case:
         self._epoch = roster.epoch.number
         self._opened = self._waiting_since = client.stopwatch.now()
         self._spent = self._idle = 0.0
-        self._closing = CLOSING_SECONDS
-        """For how much longer many absent jurors are taken for an outage that the ledger has yet to see."""
+        self._closing = WITHDRAWAL_SECONDS if plan.shown else CLOSING_SECONDS
+        """For how much longer absent jurors are taken for an outage that the ledger has yet to see."""
         self._adjourned = 0.0
         """For how much longer the jury must be in session before the case goes on."""
         self._tick = client.runtime.call_later(TICK_SECONDS, self._on_tick)
@@ -143,7 +145,9 @@ class Case:
             return None
         if not self.plan.plain or self.result in (Result.PASSED, Result.FAILED):
             return self.result
-        plain = on_plain_text(self._states, self.plan.shown)
+        tie = self.plan.tie
+        may_tie = tie is Tie.COMPLETES or (tie is Tie.COMPLETES_UNOPPOSED and not self.doubted)
+        plain = on_plain_text(self._states, may_tie)
         # Guard: test_a_probations_check_outlasts_one_readers_quick_doubt
         if plain is None and not (self.closed or self.stalled):
             return None
@@ -151,15 +155,19 @@ class Case:
 
     @property
     def _awaits_closure(self) -> bool:
-        deserted = (
-            self.stage.result is Result.UNDECIDED and self._states.count(JurorState.ABSENT) >= HELD_LEAD
-        )
+        enough = 1 if self.plan.shown and not self.doubted else HELD_LEAD
+        deserted = self.stage.result is Result.UNDECIDED and self._states.count(JurorState.ABSENT) >= enough
         return self.held and deserted and self._closing > 0
 
     @property
     def overdue(self) -> bool:
         late = self._client.stopwatch.now() > self._opened + OVERDUE_FACTOR * self.patience
         return late and not self.stage.cleared
+
+    @property
+    def held_up_here(self) -> bool:
+        """Whether it is overdue with a hearing still behind our own uplink."""
+        return self.overdue and any(summons.queued for summons in self.summonses.values())
 
     @property
     def bars_host(self) -> bool:

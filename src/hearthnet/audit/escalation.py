@@ -30,7 +30,7 @@ class Result(Enum):
     FAILED = "failed"
     UNDECIDED = "undecided"
     TIED = "tied"
-    """One of two readers passed text that was already shown. No case ends so: only a user's wait does."""
+    """One of two readers passed plain text. No case ends so: only a user's wait does."""
 
 
 class JurorState(Enum):
@@ -83,14 +83,14 @@ def stage(states: Sequence[JurorState], jury: Jury, lead: int) -> Stage:
     return Stage(width, None if possible else Result.UNDECIDED)
 
 
-def on_plain_text(states: Sequence[JurorState], shown: bool) -> Result | None:
+def on_plain_text(states: Sequence[JurorState], may_tie: bool) -> Result | None:
     """Whether text that waits only because of its host may complete, where `stage` has not passed it.
 
-    Most of its readers are enough, so that one of three has no veto. One of two has none over text that is
-    `shown`, and so can't start over: if the host cheats, the pass takes a second colluder.
+    Most of its readers are enough, so that one of three has no veto. One of two has none if the check
+    `may_tie`: if the host cheats, the pass takes a second colluder.
     """
     most = len(states) // 2 + 1
-    needed = 1 if shown and len(states) == 2 else most
+    needed = 1 if may_tie and len(states) == 2 else most
     passes = states.count(JurorState.PASS)
     if passes >= needed and JurorState.AWAITED not in states:
         return Result.PASSED if passes >= most else Result.TIED

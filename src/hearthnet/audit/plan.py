@@ -6,6 +6,7 @@ safe at every step. So some steps also wait for a juror that the host can't know
 """
 
 from dataclasses import dataclass
+from enum import Enum, auto
 
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.models.placement import UNPLACED, Placement
@@ -26,6 +27,16 @@ FRESH_SHARES = (0.02, 0.1)
 ASKED_LAST_SHARE = 0.3
 
 
+class Tie(Enum):
+    """What comes of plain text that only one of its two readers passes."""
+
+    FAILS = auto()
+    COMPLETES_UNOPPOSED = auto()
+    """If the other says nothing, as when it has just died."""
+    COMPLETES = auto()
+    """For text that was shown before its host's probation began, and so can't start over."""
+
+
 @dataclass(frozen=True)
 class Plan:
     seed: bytes
@@ -41,8 +52,9 @@ class Plan:
     """Whether a user waits for the result."""
     plain: bool = False
     """Whether the text can't act, and waits only because of who wrote it."""
+    tie: Tie = Tie.FAILS
     shown: bool = False
-    """Whether the user has seen that text."""
+    """Whether the user has seen some of a held answer, which then can't start over."""
 
 
 class Planner:
@@ -55,8 +67,8 @@ class Planner:
         asked_last = ASKED_LAST_SHARE if routine else 0.0
         return Plan(self._runtime.random(32), DRAWN_LEAD, asked_last=asked_last, held=False)
 
-    def on_probation(self, shown: bool) -> Plan:
-        return Plan(self._runtime.random(32), HELD_LEAD, plain=True, shown=shown)
+    def on_probation(self, tie: Tie) -> Plan:
+        return Plan(self._runtime.random(32), HELD_LEAD, plain=True, tie=tie)
 
     def held(self, request: Request, placement: Placement, epoch: int) -> Plan:
         """The salt of `placement` names the conversation."""

@@ -9,6 +9,8 @@ from functools import partial
 
 from hearthnet.audit.auditor import Auditor
 from hearthnet.audit.escalation import Result
+from hearthnet.audit.plan import Tie
+from hearthnet.audit.probation import Probation
 from hearthnet.gateway.display import Display
 from hearthnet.gateway.outcome import AuditState, Completion, Part
 from hearthnet.models.engine import Token
@@ -33,12 +35,19 @@ class Answer:
         self._transcripts: list[Transcript] = []
         self._confirmations: dict[Part, Callable[[], object]] = {}
         """The parts that jurors must pass, and what cancels each check."""
+        self._began_under: dict[Part, Probation] = {}
         self._tied: set[Part] = set()
-        """Those of them that were shown, and that one of two readers passed. They complete as undecided."""
+        """The parts that one of two readers passed, where that is enough. They complete as undecided."""
 
     @property
     def audit(self) -> AuditState:
         return AuditState.worst(part.audit for part in self.parts)
+
+    @property
+    def unconfirmed_hosts(self) -> list[bytes]:
+        """Those of the parts that no check has passed. A pass by lottery rests on one juror, and is none."""
+        passed = {part for part in self._confirmations if part.audit is AuditState.PASSED}
+        return [part.host for part in self.parts if part not in passed]
 
     def confirmation(self, in_doubt: Container[bytes]) -> AuditState | None:
         """The worst state among the parts that jurors must pass, if there are any.
@@ -114,13 +123,20 @@ class Answer:
         part.audit = AuditState.PENDING
         decided = partial(self._on_result, part)
         self._confirmations[part] = self._auditor.confirm(
-            transcript, self._exposure, decided, placement, held, self.display.shown
+            transcript, self._exposure, decided, placement, held, self._on_a_tie(part), self.display.shown
         )
 
     def _open_part(self, host: bytes) -> Part:
         if len(self.parts) == len(self._transcripts):
             self.parts.append(Part(host))
+            self._began_under[self.parts[-1]] = self._auditor.probations.of(host)
         return self.parts[-1]
+
+    def _on_a_tie(self, part: Part) -> Tie:
+        # Guard: test_no_part_that_began_on_probation_completes_on_a_tie
+        if probation := self._began_under[part]:
+            return Tie.COMPLETES_UNOPPOSED if probation is Probation.UNCHECKED else Tie.FAILS
+        return Tie.COMPLETES if self.display.shown else Tie.FAILS
 
     def _on_review(self, part: Part, result: Result) -> None:
         # Guard: test_a_pass_by_lottery_does_not_release_a_held_answer

@@ -7,20 +7,12 @@ Leads that proved to be bugs have their own pages.
 
 | Part | Lead |
 |---|---|
-| Juries | One founder's abstaining guests keep seats, and among five people may leave only that founder's hosts served. Relays and hosts under several operator keys change the bar for suspending |
-| Juries | A conversation's kept jurors are no longer drawn again when it moves, so six who collude stay. With over half of them paused, a case is overdue before it asks others |
 | Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
 | Gateway | Behind a very large hearing on a slow link, queries may run late where they were refused early |
-| Presence | A host that got SIGUSR1 in a halt, and was restarted, reported `copied` for 100 s or more (seen once, and not in four more tries) |
-| Audits | With 9 of 12 hosts up, just after three were killed while three of seven relays paused, 4 of 130 tool calls were refused as `no_jury` (seen, and not compared with 0.3.0) |
-| Audits | With over half of its jurors paused, a case waits three patiences, but is overdue after two |
 | Real models | A number whose only value is `0.5`, with `multipleOf: 0.25`, compiles and can't be written, so each host breaks off (in one process). A raw prompt with no known token is refused in words that blame the template (seen once) |
 | Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
 | Routing | The time that is added to a long prompt's wait for audits may be used up by shorter prompts |
-| Audits | On a busy uplink a held answer's hearings wait behind routine audits, and that time counts towards barring its host |
-| Juries | A person who founds with a relay and a host under two keys is two people to `_may_be_one_person` |
-| Audits | Escalation's `_disputed` still goes by a jury's quorum, and not by the number that suspend. It looks harmless |
 
 **Not tried by any tester:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, floods of transactions, pools of over 46 jurors, and a trained thinking model.
 
@@ -49,3 +41,8 @@ Leads that proved to be bugs have their own pages.
 | Under a key pattern that RE2 can't read, a cheat's wrong value is shown unless it is audited | As is any wrong value that fits. The gateway's check is for what an honest host's grammar can't see, and a grammar does see this. Refusing instead [failed right answers](unreadable_key_pattern_fails_right_answers.md) |
 | A batch of one prompt with many seeds looks like a client that retries | Each refusal now excuses one arrival, and an overload has more arrivals than refusals: `test_an_overload_of_one_prompt_is_shed_as_any_other`. Such a batch that does retry is [a known issue](workers-that-nap-are-refused-for-good.md) |
 | The committee's limit looks only at the largest founder, and stops once all of its guests sit | No other can be past it: a second with a third means a first with one, and then both are held only under a quorum, which the second can't have. Sitting guests are [taken one an epoch](../drawing-blind.md) |
+| Relays and hosts under several operator keys change the bar for suspending | The lower bar counts just the jurors whom gateways bar, and those go by the same keys. It is never under two fifths of the voters, or 15% of the peak |
+| A person who founds with a relay and a host under two keys is two people to the court | True, and two founders in every vote. The genesis is all that says who is who, so the guide has founders check the number of operators |
+| Kept jurors who all collude stay when their conversation moves | Their order is a secret lot that no host affects, so each answer meets six colluders as seldom as before. Drawing again would give colluders another try at each move |
+| With over half of its jurors paused, a case is overdue before it asks others | With four of the first six paused it passed in 1.7 s, and with them mute in 4.6 s, in six simulated runs. Its host was never barred. The longer wait is for jurors who say that they are at work, and queries then wait too |
+| `_disputed` goes by a jury's quorum, and not by the number that suspend | Over 19,672 states of juries of 4 to 15, that changes a result only if over two fifths pass and as many fail, among voters who are under three fifths. No jury has such a state |

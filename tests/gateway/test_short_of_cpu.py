@@ -105,6 +105,22 @@ def test_promise_1_a_starved_gateway_ends_its_queries_early_enough_for_its_clien
         assert 15 + n / 4 - 8 * turn < reading.ended - reading.asked <= 15 + n / 4 - 3 * turn
 
 
+def test_promise_1_the_nearest_deadline_shares_its_turn_with_few_other_endings():
+    network, turn = town(), 1.0
+    machine = network.gateway.runtime
+    readings = [
+        network.ask(request(seed=n, max_tokens=4000), Options(deadline=8 + n / 10)) for n in range(60)
+    ]
+    network.world.run(3)
+    for _ in range(10):
+        machine.pause()
+        network.world.run(turn)
+        machine.resume()
+        network.world.run(0.001)
+    assert 0 < sum(each.ended == readings[0].ended for each in readings) <= 16
+    assert all(each.ended - each.asked <= 8 + n / 10 - 2.5 * turn for n, each in enumerate(readings))
+
+
 def test_a_starved_gateway_with_uneven_turns_goes_by_the_long_ones():
     network = town()
     machine = network.gateway.runtime

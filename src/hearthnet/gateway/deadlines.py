@@ -17,6 +17,9 @@ WATCH_SECONDS = 10.0
 TICK_SECONDS = 0.1
 # The turns from the last look at the clock until a client has its ending, with one to spare.
 TURNS = 6
+# Endings are work too, and the first has only left when its turn is over. So of those that have half of their
+# turns left, one turn takes only this many turns' worth.
+CATCH_UP = 1.5
 # So many ticks are remembered. One that is less late than this shows that the loop had time to spare.
 SAMPLES = 8
 QUICK_SECONDS = 0.05
@@ -90,12 +93,18 @@ class Deadlines:
         assert self._due is not None
         self.note_work(now := self._runtime.now())
         self._samples.append(_Sample(self._gap, now - self._due))
-        horizon = now + TURNS * self._turn()
+        turn = self._turn()
         self._due = None
         if self.near:
             self._arm()
         # Guard: test_promise_1_a_starved_gateway_ends_its_queries_early_enough_for_its_clients
-        if horizon > now + TICK_SECONDS:
-            for deadline in [each for each in self.near if each.at <= horizon]:
-                if deadline in self.near:  # One ending can cause another.
-                    deadline.expire()
+        if self.near and TURNS * turn > TICK_SECONDS:
+            self._expire_early(now, turn)
+
+    def _expire_early(self, now: float, turn: float) -> None:
+        nearest = sorted(self.near, key=lambda each: each.at)
+        catch_up = max(now + TURNS / 2 * turn, nearest[0].at + CATCH_UP * (turn + TICK_SECONDS))
+        for deadline in nearest:
+            # One ending can cause another.
+            if deadline.at <= min(now + TURNS * turn, catch_up) and deadline in self.near:
+                deadline.expire()

@@ -136,3 +136,26 @@ def test_old_copies_that_went_on_alone_stop_when_they_meet_a_ledger_that_has_dro
     assert all(leased(rig.run(66).relays[:4]))
     rig.world.heal()
     assert all(leased(rig.run(20).relays[4:])) and all(node.ledger.forked_at() for node in founders)
+
+
+@pytest.mark.parametrize("lead", [0, 60])
+@pytest.mark.parametrize("seed", range(3))
+def test_seats_that_restart_together_follow_a_recovery_by_relays_without_seats(seed, lead):
+    """With a `lead`, they had gone on for so many seconds, and the recovery gave those blocks up."""
+    rig = Rig(12, followers=0, seed=seed, committee_seats=6)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    seat_of = rig.start().run(9).relays[0].ledger.chain.seat_of
+    seats = [node for node in rig.relays if node.id in seat_of]
+    survivors = [node for node in rig.relays if node not in seats]
+    rig.world.isolate(node.machine for node in survivors if lead)
+    rig.run(lead)
+    for node in seats:
+        node.crash()
+    rig.world.heal()
+    show(rig, drafted(rig.run(10), seats), survivors)
+    assert rig.world.run_until(lambda: all(leased(survivors)), 30)
+    for node in seats:
+        node.start()
+    rig.run(60)
+    assert all(leased(survivors))
+    assert all(node.ledger.forked_at() if lead else node.ledger.leased() for node in seats)

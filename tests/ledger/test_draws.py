@@ -87,3 +87,21 @@ def test_relays_that_are_away_at_night_keep_their_chance_of_a_seat():
     """The 15 who stay are just under a third of the list. Without the others' chance, all would sit."""
     draws = list(colluding_seats(100, 24, committee_seats=31))
     assert sum(theirs for theirs, _ in draws) / len(draws) < 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look just like relays that still run")
+def test_newcomers_that_stop_just_after_they_have_renewed_halt_no_ledger():
+    rig, guests = Rig(), names("relay new", 7)
+    rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests))
+    rig.present += guests
+    rig.next_epoch()
+    up = seats(rig)
+    rig.next_epoch()
+    assert is_quorum(up, seats(rig))
+
+
+def test_a_recovery_seats_survivors_that_are_new():
+    rig, guests = Rig(), names("relay new", 5)
+    rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests))
+    rig.apply(rig.book.plan_recovery({key(name).id for name in names("r", 6)[1:]}, rig.time + 1))
+    assert seats(rig) == {"r0", *guests}

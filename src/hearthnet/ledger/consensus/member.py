@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -24,7 +25,7 @@ from hearthnet.ledger.consensus.journal import Journal
 from hearthnet.ledger.consensus.mempool import Inbox, fitting
 from hearthnet.ledger.consensus.own_calls import OwnCalls
 from hearthnet.ledger.consensus.pulse import Pulse
-from hearthnet.ledger.consensus.restart import COMPLAIN_SECONDS, RECOVER, Roll
+from hearthnet.ledger.consensus.restart import BYSTANDERS_ASKED, COMPLAIN_SECONDS, RECOVER, Roll
 from hearthnet.ledger.consensus.simplex import Simplex
 from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS, Block, Body, Certificate, Commit, Head, Kind
@@ -34,6 +35,7 @@ from hearthnet.ledger.follow.messages import (
     Behind,
     Certified,
     Consensus,
+    Doubt,
     Present,
     Proposal,
     RollCall,
@@ -216,6 +218,12 @@ class Member:
             self.on_message(seat, Certified(self.height, answer.certificates, answer.more))
         self._count(seat, answer)
         self._close_roll()
+
+    def on_bystander(self, relay: bytes, answer: Present) -> None:
+        """The answer of a relay that has no seat, and is no further on."""
+        if self._roll and answer.nonce == self._roll.nonce:
+            self._roll.bystanders.discard(relay)
+            self._close_roll()
 
     def _count(self, seat: int, answer: Present) -> None:
         # Guard: test_a_block_that_only_a_join_link_names_is_not_decided_anew
@@ -443,16 +451,29 @@ class Member:
             self._roll = Roll(
                 self.core.committee, self._runtime.random(32), self._runtime.now(), self._journal.unsettled
             )
+            # Guard: test_seats_that_restart_together_follow_a_recovery_by_relays_without_seats
+            if not self._chain.voters.recovery:
+                self._roll.bystanders = set(islice(self._bystanders(), BYSTANDERS_ASKED))
         self._count(self.core.seat, replace(self._owner.present(self._roll.nonce), rejoining=True))
         self._next_call.set(ROLL_SECONDS)
         for seat in range(len(self._seats)):
             if seat not in self._roll.present and seat != self.core.seat:
                 self._send(seat, RollCall(self._roll.nonce, self.height, self.core.view))
+        for relay in sorted(self._roll.awaited(self._runtime.now())):
+            # One that has recovered the ledger may be lower than we are. Its evidence then comes first.
+            for message in (Doubt(self.height - 1), RollCall(self._roll.nonce, self.height, self.core.view)):
+                self._owner.send(relay, MESSAGES.encode(message))
         self._close_roll()
+
+    def _bystanders(self) -> Iterator[bytes]:
+        roster = self._chain.roster
+        unseated = [n for n in roster.relay_numbers if roster.numbered[n].id not in self._chain.seat_of]
+        drawn = shuffled(self._runtime.random(32), unseated) if unseated else ()
+        return (roster.numbered[number].id for number in drawn)
 
     def _close_roll(self) -> None:
         if self._roll and not self._over:
             self._voter.resumed |= self._roll.settled(self._runtime.now())
-            if self._roll.complete:
+            if self._roll.complete and not self._roll.awaited(self._runtime.now()):
                 self._voter.wary_until = 0.0
             self.reconsider()

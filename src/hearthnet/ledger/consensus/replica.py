@@ -306,8 +306,12 @@ class Replica(Tracker):
                 self._answer_roll(link, message)
             case Present(height=height) if height > self.height + 1:
                 self._learn_from(relay)
+                if link and seat is None:
+                    self._ask_stranger(link, height)
             case Present() if self.member and seat is not None:
                 self.member.on_present(seat, message)
+            case Present() if self.member:
+                self.member.on_bystander(relay, message)
             case Blocks() | Handovers():
                 self._on_news(relay, message)
             case Parts() | Verdicts():

@@ -24,6 +24,9 @@ from hearthnet.ledger.records import quorum_of
 # The more members answer, the more lost disks are survived, so the last few are given time.
 WAIT_FOR_ALL_SECONDS = 2.0
 WAIT_FOR_FIVE_SIXTHS_SECONDS = 5.0
+WAIT_FOR_BYSTANDERS_SECONDS = 5.0
+# Enough that some are up, if a recovery's caretakers came from among them.
+BYSTANDERS_ASKED = 16
 # Two silent leaders in a row hold a height up for about this long.
 STALL_SECONDS = 3.0
 # Seats that were out of touch wait this long for relays that know of later blocks. Links take 3 s to dial.
@@ -43,6 +46,8 @@ class Roll:
         self.nonce = nonce
         self.present: dict[int, Present] = {}
         """The answers of the seats that are no further on than we are."""
+        self.bystanders: set[bytes] = set()
+        """Relays without seats that may have recovered the ledger, until they show that they have not."""
         self._caretakers = committee.recovery is not None
         self._seats = len(committee.keys)
         self._quorum = committee.quorum
@@ -62,7 +67,11 @@ class Roll:
         # Guard: test_old_copies_of_a_whole_former_committee_wait_for_todays_relays_to_dial
         if waited < WARY_SECONDS and not (self._caretakers or self._any_whole):
             return False
-        return len(self.present) >= self._needed(waited, rejoining)
+        return len(self.present) >= self._needed(waited, rejoining) and not self.awaited(now)
+
+    def awaited(self, now: float) -> set[bytes]:
+        """The bystanders that are still waited for. Not for long, since they may be dead, or lie."""
+        return self.bystanders if now - self._began < WAIT_FOR_BYSTANDERS_SECONDS else set()
 
     def complaint(self, now: float) -> str | None:
         """What the roll call waits for, in words for an operator."""

@@ -154,7 +154,7 @@ class Book:
         membership.unlist_relays(draft, [relay for relay in draft.relays() if relay.id in gone])
         usual.shrink(draft, relays=len(draft.registers.relays))
         membership.excuse(draft)
-        epochs.turn(draft)
+        epochs.turn(draft, recovered=True)
         return self._finish(draft, (), tuple(gone), halted=True)
 
     def apply(self, plan: Plan) -> None:

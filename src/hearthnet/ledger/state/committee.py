@@ -10,7 +10,7 @@ Invariants:
   that would take its founder past `_most_seats`.
 - A founder that is past that already loses one seat an epoch, if that costs nothing or it has a quorum.
   So it may keep a third for good.
-- Absence alone loses no relay its chance, or the committee would pass to those who stay up at night.
+- Absence alone loses no listed relay its chance, or the committee would pass to the few who stay.
 """
 
 import math
@@ -20,7 +20,7 @@ from itertools import islice
 
 from hearthnet.crypto.hashing import digest, shuffled
 from hearthnet.ledger.records import Node, Seat, quorum_of
-from hearthnet.ledger.state.draft import Draft
+from hearthnet.ledger.state.draft import Account, Draft
 
 # Beside fewer seats of other founders, holding one founder's back would leave too few to survive a loss.
 LEAST_OTHER_SEATS = 3
@@ -28,7 +28,10 @@ LEAST_OTHER_SEATS = 3
 AMPLE_OTHER_SEATS = 5
 
 
-def draw(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int]) -> tuple[Seat, ...]:
+def draw(
+    draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int], vouched: bool
+) -> tuple[Seat, ...]:
+    """`vouched` says that the founders have just seen the relays answer, as in a recovery."""
     # Relays that have gone are skipped after the shuffle, so that leaving moves no one else's seat.
     listed, size = draft.roster.numbered, draft.parameters.committee_seats
     drawn = [number for number in shuffled(digest(b"committee", seed), frozen) if number in listed]
@@ -36,9 +39,17 @@ def draw(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int
     order = [listed[number] for number in (*drawn, *islice(newcomers, size))]
     sitting = {seat.id for seat in draft.roster.epoch.committee}
     founders = {relay.id: draft.founder_of(relay.id).operator for relay in order}
-    seats = _seats(draft, order, sitting, founders)
+    new = () if vouched else founders.keys() - sitting
+    untried = {relay for relay in new if _is_untried(draft.accounts[relay])}
+
+    def first(order: list[Node]) -> list[Node]:
+        while passed := _costly(order[:size], untried) or _excess(draft, order[:size], sitting, founders):
+            order.remove(passed)
+        return order[:size]
+
+    seats = first(order)
     if passed := _excess(draft, seats, set(), founders):
-        rest = _seats(draft, [relay for relay in seats if relay is not passed], sitting, founders)
+        rest = first([relay for relay in seats if relay is not passed])
         # Any of the rest may be down. But a founder who could commit blocks alone is worse than a halt.
         held = sum(founders[relay.id] == founders[passed.id] for relay in seats)
         if _spare(len(rest)) == _spare(len(seats)) or held >= quorum_of(len(seats)):
@@ -46,29 +57,23 @@ def draw(draft: Draft, seed: bytes, frozen: Sequence[int], present: Sequence[int
     return tuple(Seat(relay.id, relay.voting_key) for relay in sorted(seats, key=lambda r: r.number))
 
 
-def _seats(
-    draft: Draft, order: list[Node], sitting: set[bytes], founders: Mapping[bytes, bytes]
-) -> list[Node]:
-    """The first in `order`, from which it removes those that may not gain a seat."""
-    size = draft.parameters.committee_seats
-    while passed := _untried(draft, order[:size], sitting) or _excess(draft, order[:size], sitting, founders):
-        order.remove(passed)
-    return order[:size]
-
-
 def _spare(seats: int, empty: int = 0) -> int:
     """How many more losses a committee survives."""
     return seats - empty - quorum_of(seats)
 
 
-def _untried(draft: Draft, seats: Sequence[Node], sitting: set[bytes]) -> Node | None:
-    """The last relay that has neither a seat nor renewed after its first epoch, if those cost anything."""
-    accounts = {relay.id: draft.accounts[relay.id] for relay in seats if relay.id not in sitting}
-    # The first founders' are tried. One that comes back may lack its store, and can't vote for a few blocks.
-    untried = {relay for relay, it in accounts.items() if it.seen <= it.joined and (it.inviter or it.joined)}
-    if _spare(len(seats), len(untried)) == _spare(len(seats) - len(untried)):
-        return None
-    return next(relay for relay in reversed(seats) if relay.id in untried)
+def _is_untried(account: Account) -> bool:
+    """Whether it has not renewed since the epoch in which it was listed, unless that was by the genesis.
+
+    A founder's relay that comes back may lack its store, and then can't vote for a few blocks.
+    """
+    return account.seen <= account.joined and bool(account.inviter or account.joined)
+
+
+def _costly(seats: Sequence[Node], untried: set[bytes]) -> Node | None:
+    """The last untried relay, if their seats cost anything."""
+    empty = [relay for relay in seats if relay.id in untried]
+    return empty[-1] if _spare(len(seats), len(empty)) < _spare(len(seats) - len(empty)) else None
 
 
 def _excess(

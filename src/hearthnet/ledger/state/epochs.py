@@ -36,7 +36,7 @@ def vacate_seats(draft: Draft) -> None:
         draft.restate_epoch(committee=staying)
 
 
-def turn(draft: Draft) -> None:
+def turn(draft: Draft, recovered: bool = False) -> None:
     hosts = draft.hosts()
     overdue = [n for n, each in hosts if each.withdrawn is None and membership.is_overdue(draft, each)]
     membership.withdraw(draft, overdue)
@@ -51,7 +51,7 @@ def turn(draft: Draft) -> None:
     court.close_epoch(draft, hosts, oldest)
     draw_lots(draft, hosts, seed)
     membership.sweep(draft, hosts, oldest)
-    begin(draft, number, seed, oldest)
+    begin(draft, number, seed, oldest, recovered)
     moves.finish(draft, hosts, oldest)
 
 
@@ -65,14 +65,14 @@ def draw_lots(draft: Draft, hosts: Hosts, seed: bytes) -> None:
             draft.amend(host.id, lot=digest(b"lot", seed, u64(host.number)))
 
 
-def begin(draft: Draft, number: int, seed: bytes, oldest: int) -> None:
+def begin(draft: Draft, number: int, seed: bytes, oldest: int, recovered: bool = False) -> None:
     """Draw an epoch's seats, and freeze the candidates for the one after it."""
     frozen, members = draft.registers, pools.candidates(draft)
     by_lot = min(len(members), len(frozen.frozen_members)) > draft.parameters.jury_size + 1
     stands = by_lot and not draft.roster.closed and not pools.is_outgrown(draft, frozen.frozen_members)
     jurors = pools.divide(draft, frozen.frozen_members if stands else members)
     relays = tuple(sorted(frozen.relays))
-    seats = committee.draw(draft, seed, frozen.frozen_relays if number else relays, relays)
+    seats = committee.draw(draft, seed, frozen.frozen_relays if number else relays, relays, recovered)
     epoch = Epoch(number, draft.time, seed, seats or draft.roster.epoch.committee, jurors)
     draft.emit(EpochSet(epoch, oldest))
     draft.register(uninvited_joins=0, frozen_relays=relays, frozen_members=members)

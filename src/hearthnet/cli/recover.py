@@ -193,7 +193,7 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] = {}) -> 
         return _Halt(ledger.height, ledger.roster, page or ())
 
 
-async def _some_survivors(visitor: Visit, more: Mapping[bytes, str]) -> dict[bytes, str]:
+async def _some_survivors(visitor: Visit, more: Mapping[bytes, str] = {}) -> dict[bytes, str]:
     """Ids and addresses. Of many relays, all that are drawn at random may be gone."""
     drawn = {**visitor.some_relays(), **more}
     if len(drawn) < RELAYS_ASKED:

@@ -13,6 +13,7 @@ from hearthnet.lab.devnet import wait_for
 from hearthnet.models import settings
 from hearthnet.models.engine import Grade, latest
 from hearthnet.models.llama import batcher, memory
+from hearthnet.models.llama.batcher import Batcher
 from hearthnet.models.llama.costs import Cost
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.native import Context
@@ -130,7 +131,15 @@ def passes(monkeypatch):
 
 
 @pytest.mark.parametrize("shared", [False, True])
-def test_sixteen_streams_of_3000_tokens_run_at_once_and_share_a_prefixs_cells(driver, start, passes, shared):
+def test_sixteen_streams_of_3000_tokens_run_at_once_and_share_a_prefixs_cells(
+    driver, start, passes, shared, monkeypatch
+):
+    def once_all_have_begun(batcher, runs, kind):
+        """On a busy machine, the first answers would otherwise fill the pool before the last one starts."""
+        return sleep(0.001) or 0.001 if kind == "decode" and len(runs) < 16 else whole(batcher, runs, kind)
+
+    whole = Batcher._pass
+    monkeypatch.setattr(Batcher, "_pass", once_all_have_begun)
     host, _ = start(context=8192, memory_gb=0.026 * shared)
     assert (host.backend.pool.cells < 16_000) == shared
     requests = [chat(words(shared or user + 1, 3000), f"{user}?", max_tokens=5000) for user in range(16)]

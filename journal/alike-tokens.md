@@ -39,6 +39,20 @@ None of the eleven is a run now, where five were. Of this project's 1,113 files,
 | The mean likeness alone | We built that first. Common words between the repeats cancel it: the fourth row has 0.18. Hence the second case |
 | Counting letters, with 16 of 192 kept | Sixteen letters are three quarters of most alphabets' text. Hebrew had 0.76 |
 
+## The check
+
+We drew texts that stay just under the rule, of 250 to 2,100 tokens: mixes of untrained or alike tokens, a dozen common ones, bytes, letters and blocks. A drift needs a median of 0.36 on the 135M model and 0.29 on the 360M.
+
+| Under | Model | Texts | Worst median of 24 unsteered spreads | Worst one |
+|---|---|---|---|---|
+| The rule without its second case | 135M | 78 | 0.12 | 0.23 |
+| | 360M | 53 | 0.10 | 0.74, in a text that the second case catches |
+| The whole rule, aimed at that case | 135M | 42 | 0.12 | 0.28 |
+| | 360M | 36 | 0.12 | 0.28 |
+
+These were random draws, with no climb. The testers' own search and climb with untrained tokens found no unsteered token in 112 requests on the 360M model. Their search for raw prompts that tip a token found none in four minutes on either model,
+on a busy machine, and its known prompts still drop no one. On real processes the cheat is dropped after Thai or Hebrew, and 4-bit weights are suspended.
+
 ## Cost
 
 256 bytes of memory a token, which is 13 MB for the built-in models, and 0.1 s at loading. Looking at 32,768 tokens takes 0.2 to 0.3 s, where it took 0.09.

@@ -7,7 +7,7 @@ Leads that proved to be bugs have their own pages.
 
 | Part | Lead |
 |---|---|
-| Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned |
+| Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned. All three had a cheat. With seven honest hosts on three overloaded cores, 22 probes found none: five were late, and each host withdrew in time |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
 | Gateway | Behind a very large hearing on a slow link, queries may run late where they were refused early |
 | Real models | A number whose only value is `0.5`, with `multipleOf: 0.25`, compiles and can't be written, so each host breaks off (in one process). A raw prompt with no known token is refused in words that blame the template (seen once) |

@@ -86,6 +86,7 @@ and is not part of the project. All testers were models.
 - [A probation ended too easily](a-probation-ends-too-easily.md)
 - [A retirement invites a retry](a-retirement-invites-a-retry.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
+- [A recovery's signer overlooked the machine's other node](a-signer-overlooks-its-other-node.md)
 - [A slow batch lost one stream to its own newest queries](a-slow-batch-goes-out-of-order.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
 - [A stale presence was taken for a running copy](a-stale-presence-was-taken-for-a-copy.md)
@@ -292,6 +293,7 @@ and is not part of the project. All testers were models.
 - [Slow links between relays halted the ledger](slow_links_halt_the_ledger.md)
 - [A relay that was slow to start answered the roll without its votes](slow_start_answers_the_roll_without_its_votes.md)
 - [Small errors of the schema check](small-errors-of-the-schema-check.md)
+- [Small faults of an operator's tools](small-faults-of-an-operators-tools.md)
 - [A small schema stopped the model of every host that it reached](small_schema_freezes_every_host.md)
 - [Spent calls hid an outage](spent_calls_hide_an_outage.md)
 - [A dead invitation reads as catching up](spent_invitation_reads_as_catching_up.md)

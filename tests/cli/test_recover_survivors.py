@@ -1,4 +1,4 @@
-"""`recover apply` finds survivors that joined after the stopped relay's checkpoint."""
+"""A recovery looks beyond the one folder that it is given: for survivors, and for verdicts."""
 
 import asyncio
 from types import SimpleNamespace
@@ -8,6 +8,10 @@ import pytest
 
 from hearthnet.cli import recover
 from hearthnet.ledger.consensus import recovery
+from hearthnet.node.errors import SetupError
+from hearthnet.node.files import write_json
+from hearthnet.node.folder import Folder
+from hearthnet.node.seen import Seen
 from tests.ledger.book_rig import Rig
 
 
@@ -28,3 +32,17 @@ def test_apply_asks_the_relays_of_its_own_store_if_those_of_its_checkpoint_are_d
     visitor.folder.permitted = dict
     with pytest.raises(InterruptedError):
         asyncio.run(recover._apply(SimpleNamespace(file=["signed"]), visitor))
+
+
+@pytest.mark.parametrize("place", ["nodes", "home"])
+def test_a_step_that_is_given_one_folder_loses_no_verdict_of_the_machines_other_node(
+    monkeypatch, tmp_path, place
+):
+    monkeypatch.setenv("HEARTHNET_HOME", str(tmp_path / "home"))
+    rig, relay, host = Rig(), Folder(tmp_path / "nodes" / "relay"), Folder(tmp_path / place / "host")
+    for folder in (relay, host):
+        folder.path.mkdir(parents=True)
+        write_json(folder.genesis_path, rig.genesis)
+    monkeypatch.setattr(recover, "seen_by", lambda folder, _: Seen(9, int(folder.path == host.path), []))
+    with pytest.raises(SetupError, match="--forfeit 1"):
+        recover._check_losses(SimpleNamespace(dir=relay.path), relay, recover._Halt(9, rig.roster), 0)

@@ -4,10 +4,12 @@ import asyncio
 import random
 import time
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.host import service as host_service
 from hearthnet.lab.launch.nodes import GENESIS, write_folder
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.ledger.records import Standing, Verdict
@@ -201,3 +203,20 @@ def test_a_change_of_model_is_said_to_take_as_long_as_it_does(folders, ledger, e
     roster.parameters = rig.roster.parameters
     roster.apply([Listed(replace(roster.nodes[host.key.id], model="earlier"))])
     assert f" {minutes} minutes" in assess(host, ledger, LINKED)[0].remedy
+
+
+def test_no_vote_is_advised_that_has_carried_and_can_do_no_more(folders, ledger):
+    keep_hosts(ledger.roster, 1)
+    ledger.roster.apply([Averaged(1, 5, ledger.roster.parameters.min_jurors)])
+    (problem,) = assess(folders["relay"], ledger, LINKED)
+    assert "shrink" not in problem.command and "invite" in problem.remedy
+
+
+def test_a_host_saves_its_totals_as_it_begins_to_rest(monkeypatch):
+    monkeypatch.setattr(host_service, "reason_to_rest", lambda *_: "It has used its data for today.")
+    host = MagicMock(_rest=None, _off=False)
+    host._plug.pull.side_effect = InterruptedError
+    host._host.streams = 0
+    with pytest.raises(InterruptedError):
+        asyncio.run(host_service.HostService._keep_hours(host))
+    assert host._totals.save.called

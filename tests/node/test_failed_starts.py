@@ -276,3 +276,8 @@ def test_a_card_that_has_yet_to_join_is_passed_over(monkeypatch, home, joined, c
     monkeypatch.setattr(visit, "Visit", visited := Mock(side_effect=SetupError("far enough")))
     main(["status", "--network"] if words == "status" else ["network", *words.split()])
     assert [call.args[0].path for call in visited.call_args_list] == [home / joined]
+
+
+def test_a_joined_gateway_starts_although_its_short_link_names_no_entry_of_its_own():
+    prepare("gateway", "--join", LINK, *PRIVATE)
+    assert prepare("gateway", "--join", short_link(GENESIS.network())).genesis == GENESIS

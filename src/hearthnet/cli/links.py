@@ -86,7 +86,7 @@ def _name(source: str) -> bytes:
 
 async def _fetch(link: _Link, folder: Folder) -> JoinFile:
     if not (relays := folder.permitted(link.relays)):
-        raise SetupError("the link's relay is not among your `entries`; add it, or ask for a join file")
+        raise UnreachableError("the link's relay is not among your `entries`; add it, or ask for a join file")
     runtime = SocketRuntime(asyncio.get_running_loop(), proxy=folder.proxy)
     replies = await ask_relays(runtime, relays, WantGenesis())
     found = [reply.genesis for reply in replies.values() if isinstance(reply, Founding)]

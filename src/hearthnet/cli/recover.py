@@ -6,6 +6,7 @@ Each also looks at what the nodes on this machine have seen, and loses no verdic
 
 import argparse
 import asyncio
+import os
 from collections.abc import Mapping, Sequence
 from contextlib import closing
 from functools import partial
@@ -25,6 +26,7 @@ from hearthnet.ledger.follow.messages import PAGE_VERDICTS
 from hearthnet.ledger.records import Node, Verdict
 from hearthnet.ledger.roster import Roster
 from hearthnet.net.wire import encode
+from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import editing, read_bytes, write_file
 from hearthnet.node.folder import Folder
@@ -219,8 +221,8 @@ def _check_current(visitor: Visit, halt: _Halt, draft: Recovery) -> None:
 def _check_losses(args: argparse.Namespace, used: Folder, halt: _Halt, forfeits: int) -> None:
     """Say what this machine's nodes have seen beyond the halt, and lose no more verdicts than agreed."""
     kept, theirs = halt.roster.verdict_count, {verdict.seq: verdict for verdict in halt.verdicts}
-    for folder in options.folders(args.dir):
-        if not folder.genesis_path.exists() or folder.genesis.network() != used.genesis.network():
+    for folder in _this_machines(args.dir):
+        if not os.path.exists(folder.genesis_path) or folder.genesis.network() != used.genesis.network():
             continue
         seen = seen_by(folder, kept - len(theirs))
         others = [verdict for verdict in seen.verdicts if verdict != theirs.get(verdict.seq)]
@@ -238,6 +240,14 @@ def _check_losses(args: argparse.Namespace, used: Folder, halt: _Halt, forfeits:
                 f"this recovery would lose {lost} of the ledger's verdicts; start any relay that has them, "
                 f"or, if none is left, have it drafted and signed with --forfeit {lost}"
             )
+
+
+def _this_machines(chosen: Path | None) -> list[Folder]:
+    """With `--dir`, also the folders that are named for a role, beside it or in the usual place."""
+    if not chosen:
+        return options.folders(None)
+    usual = (place / role for place in (chosen.absolute().parent, options.home()) for role in KINDS)
+    return list(map(Folder, {os.path.realpath(path): path for path in (*usual, chosen)}.values()))
 
 
 async def _gone(visitor: Visit, relays: Sequence[Node], named: Sequence[str]) -> list[Node]:

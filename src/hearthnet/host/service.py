@@ -131,6 +131,7 @@ class HostService(ListedService):
                 self.wait_anew()
                 self.report()
                 if off:
+                    self._totals.save()  # Or a host that is killed now would serve on past its limit.
                     await wait_until(lambda: not self._host.streams, self._config.drain_seconds)
                 self._plug.pull(off)
                 self._engines.resting = bool(rest)

@@ -297,6 +297,8 @@ def _reopening(folder: Folder, roster: Roster) -> tuple[str, str]:
     """A remedy and its command. A vote is offered only to a founder, with what else it will take."""
     if folder.config.role == "gateway" or not roster.founders.operator_of(folder.operator.id):
         return _look(folder)
+    if not roster.shrinks_to(max(1, roster.present), 0):
+        return _look(folder, "Members can invite more.")
     remedy = (
         "Ask the missing to come back; hearthnet status --network names them. "
         f"If you know that they are gone for good, {roster.founders.threshold} founders can reopen it"

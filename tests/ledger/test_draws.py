@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from hearthnet.ledger.state import committee
+from hearthnet.node.needs import absent_seats, harm_of_leaving
 from tests.ledger.book_rig import Rig, key, names
 from tests.ledger.test_absence_rules import colluding_seats
 from tests.ledger.test_epochs import seats
@@ -105,3 +106,19 @@ def test_a_recovery_seats_survivors_that_are_new():
     rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests))
     rig.apply(rig.book.plan_recovery({key(name).id for name in names("r", 6)[1:]}, rig.time + 1))
     assert seats(rig) == {"r0", *guests}
+
+
+def test_a_relay_without_a_seat_is_told_if_its_leaving_would_halt_the_next_committee():
+    rig, guests = Rig(hosts=40, founder_quota=0), names("relay new", 7)
+    rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests))
+    rig.present += guests
+    rig.next_epoch(2)
+    for name in ("r4", "r5", *sorted(guests, key=lambda guest: guest not in seats(rig))):
+        if not harm_of_leaving(rig.follower, 1, rig.node(name)):
+            rig.leave(name)
+    for _ in range(3):
+        rig.next_epoch()
+        assert is_quorum(set(rig.present), seats(rig))
+    (last,) = set(guests).intersection(rig.present)
+    rig.leave(last)
+    assert absent_seats(rig.follower, key(last).id)

@@ -4,17 +4,20 @@ import pytest
 
 from tests.ledger.cluster_rig import Rig, restart
 from tests.ledger.test_branches import leased
+from tests.ledger.test_changed_committees import hand_over
 from tests.ledger.test_one_ledger import drafted, show
 
 
 @pytest.mark.parametrize("lazy", [False, True])
-@pytest.mark.parametrize("seconds", [5, 900])
-def test_a_follower_that_has_later_blocks_stops_relays_whose_disks_were_rolled_back(seconds, lazy):
+@pytest.mark.parametrize(("seconds", "handovers"), [(5, 0), (60, 2), (400, 0)])
+def test_a_follower_that_has_later_blocks_stops_relays_whose_disks_were_rolled_back(seconds, handovers, lazy):
     rig = Rig(6, followers=1)
     (follower,) = rig.followers
     follower.lazy = lazy
     snapshots = {node: dict(node.machine.store.synced) for node in rig.start().run(8).relays}
     rig.convict()
+    for heir in range(handovers):
+        hand_over(rig, rig.relays[0], heir)
     rig.run(seconds + 10).on_start = rig.on_accusation = lambda *_: None
     for node, snapshot in snapshots.items():
         restart(node, snapshot)

@@ -14,7 +14,7 @@ from hearthnet.node import page
 from hearthnet.node.access import OWNERS_PAGE
 from hearthnet.node.condition import Cause, Problem
 from hearthnet.node.folder import Folder
-from hearthnet.node.needs import census, harm_of_leaving, worsening
+from hearthnet.node.needs import absent_seats, census, harm_of_leaving, worsening
 from hearthnet.node.service import Program, Service, wait_until
 
 log = logging.getLogger(__name__)
@@ -63,7 +63,7 @@ def _harm_done(roster: Roster, node_id: bytes, lacked: tuple[int, int], overdraw
     left = _left_seats(roster)
     if node_id in left and (overdrawn or 3 * len(left) >= len(roster.epoch.committee)):
         return "the ledger would halt"
-    return worsening(lacked, census(roster))
+    return absent_seats(roster, node_id) or worsening(lacked, census(roster))
 
 
 class ListedService(Service):

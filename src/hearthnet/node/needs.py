@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthnet.ledger.jury import jurors_needed
-from hearthnet.ledger.records import Node, Role, Standing
+from hearthnet.ledger.records import Node, Role, Standing, quorum_of
 from hearthnet.ledger.refusals import hindrance, refusal
 from hearthnet.ledger.roster import Roster, judging, offering
 from hearthnet.overlay.client.entries import KEPT
@@ -58,9 +58,24 @@ def harm_of_leaving(roster: Roster, spare_seats: int | None, node: Node) -> str 
     """Why the network, or a model, would stop serving without `node`."""
     if spare_seats == 0 and any(seat.id == node.id for seat in roster.epoch.committee):
         return "the ledger would halt, since its committee has no seat to spare"
+    if harm := absent_seats(roster, node.id):
+        return harm
     if roster.present == roster.needed and judging(node) and node.number in roster.pooled:
         return "the network would close, since too many members are missing already"
     return worsening(census(roster).shortfall, census(roster, leaving=frozenset({node.number})))
+
+
+def absent_seats(roster: Roster, leaver: bytes) -> str | None:
+    """Why the next committee would have no quorum without this relay, whether or not it has left yet.
+
+    The list of relays has a least length. Those that leave beyond that stay on it, and are drawn.
+    """
+    relays = {relay.id: relay for relay in roster.relays()}
+    others = [relay for relay in relays.values() if relay.id != leaver]
+    staying = sum(bool(relay.sealing_key) for relay in others)
+    if roster.begun and leaver in relays and staying < min(len(others), quorum_of(len(relays))):
+        return "the ledger would halt at the next epoch, since too many relays have left already"
+    return None
 
 
 def worsening(before: tuple[int, int], after: Census) -> str | None:

@@ -15,12 +15,8 @@ from hearthnet.ledger.follow.archive import Archive
 from hearthnet.ledger.follow.blocks import Head, Recovery, recovery_in
 from hearthnet.ledger.follow.committee import check_proof
 from hearthnet.ledger.follow.leap import Leap
-from hearthnet.ledger.follow.messages import PAGE_PROOFS, Branch, Heartbeat
+from hearthnet.ledger.follow.messages import HANDOVERS_SHOWN, PAGE_PROOFS, Branch, Heartbeat
 from hearthnet.net.runtime import PeerError
-
-# The other side can check only among the blocks that it keeps, and an epoch outlasts those.
-# So only votes and departures add hand-overs there.
-HANDOVERS_SHOWN = 4
 
 
 def contradicts(chain: Chain, rival: Branch) -> bool:

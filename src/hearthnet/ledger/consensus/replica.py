@@ -335,7 +335,9 @@ class Replica(Tracker):
         # Guard: test_a_relay_that_is_catching_up_does_not_answer_for_a_height_at_which_it_has_voted
         if answer.height < call.height and self._floor.certificates(call.height):
             return
-        if answer.height == call.height:
+        if self.voter.id not in self.chain.seat_of and answer.height == call.height:
+            answer = replace(answer, more=True)  # So it counts for no seat, whatever the caller takes us for.
+        elif answer.height == call.height:
             # Only a member has read the votes at this height, which the answer vouches for.
             # Guard: test_a_relay_answers_no_roll_call_before_it_has_read_its_votes
             if not self.member:

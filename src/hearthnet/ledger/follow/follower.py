@@ -21,6 +21,7 @@ from hearthnet.ledger.follow.committee import Committee, check_proof, committee_
 from hearthnet.ledger.follow.courier import COPIES, Courier
 from hearthnet.ledger.follow.history import Reader
 from hearthnet.ledger.follow.messages import (
+    HANDOVERS_SHOWN,
     MESSAGES,
     PAGE_BYTES,
     PAGE_STEPS,
@@ -91,8 +92,8 @@ class Follower(Tracker):
         self._recent: deque[Head] = deque(maxlen=RECENT_HEADS)
         self._seated_after = self.head.height - (not self.head.successor)
         """The committee has decided every block above this height."""
-        self._certified: Branch | None = None
-        """The newest head that came with its proof."""
+        self._certified: deque[Branch] = deque(maxlen=HANDOVERS_SHOWN + 1)
+        """The last hand-overs, and the newest head that came with its proof."""
         self._stamps: dict[Link, Stamp] = {}
         self._eager_until = runtime.now() + EAGER_START_SECONDS
         self._save_at = 0.0
@@ -224,8 +225,9 @@ class Follower(Tracker):
         self._ask_anyone(Follow(self._tip.height, whole=False, wait=self._misses == 1))
         # The relays may have gone on from old disks, and this may be the last word of what they lost.
         # Guard: test_a_follower_that_has_later_blocks_stops_relays_whose_disks_were_rolled_back
-        if self._certified and self._misses % OVERDUE_MISSES == 0:
-            self._courier.send(self._certified, 1)
+        if self._misses % OVERDUE_MISSES == 0:
+            for branch in self._certified:
+                self._courier.send(branch, 1)
 
     def _on_heads(self, link: Link, reply: Heads) -> None:
         tip = self._tip
@@ -331,7 +333,9 @@ class Follower(Tracker):
         self._record(changes)
         self.roster.apply(changes)
         self._recent.extend(heads)
-        self._certified = Branch(heads[-1], checked.proof)
+        if self._certified and not self._certified[-1].head.successor:
+            self._certified.pop()
+        self._certified.append(Branch(heads[-1], checked.proof))
         self._settle_fork(heads[-1], checked.proof)
         self._move_to(heads, checked.arrival, checked.hands_over)
         self._untold += changes

@@ -35,6 +35,9 @@ PARTS_AT_ONCE = 4
 # A relay's share of one block, for each priority. Eight relays with a backlog fill it.
 OFFER_BYTES = 32 << 10
 MAX_OFFERED = 512
+# A node that doubts our branch can check only the first hand-over since the parting. An epoch outlasts the
+# blocks that it keeps, so among those only votes and departures add any.
+HANDOVERS_SHOWN = 4
 # How long a reply is awaited: longer than a round trip to the slowest honest relay.
 PATIENCE_SECONDS = 1.0
 

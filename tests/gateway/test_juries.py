@@ -2,7 +2,7 @@
 
 import pytest
 
-from hearthnet.gateway.outcome import Completion, Options
+from hearthnet.gateway.outcome import Completion, Options, State
 from hearthnet.lab.network import Network
 from hearthnet.ledger.refusals import refusal
 from tests.audit.support import question
@@ -94,3 +94,17 @@ def test_among_six_people_a_hosts_death_fails_no_held_answer_that_was_shown():
     network.machines[readings[0].query.trace.parts[0].host].crash()
     network.finish(*readings)
     assert [each.endings[0] for each in readings if not isinstance(each.endings[0], Completion)] == []
+
+
+def test_a_whole_answer_waits_for_its_jurors_though_its_model_has_no_host_left():
+    network = Network(1, relays=6, hosts=8).start()
+    reading = network.ask(question(1), Options(deadline=120, audit_always=True))
+    assert network.world.run_until(lambda: reading.query.state is State.CHECKING, 10)
+    network.gateway.router.hosts.pool = lambda model: ()
+    for host in network.hosts.values():
+        grade, host.juror._scoring.holds = host.juror._grade, lambda statement: True
+        host.juror._grade = lambda *job, grade=grade, runtime=host.juror._runtime: (
+            runtime.call_later(15, lambda: grade(*job)).cancel
+        )
+    network.finish(reading)
+    assert isinstance(reading.endings[0], Completion)

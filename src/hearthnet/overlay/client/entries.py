@@ -18,7 +18,7 @@ from math import inf
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.records import Node, Role
-from hearthnet.ledger.roster import Change, Departed, Listed, serving
+from hearthnet.ledger.roster import Change, Departed, EpochSet, Listed, Roster, serving
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.runtime import Link, LinkHandler, Runtime, uniform
@@ -39,6 +39,8 @@ UNHEARD_OPERATORS = 3
 # With fewer relays than this, entries and a host's doors often coincide, and all six are needed to find
 # disjoint paths.
 SMALL_NETWORK = 30
+# Among fewer people than this, six are over two fifths. Without them a jury could admit no host.
+FEW_PEOPLE = 15
 # An entry is passed over at this score, which is four refusals with no success between.
 PASSED_OVER_SCORE = 3.25
 # It is also passed over when its paths through so many doors have failed in a row. One host has five, and
@@ -49,6 +51,17 @@ SLOW_SECONDS = 0.3
 # New prompts carry a ticket, drawn this often, and an overloaded entry admits only the lowest. So all entries
 # refuse the same prompts, and one that has refused need not be asked again until the next draw.
 TICKET_SECONDS = 4.0
+
+
+def is_small(roster: Roster) -> bool:
+    """Whether the relays are few, or so few people run them and the juries that six can't be spared."""
+    if len(roster.relay_numbers) < SMALL_NETWORK:
+        return True
+    relaying = {relay.operator for relay in roster.relays()}
+    if len(relaying) >= FEW_PEOPLE:
+        return False
+    judging = {juror.operator for juror in map(roster.numbered.get, roster.pooled) if juror}
+    return 5 * min(KEPT, len(relaying & judging)) > 2 * len(judging)
 
 
 class Entries:
@@ -219,8 +232,10 @@ class Entries:
             self.relink()
 
     def _reorders(self, change: Change) -> bool:
+        roster = self._ledger.roster
+        if isinstance(change, EpochSet):
+            return is_small(roster) != self.small_network
         if isinstance(change, Departed):
-            roster = self._ledger.roster
             shrunk = not self.small_network and len(roster.relay_numbers) < SMALL_NETWORK
             return shrunk or any(relay not in roster.nodes for relay in self._candidates)
         if isinstance(change, Listed) and change.node.role is Role.RELAY:
@@ -233,7 +248,7 @@ class Entries:
 
     def _choose(self) -> None:
         relays = self._ledger.roster.relays()
-        self.small_network = len(relays) < SMALL_NETWORK
+        self.small_network = is_small(self._ledger.roster)
         # Guard: test_a_gateway_with_named_entries_contacts_no_other_relay
         if self._named:
             relays = self._named.among(relays)

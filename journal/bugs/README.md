@@ -52,6 +52,7 @@ and is not part of the project. All testers were models.
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
 - [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
+- [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 
@@ -312,6 +313,7 @@ and is not part of the project. All testers were models.
 - [A strict `minProperties` was met by repeating a key](strict_min_properties_is_met_by_repeats.md)
 - [Codex CLI couldn't use a model with a strict template](strict_template_refuses_codex.md)
 - [One user's system prompt was named on the ledger](system_prompt_reaches_the_bulletin.md)
+- [Once ten people ran thirty relays, every tool call was refused](thirtieth_relay_of_ten_people_refuses_every_tool_call.md)
 - [A thought after a new line was shown as the answer](thought_after_a_newline_is_shown_as_the_answer.md)
 - [A thought that named the call tag lost the answer](thought_that_names_the_call_tag_loses_the_answer.md)
 - [Tokenizing held a real host's event loop](tokenizing-holds-the-event-loop.md)
@@ -333,3 +335,4 @@ and is not part of the project. All testers were models.
 - [A node that was behind said that there were no verdicts](verdicts_look_empty_on_a_node_that_is_behind.md)
 - [A lost file made a relay forget verdicts, or a recovery](what-a-lost-file-made-a-relay-forget.md)
 - [Grammars forbade a right string, and allowed values that can't be read](what-grammars-forced-and-allowed.md)
+- [A whole tool call was thrown away when its model's last host stopped](whole_tool_call_is_thrown_away_when_its_models_last_host_stops.md)

@@ -17,12 +17,7 @@ class People(Network):
         return known[len(known) % 10] if wants_operator else super()._new_key()
 
 
-BARRED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="No entry's operator may read a prompt."
-)
-
-
-@pytest.mark.parametrize(("build", "hosts"), [(People, 10), pytest.param(Network, 6, marks=BARRED)])
+@pytest.mark.parametrize(("build", "hosts"), [(People, 10), (Network, 6)])
 def test_tool_calls_are_served_where_the_operators_of_thirty_relays_run_the_few_hosts(build, hosts):
     network = build(1, relays=30, hosts=hosts, gateways=6, profile="mid", shared_operators=True).start()
     gateways = list(network.gateways.values())
@@ -35,3 +30,12 @@ def test_tool_calls_are_served_where_the_operators_of_thirty_relays_run_the_few_
 def test_elsewhere_thirty_relays_keep_every_entrys_operator_from_reading(build, hosts):
     network = build(1, relays=30, hosts=hosts, shared_operators=build is Network).start()
     assert not network.gateway.client.entries.small_network
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No entry's operator may read a prompt.")
+def test_a_gateway_whose_entries_operators_run_half_of_six_hosts_gets_tool_calls():
+    network = Network(1, relays=30, hosts=6, gateways=24, profile="mid", shared_operators=True).start()
+    hosting = {host.operator for host in network.gateway.ledger.roster.hosts()}
+    unlucky = max(network.gateways.values(), key=lambda each: len(hosting & each.client.entries.operators))
+    network.finish(call := network.ask(tool_request(), gateway=unlucky))
+    assert isinstance(call.endings[0], Completion), call.endings[0]

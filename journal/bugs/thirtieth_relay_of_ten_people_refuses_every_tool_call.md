@@ -1,0 +1,17 @@
+# Once ten people ran thirty relays, every tool call was refused
+
+Status: fixed
+
+Scripts: `thirtieth_relay_of_ten_people_refuses_every_tool_call` and `no_new_host_is_admitted_once_ten_people_run_thirty_relays`. Found by an independent tester, a model. 0.3.0 has both, the first in part.
+
+**How it showed.** Ten people each ran a host and three relays. Every tool call was refused as `no_jury`, and no newcomer was ever verified. With 29 relays all was well.
+
+**Cause.** From 30 relays on, the operators of a node's six entries may read nothing that it sends. That counts relays, and bars people: here six of ten.
+
+**Fix.** A network is also small if under 15 people run its relays, and six of them would be over two fifths of the jurors' operators. Then only a prompt's own carriers are barred.
+
+We first meant to ask only the second. But a test of privacy has 32 people with relays and 12 hosts, and needs every entry barred there. Such a network mostly works, so it keeps the stronger rule.
+
+**Tests.** `tests/overlay/test_few_people.py`.
+
+**Cost.** These networks now have [the leak of small ones](an-entry-and-a-reader-link-a-query.md), for plain queries too: an entry's operator may read a prompt that other entries carry.

@@ -95,7 +95,7 @@ class Voter:
     """Until a nonce drawn since the start is committed."""
     resumed: bool = False
     wary_until: float = 0.0
-    """Having been out of touch, it waits this long for every seat to answer its roll call."""
+    """Having been out of touch, it waits this long for its roll call to show that it missed nothing."""
     absent: set[bytes] = field(default_factory=set)
     """Relays that missed their last turn to lead, or whose link fell, and have been silent since."""
     leaders: deque[bytes] = field(default_factory=deque)
@@ -474,6 +474,6 @@ class Member:
     def _close_roll(self) -> None:
         if self._roll and not self._over:
             self._voter.resumed |= self._roll.settled(self._runtime.now())
-            if self._roll.complete and not self._roll.awaited(self._runtime.now()):
+            if self._roll.reassures(self._runtime.now()):
                 self._voter.wary_until = 0.0
             self.reconsider()

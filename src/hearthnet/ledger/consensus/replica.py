@@ -158,7 +158,8 @@ class Replica(Tracker):
         height, expected = (
             (self.height + 1, b"") if floor.reached else (floor.head.height, floor.head.digest())
         )
-        return Present(nonce, height, self.voter.rejoining, (), loss=floor.loss, expected=expected)
+        wary = self._runtime.now() < self.voter.wary_until
+        return Present(nonce, height, self.voter.rejoining, (), loss=floor.loss, expected=expected, wary=wary)
 
     def counters(self) -> dict[str, float]:
         return {}

@@ -69,6 +69,16 @@ class Roll:
             return False
         return len(self.present) >= self._needed(waited, rejoining) and not self.awaited(now)
 
+    def reassures(self, now: float) -> bool:
+        """Whether a seat that was out of touch has missed no recovery, as far as those who answer can tell.
+
+        Some seat is nearly always down. So once links have had time, it takes the word of more seats that
+        stayed in touch than collude.
+        """
+        in_touch = sum(not (answer.rejoining or answer.wary) for answer in self.present.values())
+        vouched = in_touch > self._seats // 6 and now - self._began >= WAIT_FOR_FIVE_SIXTHS_SECONDS
+        return (self.complete or vouched) and not self.awaited(now)
+
     def awaited(self, now: float) -> set[bytes]:
         """The bystanders that are still waited for. Not for long, since they may be dead, or lie."""
         return self.bystanders if now - self._began < WAIT_FOR_BYSTANDERS_SECONDS else set()

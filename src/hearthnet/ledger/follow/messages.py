@@ -107,6 +107,8 @@ class Present(Record, tag=5):
     loss: Loss = Loss.NONE
     expected: DigestOrEmpty = b""
     """The head that the sender's checkpoint has at `height`, if it has one there."""
+    wary: bool = False
+    """Whether the sender has just been out of touch itself, and so may have missed a recovery."""
 
 
 class Offer(Record, tag=6):

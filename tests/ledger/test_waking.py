@@ -1,0 +1,54 @@
+"""How long seats that wake from a pause wait for word of a recovery, while some seat never answers."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from hearthnet.ledger.consensus.restart import Roll
+from hearthnet.ledger.follow.messages import Present
+from tests.ledger.cluster_rig import Rig
+from tests.ledger.test_one_ledger import drafted, show
+
+
+def pause(rig: Rig, nodes) -> None:
+    for node in nodes:
+        rig.referee.excuse_absence(node)
+        node.machine.pause()
+
+
+def test_a_dead_seat_does_not_hold_up_seats_that_wake_beside_others_that_stayed_in_touch():
+    rig = Rig(10, followers=2).start().run(9)
+    away = rig.relays[:5]
+    pause(rig, [*away, rig.relays[-1]])
+    rig.run(35)
+    for node in away:
+        node.machine.resume()
+    assert rig.serves_within(10, rig.relays[:-1])
+
+
+@pytest.mark.parametrize(("awake", "apart"), [(0, 7), (3, 3)])
+def test_seats_that_wake_still_follow_a_recovery_whose_survivors_are_slow_to_reach(awake, apart):
+    """The `awake` seats were cut off from the survivors, and know of no recovery."""
+    rig = Rig(10, followers=0).start().run(9)
+    survivors, others = rig.relays[:2], rig.relays[2:]
+    rig.world.isolate(node.machine for node in survivors)
+    for node in others[:awake]:
+        rig.referee.excuse_absence(node)
+    pause(rig, others[awake:])
+    show(rig, drafted(rig.run(30), others), survivors)
+    assert rig.serves_within(15, survivors)
+    rig.convict()
+    height = max(node.ledger.height for node in others)
+    for node in others[awake:]:
+        node.machine.resume()
+    rig.run(apart)
+    assert max(node.ledger.height for node in others) == height
+    rig.world.heal()
+    assert rig.serves_within(20) and all(map(rig.lists_all_verdicts, rig.relays))
+
+
+@pytest.mark.parametrize(("in_touch", "reassured"), [(25, False), (26, True)])
+def test_the_word_of_a_sixth_of_the_seats_ends_no_ones_wait(in_touch, reassured):
+    roll = Roll(Mock(keys=range(151), quorum=101, recovery=None), b"", 0.0, unsettled=False)
+    roll.present = {seat: Present(b"", 1, False, (), wary=seat >= in_touch) for seat in range(150)}
+    assert roll.reassures(9.0) == reassured

@@ -216,6 +216,7 @@ and is not part of the project. All testers were models.
 - [Nodes that are set up together get two operators](nodes_started_together_get_two_operators.md)
 - [A nullable, recursive tool could not be called](nullable_recursive_tool_never_ends.md)
 - [An old admission verified a new model](old_admission_verifies_a_new_model.md)
+- [One dead seat delayed the return from a pause by 10 s](one-dead-seat-delays-a-return.md)
 - [Where one organiser invited everyone, honest jurors can't suspend a colluder at night](one-organisers-guests-cannot-suspend-at-night.md)
 - [One silent host changed the doors of other prompts](one-silent-host-changed-other-prompts-doors.md)
 - [With 19 of 20 honest hosts up, a model is refused](one_absence_refuses_a_large_operators_model.md)

@@ -3,12 +3,11 @@
 from collections.abc import Sequence
 from pathlib import Path
 
-import gguf
 import numpy as np
 from numpy.typing import NDArray
 
 from hearthnet.models.llama.files import shards
-from hearthnet.models.llama.native import find_tensor
+from hearthnet.models.llama.native import find_tensor, first_values
 
 # The first values of an embedding stand for it. This many fill whole blocks of any quantization.
 KEPT_VALUES = 256
@@ -33,14 +32,12 @@ class Embeddings:
 def _directions(path: Path, tokens: int) -> NDArray[np.int8]:
     files = map(path.with_name, shards(path.name))
     tensor = next(filter(None, (find_tensor(file, "token_embd.weight") for file in files)))
-    kind = gguf.GGMLQuantizationType(tensor.kind)
-    block_values, block_bytes = gguf.GGML_QUANT_SIZES[kind]
-    width, kept, rows = tensor.size // tokens, KEPT_VALUES // block_values * block_bytes, []
+    width, rows = tensor.size // tokens, []
     with tensor.path.open("rb") as file:
         file.seek(tensor.offset)
         for start in range(0, tokens, _ROWS_AT_ONCE):
             stored = np.frombuffer(file.read(min(_ROWS_AT_ONCE, tokens - start) * width), np.uint8)
-            values = gguf.dequantize(stored.reshape(-1, width)[:, :kept].copy(), kind)
+            values = first_values(stored.reshape(-1, width), tensor.kind, KEPT_VALUES)
             lengths = np.maximum(np.linalg.norm(values, axis=1, keepdims=True), np.finfo(np.float32).tiny)
             rows.append((values / lengths * _UNIT).round().astype(np.int8))
     return np.concatenate(rows)

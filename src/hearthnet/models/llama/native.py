@@ -122,6 +122,32 @@ def find_tensor(path: Path, name: str) -> Tensor | None:
         call("free", None, file)
 
 
+class _Traits(ctypes.Structure):
+    """The start of ggml's `ggml_type_traits`."""
+
+    _fields_ = (
+        ("name", ctypes.c_char_p),
+        ("block_values", ctypes.c_int64),
+        ("interleaved", ctypes.c_int64),
+        ("block_bytes", ctypes.c_size_t),
+        ("quantized", ctypes.c_bool),
+        ("to_float", ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_int64)),
+    )
+
+
+def first_values(rows: NDArray[np.uint8], kind: int, count: int) -> NDArray[np.float32]:
+    """Of each stored row, in whole blocks. The `gguf` package lacks some types that llama.cpp runs."""
+    lookup = llama.llama_cpp._lib["ggml_get_type_traits"]
+    lookup.restype = ctypes.POINTER(_Traits)
+    traits = lookup(kind).contents
+    stored = rows[:, : count // traits.block_values * traits.block_bytes].copy()
+    if not traits.to_float:  # They are floats already.
+        return stored.view(np.float32)
+    values = np.empty((len(rows), stored.shape[1] // traits.block_bytes * traits.block_values), np.float32)
+    traits.to_float(stored.ctypes.data, values.ctypes.data, values.size)
+    return values
+
+
 def has_gpu() -> bool:
     return bool(llama.llama_supports_gpu_offload())
 

@@ -7,6 +7,7 @@ Leads that proved to be bugs have their own pages.
 
 | Part | Lead |
 |---|---|
+| Leaving | `leave` counts a dead relay that has no seat, and is still listed, among the four operators that a query needs |
 | Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned. All three had a cheat. With seven honest hosts on three overloaded cores, 22 probes found none: five were late, and each host withdrew in time |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
 | Gateway | Behind a very large hearing on a slow link, queries may run late where they were refused early |

@@ -78,3 +78,16 @@ def test_relays_that_leave_at_once_count_the_seats_that_are_down(monkeypatch, ot
     monkeypatch.setattr(ListedService, "__abstractmethods__", frozenset())
     service = ListedService(Mock(key=own), Mock(ledger=ledger), bool, presence := Mock(leave=leave))
     assert asyncio.run(service.withdraw_unless_needed()) == goes != presence.stay.called
+
+
+@pytest.mark.parametrize("linked", [False, True])
+def test_a_resting_host_is_not_kept_by_its_old_roster(monkeypatch, linked):
+    """One that has links and no lease may be in a halt that other leavers have just caused."""
+    monkeypatch.setattr(listed, "LEAVE_SECONDS", 0)
+    roster = town(hosts=5).gateway.ledger.roster
+    monkeypatch.setattr(ListedService, "__abstractmethods__", frozenset())
+    ledger = Mock(roster=roster, leased=lambda: False)
+    service = ListedService(Mock(key=roster.hosts()[0]), Mock(ledger=ledger), bool, Mock())
+    monkeypatch.setattr(listed, "harm_of_leaving", lambda *_: "the network would lack a host")
+    service.links = lambda: (linked, "")
+    assert asyncio.run(service.withdraw_unless_needed()) != linked

@@ -83,7 +83,8 @@ class ListedService(Service):
     async def withdraw_unless_needed(self) -> bool:
         """Whether it may go. Others may be leaving too, so it looks again once the roster shows it gone."""
         ledger = self.program.ledger
-        await wait_until(ledger.leased, LEAVE_SECONDS)
+        if not (await wait_until(ledger.leased, LEAVE_SECONDS) or self.links()[0]):
+            return True  # It serves no one, as when it rests, and its roster is old.
         lacked, roster = await self._lasting_lacks(), ledger.roster
         if has_left(roster, self.id):
             return True

@@ -49,3 +49,6 @@ absent guests until a quorum is up, but then one more relay that goes to bed hal
 The larger committee removes the lot's luck, and lost nothing here. But it overrides the founders' `committee_seats`, and makes a leader's work grow with
 the network. A certificate names at most 1,024 seats, so it ends at a peak of about 2,100 relays, short of the 3,000 that the design must reach. We ran no
 consensus with it. It was not kept. Founders who expect over 335 relays can get the same at the start, with `committee_seats` at half of that peak.
+
+We built that. With 60 relays and 25 seats, draws with a third fell from 16 of 48 to none, and with 30 relays up every draw still had a quorum. But 39 stay listed, where 28 do now, so a network of 60 that has seats for all
+would halt under 27 relays, and not under 19. That stops common networks on ordinary nights to guard those of over 151 relays, so it was not kept.

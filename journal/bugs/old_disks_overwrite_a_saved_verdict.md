@@ -17,8 +17,8 @@ over 5 s later counts as a copy. Its relay vouches for no votes, and the ledger 
 copied folders waited, and took the ban back from the sixth. An inode's number was rejected, since copying over a file keeps it, and [added later](backup_moved_back_starts_a_second_ledger.md).
 
 **Snapshots.** No relay can tell that it was rolled back, but a host or gateway that has run on can. It holds a certified head that is higher than the relays' newest, and earlier, which no block of their branch can be.
-It now shows that whenever blocks are overdue, and the relays stop and report `forked`. Before, only that follower stopped, and every newcomer was served from the second ledger. This works while the committee has the same seats as at the snapshot,
-and the follower has not restarted, since it keeps no proof on disk. The second ledger makes a few blocks first, and leases on them run out.
+It now shows that whenever blocks are overdue, and the relays stop and report `forked`. Before, only that follower stopped, and every newcomer was served from the second ledger. At first it showed only its newest head, which passed in simulated time and failed on real processes: the ban there was a vote,
+which is a hand-over. It now shows its last four hand-overs too. It must not have restarted, since it keeps no proof on disk. The second ledger makes a few blocks first, and leases on them run out.
 
 **What is left.** A disk or machine that is rolled back to a snapshot is in the very state that it was once rightly in, and so
 is a committee whose every seat is a copy. A rule that stops the first must wait for every seat at every restart, so that one dead

@@ -49,6 +49,7 @@ and is not part of the project. All testers were models.
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
 - [With short memory, each broken stream broke more](short_memory_breaks_streams_in_a_cascade.md)
 - [A starved gateway ended its queries late](starved_gateway_ends_late.md)
+- [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
 - [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
@@ -264,6 +265,7 @@ and is not part of the project. All testers were models.
 - [A relay stayed listed at its stopped copy's address](relay_keeps_its_copys_address.md)
 - [Relays that moved together halted the ledger](relays_moved_together_halt_the_ledger.md)
 - [Relays that were restored with their settings started a second ledger](relays_restored_with_their_settings_start_a_second_ledger.md)
+- [Relays left unforced, got seats, and halted the ledger](relays_that_have_left_get_seats_and_halt_the_ledger.md)
 - [A reload misreports an answer](reload-misreports-an-answer.md)
 - [A model's file with its keys in another order splits the vote](reordered-model-file-splits-the-vote.md)
 - [A relay that repaired its store said that a copy was running](repaired_relay_says_it_is_copied.md)
@@ -278,6 +280,7 @@ and is not part of the project. All testers were models.
 - [Returning members did not reopen a network](returning_members_do_not_reopen.md)
 - [A returning relay asked its dead committee for a snapshot](returning_relay_asks_the_dead_for_its_snapshot.md)
 - [A seat that had been unlisted could not end a halt](returning_seat_cannot_end_a_halt.md)
+- [Returning seats forked a ledger that relays without seats had recovered](returning_seats_fork_a_ledger_that_seatless_relays_recovered.md)
 - [Right answers failed beside a `oneOf`](right_answer_fails_beside_a_one_of.md)
 - [A test fails when a relay renames a file under it](search-of-folders-meets-a-draft.md)
 - [A machine's second node forgot the given operator key](second_node_forgets_given_operator.md)

@@ -38,17 +38,16 @@ a half, or two fifths, left for 100 epochs. Spare seats are those that are up be
 
 | Rule | Half are up: epochs with a third | Spare seats, median | Two fifths are up: epochs with a third | Spare seats, median |
 |---|---|---|---|---|
-| Today's | 13 | 50 | 25 | 26 |
+| The list as it is | 13 | 50 | 25 | 26 |
 | The list keeps 60% of the peak | 0 | 27 | 0 | 1, and none in 44 epochs |
 | The list keeps 75% | 0 | 1, and none in 47 epochs | 0 | None in any |
 | The committee grows to 48% of the peak while the list is short | 0 | 94, of 280 seats | 0 | 51, of 280 |
 
-A longer list dilutes the colluders with relays that are asleep. We expected it to halt the ledger outright. It doesn't, because the draw passes over
-absent guests until a quorum is up, but then one more relay that goes to bed halts it. That is an ordinary fault, where a third needs an attack, so it was not kept.
+A longer list dilutes the colluders with relays that are asleep. We expected it to halt the ledger outright. It didn't, because the draw then passed over
+absent guests until a quorum was up, but one more relay that went to bed would have. That is an ordinary fault, where a third needs an attack, so it was not kept.
 
 The larger committee removes the lot's luck, and lost nothing here. But it overrides the founders' `committee_seats`, and makes a leader's work grow with
 the network. A certificate names at most 1,024 seats, so it ends at a peak of about 2,100 relays, short of the 3,000 that the design must reach. We ran no
 consensus with it. It was not kept. Founders who expect over 335 relays can get the same at the start, with `committee_seats` at half of that peak.
 
-We built that. With 60 relays and 25 seats, draws with a third fell from 16 of 48 to none, and with 30 relays up every draw still had a quorum. But 39 stay listed, where 28 do now, so a network of 60 that has seats for all
-would halt under 27 relays, and not under 19. That stops common networks on ordinary nights to guard those of over 151 relays, so it was not kept.
+The draw no longer passes over absent guests. In the first row's setting it now gives a third in 6 and 25 epochs, with medians of 50 and 28 seats to spare, and never under 17.

@@ -144,8 +144,8 @@ def test_fresh_jurors_read_about_as_much_as_is_new_however_long_the_conversation
         assert 0.7 * share < fresh / 3000 < 1.3 * share
 
 
-def slow_down(town, seconds):
-    for host in town.hosts.values():
+def slow_down(town, seconds, hosts=None):
+    for host in list(town.hosts.values())[:hosts]:
         later, real = host.runtime.call_later, host.engine.score
         host.engine.score = lambda *job, later=later, real=real: later(seconds, lambda: real(*job)).cancel
 
@@ -228,6 +228,16 @@ def test_a_gateway_begins_no_held_answer_while_its_checks_are_backed_up():
     assert not auditor.has_room()
     town.world.run(10)
     assert auditor.has_room()
+
+
+def test_a_few_slow_jurors_keep_no_held_answer_from_beginning():
+    town = Town(hosts=16, audit_rate=0.0)
+    slow_down(town, 1.5)
+    slow_down(town, 3.5, hosts=3)
+    for number in range(20):
+        town.confirm(town.signed_answer(town.honest[number % 16], question(number)))
+        town.world.run(1)
+        assert town.gateway.auditor.has_room()
 
 
 def test_a_case_that_waits_for_its_last_jurors_keeps_no_other_answer_from_beginning():

@@ -44,7 +44,7 @@ def test_a_user_who_leaves_while_hearings_wait_for_a_home_link_puts_no_host_on_p
     for n in range(32):
         town.confirm(town.signed_answer(town.honest[1], question(n, max_tokens=3000)))
     town.world.run(1)
-    answer = town.signed_answer(host, question(32))
+    answer = town.signed_answer(host, question(32, max_tokens=1000))
     leave = gateway.auditor.confirm(answer, gateway.client.exposure(), lambda _: None)
     assert town.world.run_until(lambda: not gateway.auditor.usable(town.node(host)), 15)
     leave()

@@ -1,10 +1,10 @@
 """Other queries on a home link, beside answers of thousands of tokens."""
 
-import pytest
-
 from hearthnet.audit.escalation import Result
 from hearthnet.gateway.outcome import Options
+from hearthnet.ledger.refusals import closure
 from tests.audit.support import Town, question
+from tests.audit.test_agents import slow_down
 from tests.gateway.test_overload import documents, done
 
 
@@ -26,7 +26,6 @@ def test_queries_get_their_half_of_the_link_beside_hearings_that_each_take_a_sec
     assert town.world.run_until(lambda: results == [[Result.PASSED]] * len(answers), 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Answers under way go before new queries")
 def test_chats_are_served_while_long_answers_move_to_other_hosts():
     town = Town(hosts=12, audit_rate=0.0)
     town.gateway.runtime.uplink.rate = 25_000
@@ -36,3 +35,29 @@ def test_chats_are_served_while_long_answers_move_to_other_hosts():
     for host in town.honest[:5]:
         town.machines[host].crash()
     assert all_complete(town, documents(60, 20), 1, 20)
+
+
+def test_a_short_held_answer_does_not_wait_for_all_of_the_long_ones_hearings():
+    town = Town(hosts=12, audit_rate=0.0)
+    town.gateway.runtime.uplink.rate = 125_000
+    for number in range(8):
+        town.confirm(town.signed_answer(town.honest[number], question(number, max_tokens=7600)))
+    town.world.run(1)
+    town.finish(reading := town.query(Options(deadline=20, audit_always=True)))
+    assert done(reading)
+
+
+def test_cases_that_a_closure_held_up_keep_their_hosts_out_of_use_only_if_they_are_late_again():
+    town = Town(hosts=8, audit_rate=1.0)
+    hosts, auditor = [town.node(each) for each in town.honest], town.gateway.auditor
+    town.world.isolate([town.machines[each] for each in town.honest[1:]])
+    slow_down(town, 25)
+    for host in hosts:
+        answer = town.signed_answer(host.id, question(1))
+        assert auditor.review(answer, town.gateway.client.exposure(), lambda result: None)
+    town.world.run(30)
+    town.world.heal()
+    assert town.world.run_until(lambda: not closure(next(iter(town.relays.values())).ledger.roster), 15)
+    assert town.world.run_until(lambda: all(map(auditor.usable, hosts)), 8)
+    town.world.run(10)
+    assert not any(map(auditor.usable, hosts))

@@ -7,7 +7,8 @@ from hearthnet.audit import auditor
 from hearthnet.gateway.outcome import AuditState, Options, State
 from hearthnet.ledger.records import Standing
 from hearthnet.overlay.client.health import Outcome
-from tests.gateway.rig import TOOL, cheat, completed, failed, request, route_to, town, under_way
+from tests.gateway.rig import TOOL, cheat, completed, failed, request, route_to, tool_request, town, under_way
+from tests.gateway.test_overload import documents, done, load
 
 
 def pause(network, seconds):
@@ -162,3 +163,13 @@ def test_an_answer_whose_deadline_passes_in_a_pause_does_not_blame_the_committee
     network.world.run(0.05)  # The hearings have left, so findings are the first thing that it reads.
     pause(network, 60)
     assert failed(network, reading).code == "deadline_exceeded"
+
+
+def test_calls_that_wait_behind_what_piled_up_during_a_pause_are_not_taken_for_an_overload():
+    network, calls = town(hosts=5), documents(8000, 20, tool_request)
+    streams(network, 1, max_tokens=2000)
+    pause(network, 20)
+    pile = [network.ask(next(calls), Options(deadline=120)) for _ in range(40)]
+    network.world.run(1)
+    network.finish(*pile, *(new := load(network, 1.25, 36, calls)))
+    assert all(map(done, pile + new))

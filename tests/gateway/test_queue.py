@@ -31,7 +31,7 @@ class Hosts:
 
 
 class Job:
-    under_way = short = False
+    under_way = short = piled_up = False
     blocked = None
 
     def __init__(self, hosts, flow="", seconds=180.0, ended=lambda: None, mark=None):

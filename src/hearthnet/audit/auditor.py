@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
+from statistics import median_low
 
 from cachetools import TTLCache
 
@@ -253,11 +254,13 @@ class Auditor:
         result = case.stage.result or Result.UNDECIDED
         self.counters["audit_hearings"] += case.hearings
         self.counters[f"audit_{result.value}"] += 1
+        # The median, since a few jurors on slow hardware fall behind long before the others have no room.
+        usual = median_low([each.seconds for each in case.summonses.values() if each.finding] or [0.0])
         for juror, summons in case.summonses.items():
             if summons.finding:
                 self._laggards.pop(juror, None)
                 if case.held:
-                    slowness = min(summons.seconds / case.patience, 4 * MAX_SLOWNESS)
+                    slowness = min(usual / case.patience, 4 * MAX_SLOWNESS)
                     self._slowness += SLOWNESS_WEIGHT * (slowness - self._slowness)
             elif summons.late and result is Result.PASSED:
                 self._laggards[juror] = True

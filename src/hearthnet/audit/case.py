@@ -93,6 +93,8 @@ class Case:
         """For how much longer absent jurors are taken for an outage that the ledger has yet to see."""
         self._adjourned = 0.0
         """For how much longer the jury must be in session before the case goes on."""
+        self._reopened = -inf
+        """When it last went on after that."""
         self._tick = client.runtime.call_later(TICK_SECONDS, self._on_tick)
         self._salt = client.runtime.random(32)
         self._digest = case_digest(self._salt, self.statement)
@@ -174,7 +176,9 @@ class Case:
         """Once it is stalled, it takes a jury's fail to keep the host out of use."""
         if self.stalled:
             return self.stage.result is Result.FAILED
-        return self.stage.accused or self.overdue
+        # A closure makes every case overdue, and each host would wait for the last of its own.
+        fresh = self._client.stopwatch.now() < self._reopened + OVERDUE_FACTOR * self.patience
+        return self.stage.accused or (self.overdue and not fresh)
 
     def advance(self) -> None:
         """Act on the findings so far, and on the roster as it is now."""
@@ -255,6 +259,7 @@ class Case:
             self._adjourned -= TICK_SECONDS
             ledger.hurry()  # A juror that we hear of later gets its upload behind all other cases'.
             if self._adjourned <= 0:
+                self._reopened = client.stopwatch.now()
                 self.recall()
             return
         self._spent += TICK_SECONDS

@@ -5,6 +5,7 @@
   may have some for a short one, so those go on.
 - The next to go is the oldest query of the client that has the fewest under way. But a query that comes
   alone, after a burst that seems to be its client's, is likely another's. One at a time may go first.
+  An answer under way goes before new queries, unless the uplink has room only for them.
 - A query waits for up to half of its time. But in an overload, which `Shedding` tells from a batch job, it is
   refused after a short wait, so that little is left to work off when the overload ends.
 """
@@ -44,6 +45,8 @@ class Waiter(Protocol):
     """By the queue's clock."""
     short: bool
     """Whether any host reads its prompt in a moment. All of a flow are alike in this."""
+    piled_up: bool
+    """Whether it came while the gateway stood still. They are alike in this too."""
 
     @property
     def flow(self) -> Hashable:
@@ -80,12 +83,12 @@ class _Flow:
     cause: Failure | None = None
     """What it last had to wait for."""
 
-    def add(self, query: Waiter, now: float) -> None:
+    def add(self, query: Waiter, now: float, pile: int) -> None:
         self.open += 1
         if not self.waiting:
             self.cause = None
         oldest = next((each for each in self.waiting if each is not self.ahead), query)
-        self.shedding.note_arrival(query.mark, self.open, now - oldest.waiting_since)
+        self.shedding.note_arrival(query.mark, self.open, now - oldest.waiting_since, pile)
         # Guard: test_a_slow_batch_of_workers_is_served_in_order
         replaces = self.vacant_since <= now < self.vacant_since + LONE_SECONDS
         lone = now >= self.arrived_at + LONE_SECONDS and not replaces
@@ -96,6 +99,13 @@ class _Flow:
         else:
             self.waiting.append(query)
 
+    def next(self) -> Waiter:
+        """An answer that moves to another host sends all of itself, so a new query may fit where it can't."""
+        first = self.waiting[0]
+        if first.under_way and first.obstacle():
+            return next((each for each in self.waiting if not each.under_way), first)
+        return first
+
 
 class Queue:
     def __init__(self, runtime: Runtime, clock: Callable[[], float]) -> None:
@@ -105,6 +115,8 @@ class Queue:
         self._flows: dict[Hashable, _Flow] = {}
         self._idle = LRUCache[Hashable, _Flow](MAX_IDLE_FLOWS)
         """Overloaded flows that have no query open."""
+        self._pile = 0
+        """The open queries that piled up."""
         self._opening: set[Waiter] = set()
         self._window: float = FIRST_WINDOW
         self._paused_until = {True: 0.0, False: 0.0}
@@ -119,7 +131,8 @@ class Queue:
     def add(self, query: Waiter) -> None:
         if query.flow not in self._flows:
             self._flows[query.flow] = self._idle.pop(query.flow, _Flow(Shedding(self._clock)))
-        self._flows[query.flow].add(query, self._clock())
+        self._flows[query.flow].add(query, self._clock(), 0 if query.piled_up else self._pile)
+        self._pile += query.piled_up
         self._wake()
 
     def put_back(self, query: Waiter) -> None:
@@ -165,6 +178,7 @@ class Queue:
         elif query in flow.waiting:
             flow.waiting.remove(query)
         flow.open -= 1
+        self._pile -= query.piled_up
         flow.vacant_since = min(flow.vacant_since, self._clock())
         if flow.ahead is query:
             flow.ahead = None
@@ -184,13 +198,14 @@ class Queue:
         now, full = self._runtime.now(), len(self._opening) >= int(self._window)
         flows = (flow for flow in self._flows.values() if flow.waiting)
         for flow in sorted(flows, key=lambda flow: flow.open - len(flow.waiting)):
-            shut = full or now < self._paused_until[flow.waiting[0].short]
-            if cause := flow.waiting[0].obstacle() or (self._cause if shut else None):
+            query = flow.next()
+            shut = full or now < self._paused_until[query.short]
+            if cause := query.obstacle() or (self._cause if shut else None):
                 self._hold(flow, cause)
             else:
                 if now > due + HELD_UP_SECONDS:
                     self._hold(flow, refusals.PROCESSOR_FULL)
-                query = flow.waiting.popleft()
+                flow.waiting.remove(query)
                 self._opening.add(query)
                 self._wake()
                 query.admit(flow.cause)

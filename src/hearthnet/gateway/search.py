@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from math import inf
 
 from hearthnet.audit.auditor import Auditor
 from hearthnet.gateway import refusals
@@ -10,7 +11,9 @@ from hearthnet.gateway.outcome import Failure, Options
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.refusals import HeardWithin, closure, hindrance, is_stale
 from hearthnet.models.engine import Busy
+from hearthnet.models.outline import BYTES_PER_TOKEN
 from hearthnet.models.request import Request
+from hearthnet.models.text import estimate_tokens
 from hearthnet.overlay.client.attempt import Attempt, End
 from hearthnet.overlay.client.core import Client
 from hearthnet.overlay.client.health import Outcome
@@ -19,6 +22,8 @@ from hearthnet.routing.core import Choice, NoRoom, Route, Router
 
 # Behind a longer upload, a choice of host would be stale before its prompt had left.
 LONGEST_BACKLOG_SECONDS = 0.5
+# About how many bytes are sent for each byte of a prompt.
+UPLOAD_FACTOR = 2
 
 
 class Search:
@@ -38,6 +43,7 @@ class Search:
         self.discredited: set[bytes] = set()
         self.route = Route(router, request, self._usable, options.private_cache, options.prompt)
         self._client = client
+        self._size = UPLOAD_FACTOR * BYTES_PER_TOKEN * estimate_tokens(request)
         self._heard_within = heard_within
         self._health = client.health
         self._auditor = auditor
@@ -59,7 +65,7 @@ class Search:
         """What an attempt would need, and the gateway knows to be full."""
         if closure(self._client.ledger.roster):
             return None  # It needs no room to be refused.
-        if self._client.uplink.excess_seconds > LONGEST_BACKLOG_SECONDS:
+        if self._client.uplink.excess_seconds(inf if under_way else self._size) > LONGEST_BACKLOG_SECONDS:
             return refusals.UPLINK_FULL
         if not under_way and (self._auditor.full or (self.needs_jurors and not self._auditor.has_room())):
             return refusals.JURORS_FULL

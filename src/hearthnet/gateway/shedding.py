@@ -65,15 +65,15 @@ class Shedding:
         """Since the last refusal."""
         self._round_seconds, self._round_over = ROUND_SECONDS[0], False
         self._usual = 0
-        """What growth is measured from: the number open when it was quick or a trial began, plus returns."""
+        """The number open when it was quick or a trial began, plus a pile and returns. More is growth."""
         self._peak = 0
         """The most that were open in this trial."""
         self._latest = deque([-inf] * OVERLOAD_QUERIES, OVERLOAD_QUERIES)
         """When the last few queries came."""
         self._refused = TTLCache[Hashable, int](MAX_REFUSED, RETURN_SECONDS, clock)
 
-    def note_arrival(self, mark: Hashable, open_queries: int, longest_wait: float) -> None:
-        """`open_queries` counts the new one."""
+    def note_arrival(self, mark: Hashable, open_queries: int, longest_wait: float, pile: int = 0) -> None:
+        """`open_queries` counts the new one. `pile` is how many others are open from a pause of ours."""
         if left := self._refused.pop(mark, 0):
             self._usual += self.phase is not Phase.SHEDDING
             if left > 1:
@@ -93,7 +93,8 @@ class Shedding:
                 keeps_pace and lasted > self._round_seconds and self._refusals >= ROUND_REFUSALS
             )
         elif longest_wait <= OVERLOAD_WAIT_SECONDS:
-            self._usual = open_queries - 1
+            # Each query of a pile can keep one of this queue's waiting, with no overload.
+            self._usual = open_queries - 1 + pile
         elif open_queries > self._usual + OVERLOAD_QUERIES:
             self._enter(Phase.SHEDDING)
 

@@ -19,6 +19,8 @@ from hearthnet.overlay.client.timing import Timing
 
 QUEUE_SECONDS = 0.3
 LEAST_WINDOW_BYTES = 48 << 10
+# An upload is far larger than another if it is this many times its size.
+FAR_LARGER = 4
 # Any link carries this much a second, so a light user's uploads cost their entries no echo.
 UNCHECKED_BYTES = 16 << 10
 # A link that is this far behind the upload's first, beyond twice that one's delay, is not waited for.
@@ -51,6 +53,8 @@ class Turn:
         self.lane = lane
         self.size = size
         self.start = start
+        self.passed = 0
+        """The bytes that have gone ahead of it since it was first in its lane."""
 
     def cancel(self) -> None:
         if self in self.lane.turns:
@@ -62,6 +66,18 @@ class _Lane:
     def __init__(self) -> None:
         self.turns: dict[Turn, None] = {}
         self.queued = 0
+
+    @property
+    def first(self) -> Turn | None:
+        return next(iter(self.turns), None)
+
+    @property
+    def next(self) -> Turn | None:
+        """Far smaller uploads go ahead of a large one, until they have had as many bytes."""
+        first = self.first
+        if not first or first.size <= UNCHECKED_BYTES or first.passed >= first.size:
+            return first
+        return next((each for each in self.turns if FAR_LARGER * each.size < first.size), first)
 
 
 class Upload:
@@ -128,14 +144,17 @@ class Uplink:
         """How long the backlog should take to leave."""
         return self._seconds_for(self.backlog)
 
-    @property
-    def excess_seconds(self) -> float:
-        """The same, beyond what would go before the back lane's next turn.
+    def excess_seconds(self, size: float) -> float:
+        """The same, beyond the large uploads that one of `size` bytes may wait behind.
 
-        Queries get their half of the link only if as many bytes of them may wait here as that turn has.
+        Queries get their half of the link only if as many bytes of them may wait here as the back lane's next
+        turn has. And a far larger query would shut small ones out for as long as it takes to leave.
         """
-        back = next(iter(self._back.turns), None)
-        return self._seconds_for(max(0, self.backlog - 2 * back.size) if back else self.backlog)
+        back = self._back.first
+        ahead = [turn.size for turn in self._front.turns]
+        ahead += [] if back else [upload.size for upload in self._uploads]
+        large = sum(each for each in ahead if each > max(UNCHECKED_BYTES, FAR_LARGER * size))
+        return self._seconds_for(max(0, self.backlog - (2 * (back.size + large) if back else large)))
 
     def _seconds_for(self, size: int) -> float:
         """A stall counts while it lasts."""
@@ -251,6 +270,8 @@ class Uplink:
         window = max(LEAST_WINDOW_BYTES, (QUEUE_SECONDS + 2 * echo) * self._bytes / self._busy)
         while self._leaving_bytes < window and (turn := self._next_turn()):
             start = turn.start
+            if first := turn.lane.first:
+                first.passed += turn.size
             turn.cancel()
             start()
         overdue = now > self._retimed + RETIME_SECONDS + RETIME_ROUND_TRIPS * echo
@@ -258,7 +279,7 @@ class Uplink:
 
     def _next_turn(self) -> Turn | None:
         """While both lanes wait they get equal bytes, so that audits are neither starved nor in the way."""
-        front, back = next(iter(self._front.turns), None), next(iter(self._back.turns), None)
+        front, back = self._front.next, self._back.next
         if not (front and back):
             self._deficit = 0
             return front or back

@@ -12,7 +12,7 @@ The last kept a count of sleepers, which [a fifth kind of batch](bugs/batch_that
 A pool of workers keeps its number of open queries while none is refused. So the queue refuses for a round, stops, and looks at that number alone. If it rises or falls, another round follows.
 A refused request that comes again is never growth. The first trial also has room for as many as were open before the queue grew. No one is counted while asleep, and no due time is kept.
 
-It is three phases in `gateway/shedding.py`, and about as much code as before. Small queues, lapses and second tries no longer have rules of their own. A new batch that finds the queue empty still has one.
+It is three phases in `gateway/shedding.py`. That is no less code than before, since when to begin a trial proved as hard as the trial. Small queues, lapses and second tries no longer have rules of their own. A new batch that finds the queue empty still has one.
 
 ## Options
 
@@ -42,6 +42,8 @@ takes a minute to work that off, and service must return within 15 s. So [two ki
   Twice we made a round's end depend on how many refusals had come between arrivals. Each passed one of those tests and failed another, since streams end in waves and a slow network refuses few.
   What does change at once is the pace of arrivals. With that rule, and rounds that double, twelve runs on four seeds all kept the tests' limits. The old rules had missed them in three of eight.
 - **Workers that sleep and take another job got worse,** 23 runs of 24, until the first trial had room for the batch's earlier size.
+- **That room made light users' trials long,** and many were in one when an overload ended. Tool calls were then slower than before, with medians of up to 25 s.
+  A round now ends only after eight queries in a row that each returned, or came within a second of an ending. A light user's seldom do.
 - **A fall was measured from the peak, with the same allowance as a rise.** Workers that think between jobs then failed 8 runs of 24. From a peak the swing is twice as far.
 - **Eight open queries, of which none had waited, were taken for a new batch.** They can all be out being declined. It now takes eight arrivals.
 

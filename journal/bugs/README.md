@@ -48,7 +48,6 @@ and is not part of the project. All testers were models.
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
 - [With short memory, each broken stream broke more](short_memory_breaks_streams_in_a_cascade.md)
-- [A starved gateway ended its queries late](starved_gateway_ends_late.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
@@ -306,6 +305,7 @@ and is not part of the project. All testers were models.
 - [The stand-in's JSON broke strict schemas](standin_breaks_strict_schemas.md)
 - [The stand-in refused answers that fitted](standin_refuses_answers_that_fitted.md)
 - [The stand-in refused to count a finished conversation](standin_refuses_to_count_a_finished_conversation.md)
+- [A starved gateway ended its queries late](starved_gateway_ends_late.md)
 - [One bump had a steady batch refused for good](steady_batch_is_refused_for_good.md)
 - [A stop string cut required JSON or a call, and the half was shown as finished](stop_string_cuts_required_json_and_calls.md)
 - [A stop string in a thought gave an empty, finished answer](stop_string_in_a_thought_empties_the_answer.md)

@@ -13,7 +13,6 @@ Leads that proved to be bugs have their own pages.
 | Gateway | Behind a very large hearing on a slow link, queries may run late where they were refused early |
 | Real models | A number whose only value is `0.5`, with `multipleOf: 0.25`, compiles and can't be written, so each host breaks off (in one process). A raw prompt with no known token is refused in words that blame the template (seen once) |
 | Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
-| Routing | The time that is added to a long prompt's wait for audits may be used up by shorter prompts |
 
 **Not tried by any tester:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, floods of transactions, pools of over 46 jurors, and a trained thinking model.
 
@@ -47,3 +46,4 @@ Leads that proved to be bugs have their own pages.
 | Kept jurors who all collude stay when their conversation moves | Their order is a secret lot that no host affects, so each answer meets six colluders as seldom as before. Drawing again would give colluders another try at each move |
 | With over half of its jurors paused, a case is overdue before it asks others | With four of the first six paused it passed in 1.7 s, and with them mute in 4.6 s, in six simulated runs. Its host was never barred. The longer wait is for jurors who say that they are at work, and queries then wait too |
 | `_disputed` goes by a jury's quorum, and not by the number that suspend | Over 19,672 states of juries of 4 to 15, that changes a result only if over two fifths pass and as many fail, among voters who are under three fifths. No jury has such a state |
+| Shorter prompts may use up the time that a long prompt has for audits | They get only a tenth beyond its patience. In five simulated runs with 90 short prompts first and then tool calls, no host was late. Slower hosts were not tried |

@@ -1,6 +1,6 @@
 # A starved gateway ended its queries late
 
-Status: partly fixed
+Status: fixed
 
 Script: `starved_gateway_ends_late`. Found by an independent tester, a model, whose part was checking a record against
 every promise.
@@ -12,16 +12,29 @@ This is K15.
 **Cause.** An ending takes several turns of the loop to reach its client, and the margin was 0.4 s however long a turn
 took.
 
-**Fix.** While a deadline is within 10 s, the gateway times its turns, and ends a query six turns early
-(`gateway/deadlines.py`). It goes by the second longest of turns with no quick one between, so that
-[pauses](two_short_pauses_end_queries_early.md) end nothing early. In the
-script 0 of 400 are late, and the worst is 0.14 s past its deadline, where 0.25 s is allowed.
+**First fix.** While a deadline is within 10 s, the gateway times its turns, and ends a query six turns early
+(`gateway/deadlines.py`). It went by the second longest of turns with no quick one between, so that
+[pauses](two_short_pauses_end_queries_early.md) end nothing early.
 
-**Tests.** `test_promise_1_a_starved_gateway_ends_its_queries_early_enough_for_its_clients` and
-`test_one_pause_ends_no_query_early`.
+**It had no slack.** The script held at `a53c0c9`, and later 1 and then 10 of 400 were late, by up to 0.84 s. We suspected a regression, but that file had not changed.
+A trace showed turns of 1.1 to 1.3 s, and the first deadline under 4 s after the CPU was cut. That time went on two things:
 
-**Cost.** A starved gateway fails a query that might just have made it. Deadlines that fall in the first two slow turns,
-before they have been timed, can still be missed, and so can any if a turn takes over about 3 s.
+- Two slow turns had to pass before anything was ended.
+- Then up to 180 queries were ended together. Their endings made the next turn as long as any, and the most urgent were often written last. A connection closes a turn after that.
 
-**Seen again.** The script held at about `a53c0c9`. At `e1459e0`, on a loaded machine, 1 of 400 queries ended 0.8 s late, and at `60a11c7` 10 of 400 did, by up to 0.84 s.
-We have not found whether a later change brought that, or whether it comes and goes. No test shows it.
+**Second fix.** A pause is one gap in the work, and a lack of CPU slows all of it. So the gateway notes each look at its clock, leaves out only the longest gap, and acts on the first slow turn.
+It ends the nearest deadlines first, and only a turn and a half's worth of them at a time, unless they have under three turns left.
+
+| On a busy machine, in seconds past the deadline, where 0.25 is allowed | The first query | The latest |
+|---|---|---|
+| Before, traced | 0.07, -0.79, -0.54 | 0.19, -0.39, -0.01 |
+| Acting on one slow turn, traced | -0.62, -1.25, -1.94 | -0.34, -1.23, -0.16 |
+| **And the nearest first** | -1.33, -1.22, -1.56 | -0.89, -0.40, -1.02 |
+
+A query that ends when the gateway has caught up does so at -0.40, the usual margin. The trace costs CPU, so the last row is flattered a little.
+
+**Tests.** In `tests/gateway/test_short_of_cpu.py`: `test_promise_1_one_slow_turn_is_enough_to_end_a_query_early`, `test_promise_1_the_nearest_deadline_shares_its_turn_with_few_other_endings`,
+`test_promise_1_a_starved_gateway_ends_its_queries_early_enough_for_its_clients` and `test_one_pause_ends_no_query_early`.
+
+**Cost.** A starved gateway fails a query that might just have made it, and one busy turn now counts too. A deadline within about two turns of a sudden loss of CPU can still be missed,
+since no ending can leave sooner, and so can any if a turn takes over about 3 s.

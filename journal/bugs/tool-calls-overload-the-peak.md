@@ -42,6 +42,24 @@ Jurors who had never seen the conversation did 39% of all reading. Two bugs caus
 
 Thirty hosts flatter the first fix.
 
+## No more waste is to be had from hearings
+
+We counted what hosts read in three later runs, on 30 simulated hosts with 20 gateways, over 80 s.
+
+| Seeds 801 to 803 | |
+|---|---|
+| Refused, % | 2.2, 4.1, 2.2 |
+| Jurors asked for a held answer, where the least is 6.0 | 6.5, 6.9, 6.5 |
+| Hearings sent to a juror again, of about 1,800 | 0, 6, 11 |
+| Hearings sent after their case had closed | None |
+| Share of all reading that went on hearings | 49, 55, 49% |
+| On hearings that were then cancelled | 1.2, 2.4, 1.4% |
+| On prompts that were then cancelled | Under 0.1% |
+| On declined prompts, which only an idle host reads | 6.8, 3.2, 6.0% |
+
+So hearings are cancelled, and hardly repeated. Asking no juror beyond the lead would save 3 to 6% of all reading, and let one silent juror stop an answer.
+We tried reading no declined prompt, in case those evict conversations. It refused 3.1, 3.1 and 2.5%, so it was not kept. What is left is the decided cost.
+
 ## On real processes
 
 We [measured again](../../docs/performance.md#040-beside-030) at `f304717`, on 80 hosts. 0.3.0 refused nothing, and ended within 177 s.

@@ -17,5 +17,5 @@ It came with the fix for [a starved gateway](starved_gateway_ends_late.md), and 
 **Tests.** `test_pauses_with_quick_turns_between_them_end_no_query_early` and
 `test_a_starved_gateway_with_uneven_turns_goes_by_the_long_ones`.
 
-**Cost.** Two pauses with no quick tick between them, so under about 0.1 s apart, still look like a lack of CPU. A gateway whose
-long turns all have quick ones between them ends nothing early, and may be late.
+**Cost.** Two pauses with no quick tick between them, so under about 0.1 s apart, still look like a lack of CPU.
+A long turn between quick ones [now counts](starved_gateway_ends_late.md), less its longest gap.

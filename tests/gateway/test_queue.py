@@ -1,5 +1,7 @@
 """The gateway's queue, in front of hosts that are only a count of free streams."""
 
+from random import Random
+
 import pytest
 
 from hearthnet.gateway import refusals
@@ -161,6 +163,18 @@ def test_a_light_users_queue_stays_short_for_as_long_as_an_overload_lasts():
     hosts.free = 0
     jobs = hosts.load(0.4, 12)
     assert not any(job.failure for job in jobs)
+
+
+def test_a_light_user_who_asks_at_random_is_shed_without_a_break():
+    """An overload may end in any break, and many such users' queues add up."""
+    hosts, lot = Hosts(streams=0), Random(1)
+    hosts.load(0.5, 30)
+    jobs = []
+    for _ in range(150):
+        jobs.append(Job(hosts))
+        hosts.world.run(lot.uniform(0.5, 4))
+        waits = [hosts.runtime.now() - job.waiting_since for job in jobs if not job.failure]
+        assert max(waits) < OVERLOAD_WAIT_SECONDS + 1
 
 
 def test_a_light_user_who_asks_nothing_for_a_while_is_still_shed():

@@ -30,6 +30,8 @@ OVERLOAD_QUERIES = 8
 ROUND_REFUSALS = 24
 ROUND_SECONDS = (10.0, 40.0)
 ROUND_PACE = 0.8
+# A worker's next query comes this soon after an ending. A light user's seldom do, so it gets no trials.
+REPLACE_SECONDS = 1.0
 # A trial lasts until this long after its peak. It overlooks a swing of this share, either way.
 TRIAL_SECONDS = 15.0
 TRIAL_SHARE = 1 / 8
@@ -57,12 +59,14 @@ class Shedding:
     def __init__(self, clock: Callable[[], float]) -> None:
         self.phase = Phase.WAITING
         self._clock = clock
-        self._since = self._refused_at = clock()
+        self._since = self._refused_at = self._ended_at = clock()
         self._low_since = inf
         self._refusals = self._arrivals = 0
         """In this phase."""
         self._served = 0
         """Since the last refusal."""
+        self._replaced = 0
+        """How many queries in a row were returns, or came just after an ending."""
         self._round_seconds, self._round_over = ROUND_SECONDS[0], False
         self._usual = 0
         """The number open when it was quick or a trial began, plus a pile and returns. More is growth."""
@@ -81,6 +85,7 @@ class Shedding:
         self._arrivals += 1
         self._latest.append(now := self._clock())
         span = now - self._latest[0]
+        self._replaced = self._replaced + 1 if left or now < self._ended_at + REPLACE_SECONDS else 0
         if self._is_over(burst=max(span, longest_wait) < BURST_SECONDS):
             self._round_seconds = ROUND_SECONDS[0]
             self._enter(Phase.WAITING)
@@ -89,9 +94,8 @@ class Shedding:
         elif self.phase is Phase.SHEDDING:
             lasted = now - self._since
             keeps_pace = (len(self._latest) - 1) * lasted >= ROUND_PACE * self._arrivals * span
-            self._round_over = (
-                keeps_pace and lasted > self._round_seconds and self._refusals >= ROUND_REFUSALS
-            )
+            long_enough = lasted > self._round_seconds and self._refusals >= ROUND_REFUSALS
+            self._round_over = long_enough and keeps_pace and self._replaced >= OVERLOAD_QUERIES
         elif longest_wait <= OVERLOAD_WAIT_SECONDS:
             # Each query of a pile can keep one of this queue's waiting, with no overload.
             self._usual = open_queries - 1 + pile
@@ -102,9 +106,11 @@ class Shedding:
         self._refused[mark] = self._refused.get(mark, 0) + 1
         self._refused_at, self._served = self._clock(), 0
         self._refusals += 1
+        self._ended_at = self._clock()
 
     def note_served(self) -> None:
         self._served += 1
+        self._ended_at = self._clock()
 
     def sheds(self, open_queries: int) -> bool:
         """Whether to refuse, now, the queries that have waited `OVERLOAD_WAIT_SECONDS`."""

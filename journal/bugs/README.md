@@ -44,6 +44,7 @@ and is not part of the project. All testers were models.
 - [One entry could learn a user's host, and from that their document](one_entry_learns_the_host_and_the_document.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
 - [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
+- [One reboot among five people failed a tenth of plain queries](probation_refuses_plain_queries_with_one_away.md)
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
@@ -247,7 +248,6 @@ and is not part of the project. All testers were models.
 - [Plain Thai or Hebrew counts as a long run](plain_thai_or_hebrew_excuses_a_cheat.md)
 - [Planted parts let a stranger read a field](planted_parts_reveal_a_field.md)
 - [Under a schema, begun JSON was neither continued nor refused](prefill_is_not_continued_under_a_schema.md)
-- [One reboot among five people failed a tenth of plain queries](probation_refuses_plain_queries_with_one_away.md)
 - [`--proxy none` was ignored beside another restriction](proxy_none_is_ignored_beside_another_restriction.md)
 - [`--proxy none` still downloaded through `HTTPS_PROXY`](proxy_none_still_uses_https_proxy.md)
 - [A disk that turned read-only killed a relay without a word](read_only_disk_kills_a_relay.md)

@@ -5,6 +5,7 @@ Status: fixed
 Scripts: `thirtieth_relay_of_ten_people_refuses_every_tool_call` and `no_new_host_is_admitted_once_ten_people_run_thirty_relays`. Found by an independent tester, a model. 0.3.0 has both, the first in part.
 
 **How it showed.** Ten people each ran a host and three relays. Every tool call was refused as `no_jury`, and no newcomer was ever verified. With 29 relays all was well.
+Among seven people no juror could read at all, and a cheat was served unjudged (`cheat_is_served_with_no_juror_who_may_read_among_seven_people`).
 
 **Cause.** From 30 relays on, the operators of a node's six entries may read nothing that it sends. That counts relays, and bars people: here six of ten.
 

@@ -39,7 +39,7 @@ class Search:
         self.exposure = client.exposure()
         self.needs_jurors = options.audit_always or bool(request.tools)
         self.awaits_jurors = False
-        """Whether a host was passed over while many of its jurors seemed to be away."""
+        """Whether a host was passed over for want of readers, and a longer wait may bring them."""
         self.discredited: set[bytes] = set()
         self.route = Route(router, request, self._usable, options.private_cache, options.prompt)
         self._client = client
@@ -146,7 +146,8 @@ class Search:
             return False
         # Guard: test_queries_are_refused_while_no_juror_answers_and_served_soon_after
         if not self._auditor.usable(host) or self.lacks_jury(host):
-            self.awaits_jurors |= self.lacks_jury(host) and self._auditor.misses_readers(host, self.exposure)
+            may_return = not self.needs_jurors or self._auditor.misses_readers(host, self.exposure)
+            self.awaits_jurors |= may_return and self.lacks_jury(host)
             if self._no_host is not refusals.JURORS_FULL:
                 busy = self._auditor.being_audited(host)
                 self._no_host = refusals.JURORS_FULL if busy else refusals.NO_JURY

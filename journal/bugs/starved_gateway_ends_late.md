@@ -31,7 +31,7 @@ It ends the nearest deadlines first, and only a turn and a half's worth of them 
 | Acting on one slow turn, traced | -0.62, -1.25, -1.94 | -0.34, -1.23, -0.16 |
 | **And the nearest first** | -1.33, -1.22, -1.56 | -0.89, -0.40, -1.02 |
 
-A query that ends when the gateway has caught up does so at -0.40, the usual margin. The trace costs CPU, so the last row is flattered a little.
+A query that ends when the gateway has caught up does so at -0.40, the usual margin. The trace costs CPU, so the last row is flattered a little. Two more runs ended at -0.40 and -0.72.
 
 **Tests.** In `tests/gateway/test_short_of_cpu.py`: `test_promise_1_one_slow_turn_is_enough_to_end_a_query_early`, `test_promise_1_the_nearest_deadline_shares_its_turn_with_few_other_endings`,
 `test_promise_1_a_starved_gateway_ends_its_queries_early_enough_for_its_clients` and `test_one_pause_ends_no_query_early`.

@@ -32,7 +32,7 @@ But some gateways fell out of shedding, since a light user often sends nothing f
 | Before | 10.9 to 18.2 s | 8.8 to 28.0 s |
 | **Now** | 7.3 to 12.4 s | 5.5 to 6.7 s |
 
-The script's median was then 9.7 s.
+The script's median was then 8.2 and 9.4 s.
 
 **What is left.** About 20 calls are at hosts and jurors at relief, and a network that is three quarters full takes half a minute to work them off.
 A shorter overload, in which no queue grows by eight, is not shed at all.

@@ -89,7 +89,7 @@ class _Flow:
             self.cause = None
         oldest = next((each for each in self.waiting if each is not self.ahead), query)
         self.shedding.note_arrival(query.mark, self.open, now - oldest.waiting_since, pile)
-        # Guard: test_a_slow_batch_of_workers_is_served_in_order
+        # Each query of a slow batch comes alone too, but it takes the place of one that has just ended.
         replaces = self.vacant_since <= now < self.vacant_since + LONE_SECONDS
         lone = now >= self.arrived_at + LONE_SECONDS and not replaces
         self.arrived_at, self.vacant_since = now, inf

@@ -114,7 +114,7 @@ class Shedding:
 
     def sheds(self, open_queries: int) -> bool:
         """Whether to refuse, now, the queries that have waited `OVERLOAD_WAIT_SECONDS`."""
-        # Guard: test_a_batch_job_is_refused_only_briefly_after_a_bump
+        # Guard: test_a_batch_that_requeues_refused_jobs_recovers_from_a_bump
         if self._round_over:
             self._enter(Phase.TRIAL)
             # The first trial leaves room for all the workers that a batch had before.
@@ -137,7 +137,6 @@ class Shedding:
         if self.phase is Phase.TRIAL:
             return self._clock() > self._since + TRIAL_SECONDS
         quiet = self._clock() - max(self._refused_at, self._since)
-        # Guard: test_a_light_users_queue_stays_short_for_as_long_as_an_overload_lasts
         return quiet > (CALM_SECONDS if self._served >= CALM_QUERIES else FORGET_SECONDS)
 
     def _enter(self, phase: Phase) -> None:

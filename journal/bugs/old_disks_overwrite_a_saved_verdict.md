@@ -18,7 +18,12 @@ copied folders waited, and took the ban back from the sixth. An inode's number w
 
 **Snapshots.** No relay can tell that it was rolled back, but a host or gateway that has run on can. It holds a certified head that is higher than the relays' newest, and earlier, which no block of their branch can be.
 It now shows that whenever blocks are overdue, and the relays stop and report `forked`. Before, only that follower stopped, and every newcomer was served from the second ledger. At first it showed only its newest head, which passed in simulated time and failed on real processes: the ban there was a vote,
-which is a hand-over. It now shows its last four hand-overs too. It must not have restarted, since it keeps no proof on disk. The second ledger makes a few blocks first, and leases on them run out.
+which is a hand-over. It now shows its last four hand-overs too. The second ledger makes a few blocks first, and leases on them run out.
+
+A power cut takes the followers down too, so each now saves those heads whenever it learns of a verdict. A restarted follower begins at a checkpoint that may be an hour old, and can follow the second ledger from there without ever being overdue.
+So it also shows them once, when the chain that it follows has passed their time. Saving at every block was rejected: a lazy gateway would write all day, to guard blocks that hold no verdict.
+This was tried in simulated time only. Relays can check a head only if it is the first hand-over since the parting or comes before that, so a follower is no help if over four hand-overs lie between the snapshot and its last verdict.
+Nor is it once the second ledger has dropped its own blocks of those heights.
 
 **What is left.** A disk or machine that is rolled back to a snapshot is in the very state that it was once rightly in, and so
 is a committee whose every seat is a copy. A rule that stops the first must wait for every seat at every restart, so that one dead

@@ -22,4 +22,4 @@ over a third of the seats, and then those who are left could not always reopen a
 **Tests.** In `tests/ledger/test_branches.py`: `test_relays_that_wake_after_a_recovery_follow_it` and `test_nodes_that_are_shown_two_branches_stop_until_the_founders_choose`.
 `test_relays_that_return_out_of_reach_of_a_recovery_start_no_second_ledger` is expected to fail.
 
-**Cost.** A seat that was alone or paused for 20 s votes up to 10 s later, if another seat is down.
+**Cost.** A seat that was alone or paused for 20 s votes [5 to 10 s later](one-dead-seat-delays-a-return.md), if another seat is down.

@@ -27,6 +27,29 @@ def test_a_follower_that_has_later_blocks_stops_relays_whose_disks_were_rolled_b
     assert all(leased(rig.run(60).relays))
 
 
+@pytest.mark.parametrize("away", [0, 60])
+@pytest.mark.parametrize(("seconds", "handovers"), [(5, 0), (60, 2), (400, 0)])
+def test_a_follower_that_went_down_with_them_stops_them_too(seconds, handovers, away):
+    rig = Rig(6, followers=1)
+    (follower,) = rig.followers
+    snapshots = {node: dict(node.machine.store.synced) for node in rig.start().run(8).relays}
+    rig.convict()
+    for heir in range(handovers):
+        hand_over(rig, rig.relays[0], heir)
+    rig.run(seconds + 10).on_start = rig.on_accusation = lambda *_: None
+    follower.crash()
+    for node, snapshot in snapshots.items():
+        restart(node, snapshot)
+    rig.run(away)
+    follower.start()
+    assert not any(leased(rig.run(60).nodes))
+    assert all(node.ledger.forked_at() for node in rig.relays)
+    show(rig, drafted(rig, []))
+    rig.run(30)
+    restart(follower)
+    assert all(leased(rig.run(60).relays))
+
+
 def test_followers_stop_no_relay_that_is_only_behind():
     rig = Rig(4, followers=3).start().run(8)
     behind, *others = rig.relays

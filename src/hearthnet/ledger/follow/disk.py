@@ -13,6 +13,7 @@ BESIDE_KEYS = (CHECKPOINT, MARK)
 RECOVERY = b"ledger/caretakers"
 RECOVERED = b"ledger/recovered"
 OUTCASTS = b"ledger/outcasts"
+RECEIPTS = b"ledger/receipts"
 RIVAL = b"ledger/rival"
 VERDICTS_COMPLETE = b"ledger/linked"
 KEY_COUNT = b"ledger/key count"

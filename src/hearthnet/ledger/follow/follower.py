@@ -21,7 +21,6 @@ from hearthnet.ledger.follow.committee import Committee, check_proof, committee_
 from hearthnet.ledger.follow.courier import COPIES, Courier
 from hearthnet.ledger.follow.history import Reader
 from hearthnet.ledger.follow.messages import (
-    HANDOVERS_SHOWN,
     MESSAGES,
     PAGE_BYTES,
     PAGE_STEPS,
@@ -36,9 +35,10 @@ from hearthnet.ledger.follow.messages import (
     Stamp,
     Verdicts,
 )
+from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.follow.tracker import OVERDUE_MISSES, Tracker
 from hearthnet.ledger.records import Genesis, Role
-from hearthnet.ledger.roster import CHANGES, IMAGE, Change, discredited
+from hearthnet.ledger.roster import CHANGES, IMAGE, Change, Judged, discredited
 from hearthnet.ledger.state.transactions import decode_transaction
 from hearthnet.net.runtime import Link, PeerError, Runtime, uniform
 from hearthnet.net.store import Store
@@ -92,8 +92,7 @@ class Follower(Tracker):
         self._recent: deque[Head] = deque(maxlen=RECENT_HEADS)
         self._seated_after = self.head.height - (not self.head.successor)
         """The committee has decided every block above this height."""
-        self._certified: deque[Branch] = deque(maxlen=HANDOVERS_SHOWN + 1)
-        """The last hand-overs, and the newest head that came with its proof."""
+        self._receipts = Receipts(store)
         self._stamps: dict[Link, Stamp] = {}
         self._eager_until = runtime.now() + EAGER_START_SECONDS
         self._save_at = 0.0
@@ -226,7 +225,7 @@ class Follower(Tracker):
         # The relays may have gone on from old disks, and this may be the last word of what they lost.
         # Guard: test_a_follower_that_has_later_blocks_stops_relays_whose_disks_were_rolled_back
         if self._misses % OVERDUE_MISSES == 0:
-            for branch in self._certified:
+            for branch in self._receipts.all():
                 self._courier.send(branch, 1)
 
     def _on_heads(self, link: Link, reply: Heads) -> None:
@@ -333,9 +332,7 @@ class Follower(Tracker):
         self._record(changes)
         self.roster.apply(changes)
         self._recent.extend(heads)
-        if self._certified and not self._certified[-1].head.successor:
-            self._certified.pop()
-        self._certified.append(Branch(heads[-1], checked.proof))
+        self._receipts.add(Branch(heads[-1], checked.proof), any(isinstance(it, Judged) for it in changes))
         self._settle_fork(heads[-1], checked.proof)
         self._move_to(heads, checked.arrival, checked.hands_over)
         self._untold += changes
@@ -365,6 +362,8 @@ class Follower(Tracker):
             self.committee = committee_of(self.scheme, self._genesis, self.roster)
             self._seated_after = self.height
         self._advanced()
+        for branch in self._receipts.passed_by(self.head):
+            self._courier.send(branch, len(self._courier.links))
         for link, stamp in list(self._stamps.items()):
             if stamp.height <= self.height:
                 self._redeem(self._stamps.pop(link))

@@ -1,0 +1,38 @@
+"""The certified heads that a follower can show, should its relays go on from old disks without them."""
+
+from collections import deque
+
+from hearthnet.ledger.follow import disk
+from hearthnet.ledger.follow.blocks import Head
+from hearthnet.ledger.follow.messages import HANDOVERS_SHOWN, Branch
+from hearthnet.net.store import Store
+from hearthnet.net.wire import Codec, encode
+
+_BRANCHES: Codec[tuple[Branch, ...]] = Codec(tuple[Branch, ...])
+
+
+class Receipts:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._latest: deque[Branch] = deque(maxlen=HANDOVERS_SHOWN + 1)
+        """The last hand-overs, and the newest head that came with its proof."""
+        saved = store.get(disk.RECEIPTS)
+        self._earlier = _BRANCHES.decode(saved) if saved else ()
+        """Those of the last run. It starts from an older head, and may pass them on another branch."""
+
+    def add(self, branch: Branch, has_verdicts: bool) -> None:
+        if self._latest and not self._latest[-1].head.successor:
+            self._latest.pop()
+        self._latest.append(branch)
+        if has_verdicts:
+            self._store.write({disk.RECEIPTS: encode(tuple(self._latest))})
+
+    def all(self) -> tuple[Branch, ...]:
+        return (*self._earlier, *self._latest)
+
+    def passed_by(self, head: Head) -> tuple[Branch, ...]:
+        """The last run's, once, as soon as relays that have this head can tell whether they are theirs."""
+        if not self._earlier or head.time <= self._earlier[-1].head.time:
+            return ()
+        earlier, self._earlier = self._earlier, ()
+        return earlier

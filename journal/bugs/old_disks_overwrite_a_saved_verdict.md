@@ -22,6 +22,7 @@ which is a hand-over. It now shows its last four hand-overs too. The second ledg
 
 A power cut takes the followers down too, so each now saves those heads whenever it learns of a verdict. A restarted follower begins at a checkpoint that may be an hour old, and can follow the second ledger from there without ever being overdue.
 So it also shows them once, when the chain that it follows has passed their time. Saving at every block was rejected: a lazy gateway would write all day, to guard blocks that hold no verdict.
+`test_a_node_that_leaps_keeps_no_verdict_of_another_branch` gives a follower another branch's store, which now stops the ledger, as the rule is. So that test leaves the proof out, and a new one beside it demands the halt.
 This was tried in simulated time only. Relays can check a head only if it is the first hand-over since the parting or comes before that, so a follower is no help if over four hand-overs lie between the snapshot and its last verdict.
 Nor is it once the second ledger has dropped its own blocks of those heights.
 

@@ -33,14 +33,24 @@ def test_a_reader_waits_for_a_node_that_is_starting():
     assert rig.listed_verdicts(rig.followers[0]) == []
 
 
-def test_a_node_that_leaps_keeps_no_verdict_of_another_branch():
+def with_a_follower_from_another_branch(*without: bytes) -> Rig:
     rig, other = convicted(), Rig(snapshot_blocks=4).start().run(20)
     other.convict()
     assert other.run(12).lists_all_verdicts(other.followers[0])
     assert other.referee.verdicts[1] != rig.referee.verdicts[1]
     lost = other.followers[0].machine.store.items
-    restart(rig.followers[0], {key: value for key, value in lost.items() if key != disk.CHECKPOINT})
+    restart(rig.followers[0], {key: value for key, value in lost.items() if key not in without})
+    return rig
+
+
+def test_a_node_that_leaps_keeps_no_verdict_of_another_branch():
+    rig = with_a_follower_from_another_branch(disk.CHECKPOINT, disk.RECEIPTS)
     assert rig.run(30).serves_within(15) and rig.lists_all_verdicts(rig.followers[0])
+
+
+def test_a_node_that_can_prove_a_verdict_of_another_branch_stops_the_ledger():
+    rig = with_a_follower_from_another_branch(disk.CHECKPOINT).run(30)
+    assert all(node.ledger.forked_at() for node in rig.relays)
 
 
 def test_a_verdict_that_cannot_be_read_is_refused_and_overflows_no_stack():

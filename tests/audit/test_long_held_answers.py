@@ -3,9 +3,11 @@
 from hearthnet.audit.escalation import Result
 from hearthnet.gateway.outcome import Options
 from hearthnet.ledger.refusals import closure
+from hearthnet.models.placement import Placement
 from tests.audit.support import Town, question
 from tests.audit.test_agents import slow_down
-from tests.gateway.test_overload import documents, done
+from tests.gateway.rig import tool_request
+from tests.gateway.test_overload import documents, done, load
 
 
 def all_complete(town, requests, rate, seconds):
@@ -61,3 +63,13 @@ def test_cases_that_a_closure_held_up_keep_their_hosts_out_of_use_only_if_they_a
     assert town.world.run_until(lambda: all(map(auditor.usable, hosts)), 8)
     town.world.run(10)
     assert not any(map(auditor.usable, hosts))
+
+
+def test_a_light_users_tool_calls_are_served_while_jurors_read_a_heavy_users_long_answers():
+    town = Town(hosts=6, gateways=2, profile="mid", audit_rate=0.0)
+    light = list(town.gateways.values())[1]
+    answers = [town.signed_answer(town.honest[n % 6], question(n, max_tokens=7600)) for n in range(40)]
+    results = [town.confirm(answer, Placement(tier=2)) for answer in answers]
+    town.finish(*(calls := load(town, 1.5, 60, documents(5300, 20, tool_request), [light])))
+    assert sum(map(done, calls)) >= 0.9 * len(calls)
+    assert town.world.run_until(lambda: results == [[Result.PASSED]] * len(answers), 120)

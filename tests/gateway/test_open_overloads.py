@@ -60,3 +60,15 @@ def test_the_peak_is_served_with_a_fifth_of_conversations_calling_tools():
     while not player.done:
         network.world.run(1)
         assert "overloaded" not in {record.outcome for record in player.records}
+
+
+SLOW_JURORS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Slow jurors get an equal share")
+
+
+@pytest.mark.parametrize("profile", ["mid", pytest.param("peak", marks=SLOW_JURORS)])
+def test_tool_calls_can_use_nine_tenths_of_the_hosts_summed_speed(profile):
+    network = town(hosts=10, relays=7, gateways=2, profile=profile, audit_rate=0.0)
+    # A host and four jurors read each call.
+    capacity = sum(host.engine.speed for host in network.hosts.values()) / (5 * 2020)
+    network.finish(*(calls := load(network, 0.9 * capacity, 60, documents(8000, 20, tool_request))))
+    assert all(map(done, calls))

@@ -18,6 +18,7 @@ from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Change, serving
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.placement import UNPLACED, Placement
+from hearthnet.models.text import estimate_tokens
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import Runtime
 from hearthnet.overlay.client.core import Client
@@ -167,7 +168,11 @@ class Auditor:
         """
         roster, terms = self._ledger.roster, transcript.terms
         if held:
-            plan = replace(self._planner.held(terms.request, placement, roster.epoch.number), shown=shown)
+            # Hearings go ahead of prompts so that hosts begin only what can be checked. But a long answer's
+            # come minutes after it began, and a heavy user's would then keep every host from light users.
+            spare = placement.spare and len(transcript.answer.tokens) > estimate_tokens(terms.request)
+            plan = self._planner.held(terms.request, placement, roster.epoch.number)
+            plan = replace(plan, shown=shown, spare=spare)
         else:
             plan = self._planner.on_probation(tie)
         return partial(self._release, self._open(transcript, exposure, plan, decided), user_left=True)

@@ -243,7 +243,8 @@ class Case:
         self.hearings += 1
         kept = juror.id != self._fresh and not self.disputed
         placement = self.plan.placement.at(juror.id) if kept else UNPLACED
-        return Hearing(self.transcript, self._epoch, self._salt, self._accusation, self.held, placement)
+        urgent = self.held and not self.plan.spare
+        return Hearing(self.transcript, self._epoch, self._salt, self._accusation, urgent, placement)
 
     def opinion(self, finding: Transaction) -> Opinion | None:
         return opinion_on(self._client.ledger.roster.network, finding, self._epoch, self.host, self._digest)

@@ -55,6 +55,8 @@ class Plan:
     tie: Tie = Tie.FAILS
     shown: bool = False
     """Whether the user has seen some of a held answer, which then can't start over."""
+    spare: bool = False
+    """Whether it is a long answer beyond its gateway's fair share, whose hearings go ahead of no prompt."""
 
 
 class Planner:

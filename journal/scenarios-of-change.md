@@ -35,11 +35,11 @@ Seeds 710001 to 710510 of `hearthnet lab run random` had not been run before. Th
 
 | Seed | Cause | Today |
 |---|---|---|
-| 710037, 710052 | Tool calls fill the jurors: in calm, where hosts were 63 to 100% busy, and after a pause's backlog. The generator sizes a load for two jurors an answer, and a held one has six. With a lead of two both pass | They still fail, as the known issues of [tool calls at the peak](bugs/tool-calls-overload-the-peak.md) and [after an overload](bugs/tool_calls_stay_slow_after_overload.md). We left the generator, since mending it would lighten a fault test. 710052 also showed [a false cause](bugs/deadline-in-a-pause-blames-the-committee.md) |
-| 710079, 710236 | [The lab called a surge over too soon](bugs/a-drawn-surge-outlasts-its-fault.md) | Both pass, but 710236 [only narrowly](bugs/long-held-answers-crowd-out-queries.md) |
+| 710037, 710052 | Tool calls fill the jurors: in calm, where hosts were 63 to 100% busy, and after a pause's backlog. The generator sizes a load for two jurors an answer, and a held one has six. With a lead of two both pass | 710052 [passes](bugs/a-pauses-backlog-is-taken-for-an-overload.md), and 710037 [still fails](bugs/slow-jurors-fill-up-first.md). We left the generator, since mending it would lighten a fault test. 710052 also showed [a false cause](bugs/deadline-in-a-pause-blames-the-committee.md) |
+| 710079, 710236 | [The lab called a surge over too soon](bugs/a-drawn-surge-outlasts-its-fault.md) | Both pass, 710236 after [a further fix](bugs/long-held-answers-crowd-out-queries.md) |
 | 710372 | [The lab dated an operator's bar too early](bugs/a-bar-is-dated-from-a-suspension.md) | It passes |
 | 710374 | [Hearings kept queries off a home link](bugs/hearings-kept-queries-off-a-home-link.md) | It passes |
-| 710452, 710463 | [Refusals beside very long held answers](bugs/long-held-answers-crowd-out-queries.md) | Open |
+| 710452, 710463 | [Refusals beside very long held answers](bugs/long-held-answers-crowd-out-queries.md) | Both pass |
 
 The six scenarios of change ran 108 times from seed 101 at `bc2d746`, and 126 times from seed 201 at `7ee24c2`. `moves` 118 showed the stranded gateway. In `growth` 217 the
 lab had a dropped cheat invite a relay, which was rightly never listed. Both pass now, and nothing else broke.

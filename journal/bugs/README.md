@@ -13,6 +13,7 @@ and is not part of the project. All testers were models.
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
+- [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
 - [Workers that sleep and then take another job can be refused for good](workers-that-nap-are-refused-for-good.md)
 
@@ -37,7 +38,6 @@ and is not part of the project. All testers were models.
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
 - [`invite --quota` hands nothing to a member that is away](invite_hands_no_quota_to_a_member_that_is_away.md)
 - [The large runs failed, and only 400 hosts were run again](large-runs-were-not-repeated.md)
-- [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [Old copies of a former committee went on beside today's](old-copies-of-a-former-committee.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
@@ -85,6 +85,7 @@ and is not part of the project. All testers were models.
 - [A long prompt was declined again and again, and its host called late](a-long-prompt-among-audits-was-late.md)
 - [After a long run, an honest host's ordinary text could count against it](a-long-run-tips-later-text.md)
 - [With old stores, a lost `checkpoint` let the ledger go on from the past](a-lost-checkpoint-voids-the-floor.md)
+- [A pause's backlog is taken for an overload](a-pauses-backlog-is-taken-for-an-overload.md)
 - [A probation ended too easily](a-probation-ends-too-easily.md)
 - [A retirement invites a retry](a-retirement-invites-a-retry.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
@@ -201,6 +202,7 @@ and is not part of the project. All testers were models.
 - [Leaves at once halted a ledger that had a relay down](leaves_at_once_halt_a_ledger_that_has_a_relay_down.md)
 - [A tool that wasn't strict was refused for a long id](lenient_tool_with_a_long_id_is_refused.md)
 - [A lone tool result was read as the first call's](lone_tool_result_is_read_as_the_first_calls.md)
+- [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [No host could continue a long answer](long_answer_is_not_continued.md)
 - [A long `multipleOf` froze the gateway](long_multiple_of_freezes_the_gateway.md)
 - [A longer branch does not stop the recovered one](longer_branch_does_not_stop_the_recovered_one.md)

@@ -36,7 +36,6 @@ and is not part of the project. All testers were models.
 - [An honest answer was called disproved when another host continued it](honest_answer_is_disproved_when_continued.md)
 - [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
-- [`invite --quota` hands nothing to a member that is away](invite_hands_no_quota_to_a_member_that_is_away.md)
 - [The large runs failed, and only 400 hosts were run again](large-runs-were-not-repeated.md)
 - [Old copies of a former committee went on beside today's](old-copies-of-a-former-committee.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
@@ -180,6 +179,7 @@ and is not part of the project. All testers were models.
 - [An idle chat misses a ban](idle_chat_misses_a_ban.md)
 - [An image that began in the text to be continued was not held](image_split_across_a_continuation.md)
 - [`invite` misreported repeats and expelled nodes](invite-misreports-repeats-and-expulsions.md)
+- [`invite --quota` hands nothing to a member that is away](invite_hands_no_quota_to_a_member_that_is_away.md)
 - [`invite` reports invitations that it never gave](invite_reports_quota_never_given.md)
 - [Uneven round trips were taken for a full uplink](jitter_is_taken_for_a_full_uplink.md)
 - [`--join` with a newer file erased the last copies of the ledger](join_erases_the_last_copies.md)

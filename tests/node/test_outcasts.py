@@ -1,7 +1,6 @@
 """A node that the network will never take is told why."""
 
 import asyncio
-from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -11,7 +10,7 @@ from msgspec.structs import replace
 from hearthnet.cli.network import _invitation
 from hearthnet.cli.votes import _cast
 from hearthnet.gateway.core import Gateway
-from hearthnet.ledger.roster import Departed, Roster
+from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.book import Plan
 from hearthnet.ledger.state.draft import Writes
 from hearthnet.ledger.state.transactions import AddFounder, Expel, Invite, Opinion
@@ -79,25 +78,3 @@ def test_no_command_takes_an_operator_whose_host_was_dropped():
     with pytest.raises(SetupError, match="dropped"):
         asyncio.run(_cast(AddFounder(operator), visitor))
     visitor.submit.assert_not_called()
-
-
-@pytest.mark.parametrize(
-    "absent",
-    [
-        "r1",
-        pytest.param(
-            "guest",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the roster forgets leavers"),
-        ),
-    ],
-)
-def test_no_invitation_with_quota_is_written_for_a_member_that_is_away(absent):
-    rig = Rig(relays=12)
-    rig.block(rig.joining("guest", invitation=rig.invitation("r0", "guest")))
-    rig.follower.apply([Departed(rig.node(absent).number)])
-    visitor = Mock(catch_up=AsyncMock(), checkpoint=bytes)
-    visitor.ledger.roster, visitor.folder.genesis, visitor.folder.key = rig.follower, rig.genesis, key("r0")
-    offer = None
-    with suppress(SetupError):
-        offer = asyncio.run(_invitation(Invite(key(absent).id, 2), None, visitor))
-    assert offer is None

@@ -22,6 +22,7 @@ from hearthnet.node.files import editing, read_text, write_json
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.joining import JoinFile, parse_join_file
 from hearthnet.node.listed import is_barred, is_dropped, is_member
+from hearthnet.node.members import relays_know_member
 from hearthnet.node.needs import census
 from hearthnet.node.visit import Visit, visit
 
@@ -146,11 +147,8 @@ async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> J
     if quota:
         _tell(f"This node has {quota} invitations. One that you send is counted once it is used.")
     if body.invitee not in roster.nodes:
-        # A member that is away stays one, but the roster doesn't show it. Only founders can be told apart.
-        if any(founder.id == body.invitee for founder in visitor.folder.genesis.founders):
+        if body.quota and await relays_know_member(visitor.runtime, visitor.some_relays(), body.invitee):
             _check_handed_on(body, 0)
-        elif body.quota:
-            _tell("If that node has been a member before, this hands nothing on; founders then grant-quota.")
         return replace(offer, invitation=encode_transaction(roster.network, key, body))
     visitor.submit(body)
     if not await visitor.commits(lambda roster: is_member(roster, body.invitee)):

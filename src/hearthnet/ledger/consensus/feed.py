@@ -12,9 +12,11 @@ from hearthnet.ledger.follow.messages import (
     MESSAGES,
     Doubt,
     Follow,
+    Membership,
     Reply,
     Request,
     WantHandovers,
+    WantMembership,
     WantParts,
     WantVerdicts,
 )
@@ -92,9 +94,11 @@ class Feed:
             self._pages[key] = MESSAGES.encode(reply) if reply else None
         return self._pages[key]
 
-    def _look_up(self, request: WantHandovers | WantParts | WantVerdicts) -> Reply | None:
+    def _look_up(self, request: WantHandovers | WantParts | WantVerdicts | WantMembership) -> Reply | None:
         if isinstance(request, WantHandovers):
             return self._chain.archive.handovers(request.after, beyond=request.after - 1)
         if isinstance(request, WantParts):
             return self._chain.archive.parts(request)
+        if isinstance(request, WantMembership):
+            return Membership(self._chain.book.has_member(request.node))
         return self._history.serve(request)

@@ -59,6 +59,7 @@ from hearthnet.ledger.follow.messages import (
     Verdicts,
     Vote,
     WantHandovers,
+    WantMembership,
     WantParts,
     WantVerdicts,
 )
@@ -122,7 +123,7 @@ class Replica(Tracker):
 
     def on_message(self, link: Link, message: bytes) -> None:
         match decoded := MESSAGES.decode(message):
-            case Follow() | Doubt() | WantHandovers() | WantParts() | WantVerdicts():
+            case Follow() | Doubt() | WantHandovers() | WantParts() | WantVerdicts() | WantMembership():
                 self._feed.on_request(link, decoded)
             case Nonce(nonce):
                 self._offers.desk.add(link, nonce)

@@ -21,7 +21,7 @@ from hearthnet.ledger.follow.blocks import (
     changes_digest,
 )
 from hearthnet.ledger.records import Verdict
-from hearthnet.net.wire import LEDGER, Codec, Count, Digest, Record
+from hearthnet.net.wire import LEDGER, Codec, Count, Digest, Id, Record
 
 # A page of any kind stops growing here, so that with its last item it still fits in one link message.
 PAGE_BYTES = 256 << 10
@@ -246,11 +246,23 @@ class Branch(Record, tag=23):
     """The hand-overs between the halt that the receiver's recovery names and this head, if there are any."""
 
 
+class WantMembership(Record, tag=24):
+    """A member that is away is in no roster, so a command asks."""
+
+    node: Id
+
+
+class Membership(Record, tag=25):
+    """Only the relay's word."""
+
+    member: bool
+
+
 BRANCH: Codec[Branch] = Codec(Branch)
 
 Consensus = Proposal | Vote | Certified | Behind
-Request = Follow | Doubt | WantHandovers | WantParts | WantVerdicts
-Reply = Stamp | Heads | Blocks | Handovers | Parts | Verdicts | Branch
+Request = Follow | Doubt | WantHandovers | WantParts | WantVerdicts | WantMembership
+Reply = Stamp | Heads | Blocks | Handovers | Parts | Verdicts | Branch | Membership
 Message = Consensus | RollCall | Present | Heartbeat | Recover | Offer | Submit | Nonce | Request | Reply
 
 MESSAGES: Codec[Message] = Codec(Message, LEDGER)

@@ -106,6 +106,11 @@ class Book:
         draft = self._draft(time)
         return tuple(node.id for node in calls.overdue(draft) + membership.overdue_relays(draft))
 
+    def has_member(self, node: bytes) -> bool:
+        """Listed or away."""
+        record = self._draft(self._registers.time).record(node)
+        return record is not None and record.member
+
     def open_calls(self) -> dict[bytes, int]:
         """When each called host was called."""
         return {self.roster.numbered[number].id: call.time for number, call in self._tables.calls.items()}

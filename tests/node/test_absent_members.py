@@ -1,0 +1,66 @@
+"""`invite --quota` hands nothing to a member, and says so even if that member is away."""
+
+import asyncio
+from contextlib import closing
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from hearthnet.cli.network import _invitation
+from hearthnet.ledger.consensus.feed import Feed
+from hearthnet.ledger.follow.messages import MESSAGES
+from hearthnet.ledger.roster import Departed
+from hearthnet.ledger.state.transactions import Invite
+from hearthnet.net.sockets import SocketRuntime
+from hearthnet.node.errors import SetupError
+from tests.ledger.book_rig import Rig, key
+from tests.net.test_sockets import free_port
+
+
+def invite(invitee: str, quota: int, relays: int = 3, liars: int = 0):
+    """Past relays on real sockets, one of them dead. The founder `r1` and the member `guest` are away."""
+    rig = Rig(relays=12)
+    rig.block(rig.joining("guest", invitation=rig.invitation("r0", "guest")))
+    rig.follower.apply([Departed(rig.node(name).number) for name in ("r1", "guest")])
+    lying = SimpleNamespace(has_member=lambda node: not rig.book.has_member(node))
+
+    async def run():
+        with closing(SocketRuntime(asyncio.get_running_loop())) as runtime:
+            addresses = {key("dead").id: f"127.0.0.1:{free_port()}"}
+            for number in range(relays):
+                feed = Feed(runtime, Mock(book=lying if number < liars else rig.book), Mock(), Mock())
+                handler = Mock(
+                    on_message=lambda link, data, feed=feed: feed.on_request(link, MESSAGES.decode(data))
+                )
+                relay, address = key(f"r{number + 2}"), f"127.0.0.1:{free_port()}"
+                runtime.listen(address, relay, handler)
+                addresses[relay.id] = address
+            visitor = Mock(
+                catch_up=AsyncMock(), checkpoint=bytes, runtime=runtime, some_relays=lambda: addresses
+            )
+            visitor.ledger.roster, visitor.folder.genesis, visitor.folder.key = (
+                rig.follower,
+                rig.genesis,
+                key("r0"),
+            )
+            return await _invitation(Invite(key(invitee).id, quota), None, visitor)
+
+    return asyncio.run(run())
+
+
+@pytest.mark.parametrize("liars", [0, 1])
+@pytest.mark.parametrize("absent", ["r1", "guest"])
+def test_no_invitation_with_quota_is_written_for_a_member_that_is_away(absent, liars):
+    with pytest.raises(SetupError, match="member already"):
+        invite(absent, 2, liars=liars)
+
+
+def test_one_lying_relay_stops_no_invitation_with_quota():
+    assert invite("newcomer", 2, liars=1).invitation
+
+
+def test_only_an_invitation_with_quota_needs_a_relays_word():
+    assert invite("newcomer", 0, relays=0).invitation
+    with pytest.raises(SetupError, match="no relay says"):
+        invite("newcomer", 2, relays=0)

@@ -1,6 +1,6 @@
 # One reboot among five people failed a tenth of plain queries
 
-Status: partly fixed
+Status: fixed
 
 Script: `probation_refuses_plain_queries_with_one_away`. Found by an independent tester of this release's fixes, a model. It came with
 [probation](one_liar_takes_all_queries.md), and 0.3.0 doesn't have it.
@@ -28,4 +28,7 @@ left one live reader and one dead. That ended the whole query, by a line that wa
 **Later.** The script lost one query of 216 in one of four reruns. In 25 simulated runs, three of 1,000 were lost, with [the stricter rule for ties](a-tie-completed-answers-on-probation.md) keeping text back or not, and before it.
 One had waited only 3 s, since the longer wait began only when a host on probation had been asked. It now begins whenever one is passed over: `test_a_plain_query_waits_for_readers_though_it_has_asked_no_host_on_probation`.
 
-**Still open.** The other two end as `no_verified_host`. We have not traced them, and tried no fix. `test_no_plain_query_is_left_without_a_host_when_one_of_five_people_is_lost` is expected to fail.
+The other two ended as `no_verified_host`, and had nothing to do with probation. The two hosts that they could ask were full. Each attempt had one share turned away by a door and the other lost at the dead relay,
+and no retry budget for more. It took two doors to call a host busy, so the attempt ended as a lost path, and the query used up its grace on an outage that wasn't one.
+Now a first round whose every path has failed ends as busy if a door said so, and none called the host absent. The query then waits in the queue. One door gains nothing by the lie, since the attempt had failed anyway.
+The same 25 runs now lose none of 1,000: `test_no_plain_query_is_left_without_a_host_when_one_of_five_people_is_lost`.

@@ -369,7 +369,6 @@ def test_a_plain_query_waits_for_readers_though_it_has_asked_no_host_on_probatio
     assert plain_answers_lost_with_one_of_five_people(5, 0) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Two queries find no host that they may ask.")
 def test_no_plain_query_is_left_without_a_host_when_one_of_five_people_is_lost():
     assert plain_answers_lost_with_one_of_five_people(5, 3) == []
 

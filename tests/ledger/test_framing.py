@@ -1,4 +1,4 @@
-"""Neither one person, nor 15% of the peak, can have an honest host condemned."""
+"""What one person, or 15% of the peak, can do to an honest host: nothing, while others can vote."""
 
 import random
 from collections import Counter
@@ -242,3 +242,15 @@ def test_the_few_who_judge_a_large_fleet_drop_none_of_it_and_close_no_network(fl
         rig.block(*rig.findings(name, Opinion.FAIL, liars))
     rig.leave(*liars)
     assert Standing.DROPPED not in map(rig.standing, machines) and not rig.roster.closed
+
+
+@pytest.mark.parametrize(("operator", "standing"), [("h1", Standing.SUSPENDED), ("new", Standing.DROPPED)])
+def test_one_person_bans_no_other_founder_through_its_uninvited_host(operator, standing):
+    rig = Rig(relays=5, hosts=5, shared_operators=True)
+    liars = founder_with_guests(rig, 5)
+    rig.present.append("extra")
+    rig.block(rig.joining("extra", operator=rig.operators.get(operator, operator)))
+    rig.rule("extra", Opinion.ADMIT)
+    rig.leave("h2", "h3", "h4", *(["h1"] if operator == "new" else []))
+    rig.block(*rig.findings("extra", Opinion.FAIL, liars))
+    assert (rig.standing("extra"), rig.standing("h1")) == (standing, Standing.VERIFIED)

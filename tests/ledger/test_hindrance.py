@@ -228,7 +228,7 @@ def test_any_host_that_is_served_could_be_convicted():
                     outlived.append((seed, name))
     assert min(seen.values()) > 40, seen
     # A known issue: these need other entries too. Their readers are one person's, or 15% of the peak.
-    assert set(outlived) <= {(23, "h3"), (47, "h1"), (57, "h2"), (57, "h4"), (65, "h7")}
+    assert set(outlived) == {(23, "h3"), (47, "h1"), (57, "h2"), (57, "h4"), (65, "h7")}
 
 
 def night(peak, present, inviters=("r0",)):

@@ -258,12 +258,16 @@ def _carry(draft: Draft, host: Node, jury: Jury, jurors: Sequence[Node], least: 
 
 
 def _may_drop(draft: Draft, host: Node, jurors: Sequence[Node]) -> bool:
-    """A drop is for good, so one person's word does only for that person's guests, and for the uninvited."""
+    """A drop is for good, so one person's word does only for that person's guests, and for the uninvited.
+
+    It bans the host's operator, so that must hold of all its nodes.
+    """
     # Founders who chose juries of one left no room for a second.
-    if not host.member or draft.parameters.jury_size == 1:
+    if draft.parameters.jury_size == 1 or not (people := _behind_all(draft, jurors)):
         return True
-    people = _behind_all(draft, jurors)
-    return not people or not people.isdisjoint(draft.operators_behind(host.id))
+    founder = host.operator in draft.roster.founders.everyone
+    members = [node for node in draft.run_by(host.operator) if node.member or founder]
+    return all(people & draft.operators_behind(node.id) for node in members)
 
 
 def _behind_all(draft: Draft, jurors: Sequence[Node]) -> set[bytes]:

@@ -9,10 +9,12 @@ Among seven people no juror could read at all, and a cheat was served unjudged (
 
 **Cause.** From 30 relays on, the operators of a node's six entries may read nothing that it sends. That counts relays, and bars people: here six of ten.
 
-**Fix.** A network is also small if under 15 people run its relays, and six of them would be over two fifths of the jurors' operators. Then only a prompt's own carriers are barred.
+**First fix.** A network was also small if under 15 people ran its relays, and six of them would be over two fifths of the jurors' operators. Then only a prompt's own carriers are barred.
 
 We first meant to ask only the second. But a test of privacy has 32 people with relays and 12 hosts, and needs every entry barred there. Such a network mostly works, so it keeps the stronger rule.
 
+**Fix.** That rule [counted the wrong thing, and gave up too much](entry_operators_read_prompts_though_they_run_a_fifth_of_the_hosts.md). Ten people now keep the stronger rule, and their clients use three entries. Seven are still small.
+
 **Tests.** `tests/overlay/test_few_people.py`.
 
-**Cost.** These networks now have [the leak of small ones](an-entry-and-a-reader-link-a-query.md), for plain queries too: an entry's operator may read a prompt that other entries carry.
+**Cost.** Networks that count as small have [the leak of small ones](an-entry-and-a-reader-link-a-query.md), for plain queries too: an entry's operator may read a prompt that other entries carry.

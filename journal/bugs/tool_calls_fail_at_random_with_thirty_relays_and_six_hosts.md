@@ -1,6 +1,6 @@
 # With thirty relays and six hosts, tool calls failed at random
 
-Status: partly fixed
+Status: fixed
 
 Script: `tool_calls_fail_at_random_with_thirty_relays_and_six_hosts`. Found by an independent tester, a model. 0.3.0 has it less often.
 
@@ -8,13 +8,19 @@ Script: `tool_calls_fail_at_random_with_thirty_relays_and_six_hosts`. Found by a
 
 **Cause.** From 30 relays on, a prompt's doors may not read it, unless they were reserved as jurors. That was done only when the case opened, after the attempt had chosen its doors. And the operators of a gateway's six entries never read.
 
-**Fix.** A query that needs jurors reserves them before each attempt, where the jury is a whole pool. In simulated time, 7 of 80 calls at eight gateways were refused before, and none after.
-The script still fails: six gateways completed all 240 calls, and two were refused all 80.
+**Fix.** A query that needs jurors reserves them before each attempt, where [its host's doors could leave it too few](the_door_of_a_held_answer_is_then_asked_to_judge_it.md). In simulated time, 7 of 80 calls at eight gateways were refused before, and none after.
+The script still failed: two gateways of eight were refused everything. If three of the six hosts' operators run a gateway's entries, as for about one gateway in thirteen (computed), too few may read.
 
-**Still open.** If three of the six run a gateway's entries, as for about one gateway in thirteen (computed), too few may read, for as long as it keeps its key. The setting `entries` cures it.
-Letting them read, [as among ten people](thirtieth_relay_of_ten_people_refuses_every_tool_call.md), would give up a rule of privacy for every user of such a network, to spare a few a refusal. We did not build that, nor a choice of entries
-that avoids the jurors' operators, which would favour colluders who run no host.
+| Then | Why not |
+|---|---|
+| Let them read | It gives up a rule of privacy for every user, to spare a few a refusal |
+| Take later relays in their place | Colluders who run no host would get more entries, and could bring in new relays by adding hosts |
+| **Do without them** | Chosen |
 
-**Tests.** In `tests/overlay/test_few_people.py`, `test_tool_calls_are_served_where_the_operators_of_thirty_relays_run_the_few_hosts`. The last test there is expected to fail.
+A client now leaves out, of its first six, those whose operators run most jurors, until each jury keeps a quorum or three are left. They become standbys. No seventh relay moves up,
+and it goes by the epoch's pools, so a host that comes or goes changes nothing. The script completes 320 of 320.
 
-**Cost.** A juror may have been a door of the prompt, if its host had no other. That was already so for hearings.
+**Tests.** `tests/overlay/test_few_people.py`.
+
+**Cost.** A juror may have been a door of the prompt, if its host had no other, as was already so for hearings. Such a gateway has three to five entries, and so fewer spares. When a pool changes, an entry can become a reader or the
+reverse, as when a relay joins or leaves. A gateway whose six are all run by the six hosts' operators is still refused: 1 in 594,000 among thirty people, and 1 in 5,005 among fifteen (computed).

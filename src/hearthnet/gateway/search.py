@@ -139,8 +139,9 @@ class Search:
             return False
         if host.id in self._skipped or host.id in self.discredited or not self.exposure.may_read(host):
             return False
+        client = self._client
         # Guard: test_a_gateway_sends_nothing_to_hosts_that_have_no_jury
-        if hindrance(self._client.ledger.roster, host, self._stale):
+        if hindrance(client.ledger.roster, host, self._stale) or not client.entries.leave_a_jury(host):
             if self._no_host is refusals.NO_HOST:
                 self._no_host = refusals.NO_JURY
             return False

@@ -2,7 +2,8 @@
 
 They are the first six on the roster in an order that only the client's secret decides, or those that the
 user named. Holding on to an entry against a newcomer that ranks higher would favour relays that never leave,
-as colluders don't.
+as colluders don't. Their operators may read no prompt, so a client does without those of the six that would
+leave a jury no quorum. They become standbys, and no other relay takes their place.
 
 The first three that work are linked. No single host or door can bring in another: an entry is passed over
 only when its own link fails or is slow, when it turns us away, or when its paths have failed across more
@@ -13,10 +14,12 @@ order, which are standbys. Those that carry nothing go last. The standbys are us
 works, and no further relay ever is.
 """
 
-from collections.abc import Callable, Iterable, Sequence, Set
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from math import inf
 
 from hearthnet.crypto.hashing import digest
+from hearthnet.ledger.jury import jury, quorum_among
 from hearthnet.ledger.records import Node, Role
 from hearthnet.ledger.roster import Change, Departed, EpochSet, Listed, Roster, serving
 from hearthnet.ledger.view import Ledger
@@ -39,7 +42,7 @@ UNHEARD_OPERATORS = 3
 # With fewer relays than this, entries and a host's doors often coincide, and all six are needed to find
 # disjoint paths.
 SMALL_NETWORK = 30
-# Among fewer people than this, six are over two fifths. Without them a jury could admit no host.
+# Among so many people, a client's six entries are hardly ever all run by the few who judge.
 FEW_PEOPLE = 15
 # An entry is passed over at this score, which is four refusals with no success between.
 PASSED_OVER_SCORE = 3.25
@@ -54,14 +57,34 @@ TICKET_SECONDS = 4.0
 
 
 def is_small(roster: Roster) -> bool:
-    """Whether the relays are few, or so few people run them and the juries that six can't be spared."""
+    """Whether the relays are few, or so few people run them and a jury that three can't always be spared."""
     if len(roster.relay_numbers) < SMALL_NETWORK:
         return True
     relaying = {relay.operator for relay in roster.relays()}
-    if len(relaying) >= FEW_PEOPLE:
-        return False
-    judging = {juror.operator for juror in map(roster.numbered.get, roster.pooled) if juror}
-    return 5 * min(KEPT, len(relaying & judging)) > 2 * len(judging)
+    return len(relaying) < FEW_PEOPLE and any(
+        sum(sorted(fleets[operator] for operator in relaying)[-KEPT:][:LINKED]) > room
+        for fleets, room in _pools(roster)
+    )
+
+
+def sparing_jurors(roster: Roster, relays: Sequence[Node]) -> list[bytes]:
+    """`relays`, less those whose operators' hosts a jury needs for its quorum. `LINKED` always stay."""
+    kept = list(relays)
+    for fleets, room in _pools(roster):
+        while len(kept) > LINKED and sum(fleets[relay.operator] for relay in kept) > room:
+            kept.remove(max(reversed(kept), key=lambda relay: fleets[relay.operator]))
+    return [relay.id for relay in kept]
+
+
+def _pools(roster: Roster) -> Iterator[tuple[Counter[bytes], int]]:
+    """For each model, how many jurors each operator runs, and how many its smallest jury can do without.
+
+    The absent count, or a host could change a client's entries whenever it liked.
+    """
+    for pool in roster.pools.values():
+        fleets = Counter(juror.operator for juror in map(roster.numbered.get, pool) if juror)
+        smallest = fleets.total() - max(fleets.values(), default=0)
+        yield fleets, smallest - quorum_among(smallest)
 
 
 class Entries:
@@ -100,6 +123,10 @@ class Entries:
         self._hosts: dict[bytes, list[bytes]] | None = None
         self._candidates: list[bytes] = []
         """The six entries and then the standbys, in the secret order."""
+        self._own: list[bytes] = []
+        """Those of the six that are no standbys."""
+        self._judged: dict[bytes, bool] = {}
+        """What `leave_a_jury` has worked out since the last change."""
         self._sent_back: set[bytes] = set()
         self._linking_all = False
         self._barred_until = -inf
@@ -141,6 +168,18 @@ class Entries:
             for host in filter(serving, self._ledger.roster.nodes.values()):
                 self._hosts.setdefault(host.operator, []).append(host.id)
         return sum(1 / (1 + self._health.score(host)) for host in self._hosts.get(operator, ()))
+
+    def leave_a_jury(self, host: Node) -> bool:
+        """Whether over two fifths of this host's jury may ever read our prompts. Fewer convict no one."""
+        if self.small_network:
+            return True
+        if host.id not in self._judged:
+            roster = self._ledger.roster
+            its_jury = jury(roster, roster.epoch.number, host)
+            voters = its_jury.voters(host.model)
+            readers = sum(voter.operator not in self.operators for voter in voters)
+            self._judged[host.id] = readers >= min(its_jury.step, len(voters))
+        return self._judged[host.id]
 
     def measured(self, entry: bytes, round_trip: float) -> None:
         """The round trip of a new link, which nobody beyond the entry can sway."""
@@ -188,7 +227,7 @@ class Entries:
 
     def prefer(self, carried: Set[bytes]) -> None:
         """All candidates were tested at once, and only these `carried` a reply."""
-        self.on_standbys = carried.isdisjoint(self._candidates[:KEPT])
+        self.on_standbys = carried.isdisjoint(self._own)
         self._sent_back = set(self._candidates) - carried
         self._choose()
 
@@ -225,7 +264,7 @@ class Entries:
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         if changes != ():
-            self._hosts = None
+            self._hosts, self._judged = None, {}
         if changes is None or any(map(self._reorders, changes)):
             self._choose()
         elif len(self.relay_links.open) > self._width:
@@ -234,7 +273,7 @@ class Entries:
     def _reorders(self, change: Change) -> bool:
         roster = self._ledger.roster
         if isinstance(change, EpochSet):
-            return is_small(roster) != self.small_network
+            return is_small(roster) != self.small_network or self._own_now() != self._own
         if isinstance(change, Departed):
             shrunk = not self.small_network and len(roster.relay_numbers) < SMALL_NETWORK
             return shrunk or any(relay not in roster.nodes for relay in self._candidates)
@@ -245,6 +284,12 @@ class Entries:
 
     def _rank(self, relay: bytes) -> bytes:
         return digest(b"entry order", self._secret, relay)
+
+    def _own_now(self) -> list[bytes]:
+        roster, six = self._ledger.roster, self._candidates[:KEPT]
+        if self.small_network or self._named:
+            return six
+        return sparing_jurors(roster, [roster.nodes[relay] for relay in six if relay in roster.nodes])
 
     def _choose(self) -> None:
         relays = self._ledger.roster.relays()
@@ -257,7 +302,8 @@ class Entries:
             if len(by_operator) < (KEPT if self._named else KEPT + STANDBYS):
                 by_operator.setdefault(relay.operator, relay.id)
         self._candidates = list(by_operator.values())
-        own, standbys = self._candidates[:KEPT], self._candidates[KEPT:]
+        own = self._own = self._own_now()
+        standbys = [relay for relay in self._candidates if relay not in own]
         self.on_standbys &= bool(standbys)
         if self.on_standbys:
             self._barred_until = inf
@@ -271,6 +317,7 @@ class Entries:
             else own
         )
         self.kept = sorted(kept, key=lambda relay: relay in self._sent_back)[:KEPT]
-        barred = None if self._runtime.now() < self._barred_until else KEPT
-        self.operators = frozenset(list(by_operator)[:barred])
+        barred = self._candidates if self._runtime.now() < self._barred_until else own
+        self.operators = frozenset(operator for operator, relay in by_operator.items() if relay in barred)
+        self._judged = {}
         self.relink()

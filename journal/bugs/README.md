@@ -43,7 +43,6 @@ and is not part of the project. All testers were models.
 - [One entry could learn a user's host, and from that their document](one_entry_learns_the_host_and_the_document.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
 - [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
-- [One reboot among five people failed a tenth of plain queries](probation_refuses_plain_queries_with_one_away.md)
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
@@ -52,7 +51,6 @@ and is not part of the project. All testers were models.
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
 - [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
-- [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 
@@ -88,6 +86,7 @@ and is not part of the project. All testers were models.
 - [A probation ended too easily](a-probation-ends-too-easily.md)
 - [A retirement invites a retry](a-retirement-invites-a-retry.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
+- [A query that had met one short outage got no grace for the next](a-second-outage-got-no-grace.md)
 - [A recovery's signer overlooked the machine's other node](a-signer-overlooks-its-other-node.md)
 - [A slow batch lost one stream to its own newest queries](a-slow-batch-goes-out-of-order.md)
 - [A slow host quoted too little](a-slow-host-quotes-too-little.md)
@@ -149,6 +148,8 @@ and is not part of the project. All testers were models.
 - [Documents that disagreed with each other](documents-that-disagree.md)
 - [Dropping a cheat stopped a network of five](dropping_a_cheat_closes_five_hosts.md)
 - [Commands misreported an operator whom 0.3.0 had expelled](earlier-expulsions-were-unknown.md)
+- [A host was served though no juror could read that gateway's prompts](entries-barred-a-whole-jury.md)
+- [The rule for small networks counted people, where juries count hosts](entry_operators_read_prompts_though_they_run_a_fifth_of_the_hosts.md)
 - [An attribute that Markdown unescapes was not held](escaped_attribute_is_not_held.md)
 - [`expel` is refused while the operator's relay is away](expel_is_refused_while_the_relay_is_away.md)
 - [A failed edit loses the conversation](failed-edit-loses-the-conversation.md)
@@ -233,6 +234,7 @@ and is not part of the project. All testers were models.
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [Four people with two hosts each were refused everything](one_of_five_with_two_hosts_closes_the_network.md)
 - [A `oneOf` went unchecked behind a key's pattern](one_of_is_unchecked_behind_a_key_pattern.md)
+- [One person had a founder banned through an uninvited host](one_person_drops_a_founders_hosts_through_an_uninvited_one.md)
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
 - [One schema killed every host that ran with an unlimited stack](one_schema_kills_hosts_with_unlimited_stack.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)
@@ -250,6 +252,7 @@ and is not part of the project. All testers were models.
 - [Plain Thai or Hebrew counts as a long run](plain_thai_or_hebrew_excuses_a_cheat.md)
 - [Planted parts let a stranger read a field](planted_parts_reveal_a_field.md)
 - [Under a schema, begun JSON was neither continued nor refused](prefill_is_not_continued_under_a_schema.md)
+- [One reboot among five people failed a tenth of plain queries](probation_refuses_plain_queries_with_one_away.md)
 - [`--proxy none` was ignored beside another restriction](proxy_none_is_ignored_beside_another_restriction.md)
 - [`--proxy none` still downloaded through `HTTPS_PROXY`](proxy_none_still_uses_https_proxy.md)
 - [A disk that turned read-only killed a relay without a word](read_only_disk_kills_a_relay.md)
@@ -319,11 +322,13 @@ and is not part of the project. All testers were models.
 - [A strict `minProperties` was met by repeating a key](strict_min_properties_is_met_by_repeats.md)
 - [Codex CLI couldn't use a model with a strict template](strict_template_refuses_codex.md)
 - [One user's system prompt was named on the ledger](system_prompt_reaches_the_bulletin.md)
+- [A held answer's door was then asked to judge it](the_door_of_a_held_answer_is_then_asked_to_judge_it.md)
 - [Once ten people ran thirty relays, every tool call was refused](thirtieth_relay_of_ten_people_refuses_every_tool_call.md)
 - [A thought after a new line was shown as the answer](thought_after_a_newline_is_shown_as_the_answer.md)
 - [A thought that named the call tag lost the answer](thought_that_names_the_call_tag_loses_the_answer.md)
 - [Tokenizing held a real host's event loop](tokenizing-holds-the-event-loop.md)
 - [The gateway changed the numbers in a signed call](tool_call_numbers_are_changed.md)
+- [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
 - [Calls that shared an id had their results given to the wrong tool](tool_results_go_to_the_wrong_call.md)
 - [A tool without parameters was called with invented arguments](tool_without_parameters_gets_arguments.md)
 - [Two branches met, and neither stopped](two_branches_meet_and_neither_stops.md)

@@ -11,6 +11,10 @@ Leads that proved to be bugs have their own pages.
 | Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned. All three had a cheat. With seven honest hosts on three overloaded cores, 22 probes found none: five were late, and each host withdrew in time |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
 | Gateway | Behind a very large hearing on a slow link, queries may run late where they were refused early |
+| Juries | Among six people who run both, one machine's death had 24 of 54 tool calls refused in the first 18 s. Among seven, with two cut off, 3 of 54 plain answers ended unchecked, and three faults in a row refused a long held answer (each seen once) |
+| Juries | Beside its own batch of 120 audited answers, a gateway refused 6 plain queries as `jurors_full`. With all relays down for 5 s, 17 of 18 answers under way ended as `no_jury`. With no host left, 4 refusals took up to 3.6 s (all seen) |
+| Court | With `jury_size` 2 or 3, a jury is often one person's, and needs no second. A drop on one person's word also burns the inviter's quota |
+| Calls | The check for a hidden shortage takes a door's latest 8 calls. Doors with over 512 dead hosts were not tried |
 | Real models | A number whose only value is `0.5`, with `multipleOf: 0.25`, compiles and can't be written, so each host breaks off (in one process). A raw prompt with no known token is refused in words that blame the template (seen once) |
 | Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
 

@@ -20,6 +20,8 @@ class Grace:
         self._deadline = deadline
         self._seconds = GRACE_SECONDS
         self._outage_since: float | None = None
+        self._forgiven = False
+        """Whether a host's acceptance has ended an outage, since its last token."""
         self._unpaid_since = inf
         """When it first found that budget spent, since its last token."""
 
@@ -34,10 +36,15 @@ class Grace:
         """Wait as long as an answer that is under way would, which lets the ledger withdraw a dead host."""
         self._seconds = UNDER_WAY_GRACE_SECONDS
 
+    def accepted(self) -> None:
+        """That ends an outage, but only once, or hosts that accept and give nothing could hold the query."""
+        if self.in_outage and not self._forgiven:
+            self._outage_since, self._forgiven = None, True
+
     def renew(self) -> None:
         """A host has given a token."""
         self._outage_since = self.unpaid = None
-        self._unpaid_since = inf
+        self._unpaid_since, self._forgiven = inf, False
 
     def pause(self, under_way: bool) -> float | None:
         """The wait before the next try: as long as the outage so far, or None once the grace is spent.

@@ -1,6 +1,9 @@
 """A juror's queue under floods."""
 
 from itertools import count
+from types import SimpleNamespace
+
+from msgspec.structs import replace
 
 from hearthnet.audit import scoring
 from hearthnet.audit.scoring import MAX_LANE, MAX_LISTENERS, Job, Scoring
@@ -40,6 +43,17 @@ def test_a_flood_in_one_lane_is_turned_away_and_delays_no_other():
     assert len(bench.declined) == 100 - MAX_LANE
     bench.world.run(60)
     assert bench.graded.index(b"other") <= 3
+
+
+def test_scored_tokens_are_counted_as_the_model_reads_them():
+    bench, request = Bench(), question(0)
+    request = replace(request, messages=(replace(request.messages[-1], content="7" * 1000),))
+    terms = Terms(bytes(32), bytes(32), request, STANDIN.digest)
+    engine = SimpleNamespace(model=replace(STANDIN, engine="llama.cpp"), score=bench.engine.score)
+    job = Job(Transcript(terms, reference(STANDIN, request), bytes(64)), b"figures", b"lane")
+    Scoring(bench.counters).score(engine, job, lambda grade: None)
+    bench.world.run(60)
+    assert bench.counters["audit_scored_tokens"] > 1000
 
 
 def test_many_lanes_together_stay_within_the_memory_limit(monkeypatch):

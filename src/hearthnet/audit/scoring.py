@@ -34,7 +34,7 @@ MAX_REMEMBERED = 4096
 _TOKEN_OBJECT_BYTES = 100
 
 
-def tokens_to_score(transcript: Transcript, model: Model | None = None) -> int:
+def tokens_to_score(transcript: Transcript, model: Model | None) -> int:
     """The host's own count of the prompt is not trusted. A real model takes a token for each digit."""
     request = transcript.terms.request
     counted = count_tokens(model, request) if model and model.engine != STANDIN.engine else 0
@@ -101,7 +101,7 @@ class Scoring:
             self._finish(max(reversed(fullest), key=lambda queued: queued.size.bit_length()), None)
         if queued.listeners:
             request, answer = job.transcript.terms.request, job.transcript.answer
-            scored, share = partial(self._scored, queued), None if job.from_ledger else job.lane
+            scored, share = partial(self._scored, queued, engine.model), None if job.from_ledger else job.lane
             queued.stop = engine.score(request, answer, scored, job.placement, job.held, share)
         return partial(self._leave, queued, done)
 
@@ -120,12 +120,12 @@ class Scoring:
         size = max(crowds, key=lambda size: (crowds[size], size))
         self._finish(next(each for each in reversed(lane) if each.size.bit_length() == size), None)
 
-    def _scored(self, queued: _Queued, grade: Grade | None) -> None:
+    def _scored(self, queued: _Queued, model: Model, grade: Grade | None) -> None:
         queued.stop = nothing
         if grade:
             self._grades[queued.job.statement] = grade
             self._counters["audit_scorings"] += 1
-            self._counters["audit_scored_tokens"] += tokens_to_score(queued.job.transcript)
+            self._counters["audit_scored_tokens"] += tokens_to_score(queued.job.transcript, model)
         self._finish(queued, grade)
 
     def _finish(self, queued: _Queued, grade: Grade | None) -> None:

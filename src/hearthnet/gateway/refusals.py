@@ -88,6 +88,7 @@ INVALID_REQUEST = Failure(400, "invalid_value", "The hosts of this model refuse 
 _UNENFORCEABLE = "can't be enforced by this model's hosts. Simplify it."
 _INVALID_FIELDS = {
     "messages": "The model's chat template refuses these messages. Check their roles and their order.",
+    "prompt": "The model has no token for any of the prompt.",
     "tools": f"A schema in 'tools' {_UNENFORCEABLE}",
     "response_format": f"The schema in 'response_format' {_UNENFORCEABLE}",
 }

@@ -91,6 +91,13 @@ def test_a_strict_call_is_sent_only_if_it_fits(front, schema, text, fit, strict,
     assert ("arguments" in reply, "invalid_answer" in reply) == (fit or not strict, strict and not fit)
 
 
+def test_a_backslash_before_a_u_is_no_escaped_key(front):
+    arguments = f"{{{LIST},{json.dumps(chr(92) + 'users')}:1}}"
+    front.play(format_call(ToolCall("note", arguments)), complete())
+    tool = {"type": "function", "function": {"name": "note", "parameters": COSTLY, "strict": True}}
+    assert json.load(front.chat(tools=[tool]))["choices"][0]["finish_reason"] == "tool_calls"
+
+
 def test_an_unchecked_call_with_an_escaped_key_is_not_finished(front):
     front.play(format_call(ToolCall("note", f'{{{LIST},"\\u0061":1}}')), complete())
     schema = {"properties": COSTLY["properties"] | {"a": {"type": "string"}}}

@@ -280,6 +280,7 @@ def test_a_tools_schema_that_is_no_object_is_refused(schema):
         ('^[^"]*$', "a\\b\n", 'a"b'),
         (r"^[^\\/]+$", 'a"', "a\\b"),
         ('^[^-"]$', "a", "-"),
+        ("^[^--/]$", "a", "-"),
         (r"^[\[^]$", "^", "\x01"),
     ],
 )

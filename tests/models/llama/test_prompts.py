@@ -4,10 +4,13 @@ import llama_cpp as llama
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.gateway.refusals import by_hosts
 from hearthnet.models.llama.grammar import Grammars
 from hearthnet.models.llama.prompts import Prompter, Thought
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Message, RequestError, Tool, ToolCall
+from hearthnet.models.standin import STANDIN
+from hearthnet.overlay.wire.messages import Declined, Reason
 from tests.models.llama import tiny
 from tests.models.support import TIDE, ask
 
@@ -185,3 +188,11 @@ def test_a_raw_request_gets_no_template_and_may_write_its_own(reader):
     request = replace(ask(), messages=(Message("assistant", text),))
     assert model.text(request).endswith(text) and model.markup(request).count("<|turn|>") == 1
     assert model.thought(request) is Thought.NEVER
+
+
+def test_a_raw_prompt_without_a_known_token_is_not_blamed_on_the_template(weights):
+    request = replace(ask(), messages=(Message("assistant", "\x04"),))
+    with pytest.raises(RequestError) as refusal:
+        Prompter(Vocabulary(weights)).encode(request)
+    failure = by_hosts(STANDIN, [Declined(Reason.REFUSED, param=refusal.value.param)])
+    assert failure.param == "prompt" and "no token" in failure.message

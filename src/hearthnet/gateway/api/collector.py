@@ -92,7 +92,8 @@ class Collector:
             self.saying.add(self._parser.flush(cut))
         self.ending = completion
         unmet = "tools" if self._misfit else None if cut else self._unmet_demand()
-        if self._unchecked and _ESCAPED_KEY.search(str(self._spelling)):
+        # Escaped backslashes are taken out, so that each one left begins an escape.
+        if self._unchecked and _ESCAPED_KEY.search(str(self._spelling).replace("\\\\", "")):
             unmet = self._unchecked
         if unmet or (self._thoughts.open and not cut):
             fault = f"does not follow '{unmet}'" if unmet else "ended inside its thought"

@@ -93,7 +93,8 @@ class Prompter:
         self._latest = digest(b"request", encode(request)), thought
         ids = vocabulary.encode(text, _BREAK)
         if not ids:
-            raise RequestError("The model has no token for any of the prompt.", "messages")
+            param = "prompt" if request.raw else "messages"
+            raise RequestError("The model has no token for any of the prompt.", param)
         return [vocabulary.bos, *ids] if vocabulary.adds_bos and ids[:1] != [vocabulary.bos] else ids
 
     def thought(self, request: Request) -> Thought:

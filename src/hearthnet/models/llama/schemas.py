@@ -9,12 +9,13 @@ import re
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from itertools import count, islice
-from math import floor, inf, log10, ulp
+from math import inf, ulp
 from sys import float_info
 from typing import Any
 
 from hearthnet.models.brackets import nesting
 from hearthnet.models.fitting import follow, id_of, parts_of
+from hearthnet.models.llama.ranges import BOUNDS, EXACT, Node, restate_range
 from hearthnet.models.request import RequestError
 
 MAX_NESTING = 100
@@ -22,13 +23,8 @@ MAX_NESTING = 100
 _STYLE = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
 # Otherwise a model that has begun an escape such as \u00e9 can only finish it as a control character.
 _ESCAPES = {"json_allow_general_unicode_escapes": True}
-# llguidance keeps numbers as floats, which hold every integer up to this one.
-_EXACT = 2**53
-_BOUNDS = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
 # References let a small schema be looked at again and again, so only this many fields are tried as a tag.
 _MAX_FIELDS = 32
-# A bound that is moved to keep it out of its range moves by this many digits less than the range's width.
-_FINER_DIGITS = 6
 # In a pattern: an escape, a negated class and what it lists, or another class.
 _CLASS = re.compile(r"\\.|\[\^((?:\\.|[^\]\\])++\])|\[(?:\\.|[^\]\\])*+\]?", re.DOTALL)
 _OF_THE_ROOT = ("$id", "id", "$anchor", "$schema", "$defs", "definitions")
@@ -41,8 +37,6 @@ _REAL = {
     "^0{0,3}[1-9]": ("date", "date-time"),
     "^([0-9-]{10}.)?[0-9]{2}:[0-9]{2}:[0-5]": ("time", "date-time"),
 }
-
-Node = dict[str, Any]
 
 
 def json_rule(schema: str, param: str, strict: bool = True, **overrides: str) -> str:
@@ -95,7 +89,6 @@ def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:
             del node[keyword]
     if strict:
         node |= _inner_bounds(node, param)
-        _leave_whole_bound(node)
         if isinstance(pattern := node.get("pattern"), str):
             node["pattern"] = _CLASS.sub(_without_a_control, pattern)
         if "oneOf" in node:
@@ -104,21 +97,15 @@ def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:
             {"pattern": each} for each, formats in _REAL.items() if node.get("format") in formats
         ]:
             node["allOf"] = [*node.get("allOf", ()), *patterns]
+    restate_range(node)
 
 
 def _without_a_control(found: re.Match[str]) -> str:
     """llguidance lets quotes and backslashes into a class that has all control characters."""
-    return rf"[^\x01-\x01{found[1]}" if found[1] else found[0]
-
-
-def _leave_whole_bound(node: Node) -> None:
-    """llguidance allows a whole number that is an exclusive bound, if the other bound is under 1 away."""
-    bounds = {keyword: node[keyword] for keyword in _BOUNDS if type(node.get(keyword)) in (int, float)}
-    bounds = {keyword: bound for keyword, bound in bounds.items() if abs(bound) < _EXACT}
-    for keyword, bound in bounds.items():
-        width = max(abs(other - bound) for other in bounds.values())
-        if keyword.startswith("exclusive") and bound % 1 == 0 and 0 < width < 1:
-            node[keyword] += _BOUNDS[keyword] * 10.0 ** (floor(log10(width)) - _FINER_DIGITS)
+    if not (listed := found[1]):
+        return found[0]
+    # Two hyphens that no longer come first would subtract one class from another.
+    return r"[^\x01-\x01" + ("\\" + listed if listed.startswith("-") else listed)
 
 
 def _is_rounded(value: Any, kinds: tuple[type, ...]) -> bool:
@@ -127,15 +114,15 @@ def _is_rounded(value: Any, kinds: tuple[type, ...]) -> bool:
         return any(
             _is_rounded(each, kinds) for each in (value.values() if isinstance(value, dict) else value)
         )
-    return type(value) in kinds and bool(abs(value) > _EXACT)
+    return type(value) in kinds and bool(abs(value) > EXACT)
 
 
 def _inner_bounds(node: Node, param: str) -> Node:
     """Bounds that would be rounded, moved inwards by more than that, and than printing them would."""
     moved, low, high = {}, -inf, inf
-    for keyword, sign in _BOUNDS.items():
+    for keyword, sign in BOUNDS.items():
         if isinstance(bound := node.get(keyword), int | float):
-            if _EXACT < abs(bound) < float_info.max:
+            if EXACT < abs(bound) < float_info.max:
                 moved[keyword] = bound = float(bound) + sign * 2 * ulp(bound)
             low, high = (max(low, bound), high) if sign > 0 else (low, min(high, bound))
     if moved and low > high:

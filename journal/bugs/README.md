@@ -23,6 +23,7 @@ and is not part of the project. All testers were models.
 - [A schema that is too slow to compile got no grade](a-slow-schema-gets-no-grade.md)
 - [A tie completed answers that began on probation](a-tie-completed-answers-on-probation.md)
 - [A clock in a short first message redrew the sharing lot](a_clock_redraws_the_sharing_lot.md)
+- [A decimal maximum forbade its own beginnings](a_decimal_maximum_forbids_its_own_beginnings.md)
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
 - [A choosy cheat outlived six people when one was away](choosy_cheat_outlives_six_people_with_one_away.md)
@@ -97,6 +98,7 @@ and is not part of the project. All testers were models.
 - [A tie excused a host that may have been banned](a-tie-excused-a-host-that-may-be-banned.md)
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
 - [A new card stopped a founder's votes and invitations](a_new_card_stops_a_founders_votes_and_invitations.md)
+- [A range that ended below one forbade 0.9](a_range_that_ends_below_one_forbids_point_nine.md)
 - [Abstainers left a cheat no jury](abstainers_leave_a_cheat_no_jury.md)
 - [`add-founder` makes a founder whom no one can vote as](add_founder_makes_a_phantom.md)
 - [An afresh recovery that was applied twice never committed](afresh_recovery_applied_twice_never_commits.md)
@@ -301,6 +303,7 @@ and is not part of the project. All testers were models.
 - [After a sleep, a suspension for silence reads as one for wrong answers](sleep_turns_silence_into_wrong_answers.md)
 - [Slow links between relays halted the ledger](slow_links_halt_the_ledger.md)
 - [A relay that was slow to start answered the roll without its votes](slow_start_answers_the_roll_without_its_votes.md)
+- [Four small errors around schemas and prompts](small-errors-around-schemas.md)
 - [Small errors of the schema check](small-errors-of-the-schema-check.md)
 - [Small faults of an operator's tools](small-faults-of-an-operators-tools.md)
 - [A small schema stopped the model of every host that it reached](small_schema_freezes_every_host.md)

@@ -126,6 +126,7 @@ def test_a_number_may_end_in_a_zero_at_which_its_bound_goes_on():
         ({"exclusiveMinimum": 0}, f"{6.6e-34:.35f}", "-0"),
         ({"type": ["number", "null"], "maximum": 0.99}, "null", '"0.9"'),
         ({"maximum": 0.99}, '"text"', "1"),
+        ({"allOf": [{"exclusiveMinimum": 0}, {"maximum": 0.5}]}, "0.00000001", "0"),
         ({"maximum": 2.75, "allOf": [{"type": "integer"}]}, "2", "2.7"),
         ({"maximum": 0.99, "anyOf": [{"minimum": 0.95}, {"maximum": 0.75}]}, "0.7", "0.9"),
         ({"maximum": 0.99, "$ref": "#/$defs/p", "$defs": {"p": {"minimum": 0.5}}}, "0.9", "0.4"),

@@ -10,6 +10,6 @@ A lead of a tester, a model, who saw two queries refused near half of their dead
 
 **Fix.** Not if it comes within a second of the first ending since the last arrival. It then replaces that query.
 
-**Cost.** Another program's question that comes in just that second waits its turn.
+**Cost.** Another program's question that comes in just that second waits its turn. That [caught follow-up questions](follow_up_question_waits_behind_a_whole_burst.md) far more often than we had thought.
 
 **Test.** `test_a_slow_batch_of_workers_is_served_in_order`.

@@ -1,5 +1,6 @@
 """The gateway's queue, in front of hosts that are only a count of free streams."""
 
+from functools import partial
 from random import Random
 
 import pytest
@@ -194,6 +195,26 @@ def test_a_lone_question_does_not_wait_behind_a_burst_of_its_own_flow():
         question = Job(hosts, seconds=40)
         hosts.world.run(2 * ANSWER_SECONDS + 1)
         assert question.waited and question.waited < ANSWER_SECONDS + 1
+
+
+@pytest.mark.parametrize("streams", [4, 12])
+def test_follow_up_questions_do_not_wait_behind_a_burst_of_their_own_flow(streams):
+    class Question(Job):
+        def _on_reply(self):
+            self.hosts.lengths = lambda: 0.3
+            super()._on_reply()
+            self.hosts.lengths = lengths
+
+    lengths = partial(Random(0).uniform, 3, 7)
+    hosts = Hosts(streams, lengths)
+    for _ in range(300):
+        Job(hosts, seconds=600)
+    hosts.world.run(8)
+    for _ in range(20):
+        ended = []
+        question = Question(hosts, seconds=40, ended=partial(ended.append, True))
+        assert hosts.world.run_until(partial(len, ended), 10) and question.waited
+        hosts.world.run(max(0.3, question.waiting_since + 1.2 - hosts.runtime.now()))
 
 
 def test_a_slow_batch_has_only_one_query_at_a_time_go_out_of_order():

@@ -77,7 +77,7 @@ class _Flow:
     """Its queries, waiting or not."""
     arrived_at: float = -inf
     vacant_since: float = inf
-    """When the first query ended after that."""
+    """When the first query ended after that. Long ago if that one went first, and so filled no place."""
     ahead: Waiter | None = None
     """The open query that went before its turn."""
     cause: Failure | None = None
@@ -94,7 +94,7 @@ class _Flow:
         lone = now >= self.arrived_at + LONE_SECONDS and not replaces
         self.arrived_at, self.vacant_since = now, inf
         if lone and not self.ahead and len(self.waiting) >= BURST_QUERIES:
-            self.ahead = query
+            self.ahead, self.vacant_since = query, -inf
             self.waiting.appendleft(query)
         else:
             self.waiting.append(query)
@@ -114,7 +114,7 @@ class Queue:
         self._clock = clock
         self._flows: dict[Hashable, _Flow] = {}
         self._idle = LRUCache[Hashable, _Flow](MAX_IDLE_FLOWS)
-        """Overloaded flows that have no query open."""
+        """Flows that are being shed or tried, and have no query open."""
         self._pile = 0
         """The open queries that piled up."""
         self._opening: set[Waiter] = set()
@@ -130,7 +130,8 @@ class Queue:
 
     def add(self, query: Waiter) -> None:
         if query.flow not in self._flows:
-            self._flows[query.flow] = self._idle.pop(query.flow, _Flow(Shedding(self._clock)))
+            idle = query.flow in self._idle
+            self._flows[query.flow] = self._idle.pop(query.flow) if idle else _Flow(Shedding(self._clock))
         self._flows[query.flow].add(query, self._clock(), 0 if query.piled_up else self._pile)
         self._pile += query.piled_up
         self._wake()

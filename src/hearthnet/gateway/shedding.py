@@ -109,6 +109,7 @@ class Shedding:
         self._ended_at = self._clock()
 
     def note_served(self) -> None:
+        """A query got through the queue and has ended, even if it failed or was cancelled."""
         self._served += 1
         self._ended_at = self._clock()
 

@@ -52,3 +52,35 @@ takes a minute to work that off, and service must return within 15 s. So [two ki
 Clients that retry keep an overload going after its cause has gone, and a trial lets their returns queue. At twice the capacity that lasts up to 20 s longer than before, and the longest queue is nearly twice as long.
 A batch that starts slowly may be shed for up to 40 s after its last worker has joined, and an overload that ends during a trial is still worked off late.
 A light user is shed for up to a minute after the last refusal, and not 10 s, unless two queries are served.
+
+## More room in a trial
+
+Testers then found batches that stay refused [after an overload](bugs/batch_begun_at_once_never_recovers_from_an_overload.md), or [if they pause between jobs](bugs/batch_that_pauses_between_jobs_is_refused_for_good.md).
+In all of them, refusals send workers away, and a trial takes their return for growth. We tried one rule for all: every trial has room for the number that were open before the queue grew, and for what the network serves in a few seconds.
+It was to stay only if nothing got worse. None of its forms did.
+
+The runs are of the same model. An overload counts as late if no query that came in the next 15 s got a host within 3 s. Late ones are on four streams, which serve one query a second.
+
+| The earlier size holds | **In the first trial** | In every trial | In the first, and for 15 s of later ones | For 15 s of any |
+|---|---|---|---|---|
+| Sleepers stuck after an overload of 30 s, of 12 | 12 | 0 | 0 | 0 |
+| Those that sleep up to 30 s, after nine extra queries | 0 | not run | 0 | 10 |
+| Late, of 60: a burst of 25, then twice the capacity | 3 | 8 | 6 | 6 |
+| A burst of 60, then five times | 2 | 7 | 7 | 7 |
+| Five times, then twice | 1 | 12 | 3 | 3 |
+| A burst of 200, then twice | 11 | 11 | 11 | 2 |
+
+The last two forms also forget the size once a trial fails after its 15 s. The next table adds the second part to the second column, with other batches, of which half start slowly, and overloads on 40 streams.
+
+| Seconds of service that a trial may grow by | **Today's rule** | 0 | 4 | 8 |
+|---|---|---|---|---|
+| Stuck, of 12: 4 s between jobs | 1 | 1 | 0 | 0 |
+| Up to 2 s between jobs | 0 | 1 | 3 | 3 |
+| Sleepers, or one prompt, each | 6 | 6 | 6 | 6 |
+| Longest queue at 1.2 times the capacity | 80 | 80 | 109 | 151 |
+| At twice | 136 | 136 | 162 | 202 |
+| Tests of the queue and of batches that fail | 0 | 0 | 0 | 1 |
+
+Each part passed its script, on real processes, once. But until its sleepers are all awake, a batch sends just what an overload would. Whatever room they get, an overload fills, and [leaves behind](bugs/an-overload-that-ends-in-a-trial.md) if it ends then.
+
+Our first measure, the last slow query in 150 s, misled us: four streams at half load have slow queries by chance.

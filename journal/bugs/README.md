@@ -7,6 +7,9 @@ and is not part of the project. All testers were models.
 
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
+- [An overload that ends in a trial leaves its backlog](an-overload-that-ends-in-a-trial.md)
+- [A batch whose workers sleep never recovers from an overload beside it](batch_begun_at_once_never_recovers_from_an_overload.md)
+- [A batch that spends seconds between jobs is refused for good](batch_that_pauses_between_jobs_is_refused_for_good.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
@@ -163,6 +166,7 @@ and is not part of the project. All testers were models.
 - [Losing the stores in the first epoch started a second ledger](first_epoch_has_no_checkpoint.md)
 - [One flipped bit in SQLite's log lost commits unnoticed](flipped-bit-in-the-log.md)
 - [Folders that had lost nothing were taken for copies](folders-taken-for-copies.md)
+- [A follow-up question waited behind a whole burst](follow_up_question_waits_behind_a_whole_burst.md)
 - [A formula that loads an address was not held](formula_loads_an_address_unheld.md)
 - [A founder restored from its keys was refused](founder_restored_from_keys_is_refused.md)
 - [A founder restored from its keys started a second ledger](founder_restored_from_keys_starts_second_ledger.md)

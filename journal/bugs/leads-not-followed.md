@@ -43,6 +43,9 @@ Leads that proved to be bugs have their own pages.
 | In a halt, any newcomer with a card is taken for a restored relay | It gets the genesis and the last certified block, as from the sender's join file, and then says that the ledger has halted |
 | `recover` waits only 3 s for a starting relay's status | It reads that relay's store and mark itself, and a relay that is starting knows no more than those |
 | Under a key pattern that RE2 can't read, a cheat's wrong value is shown unless it is audited | As is any wrong value that fits. The gateway's check is for what an honest host's grammar can't see, and a grammar does see this. Refusing instead [failed right answers](unreadable_key_pattern_fails_right_answers.md) |
+| A snapshot ends queries as `model_not_found` without a lease, so perhaps for a model that is newer than it | By reading: a query begins only if the roster has its model, and only a higher snapshot is installed. If that lacks the model, it was retired |
+| A query that once waited for jurors gets 10 s in its later outages too | True. It is what an answer under way gets, and never passes the deadline. The manual now says so |
+| Queries that fail or are cancelled count as served, and so end shedding | They got through the queue, which is all that shedding asks. The manual now says so |
 | A batch of one prompt with many seeds looks like a client that retries | Each refusal now excuses one arrival, and an overload has more arrivals than refusals: `test_an_overload_of_one_prompt_is_shed_as_any_other`. Such a batch that does retry is [a known issue](workers-that-nap-are-refused-for-good.md) |
 | The committee's limit looks only at the largest founder, and stops once all of its guests sit | No other can be past it: a second with a third means a first with one, and then both are held only under a quorum, which the second can't have. Sitting guests are [taken one an epoch](../drawing-blind.md) |
 | Relays and hosts under several operator keys change the bar for suspending | The lower bar counts just the jurors whom gateways bar, and those go by the same keys. It is never under two fifths of the voters, or 15% of the peak |

@@ -7,7 +7,7 @@ from random import Random
 
 import pytest
 
-from hearthnet.gateway.shedding import OVERLOAD_QUERIES, Phase, Shedding
+from hearthnet.gateway.shedding import OVERLOAD_QUERIES, OVERLOAD_WAIT_SECONDS, Phase, Shedding
 from tests.gateway.test_queue import Hosts, Job
 
 # What follows an ending takes a moment to arrive.
@@ -23,6 +23,8 @@ class Batch:
     """Whether a refused job goes to the end of the list."""
     naps: bool = False
     """Whether a worker sleeps after a refusal, and then takes another job."""
+    pause: float = LAG_SECONDS
+    """How long it otherwise spends between jobs."""
 
     def __post_init__(self):
         self.jobs = []
@@ -37,7 +39,7 @@ class Batch:
     def work(self):
         def done(job):
             self.todo.append(job.mark if job.failure and self.requeues else object())
-            nap = job.failure.retry_after if job.failure and self.naps else LAG_SECONDS
+            nap = job.failure.retry_after if job.failure and self.naps else self.pause
             self.hosts.runtime.call_later(nap, self.work)
 
         self.call(self.todo.popleft() if self.todo else object(), self.retries, done)
@@ -117,6 +119,61 @@ def test_a_batch_whose_workers_sleep_and_then_take_another_job_recovers(ramp):
     assert not refused(Batch(varied(24), naps=True).start(150, ramp).bump(60, 60))
 
 
+FORGOTTEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only the first trial has room for all"
+)
+
+
+@pytest.mark.parametrize("kind", [{}, {"retries": 2}, pytest.param({"naps": True}, marks=FORGOTTEN)], ids=str)
+def test_a_batch_recovers_from_an_overload_that_outlasts_a_trial(kind):
+    batch = Batch(varied(12), **kind).start(80)
+    batch.hosts.world.run(6)
+    if not refused(batch.hosts.load(10, 30)):
+        pytest.fail("the overload was not noticed")
+    batch.hosts.world.run(75)
+    batch.jobs.clear()
+    batch.hosts.world.run(60)
+    assert len(batch.jobs) > 100 and not refused(batch.jobs)
+
+
+BETWEEN_JOBS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Those between jobs look like growth"
+)
+
+
+@pytest.mark.parametrize("pause", [LAG_SECONDS, pytest.param(6, marks=BETWEEN_JOBS)])
+def test_a_batch_that_pauses_between_jobs_recovers_from_a_slow_start(pause):
+    batch = Batch(varied(12), retries=2, pause=pause).start(200, ramp=20)
+    batch.hosts.world.run(75)
+    batch.jobs.clear()
+    batch.hosts.world.run(60)
+    assert len(batch.jobs) > 100 and not refused(batch.jobs)
+
+
+@pytest.mark.parametrize("kind", [{"naps": True}, {"retries": 2, "pause": 6}], ids=str)
+def test_a_batch_that_is_refused_for_good_is_served_once_it_is_begun_again_at_once(kind):
+    stuck = Batch(hosts := varied(12), **kind).start(200, ramp=20)
+    hosts.world.run(100)
+    assert refused(stuck.jobs[-200:])
+    stuck.call = lambda *_: None
+    hosts.world.run(6)
+    batch = Batch(hosts, **kind).start(200)
+    hosts.world.run(120)
+    assert len(batch.jobs) > 400 and not refused(batch.jobs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first trial has room for the burst's size")
+def test_an_overload_that_began_with_a_burst_leaves_nothing_behind():
+    hosts = varied(4)
+    hosts.load(1000, 0.06)
+    hosts.world.run(6)
+    hosts.load(2, 50)
+    hosts.load(0.4, 15)
+    calm = hosts.load(0.4, 15)
+    hosts.world.run(100)
+    assert max(job.waited for job in calm) < OVERLOAD_WAIT_SECONDS
+
+
 @pytest.mark.parametrize("workers", [1, 4])
 def test_a_few_workers_that_follow_an_overload_get_to_wait_their_turn(workers):
     hosts = Hosts(streams=0)
@@ -126,6 +183,8 @@ def test_a_few_workers_that_follow_an_overload_get_to_wait_their_turn(workers):
     batch.jobs.clear()
     hosts.world.run(60)
     assert len(batch.jobs) <= workers
+    hosts.world.run(120)
+    assert len(batch.jobs) == 2 * workers, "each waits for half of its 180 s"
 
 
 def test_a_slow_batch_of_workers_is_served_in_order():
@@ -133,3 +192,11 @@ def test_a_slow_batch_of_workers_is_served_in_order():
     batch.hosts.world.run(200)
     waits = [job.waited for job in batch.jobs[36:] if job.waited]
     assert len(waits) > 40 and min(waits) > 50
+
+
+def test_a_worker_that_joins_a_slow_batch_late_goes_first_only_once():
+    batch = Batch(varied(2)).start(36)
+    batch.hosts.world.run(2)
+    batch.start(1).hosts.world.run(200)
+    assert batch.jobs[36].waited < 10
+    assert min(job.waited for job in batch.jobs[37:] if job.waited) > 50

@@ -1,0 +1,21 @@
+# An overload that ends in a trial leaves its backlog
+
+Status: open
+
+A lead of a tester, a model. It has no script, and we saw it only in the model of the queue.
+
+**How it shows.** A network serves one query a second. 60 come at once, and then two a second for 50 s. From 15 to 30 s after that, new queries still wait up to 51 s.
+Without a burst, 5 of 120 random overloads of that network took over 15 s to pass, and at worst 42 s. At three times its speed, none of 240 did, most of which began with a burst.
+
+**Cause.** A trial refuses nothing, and the first has room for as many queries as were open before, so with a burst it is long. A slow network then works the backlog off too slowly for the fall to be seen, and it passes for a batch.
+
+**What failed.**
+
+| Attempt | Over 15 s, of 60 that began with a burst of 200 | Worst without a burst | Why it was not kept |
+|---|---|---|---|
+| None | 11 | 42 s | |
+| Look for a fall on each tick, and not only at arrivals | 10 | 17 s | A batch that ran out of jobs in a trial lost 156 of its last 174, and before none |
+| Take half as large a fall | 7 | 16 s | Workers that think between jobs were refused for good in 3 runs of 12, and before in none |
+| The earlier size holds for 15 s of any trial, and no longer | 2 | 63 s | Workers that sleep for 10 to 30 s were refused for good in 10 runs of 12, and before in none |
+
+**Test.** `tests/gateway/test_batches.py::test_an_overload_that_began_with_a_burst_leaves_nothing_behind` is expected to fail.

@@ -15,7 +15,7 @@ Leads that proved to be bugs have their own pages.
 | Juries | Beside its own batch of 120 audited answers, a gateway refused 6 plain queries as `jurors_full`. With all relays down for 5 s, 17 of 18 answers under way ended as `no_jury`. With no host left, 4 refusals took up to 3.6 s (all seen) |
 | Court | With `jury_size` 2 or 3, a jury is often one person's, and needs no second. A drop on one person's word also burns the inviter's quota |
 | Calls | The check for a hidden shortage takes a door's latest 8 calls. Doors with over 512 dead hosts were not tried |
-| Real models | A number whose only value is `0.5`, with `multipleOf: 0.25`, compiles and can't be written, so each host breaks off (in one process). A raw prompt with no known token is refused in words that blame the template (seen once) |
+| Real models | The 4 s that a host has to prepare a request include its wait behind up to 16 others, of up to 0.9 s each. In a burst of slow schemas an honest host may be late |
 | Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
 
 **Not tried by any tester:** four-week lapses, `hours` and `daily_gb`, `shrink` on a closed network, floods of transactions, pools of over 46 jurors, and a trained thinking model.

@@ -17,4 +17,4 @@ We first meant to ask only the second. But a test of privacy has 32 people with 
 
 **Tests.** `tests/overlay/test_few_people.py`.
 
-**Cost.** Networks that count as small have [the leak of small ones](an-entry-and-a-reader-link-a-query.md), for plain queries too: an entry's operator may read a prompt that other entries carry.
+**Cost.** Networks that count as small have [the leak of small ones](an-entry-and-a-reader-link-a-query.md), for plain queries too: an entry's operator may read a prompt that other entries carry. Their clients also don't replace a lost path at once, or check their entries when a path is late.

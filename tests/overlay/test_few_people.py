@@ -117,6 +117,7 @@ def run_by(people, fleets):
         (10, [2] * 10 + [1] * 5),
         (10, [16, 1, 1, 1, 1] + [0] * 5 + [1] * 4),
         (9, [1] * 9),
+        (6, [3, 3, 0, 0, 0, 0, 1, 1, 1]),
     ],
 )
 def test_where_three_entries_can_be_spared_none_reads_and_any_six_leave_each_jury_its_quorum(people, fleets):

@@ -1,6 +1,7 @@
 """Each release's own folders, killed in mid-block, go on as real processes. See `record_network.py`."""
 
 import json
+import os
 import shutil
 import sqlite3
 import subprocess
@@ -18,7 +19,6 @@ from hearthnet.lab.launch.ports import Reservation
 from hearthnet.net.sqlite_file import FORMAT_VERSION, damage, read_values
 from hearthnet.node.client import fetch
 from hearthnet.node.folder import Folder
-from hearthnet.node.state import note_keys
 from tests.release.test_resuming import HERE, RELEASES
 
 PORTS = 40
@@ -34,6 +34,11 @@ def connect(*words, connect=sqlite3.connect, left=[None] * int(sys.argv[2]), **o
 
 sqlite3.connect = connect
 sqlite_file.open_for_writing(pathlib.Path(sys.argv[1]))
+"""
+# Unpacking restores a file's date but not its time of birth, which shows it to be a copy. That alone is undone.
+BORN_HERE = """
+from hearthnet.node import copies
+copies.birth_time = lambda path: path.stat().st_mtime
 """
 
 
@@ -73,14 +78,14 @@ def test_a_network_that_is_killed_in_its_first_start_answers_the_official_client
     expected = unpack(release, tmp_path)
     folders = [Folder(path) for path in sorted(tmp_path.glob("*-*"))]
     gateway, relays, late = folders[0], folders[-6:-1], folders[-1]
-    # Unpacking makes copies, which would wait for every seat. These are to stand for folders that ran here.
-    for relay in relays:
-        note_keys(relay, new=True, before_joining=False)
+    assert not any(relay.mark for relay in relays)
+    (tmp_path / "sitecustomize.py").write_text(BORN_HERE)
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(tmp_path), *filter(None, sys.path)])}
 
     def start(folder: Folder) -> subprocess.Popen:
         with (folder.path / "log").open("a") as log:
             words = [sys.executable, "-m", "hearthnet", folder.config.role, "--dir", folder.path]
-            process = running.enter_context(subprocess.Popen(words, stdout=log, stderr=log))
+            process = running.enter_context(subprocess.Popen(words, stdout=log, stderr=log, env=environment))
         running.callback(process.kill)
         return process
 

@@ -214,6 +214,14 @@ def test_a_member_starts_without_its_join_file_only_if_that_has_worked(tmp_path,
         prepare("gateway", "--join", tmp_path / "misspelt.json")
 
 
+def test_a_start_with_another_join_file_does_not_make_a_member_forget_its_usual_one(tmp_path):
+    for name in ("usual.json", "once.json"):
+        files.write_json(path := tmp_path / name, JoinFile.of(GENESIS))
+        prepare("gateway", "--join", path)
+        path.unlink()
+    assert prepare("gateway", "--join", tmp_path / "usual.json").genesis == GENESIS
+
+
 @pytest.mark.parametrize(("trouble", "value"), [("leaping", True), ("forked_at", lambda _: 7)])
 def test_no_relay_is_restored_from_a_halt_that_is_not_yet_reached_or_has_two_branches(
     monkeypatch, home, trouble, value

@@ -26,6 +26,7 @@ from hearthnet.relay.reach import Founding, WantGenesis
 
 _PREFIX = f"{LINK_PREFIX}via:"
 _MAX_RELAYS = 4
+_MAX_SOURCES = 16
 
 
 class _Link(Record):
@@ -73,11 +74,17 @@ def note_source(source: str, folder: Folder) -> None:
     """It has given a file of the folder's network. Only its digest is kept, since it may hold a password."""
     if LINK_PREFIX not in source and not _has_worked(source, folder):
         with contextlib.suppress(SetupError):  # A full disk must not stop a restart.
-            write_file(folder.source_path, _name(source))
+            write_file(folder.source_path, b"".join([_name(source), *_sources(folder)][:_MAX_SOURCES]))
 
 
 def _has_worked(source: str, folder: Folder) -> bool:
-    return folder.source_path.exists() and read_bytes(folder.source_path) == _name(source)
+    return _name(source) in _sources(folder)
+
+
+def _sources(folder: Folder) -> list[bytes]:
+    """The newest comes first."""
+    names, size = read_bytes(folder.source_path) if folder.source_path.exists() else b"", len(_name(""))
+    return [names[start : start + size] for start in range(0, len(names), size)]
 
 
 def _name(source: str) -> bytes:

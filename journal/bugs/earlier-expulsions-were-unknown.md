@@ -15,7 +15,8 @@ The same mistake was made for an operator whose host a jury had dropped: the led
 and `add-founder` now say so at once while that host is listed. Afterwards the vote's error names the ban as a possible cause.
 
 **Not chosen.** Publishing every ban would let strangers grow each gateway's roster, by 32 bytes for each key that they get dropped. So once the dropped host
-is unlisted, `invite` still writes a file for its operator's new node. It says that an invitation is counted only once it is used, and the node names a ban among its causes.
+was unlisted, `invite` still wrote a useless file for it, or for its operator's new node. It now [asks relays](invite_hands_no_quota_to_a_member_that_is_away.md), and refuses if most say so:
+`test_no_invitation_is_written_despite_a_ban_whose_host_is_no_longer_listed`. If none answers, an invitation without quota is written as before.
 
 On real processes, after 0.3.0 had expelled a relay and the network was upgraded, the three refusals came in 2 s each, and `leave` named no way back.
 

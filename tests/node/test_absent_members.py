@@ -1,7 +1,9 @@
 """`invite --quota` hands nothing to a member, and says so even if that member is away."""
 
 import asyncio
+import time
 from contextlib import closing
+from socket import create_server
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -11,23 +13,37 @@ from hearthnet.cli.network import _invitation
 from hearthnet.ledger.consensus.feed import Feed
 from hearthnet.ledger.follow.messages import MESSAGES
 from hearthnet.ledger.roster import Departed
-from hearthnet.ledger.state.transactions import Invite
+from hearthnet.ledger.state.transactions import Invite, Opinion
 from hearthnet.net.sockets import SocketRuntime
+from hearthnet.net.watchdog import SOONEST_CLOSE_SECONDS
 from hearthnet.node.errors import SetupError
 from tests.ledger.book_rig import Rig, key
 from tests.net.test_sockets import free_port
 
 
-def invite(invitee: str, quota: int, relays: int = 3, liars: int = 0):
-    """Past relays on real sockets, one of them dead. The founder `r1` and the member `guest` are away."""
+def invite(invitee: str, quota: int, relays: int = 3, liars: int = 0, of: str = "", frozen: bool = False):
+    """Past relays on real sockets, one of them dead. The founder `r1` and the member `guest` are away.
+
+    So is the dropped host `cheat`. The invitee has the operator of the node `of`.
+    """
     rig = Rig(relays=12)
     rig.block(rig.joining("guest", invitation=rig.invitation("r0", "guest")))
-    rig.follower.apply([Departed(rig.node(name).number) for name in ("r1", "guest")])
-    lying = SimpleNamespace(has_member=lambda node: not rig.book.has_member(node))
+    rig.block(rig.joining("cheat"))
+    rig.present.append("cheat")
+    for opinion in (Opinion.ADMIT, Opinion.FAIL):
+        rig.rule("cheat", opinion)
+    operator = rig.node(of).operator if of else None
+    rig.follower.apply([Departed(rig.node(name).number) for name in ("r1", "guest", "cheat")])
+    lying = SimpleNamespace(
+        has_member=lambda node: not rig.book.has_member(node), bars=lambda *ids: not rig.book.bars(*ids)
+    )
 
     async def run():
-        with closing(SocketRuntime(asyncio.get_running_loop())) as runtime:
-            addresses = {key("dead").id: f"127.0.0.1:{free_port()}"}
+        with (
+            closing(SocketRuntime(asyncio.get_running_loop())) as runtime,
+            create_server(("127.0.0.1", 0)) as mute,
+        ):
+            addresses = {key("dead").id: f"127.0.0.1:{mute.getsockname()[1] if frozen else free_port()}"}
             for number in range(relays):
                 feed = Feed(runtime, Mock(book=lying if number < liars else rig.book), Mock(), Mock())
                 handler = Mock(
@@ -44,7 +60,7 @@ def invite(invitee: str, quota: int, relays: int = 3, liars: int = 0):
                 rig.genesis,
                 key("r0"),
             )
-            return await _invitation(Invite(key(invitee).id, quota), None, visitor)
+            return await _invitation(Invite(key(invitee).id, quota), operator, visitor)
 
     return asyncio.run(run())
 
@@ -64,3 +80,17 @@ def test_only_an_invitation_with_quota_needs_a_relays_word():
     assert invite("newcomer", 0, relays=0).invitation
     with pytest.raises(SetupError, match="no relay says"):
         invite("newcomer", 2, relays=0)
+
+
+@pytest.mark.parametrize("liars", [0, 1])
+@pytest.mark.parametrize(("invitee", "of"), [("cheat", ""), ("its relay", "cheat")])
+def test_no_invitation_is_written_despite_a_ban_whose_host_is_no_longer_listed(invitee, of, liars):
+    with pytest.raises(SetupError, match="banned for good"):
+        invite(invitee, 0, liars=liars, of=of)
+    assert invite("another relay", 0, liars=liars, of="guest").invitation
+
+
+def test_a_frozen_relay_is_not_waited_for_once_most_agree():
+    began = time.monotonic()
+    assert invite("newcomer", 2, frozen=True).invitation
+    assert time.monotonic() - began < SOONEST_CLOSE_SECONDS

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from hearthnet.cli import options, votes
 from hearthnet.cli.links import short_link
+from hearthnet.ledger.follow.messages import WantMembership
 from hearthnet.ledger.founders import Founders
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.book import genesis_image
@@ -22,13 +23,15 @@ from hearthnet.node.files import editing, read_text, write_json
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.joining import JoinFile, parse_join_file
 from hearthnet.node.listed import is_barred, is_dropped, is_member
-from hearthnet.node.members import relays_know_member
+from hearthnet.node.members import ask_membership
 from hearthnet.node.needs import census
 from hearthnet.node.visit import Visit, visit
 
 # The longest link, since Linux passes at most 128 KB in one argument, and the longest that any chat carries.
 _MAX_LINK = 100_000
 _CHAT_MESSAGE = 2000
+
+_BANNED = "that node or its operator is banned for good, and no invitation brings it back"
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -129,7 +132,7 @@ async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> J
         raise SetupError(f"the node in {visitor.folder.path} has been dropped for good, so it can't invite")
     barred = operator and body.invitee not in roster.nodes and is_barred(roster, operator)
     if barred or is_dropped(roster, body.invitee):
-        raise SetupError("that node or its operator is banned for good, and no invitation brings it back")
+        raise SetupError(_BANNED)
     if is_member(roster, body.invitee):
         # One that has just so many is as this command would leave it, and it may have been run before.
         has = body.quota if roster.nodes[body.invitee].quota == body.quota else 0
@@ -147,8 +150,7 @@ async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> J
     if quota:
         _tell(f"This node has {quota} invitations. One that you send is counted once it is used.")
     if body.invitee not in roster.nodes:
-        if body.quota and await relays_know_member(visitor.runtime, visitor.some_relays(), body.invitee):
-            _check_handed_on(body, 0)
+        await _check_unlisted(body, operator, visitor)
         return replace(offer, invitation=encode_transaction(roster.network, key, body))
     visitor.submit(body)
     if not await visitor.commits(lambda roster: is_member(roster, body.invitee)):
@@ -158,6 +160,18 @@ async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> J
     _check_handed_on(body, roster.nodes[body.invitee].quota or 0)
     _tell("That node is a member now.")
     return None
+
+
+async def _check_unlisted(body: Invite, operator: bytes | None, visitor: Visit) -> None:
+    found = await ask_membership(
+        visitor.runtime, visitor.some_relays(), WantMembership(body.invitee, operator)
+    )
+    if found and found.barred:
+        raise SetupError(_BANNED)
+    if found and found.member:
+        _check_handed_on(body, 0)
+    if not found and body.quota:
+        raise SetupError("no relay says whether that node is a member already; try again")
 
 
 def _check_handed_on(body: Invite, given: int) -> None:

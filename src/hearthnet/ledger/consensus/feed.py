@@ -100,5 +100,6 @@ class Feed:
         if isinstance(request, WantParts):
             return self._chain.archive.parts(request)
         if isinstance(request, WantMembership):
-            return Membership(self._chain.book.has_member(request.node))
+            book = self._chain.book
+            return Membership(book.has_member(request.node), book.bars(request.node, request.operator))
         return self._history.serve(request)

@@ -247,15 +247,17 @@ class Branch(Record, tag=23):
 
 
 class WantMembership(Record, tag=24):
-    """A member that is away is in no roster, so a command asks."""
+    """No roster shows a member that is away, or a ban whose host has gone. So a command asks."""
 
     node: Id
+    operator: Id | None = None
 
 
 class Membership(Record, tag=25):
     """Only the relay's word."""
 
     member: bool
+    barred: bool
 
 
 BRANCH: Codec[Branch] = Codec(Branch)

@@ -14,7 +14,7 @@ from typing import Any
 
 from msgspec.structs import astuple, replace
 
-from hearthnet.ledger.records import Genesis
+from hearthnet.ledger.records import Genesis, Standing
 from hearthnet.ledger.roster import IMAGE, Change, Listed, Roster, RosterImage
 from hearthnet.ledger.state import (
     calls,
@@ -110,6 +110,13 @@ class Book:
         """Listed or away."""
         record = self._draft(self._registers.time).record(node)
         return record is not None and record.member
+
+    def bars(self, node: bytes, operator: bytes | None) -> bool:
+        """Whether this node has been dropped, or is new and would be turned away for its operator."""
+        draft = self._draft(self._registers.time)
+        if record := draft.record(node):
+            return record.standing is Standing.DROPPED
+        return operator is not None and operator in draft.barred
 
     def open_calls(self) -> dict[bytes, int]:
         """When each called host was called."""

@@ -37,6 +37,8 @@ def run(args: argparse.Namespace) -> int:
         raise SetupError(f"--answers must be at least {_FEWEST_ANSWERS}, --context 1024 and --jobs 1")
     if fault := model_fault(replace(STANDIN, name=args.name)):
         raise SetupError(f"{args.name}: {fault}")
+    if not args.out and "/" in args.name:
+        raise SetupError(f"{args.name} can't be the name of a file, so choose one with --out")
     _write_new(out, None)  # A calibration can take hours, so its file is tried first.
     founder = options.operator_folder(args.dir) if args.propose else None
     try:

@@ -171,13 +171,15 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
     print("Start this relay again. The surviving relays commit the recovery, and the other nodes follow.")
 
 
-async def _find_halt(visitor: Visit, blocks: int = CATCH_UP_BLOCKS, more: Mapping[bytes, str] = {}) -> _Halt:
+async def _find_halt(
+    visitor: Visit, blocks: int = CATCH_UP_BLOCKS, more: Mapping[bytes, str] | None = None
+) -> _Halt:
     if not (halt := await _look(visitor, blocks, more)):
         raise SetupError("no relay answers; start the surviving relays, and try again")
     return halt
 
 
-async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] = {}) -> _Halt | None:
+async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] | None = None) -> _Halt | None:
     """None if no relay answers. Those that do may be below our checkpoint, so the genesis is tried too."""
     print("Making sure that the ledger has halted.", flush=True)
     folder, relays = visitor.folder, await _some_survivors(visitor, more)
@@ -195,9 +197,9 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] = {}) -> 
         return _Halt(ledger.height, ledger.roster, page or ())
 
 
-async def _some_survivors(visitor: Visit, more: Mapping[bytes, str] = {}) -> dict[bytes, str]:
+async def _some_survivors(visitor: Visit, more: Mapping[bytes, str] | None = None) -> dict[bytes, str]:
     """Ids and addresses. Of many relays, all that are drawn at random may be gone."""
-    drawn = {**visitor.some_relays(), **more}
+    drawn = {**visitor.some_relays(), **(more or {})}
     if len(drawn) < RELAYS_ASKED:
         return drawn
     known = visitor.ledger.addresses() | drawn

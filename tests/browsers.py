@@ -40,6 +40,7 @@ _PATIENCE_SECONDS = 30
 _COMMANDS = {
     "Navigate": "POST url",
     "Refresh": "POST refresh",
+    "Back": "POST back",
     "ExecuteScript": "POST execute/sync",
     "FindElement": "POST element",
     "ElementClick": "POST element/{id}/click",

@@ -86,8 +86,10 @@ and is not part of the project. All testers were models.
 - [A long prompt was declined again and again, and its host called late](a-long-prompt-among-audits-was-late.md)
 - [After a long run, an honest host's ordinary text could count against it](a-long-run-tips-later-text.md)
 - [With old stores, a lost `checkpoint` let the ledger go on from the past](a-lost-checkpoint-voids-the-floor.md)
+- [Going back to the chat page lost later turns](a-page-from-the-cache-undoes-later-turns.md)
 - [A pause's backlog is taken for an overload](a-pauses-backlog-is-taken-for-an-overload.md)
 - [A probation ended too easily](a-probation-ends-too-easily.md)
+- [Chats missed a ban that had the number of a forfeited verdict](a-recovery-frees-the-number-of-a-ban.md)
 - [A retirement invites a retry](a-retirement-invites-a-retry.md)
 - [A scenario's replay, and a script that doesn't start](a-scenario-and-its-saved-file.md)
 - [A query that had met one short outage got no grace for the next](a-second-outage-got-no-grace.md)
@@ -237,6 +239,7 @@ and is not part of the project. All testers were models.
 - [One edited system prompt linked all of a user's later chats](one_edited_system_prompt_links_all_later_chats.md)
 - [One person of five had honest hosts suspended](one_founder_of_five_suspends_honest_hosts.md)
 - [One person of five has honest hosts dropped for good, on default invitations](one_founders_default_quota_drops_honest_hosts.md)
+- [One start with a join file made a node forget its address](one_join_by_file_makes_a_node_forget_its_address.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [Four people with two hosts each were refused everything](one_of_five_with_two_hosts_closes_the_network.md)
 - [A `oneOf` went unchecked behind a key's pattern](one_of_is_unchecked_behind_a_key_pattern.md)

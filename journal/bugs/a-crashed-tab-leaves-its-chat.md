@@ -14,4 +14,8 @@ notices within a round that its copy is gone, and saves it again.
 
 **Test.** `test_a_new_chat_erases_what_was_kept_before_the_tab_crashed`, in three browsers. It imitates the crash by keeping the page from writing its storage.
 
-**Limit.** A session that is restored after the whole browser has crashed can't be told from a duplicate, so that copy waits for its 12 hours.
+**A whole browser's crash.** A restored session need not come back by a reload, so its storage and its start are those of a duplicate, and at first we left its copy for the 12 hours.
+But a duplicate has an original. The page now asks the other tabs, over a `BroadcastChannel`, and takes the old name unless one claims it. Web Locks would need https off loopback.
+`test_a_new_chat_erases_what_was_kept_before_the_browser_crashed` failed in all three browsers, again with the crash imitated. The test after it checks that an original is left alone.
+
+**Cost.** A discarded tab can't answer. If it is duplicated, New chat in the duplicate ends both, as it does for a tab that has left the page.

@@ -9,7 +9,7 @@ conversations, but `previous_response_id` and `item_reference` went on putting t
 
 **Cause.** [The earlier fix](stored-answers-that-are-disproved.md) looked only at an answer's own audit.
 
-**Fix.** A completion notes how many verdicts the ledger had. A stored response keeps one unpassed completion for each host of its conversation.
+**Fix.** A completion notes the ledger's time ([at first, its count of verdicts](a-recovery-frees-the-number-of-a-ban.md)). A stored response keeps one unpassed completion for each host of its conversation.
 Before it is used, the gateway reads the verdicts since, as the page does, and a ban gives 400 `answer_disproved`. Watching blocks would have
 been shorter, but a gateway that slept gets a snapshot, which skips them.
 

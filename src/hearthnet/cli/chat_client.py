@@ -6,7 +6,6 @@ import re
 from collections.abc import Generator, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from itertools import product
 from typing import Any
 
 from hearthnet.cli.terminal import note, printable
@@ -45,8 +44,8 @@ class _Turn:
     answer: str
     hosts: list[str]
     audit: str
-    verdicts: int = 0
-    """How many the ledger had when it completed."""
+    ledger_time: int
+    """No verdict up to this time counts against it."""
     ban: str = ""
     """What became of one of its hosts, for wrong answers."""
 
@@ -60,7 +59,6 @@ class Chat:
         self._headers = {"Hearthnet-Audit": "always"} if audit else {}
         self._system = [{"role": "system", "content": system}] if system else []
         self._turns: list[_Turn] = []
-        self._verdicts_read = 0
         self.model = self._choose_model(model)
 
     def converse(self) -> None:
@@ -86,6 +84,7 @@ class Chat:
                 note("Stopped. This answer is left out of the conversation.")
 
     def ask(self, question: str) -> None:
+        began = self._get("/hearthnet/network")["ledger_time"]
         self._forget_disproved()
         messages = list(self._system)
         for turn in self._turns:
@@ -116,10 +115,11 @@ class Chat:
             if answer:
                 print(flush=True)
         origin = facts["hearthnet"]
-        self._turns.append(turn := _Turn(facts["id"], question, answer, origin["hosts"], origin["audit"]))
+        turn = _Turn(facts["id"], question, answer, origin["hosts"], origin["audit"], began)
         note(_summary(facts))
-        with suppress(ChatError):  # A gateway that had just woken gave too low a count before.
-            turn.verdicts = self._get(f"/hearthnet/queries/{turn.id}").get("verdicts", 0)
+        with suppress(ChatError):  # A gateway that had just woken gave too early a time before.
+            turn.ledger_time = self._get(f"/hearthnet/queries/{turn.id}").get("ledger_time", began)
+        self._turns.append(turn)
 
     def _forget_disproved(self) -> None:
         self._note_bans()
@@ -141,23 +141,12 @@ class Chat:
             self._turns.remove(turn)
 
     def _note_bans(self) -> None:
-        """Read the verdicts since the last question. Suspensions end, and dropped hosts leave the roster."""
-        network = self._get("/hearthnet/network")
-        count = network["verdict_count"]
-        unchecked = [turn for turn in self._turns if turn.audit != "passed"]
-        self._verdicts_read = min(self._verdicts_read, count) if unchecked else count
-        # A gateway without a lease may have slept through a ban, so it is asked for all that there are.
-        while unchecked and (self._verdicts_read < count or not network["leased"]):
-            try:
-                page = self._get(f"/verdicts?details&after={self._verdicts_read}")
-            except ChatError as error:
-                raise ChatError(network["cause"] or str(error)) from error
-            if not page:
-                return
-            for ban, turn in product((each for each in page if each["discredits"]), unchecked):
-                if ban["seq"] > turn.verdicts and ban["host"] in turn.hosts:
+        if not (unchecked := [turn for turn in self._turns if turn.audit != "passed"]):
+            return
+        for ban in self._get(f"/hearthnet/bans?after={min(turn.ledger_time for turn in unchecked)}"):
+            for turn in unchecked:
+                if ban["time"] > turn.ledger_time and ban["host"] in turn.hosts:
                     turn.ban = ban["standing"]
-            self._verdicts_read = page[-1]["seq"]
 
     def _choose_model(self, wanted: str | None) -> str:
         names = [str(model["id"]) for model in self._get("/v1/models")["data"]]

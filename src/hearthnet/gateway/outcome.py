@@ -123,8 +123,8 @@ class Completion:
     """That of the worst part. It changes afterwards, when a pending audit ends."""
     stop: str = ""
     """The stop string that ended the text, if any."""
-    verdicts: int = field(default=0, compare=False)
-    """How many verdicts are known not to count against it. Only a later one can discredit its hosts."""
+    ledger_time: int = field(default=0, compare=False)
+    """No verdict up to this time counts against it. Only a later one can discredit its hosts."""
     overdue: Callable[[], bool] = field(default=lambda: False, compare=False, repr=False)
     """Whether it is too late to show. A listener that passes it on later must ask at the last moment."""
 

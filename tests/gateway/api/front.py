@@ -13,6 +13,7 @@ import openai
 import uvloop
 from aiohttp import web
 from msgspec import to_builtins
+from msgspec.structs import replace
 
 from hearthnet.gateway.api.app import add_routes
 from hearthnet.gateway.outcome import AuditState, Completion, Failure, Listener, Options, Part, State, Trace
@@ -57,6 +58,7 @@ class ScriptedQuery:
 
 class ScriptedLedger:
     height = 12
+    time = 0
     reachable = True
 
     def __init__(self) -> None:
@@ -80,10 +82,19 @@ class ScriptedLedger:
         done(self.saved[after : after + 2] if self.reachable else None)
 
     def judge(self, verdict: Verdict) -> None:
-        self.saved.append(verdict)
+        """Each is in a later block than the last."""
+        self.time = max(self.time + 1, verdict.time)
+        self.saved.append(verdict := replace(verdict, time=self.time))
         self.roster.apply([Judged(verdict)])
         for watcher in self._watchers:
             watcher([Judged(verdict)])
+
+    def forfeit(self) -> None:
+        """A recovery has given up every verdict."""
+        self.saved.clear()
+        self.roster.restore(replace(self.roster.image(), verdict_count=0, verdict_chain=b""))
+        for watcher in self._watchers:
+            watcher(None)
 
 
 def sleep_through_a_ban(gateway: "ScriptedGateway") -> None:
@@ -133,7 +144,7 @@ class ScriptedGateway:
             if isinstance(step, str):
                 query.listener.on_text(step)
             elif isinstance(step, Completion):
-                step.verdicts = self.ledger.roster.verdict_count
+                step.ledger_time = self.ledger.time
                 query.listener.on_complete(step)
             elif isinstance(step, Failure):
                 query.listener.on_failure(step)

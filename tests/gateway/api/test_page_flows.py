@@ -6,9 +6,10 @@ import pytest
 
 from hearthnet.gateway.outcome import AuditState
 from hearthnet.gateway.web import chats
+from hearthnet.ledger.records import Standing, Verdict
 from tests import browsers
 from tests.browsers import ENTER, eventually
-from tests.gateway.api.front import LOST, complete, sleep_through_a_ban
+from tests.gateway.api.front import HOST, LOST, complete, sleep_through_a_ban
 
 LAST = "#turns > li:last-child"
 IN_VIEW = """
@@ -57,7 +58,7 @@ def saved(tab, front, text, **headers):
     eventually(lambda: text.encode() in front.send(path, **headers).read())
 
 
-def ask_in_a_copy(tab, front):
+def ask_in_a_copy(tab, front, anew=False):
     """A window that a page opens gets a copy of its storage, as a duplicated tab does."""
     (original,) = tab.send("GetWindowHandles")
     button = "document.body.appendChild(Object.assign(document.createElement('button'), { id: 'copy' }))"
@@ -68,6 +69,9 @@ def ask_in_a_copy(tab, front):
     tab.wait_for(LAST, "First")
     ask(tab, "In the copy")
     saved(tab, front, "In the copy")
+    if anew:
+        tab.click("#reset")
+        ask(tab, "Anew")
     tab.run("setTimeout(() => close(), 100)")
     tab.send("SwitchToWindow", handle=original)
     eventually(lambda: tab.send("GetWindowHandles") == [original])
@@ -314,3 +318,48 @@ def test_a_failure_is_in_view_though_the_next_message_was_pasted_meanwhile(tab, 
     tab.wait_for(f"{LAST}.failed")
     eventually(lambda: tab.run(IN_VIEW, f"{LAST} .warning"))
     assert tab.run("return document.getElementById('prompt').value") == "next\n" * 30
+
+
+def test_a_page_that_the_browser_brings_back_does_not_undo_later_turns(tab, front):
+    visit(tab, front)
+    ask(tab, "First")
+    tab.send("Navigate", url=f"{front.url}/?again")
+    tab.wait_for(LAST, "First")
+    ask(tab, "Second")
+    tab.send("Back")
+    tab.wait_for(LAST, "Second")
+    reload(tab)
+    ask(tab, "Third")
+    assert sent(front)[::2] == ["First", "Second", "Third"]
+
+
+def test_a_new_chat_erases_what_was_kept_before_the_browser_crashed(tab, front):
+    visit(tab, front)
+    ask(tab, "First")
+    first = tab.run("return sessionStorage.getItem('chat')")
+    tab.run("Storage.prototype.setItem = () => {}")
+    tab.send("Navigate", url=f"{front.url}/?restored")  # A restored session does not come back by a reload.
+    tab.wait_for(LAST, "First")
+    tab.click("#reset")
+    eventually(lambda: front.send(f"/hearthnet/chats/{first}").status == 404)
+
+
+def test_a_new_chat_in_a_duplicate_leaves_the_original_s_alone(tab, front):
+    visit(tab, front)
+    ask(tab, "First")
+    first = tab.run("return sessionStorage.getItem('chat')")
+    tab.run("window.fetch = () => new Promise(() => {})")  # So that it can't save its chat again.
+    ask_in_a_copy(tab, front, anew=True)
+    assert front.send(f"/hearthnet/chats/{first}").status == 200
+
+
+def test_a_ban_counts_though_a_recovery_has_freed_its_number(tab, front):
+    ledger = front.gateway.ledger
+    ledger.judge(Verdict(1, b"a stranger", Standing.DROPPED, 0, 1, "Wrong."))
+    visit(tab, front)
+    ask(tab, "First")
+    ledger.forfeit()
+    ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 2, "Wrong."))
+    ledger.judge(Verdict(2, HOST, Standing.VERIFIED, 0, 3, "Verified."))
+    ask(tab, "Second")
+    assert sent(front) == ["Second"]

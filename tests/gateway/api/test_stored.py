@@ -176,3 +176,17 @@ def test_no_conversation_goes_on_while_the_verdicts_since_cannot_be_had(front, c
     ledger.reachable = True
     ledger.saved.append(Verdict(1, HOST, Standing.DROPPED, 0, 1, "Wrong."))
     assert going_on(front, response) == (400, "answer_disproved")
+
+
+@pytest.mark.parametrize("others", [0, 3, 40])
+def test_a_ban_counts_though_a_recovery_has_freed_its_number(front, create, others):
+    for _ in range(3):
+        judge(front, Standing.DROPPED, host=b"a stranger")
+    response = create(input="Hello")
+    judge(front, Standing.DROPPED, host=b"a stranger")
+    assert going_on(front, response) == (200, None)
+    front.gateway.ledger.forfeit()
+    judge(front, Standing.SUSPENDED)
+    for _ in range(others):
+        judge(front, Standing.DROPPED, host=b"another stranger")
+    assert going_on(front, response) == (400, "answer_disproved")

@@ -140,6 +140,16 @@ def test_a_ban_that_was_over_before_an_answer_leaves_it_in(front):
     assert history_after(front, complete(), lambda: front.gateway.ledger.judge(later)) == ["one", "first"]
 
 
+def test_a_ban_counts_though_a_recovery_has_freed_its_number(front):
+    def meanwhile():
+        ledger.forfeit()
+        ledger.judge(Verdict(1, HOST, Standing.SUSPENDED, 0, 2, "Wrong."))
+
+    ledger = front.gateway.ledger
+    ledger.judge(Verdict(1, b"a stranger", Standing.DROPPED, 0, 1, "Wrong."))
+    assert history_after(front, complete(), meanwhile) == []
+
+
 def test_a_ban_that_a_gateway_slept_through_takes_no_later_answer_out(front):
     sleep_through_a_ban(front.gateway)
     assert history_after(front, complete(), lambda: None) == ["one", "first"]

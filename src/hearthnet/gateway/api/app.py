@@ -25,6 +25,7 @@ from hearthnet.gateway.api.reply import Json, Reply
 from hearthnet.gateway.api.responses_memory import ResponseCache, is_any_banned
 from hearthnet.gateway.api.responses_reply import ResponsesReply
 from hearthnet.gateway.api.responses_request import parse_responses
+from hearthnet.gateway.bans import Bans
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Failure, Options
 from hearthnet.gateway.refusals import DEADLINE, DISPROVED, NO_PATH, invalid
@@ -36,6 +37,7 @@ from hearthnet.models.admission import count_tokens
 from hearthnet.models.request import MAX_REQUEST_BYTES, RequestError
 from hearthnet.models.vocabulary import is_published
 from hearthnet.net.sockets import SocketRuntime
+from hearthnet.node.access import PAGE_HEADERS
 from hearthnet.node.config import GatewayConfig
 
 T = TypeVar("T")
@@ -57,11 +59,11 @@ _NO_MODEL = Failure(
 _BANNED = Failure(
     400,
     DISPROVED.code,
-    "The stored conversation has an answer whose host has since been banned for wrong answers, and must not "
+    "The stored conversation has an answer whose host has since been banned or expelled, and must not "
     "be trusted. Go on from before it.",
 )
 _NO_VERDICTS = replace(
-    NO_PATH, message="No relay gives the verdicts that the stored conversation is checked by. Try again."
+    NO_PATH, message="No relay gives the verdicts that the conversation is checked by. Try again."
 )
 
 PRIVACY_NOTICE = """\
@@ -94,6 +96,7 @@ def add_routes(app: web.Application, gateway: Gateway, settings: GatewayConfig, 
     app.router.add_get("/v1{_:/+}models", api.models)
     app.router.add_get("/v1{_:/+}models/{name:.+}", api.model)
     app.router.add_route("*", "/{_:(v1|chat|completions|responses|messages|models)(/.*)?}", _not_offered)
+    app.router.add_get("/hearthnet/bans", api.bans)
     page.add_routes(app, gateway, recent)
     chats.add_routes(app, timers)
 
@@ -108,6 +111,17 @@ class _Api:
         self._cache = cache
         self._reader = Reader()
         self._programs = Programs()
+        self._bans = Bans(gateway.ledger)
+
+    async def bans(self, http: web.Request) -> web.Response:
+        if not re.fullmatch(r"[0-9]{1,18}", after := http.query.get("after", "0")):
+            return refusal(Failure(400, "invalid_value", "`after` must be a ledger time, in milliseconds."))
+        if (found := await self._bans.since(int(after))) is None:
+            return refusal(self._gateway.cut_off() or _NO_VERDICTS)
+        bans = [
+            {"host": ban.host.hex(), "standing": ban.standing.name.lower(), "time": ban.time} for ban in found
+        ]
+        return web.json_response(bans, headers=PAGE_HEADERS)
 
     async def models(self, http: web.Request) -> web.Response:
         models = [_describe(model) for model in self._gateway.ledger.roster.models.values()]
@@ -139,7 +153,7 @@ class _Api:
             async with asyncio.timeout(options.deadline and options.deadline - options.waited):
                 reply = begin(await self._reader.read(parse, body))
                 prompt = await self._reader.outline(reply.parsed.request, options.private_cache)
-                banned = await is_any_banned(reply.builds_on, self._gateway.ledger)
+                banned = await is_any_banned(reply.builds_on, self._bans)
         except _UNREADABLE as error:
             return refusal(_fault(error), form)
         if banned is not False:

@@ -13,12 +13,11 @@ from collections.abc import Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from hearthnet.gateway.api.conversation import Step
+from hearthnet.gateway.bans import Bans
 from hearthnet.gateway.outcome import AuditState, Completion
-from hearthnet.ledger.view import Ledger
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.wire import Codec, encode
-from hearthnet.node.verdicts import page_after
 
 # The text of a few of the largest conversations, or of thousands of others.
 MAX_KEPT_BYTES = 8 << 20
@@ -78,29 +77,19 @@ def still_in_doubt(used: Iterable[StoredResponse]) -> list[Completion]:
         if answer.audit is not AuditState.PASSED:
             audited = answer.audit in (AuditState.PENDING, AuditState.FAILED)
             key = id(answer) if audited else answer.hosts
-            if key not in found or answer.verdicts < found[key].verdicts:
+            if key not in found or answer.ledger_time < found[key].ledger_time:
                 found[key] = answer
     return list(found.values())
 
 
-async def is_any_banned(answers: Sequence[Completion], ledger: Ledger) -> bool | None:
-    """Whether a host of these was banned since its answer. None if the verdicts can't be had now.
-
-    The roster would not do, since suspensions end and dropped hosts leave it.
-    """
-    while answers:
-        read = min(answer.verdicts for answer in answers)
-        # A gateway without a lease may have slept through a ban, so it is asked for all that there are.
-        if ledger.leased() and read >= ledger.roster.verdict_count:
-            break
-        if not (page := await page_after(ledger, read)):
-            return None if page is None else False
-        bans = {verdict.host: verdict.seq for verdict in page if verdict.discredits}
-        for answer in answers:
-            if any(bans.get(host, 0) > answer.verdicts for host in answer.hosts):
-                return True
-            answer.verdicts = max(answer.verdicts, page[-1].seq)
-    return False
+async def is_any_banned(answers: Sequence[Completion], bans: Bans) -> bool | None:
+    """Whether a host of these was banned since its answer. None if the verdicts can't be had now."""
+    if not answers:
+        return False
+    if (found := await bans.since(min(answer.ledger_time for answer in answers))) is None:
+        return None
+    latest = {ban.host: ban.time for ban in found}
+    return any(latest.get(host, 0) > answer.ledger_time for answer in answers for host in answer.hosts)
 
 
 class ResponseCache:

@@ -24,6 +24,7 @@ def describe_network(gateway: Gateway) -> dict[str, Any]:
         "causes": {name: _words(gateway.unready(name)) for name in roster.models},
         "dropped": [host.id.hex() for host in hosts if host.standing is Standing.DROPPED],
         "leased": leased,
+        "ledger_time": ledger.time,
         "height": ledger.height,
         "epoch": roster.epoch.number,
         "relays": len(roster.nodes) - len(hosts),

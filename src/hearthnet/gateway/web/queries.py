@@ -58,8 +58,8 @@ class RecentQuery:
             for seconds, state, cause, host in self.trace.steps
         ]
         match self.ending:
-            case Completion(prompt_tokens=prompt, cached_tokens=cached):
-                facts |= {"prompt_tokens": prompt, "cached_tokens": cached, "verdicts": self.ending.verdicts}
+            case Completion(prompt_tokens=prompt, cached_tokens=cached, ledger_time=time):
+                facts |= {"prompt_tokens": prompt, "cached_tokens": cached, "ledger_time": time}
                 return facts | {"state": "complete"} | provenance(self.ending)
             case Failure(code=code):  # Its message may quote the request.
                 return facts | {"state": "failed", "code": code}

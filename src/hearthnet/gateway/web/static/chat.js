@@ -16,8 +16,6 @@ let turns = [];
 // What Undo brings back: all the `turns`, the `place` of the first that was replaced, and whether a new chat `ended` them.
 let replaced = null;
 let running = null;
-// The network, as the gateway last described it.
-let network = null;
 let restored = false;
 let followingEnd = true;
 // Some browsers break off an answer's stream as soon as the page is asked to go.
@@ -138,10 +136,7 @@ async function answer(turn, refresh) {
   leaving = false;
   try {
     await refresh(); // An earlier answer may have been disproved a moment ago.
-    // A gateway without a lease may have slept through a ban, so it is asked for all that there are.
-    await findBans(network?.leased ? network.verdict_count : Infinity).catch((error) => {
-      throw network?.cause && !(error instanceof TypeError) ? new Error(network.cause) : error;
-    });
+    await findBans();
     const reply = await call("v1/chat/completions", {
       method: "POST",
       signal: running.signal,
@@ -182,14 +177,13 @@ function setRunning(controller) {
 }
 
 // Audits are decided, and hosts dropped, after their answers were shown.
-export async function reviewTurns(queries, distrusted, described) {
-  network = described;
-  for (const turn of turns) turn.verdicts = Math.min(turn.verdicts ?? Infinity, network.verdict_count);
+export async function reviewTurns(queries, distrusted, network) {
+  for (const turn of turns) turn.ledgerTime ??= network.ledger_time;
   for (const turn of turns.filter(({ state }) => state !== "running")) {
     const before = JSON.stringify([turn.state, turn.audit, turn.hosts]);
     let query = queries.find(({ id }) => turn.id?.endsWith(id));
     if (turn.audit === "pending") query ??= await getJson(`hearthnet/queries/${turn.id}`).catch(unlessKept);
-    if (query) Object.assign(turn, { audit: query.audit, hosts: query.hosts, verdicts: Math.max(turn.verdicts, query.verdicts ?? 0) });
+    if (query) Object.assign(turn, { audit: query.audit, hosts: query.hosts, ledgerTime: Math.max(turn.ledgerTime, query.ledger_time ?? 0) });
     else if (turn.audit === "pending") turn.audit = "forgotten";
     if (turn.audit === "failed") turn.state = "disproved";
     else if (turn.state === "complete" && distrusted(turn)) turn.state = "distrusted";
@@ -197,23 +191,20 @@ export async function reviewTurns(queries, distrusted, described) {
     draw(turn);
     keeping.save();
   }
-  findBans(network.verdict_count).catch(() => {}); // If no relay can give the verdicts now, the next round asks again.
+  // If no relay can give the verdicts now, the next round asks again.
+  if (network.leased) findBans().catch(() => {});
 }
 
-// Reads the verdicts since each unchecked answer, up to `count`. A turn's `verdicts` is the last that was read for it.
-// The roster would not do, since suspensions end and dropped hosts leave it.
-async function findBans(count) {
-  for (;;) {
-    const behind = turns.filter(({ state, audit, verdicts }) => state === "complete" && audit !== "passed" && verdicts < count);
-    const page = behind.length ? await getJson(`verdicts?details&after=${Math.min(...behind.map((turn) => turn.verdicts))}`) : [];
-    if (!page.length) return;
-    for (const turn of behind) {
-      const banned = page.some(({ seq, host, discredits }) => discredits && seq > turn.verdicts && turn.hosts.includes(host));
-      turn.verdicts = Math.max(turn.verdicts, page.at(-1).seq);
-      if (!banned || turn.state !== "complete") continue;
-      draw(Object.assign(turn, { state: "distrusted" }));
-      keeping.save();
-    }
+// Asks for the bans since each unchecked answer. No verdict up to a turn's `ledgerTime` counts against it.
+async function findBans() {
+  const unchecked = turns.filter(({ state, audit }) => state === "complete" && audit !== "passed");
+  if (!unchecked.length) return;
+  const bans = await getJson(`hearthnet/bans?after=${Math.min(...unchecked.map((turn) => turn.ledgerTime ?? 0))}`);
+  for (const turn of unchecked) {
+    const banned = bans.some(({ host, time }) => time > (turn.ledgerTime ?? 0) && turn.hosts.includes(host));
+    if (!banned || turn.state !== "complete") continue;
+    draw(Object.assign(turn, { state: "distrusted" }));
+    keeping.save();
   }
 }
 

@@ -22,13 +22,36 @@ const reloaded = performance.getEntriesByType("navigation")[0]?.type === "reload
 if (copied && !reloaded) name = newName();
 else if (recall("chat") && (copied || !reloaded)) rename();
 remember("open", "yes");
-addEventListener("pagehide", () => recall("chat") === name && remember("open", "no"));
+let nameWhenLeft = null;
+addEventListener("pagehide", () => (nameWhenLeft = recall("chat")) === name && remember("open", "no"));
 addEventListener("pageshow", ({ persisted }) => {
   if (!persisted) return;
   remember("open", "yes");
-  rename();
-  save();
+  if (recall("chat") === nameWhenLeft) {
+    rename();
+    save();
+  } else {
+    // A later visit in this tab has gone on with the conversation, so what this page holds is old.
+    current = null;
+    setUnkept("");
+    location.reload();
+  }
 });
+
+// A session that is restored after a crash seems copied too. But only a copy has an original that answers.
+let orphan = copied && !reloaded ? inherited : null;
+const tabs = new BroadcastChannel("chats");
+tabs.onmessage = ({ data }) => {
+  if (data.sought === name) tabs.postMessage({ taken: name });
+  if (data.taken === orphan) {
+    remember("earlier", recall("earlier")?.replace(orphan, "") ?? "");
+    orphan = null;
+  }
+};
+if (orphan) {
+  remember("earlier", `${recall("earlier") ?? ""} ${orphan}`);
+  tabs.postMessage({ sought: orphan });
+}
 
 // What an earlier name holds stays for a copy that has yet to return, until the conversation is ended.
 function rename() {

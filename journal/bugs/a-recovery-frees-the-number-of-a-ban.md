@@ -19,5 +19,6 @@ It keeps its last reading, and goes on from there only if the new verdicts lead 
 | Move an answer's time forward after each reading | We built it first. It skips bans on the branch that founders choose, if the reading was on the other |
 
 **Tests.** `test_a_ban_counts_though_a_recovery_has_freed_its_number`, for stored responses, the terminal and three browsers. Each failed before.
+On real processes, with the fix, a terminal chat outlasted a recovery with `--forfeit 1`, and forgot its answer when the new verdict 1 dropped its host.
 
 **Cost.** Finding the place of a time takes a request to a relay for each doubling of the verdicts since, beyond 16.

@@ -14,4 +14,6 @@ the relay that was left out of an upgrade, and scouts dial relays that they have
 
 **Cost.** An older relay behind a proxy that takes over 5 s to connect is reported as unreachable, with no word of its release.
 
+**Second reading.** On real processes a relay of 0.1.0 was still named as an older release. A current one, behind a forward that held the dialler's first bytes for 8 s, was not.
+
 **Test.** `tests/net/test_sockets.py::test_a_relay_that_tired_of_waiting_for_our_handshake_is_not_taken_for_an_older_release`.

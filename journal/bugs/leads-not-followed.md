@@ -56,3 +56,5 @@ Leads that proved to be bugs have their own pages.
 | With over half of its jurors paused, a case is overdue before it asks others | With four of the first six paused it passed in 1.7 s, and with them mute in 4.6 s, in six simulated runs. Its host was never barred. The longer wait is for jurors who say that they are at work, and queries then wait too |
 | `_disputed` goes by a jury's quorum, and not by the number that suspend | Over 19,672 states of juries of 4 to 15, that changes a result only if over two fifths pass and as many fail, among voters who are under three fifths. No jury has such a state |
 | Shorter prompts may use up the time that a long prompt has for audits | They get only a tenth beyond its patience. In five simulated runs with 90 short prompts first and then tool calls, no host was late. Slower hosts were not tried |
+| Any node without a link or a lease may leave unchecked, and not only a resting host | True. After 20 s of that it serves no one, as a stopped node does not. We read this, and did not run it |
+| A join file's name is noted as typed, and one that may not be read counts as absent | True, and meant: the same command must start a member, which says that it starts from its folder and why |

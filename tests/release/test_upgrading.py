@@ -35,7 +35,7 @@ def connect(*words, connect=sqlite3.connect, left=[None] * int(sys.argv[2]), **o
 sqlite3.connect = connect
 sqlite_file.open_for_writing(pathlib.Path(sys.argv[1]))
 """
-# Unpacking restores a file's date but not its time of birth, which shows it to be a copy. That alone is undone.
+# Unpacking restores a file's date, but its time of birth shows it to be a copy. That alone is undone.
 BORN_HERE = """
 from hearthnet.node import copies
 copies.birth_time = lambda path: path.stat().st_mtime

@@ -26,7 +26,6 @@ and is not part of the project. All testers were models.
 - [A schema that is too slow to compile got no grade](a-slow-schema-gets-no-grade.md)
 - [A tie completed answers that began on probation](a-tie-completed-answers-on-probation.md)
 - [A clock in a short first message redrew the sharing lot](a_clock_redraws_the_sharing_lot.md)
-- [A decimal maximum forbade its own beginnings](a_decimal_maximum_forbids_its_own_beginnings.md)
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
 - [A choosy cheat outlived six people when one was away](choosy_cheat_outlives_six_people_with_one_away.md)
@@ -102,6 +101,7 @@ and is not part of the project. All testers were models.
 - [A stopped relay was told that the ledger would halt without it](a-stopped-relay-is-told-that-it-is-needed.md)
 - [A tie excused a host that may have been banned](a-tie-excused-a-host-that-may-be-banned.md)
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
+- [A decimal maximum forbade its own beginnings](a_decimal_maximum_forbids_its_own_beginnings.md)
 - [A new card stopped a founder's votes and invitations](a_new_card_stops_a_founders_votes_and_invitations.md)
 - [A range that ended below one forbade 0.9](a_range_that_ends_below_one_forbids_point_nine.md)
 - [Abstainers left a cheat no jury](abstainers_leave_a_cheat_no_jury.md)

@@ -1,6 +1,6 @@
 # A decimal maximum forbade its own beginnings
 
-Status: partly fixed
+Status: fixed
 
 A tester, which is a model, found it with `a_decimal_maximum_forbids_its_own_beginnings`. 0.3.0 has it too.
 
@@ -24,5 +24,5 @@ Above an exclusive bound a number starts at the next one of 15 digits, and above
 
 **What failed.** We first took the next float after an exclusive bound. llguidance then let 99.922 into `x > 99.922`, seemingly because it reads 16 digits inexactly.
 
-**What is left.** A number can't end in a zero at which its bound goes on, such as 1.0 under `maximum: 1.05`. It may be written as 1 or 1.00, but the model may choose 1.01. The list can't help, since a constant has one spelling.
-`test_a_number_may_end_in_a_zero_at_which_its_bound_goes_on` is expected to fail. llguidance 1.11.0 mends this: with it, 1,000 schemas passed with no exception. It leaves the table's last two rows, so the restatement would stay.
+**The rest.** A number still couldn't end in a zero at which its bound goes on, such as 1.0 under `maximum: 1.05`, since a listed constant has one spelling.
+llguidance 1.11.0 mends that and the beginnings, so we moved to it. It leaves the table's last two rows, so the restatement stays.

@@ -84,10 +84,7 @@ def test_a_number_can_be_written_just_if_it_fits(seed):
         for value in dict.fromkeys(values_around(limits, lot)):
             fits = is_within(value, limits) and (kind == "number" or value % 1 == 0)
             for text in f"{value.normalize():f}", f"{value:.5f}":
-                if not fits:
-                    assert not numbers.allows(text), (kind, limits, text)
-                elif not ends_in_a_zero_of_a_bound(text, limits):
-                    assert numbers.keeps(text), (kind, limits, text)
+                assert numbers.keeps(text) if fits else not numbers.allows(text), (kind, limits, text)
 
 
 def test_whatever_is_begun_can_be_finished_and_then_fits():
@@ -102,15 +99,6 @@ def test_whatever_is_begun_can_be_finished_and_then_fits():
         assert not text or is_within(Decimal(text), limits), (limits, text)
 
 
-def ends_in_a_zero_of_a_bound(text, limits):
-    """The case of the next test, such as 1.0 under 1.05."""
-    shortest = text.rstrip("0") + "0"
-    return (
-        "." in text and text[-1] == "0" and any(str(bound).startswith(shortest) for bound in limits.values())
-    )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="llguidance 1.9.1 has no range that allows it")
 def test_a_number_may_end_in_a_zero_at_which_its_bound_goes_on():
     assert Numbers({"minimum": 0, "maximum": 1.05}).keeps("1.0")
 

@@ -1,8 +1,7 @@
 """A number's bounds, in the shapes that llguidance gets right.
 
-Where it forbids a number that fits, the model must add a digit, and so changes the value. It forbids the
-beginnings of a bound, such as 0.9 under 0.99. Next to an exclusive bound, and just below zero, it forbids a
-final zero, which `multipleOf` may demand. And it lets in an exclusive bound that is a whole number.
+Where it forbids a number that fits, the model must add a digit, and so changes the value. Next to an
+exclusive bound, just below zero, and after a maximum, it forbids a final zero, which `multipleOf` may demand.
 
 So each side of zero gets a range that includes its end nearer to zero, and the beginnings are listed.
 """

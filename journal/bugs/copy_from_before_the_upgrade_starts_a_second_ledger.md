@@ -21,7 +21,7 @@ program that copies files can hide when. `rsync` leaves a key that is unchanged,
 | Folders | Releases | The five |
 |---|---|---|
 | Upgraded in place | 0.1.0, 0.2.0, 0.3.0 | Resumed, and the sixth joined them later |
-| The same, after `chown -R` | 0.3.0 | The same |
+| The same, after `chown -R` | 0.3.0 | The same then. [Now they count as copies](backup_moved_into_the_emptied_folder_starts_a_second_ledger.md) |
 | Put back by `cp -a`, `cp -r`, `mv`, or file by file as `rsync -a --delete` does | One or two releases each | Waited, and took the ban back from the sixth |
 
 **Tests.** `test_a_copy_from_before_the_upgrade_vouches_for_no_votes` and the two after it, in `tests/node/test_copied_folders.py`. The first replaces an expected failure whose folder had neither a key nor a block.

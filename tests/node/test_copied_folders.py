@@ -1,8 +1,9 @@
 """Which folders a relay takes for copies, and what it still knows when some of their files are lost."""
 
-import os
 import shutil
+import sqlite3
 import time
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
@@ -17,7 +18,6 @@ from hearthnet.node.config import GatewayConfig
 from hearthnet.node.files import ensure_key
 from hearthnet.node.folder import Folder
 from hearthnet.node.state import open_state
-from hearthnet.node.system import birth_time
 from tests.ledger.cluster_rig import Rig, restart
 from tests.node.test_checkpoint import GENESIS, RUNTIME, checkpoint, joined, relay_with_blocks, start
 from tests.node.test_marks import HEAD, MARK, mark_at_start, marked
@@ -64,6 +64,19 @@ def test_a_store_from_before_the_upgrade_that_is_synced_back_vouches_for_no_vote
     assert mark_at_start(folder).loss is Loss.VOTES
 
 
+@pytest.mark.parametrize("read", [state.recovered_at, state.check_state])
+def test_reading_the_backup_of_a_running_store_does_not_hide_that_it_is_a_copy(tmp_path, in_haste, read):
+    folder = of_an_earlier_release(tmp_path / "relay")
+    with closing(sqlite3.connect(folder.store_path)) as running:
+        running.execute("PRAGMA user_version = 4")
+        backup = shutil.copytree(folder.store_path.parent, tmp_path / "backup")
+    shutil.rmtree(folder.store_path.parent)
+    wait()
+    shutil.copytree(backup, folder.store_path.parent)
+    read(folder)
+    assert mark_at_start(folder).loss is Loss.VOTES
+
+
 def test_a_folder_that_is_upgraded_where_it_ran_has_lost_nothing(tmp_path, in_haste):
     of_an_earlier_release(tmp_path / "old").path.rename(tmp_path / "relay")
     wait()
@@ -81,14 +94,15 @@ def test_an_old_floor_is_a_copy_however_it_comes_back(tmp_path, in_haste, copy, 
     assert mark_at_start(folder).loss is Loss.VOTES
 
 
-def test_a_folder_that_got_a_new_owner_has_lost_nothing(tmp_path, in_haste):
-    folder = marked(tmp_path)
-    if not birth_time(folder.mark_path):
-        pytest.skip("this file system keeps no time of birth")
+@pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2])
+def test_a_backup_whose_files_are_moved_into_the_folder_vouches_for_no_votes(tmp_path, in_haste, copy):
+    folder = marked(tmp_path / "relay")
+    backup = shutil.copytree(folder.path, tmp_path / "backup", copy_function=copy)
     wait()
-    for path in tmp_path.rglob("*"):
-        os.chown(path, os.getuid(), os.getgid())
-    assert mark_at_start(folder) == MARK
+    shutil.rmtree(folder.store_path.parent)
+    for path in list(backup.iterdir()):
+        path.replace(folder.path / path.name)
+    assert mark_at_start(folder).loss is Loss.VOTES
 
 
 @pytest.mark.parametrize("copied", [False, True])

@@ -22,7 +22,7 @@ def damage(path: Path) -> str | None:
     if not path.exists():
         return None
     try:
-        with closing(sqlite3.connect(path)) as database:
+        with closing(_open_for_reading(path)) as database:
             (version,) = database.execute("PRAGMA user_version").fetchone()
             if version > FORMAT_VERSION:
                 raise StoreError(
@@ -50,7 +50,7 @@ def read_values(path: Path, start: bytes, stop: bytes) -> list[bytes]:
     if not path.exists():
         return []
     try:
-        with closing(sqlite3.connect(path)) as database:
+        with closing(_open_for_reading(path)) as database:
             (version,) = database.execute("PRAGMA user_version").fetchone()
             query = "SELECT key, value FROM items WHERE key >= ? AND key < ? ORDER BY key"
             rows = database.execute(query, (start, stop))
@@ -59,6 +59,15 @@ def read_values(path: Path, start: bytes, stop: bytes) -> list[bytes]:
             ]
     except sqlite3.Error as error:
         raise StoreError(f"can't read {path}: {error}; restart the node, which repairs it") from error
+
+
+def _open_for_reading(path: Path) -> sqlite3.Connection:
+    """On closing, a writer moves SQLite's log into the file, whose old date may be the only sign of a copy.
+
+    Where there is no log, a read-only connection would leave one behind.
+    """
+    mode = "ro" if Path(f"{path}-wal").exists() else "rw"
+    return sqlite3.connect(f"{path.absolute().as_uri()}?mode={mode}", uri=True)
 
 
 def is_damage(error: sqlite3.Error) -> bool:

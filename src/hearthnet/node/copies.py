@@ -16,7 +16,6 @@ from hearthnet.ledger.follow.marks import Mark
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sqlite_file import StoreError, read_values
 from hearthnet.node.folder import Folder
-from hearthnet.node.system import birth_time
 
 # A file is in place this soon after its date. One that came later was put there by someone else.
 WRITING_SECONDS = 5.0
@@ -45,7 +44,6 @@ def is_unmarked_copy(folder: Folder) -> bool:
     """
     store = folder.store_path
     with suppress(OSError, StoreError, PeerError):
-        # First, since a reader may move SQLite's log into the file.
         predated = _placed(store) > store.stat().st_mtime + WRITING_SECONDS
         if read_values(store, disk.MARK, disk.MARK + b"\0"):
             return False
@@ -56,13 +54,12 @@ def is_unmarked_copy(folder: Folder) -> bool:
 
 
 def _placed(path: Path) -> float:
-    """When the file got its contents. Without its time of birth, a new owner or mode looks the same."""
-    status, born = path.stat(), birth_time(path)
-    return status.st_mtime if born and born <= status.st_mtime else status.st_ctime
+    """When the file was written or moved here. A new owner or mode can't be told from a move."""
+    return path.stat().st_ctime
 
 
 def _key_changed(folder: Folder) -> float:
-    return (folder.key_path if folder.key_path.exists() else folder.path).stat().st_ctime
+    return _placed(folder.key_path if folder.key_path.exists() else folder.path)
 
 
 def _clock_lead(folder: Folder) -> float:

@@ -5,18 +5,12 @@ import contextlib
 import ctypes
 import os
 import signal
-import struct
 import sys
 from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any, TypeVar
 
 T = TypeVar("T")
-
-# From statx(2). The layout is the mask of the fields that are filled in, and the time of birth.
-_AT_FDCWD = -100
-_STATX_BTIME = 0x800
-_STATX = struct.Struct("=I76xqI164x")
 
 if sys.platform == "win32":
     import msvcrt
@@ -116,16 +110,6 @@ def sync_file(descriptor: int) -> None:
         # There fsync stops at the drive's cache. Some file systems can do no more.
         with contextlib.suppress(OSError):
             fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
-
-
-def birth_time(path: Path) -> float | None:
-    """When the file was made, if Linux knows. Elsewhere a copy can be given its original's."""
-    if sys.platform != "linux" or not (statx := getattr(ctypes.CDLL(None), "statx", None)):
-        return None
-    found = ctypes.create_string_buffer(_STATX.size)
-    failed = statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, found)
-    mask, seconds, nanoseconds = _STATX.unpack(found)
-    return None if failed or not mask & _STATX_BTIME else seconds + nanoseconds * 1e-9
 
 
 def run(main: Coroutine[Any, Any, T]) -> T:

@@ -101,6 +101,21 @@ def test_newcomers_that_stop_just_after_they_have_renewed_halt_no_ledger():
     assert is_quorum(up, seats(rig))
 
 
+def test_room_that_a_leaver_makes_seats_no_guests_that_have_missed_a_renewal():
+    rig, guests = Rig(hosts=40, founder_quota=0), names("relay new", 6)
+    rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests))
+    rig.present += guests
+    rig.next_epoch(2)
+    stopped = set(guests) - seats(rig)
+    assert len(stopped) == 5
+    rig.present = [name for name in rig.present if name not in stopped]
+    rig.next_epoch()
+    rig.leave("r5")
+    for _ in range(3):
+        rig.next_epoch()
+        assert is_quorum(set(rig.present), seats(rig))
+
+
 def test_a_recovery_seats_survivors_that_are_new():
     rig, guests = Rig(), names("relay new", 5)
     rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests))

@@ -5,7 +5,8 @@ survives as many losses as before.
 
 Invariants:
 - Untried relays get only seats that cost nothing if they stay empty. Nothing calls a relay, so one that was
-  started once and stopped looks present for over an epoch.
+  started once and stopped looks present for over an epoch. Where the seats are enough for all, so that no
+  lot is at stake, a relay without one that has missed this epoch's renewal counts as untried too.
 - Quotas that are sized to the network go by its hosts, but can be spent on relays. So no guest gains a seat
   that would take its founder past `_most_seats`.
 - A founder that is past that already loses one seat an epoch, if that costs nothing or it has a quorum.
@@ -41,6 +42,8 @@ def draw(
     founders = {relay.id: draft.founder_of(relay.id).operator for relay in order}
     new = () if vouched else founders.keys() - sitting
     untried = {relay for relay in new if _is_untried(draft.accounts[relay])}
+    if len(present) <= size:
+        untried |= {relay for relay in new if draft.accounts[relay].seen < draft.epoch}
 
     def first(order: list[Node]) -> list[Node]:
         while passed := _costly(order[:size], untried) or _excess(draft, order[:size], sitting, founders):

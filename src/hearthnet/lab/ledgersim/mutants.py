@@ -210,9 +210,7 @@ MUTANTS = {name: Mutant("storm", mutation) for name, mutation in _IN_STORMS.item
     ),
     "vote-on-a-full-disk": Mutant("absence", lambda: patch.object(Pulse, "disk_stuck", False)),
     "no-floor": Mutant("growth", lambda: patch.object(Floor, "rise", lambda *_, **__: None)),
-    "lost-disks-vouch": Mutant(
-        "restores", lambda: patch.multiple(Roll, _remembers=lambda _: True, _any_whole=True)
-    ),
+    "lost-disks-vouch": Mutant("restores", lambda: patch.object(Roll, "_remembers", lambda _: True)),
     "upgrade-voids-votes": Mutant("restores", lambda: _wrap(Journal, "__init__", _empty_journal)),
     "votes-lie-only-in-the-store": Mutant("ruins", lambda: patch.object(Floor, "bind", lambda *_: {})),
     "branches-go-on": Mutant("partings", lambda: patch.object(branches, "contradicts", lambda *_: False)),

@@ -16,12 +16,15 @@ from hearthnet.lab.ledgersim.story import Story, small_cluster
 from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.chain import Candidate, Outcome
 from hearthnet.ledger.consensus.replica import Replica
+from hearthnet.ledger.consensus.restart import WARY_SECONDS
 from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.blocks import Block, Body, Kind
 from hearthnet.ledger.follow.messages import MESSAGES, Loss, Message, RollCall, Vote
 
 # How long founders wait for a ledger whose relays all run, before they recover it.
 FOUNDERS_WAIT_SECONDS = 30.0
+# When the one relay that knows of the last block starts. The last is after all the others' waits have ended.
+KEEPER_DELAYS = (3, 12, 12 + WARY_SECONDS)
 
 
 class NextRelease(CheapReplica):
@@ -115,9 +118,10 @@ class Restores(Operated):
             if random.random() < 0.2:
                 self._join(node, link)
             self._later(
-                random.choice((3, 12)) if node is keeper else random.random(), partial(self._start, node)
+                random.choice(KEEPER_DELAYS) if node is keeper else random.random(),
+                partial(self._start, node),
             )
-        self._run(16)
+        self._run(max(KEEPER_DELAYS) + 4)
 
     def end(self) -> None:
         super().end()

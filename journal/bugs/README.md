@@ -100,6 +100,7 @@ and is not part of the project. All testers were models.
 - [A node that was short of CPU blamed its relays' release](a-starved-dialler-blames-the-release.md)
 - [A stopped relay was told that the ledger would halt without it](a-stopped-relay-is-told-that-it-is-needed.md)
 - [A tie excused a host that may have been banned](a-tie-excused-a-host-that-may-be-banned.md)
+- [A new wait hid a broken rule from the simulator](a-wait-hid-a-mutant.md)
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
 - [A decimal maximum forbade its own beginnings](a_decimal_maximum_forbids_its_own_beginnings.md)
 - [A new card stopped a founder's votes and invitations](a_new_card_stops_a_founders_votes_and_invitations.md)
@@ -116,7 +117,9 @@ and is not part of the project. All testers were models.
 - [Answers completed while their model was refused](answers_complete_while_their_model_is_refused.md)
 - [Anthropic's tool loop was refused at its first request](anthropic_tool_runner_is_refused.md)
 - [An audit showed a private prompt to the shared cache](audits_ignore_private_cache.md)
+- [Reading a restored store hid that it was a copy](backup_from_before_the_upgrade_is_missed_when_join_stays.md)
 - [A backup that was moved back started a second ledger](backup_moved_back_starts_a_second_ledger.md)
+- [A backup that was moved into the emptied folder started a second ledger](backup_moved_into_the_emptied_folder_starts_a_second_ledger.md)
 - [A batch sent just after an overload was refused on an idle network](batch_after_an_overload_is_shed.md)
 - [A batch whose workers obey `Retry-After` was refused for good](batch_that_obeys_retry_after_is_refused_for_good.md)
 - [A batch that requeues its refused jobs is refused for good](batch_that_requeues_is_refused_for_good.md)
@@ -240,6 +243,7 @@ and is not part of the project. All testers were models.
 - [One person of five had honest hosts suspended](one_founder_of_five_suspends_honest_hosts.md)
 - [One person of five has honest hosts dropped for good, on default invitations](one_founders_default_quota_drops_honest_hosts.md)
 - [One start with a join file made a node forget its address](one_join_by_file_makes_a_node_forget_its_address.md)
+- [One leave gave seats to guests that had long stopped, and halted the ledger](one_leave_seats_long_stopped_guests_and_halts_the_ledger.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [Four people with two hosts each were refused everything](one_of_five_with_two_hosts_closes_the_network.md)
 - [A `oneOf` went unchecked behind a key's pattern](one_of_is_unchecked_behind_a_key_pattern.md)

@@ -7,6 +7,8 @@ Leads that proved to be bugs have their own pages.
 
 | Part | Lead |
 |---|---|
+| Ledger | `leave` counts relays that are down as staying, so with a seat down, leavers that stay listed may still halt the next committee. With more relays than seats, an untried relay may take the place of a tried one, and so cost a spare seat |
+| Ledger | A store from before the upgrade is not taken for a copy if it has no readable block. Nor is an original folder that was moved aside, and moved back after a copy of it had run: it looks like a snapshot |
 | Leaving | `leave` counts a dead relay that has no seat, and is still listed, among the four operators that a query needs |
 | Models | On four busy cores, each of three runs had two findings of silence, against hosts unknown (seen). No honest host was banned. All three had a cheat. With seven honest hosts on three overloaded cores, 22 probes found none: five were late, and each host withdrew in time |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |

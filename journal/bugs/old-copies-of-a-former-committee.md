@@ -12,6 +12,6 @@ It has no script. An independent tester, a model, read it in the code, and we sh
 
 **What is left.** Copies that no one dials for 10 s start a second ledger. That is the case of [every seat being a copy](old_disks_overwrite_a_saved_verdict.md): they get the same messages as a committee that has moved.
 
-**Tests.** The last two in `tests/ledger/test_changed_committees.py`.
+**Tests.** The two whose names begin with `test_old_copies`, in `tests/ledger/test_changed_committees.py`.
 
 **Cost.** A committee of which every relay was copied, or lost `state/`, resumes 10 s later.

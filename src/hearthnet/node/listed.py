@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from aiohttp import web
 
 from hearthnet.ledger.follow.presence import Presence
-from hearthnet.ledger.records import Standing
+from hearthnet.ledger.records import Standing, quorum_of
 from hearthnet.ledger.roster import Change, Roster
 from hearthnet.node import page
 from hearthnet.node.access import OWNERS_PAGE
@@ -60,8 +60,8 @@ def _harm_done(roster: Roster, node_id: bytes, lacked: tuple[int, int], overdraw
 
     `overdrawn` says that more seats are leaving than were spare, beside those that are down.
     """
-    left = _left_seats(roster)
-    if node_id in left and (overdrawn or 3 * len(left) >= len(roster.epoch.committee)):
+    left, seats = _left_seats(roster), len(roster.epoch.committee)
+    if node_id in left and (overdrawn or seats - len(left) < quorum_of(seats)):
         return "the ledger would halt"
     return absent_seats(roster, node_id) or worsening(lacked, census(roster))
 

@@ -31,6 +31,7 @@ BYSTANDERS_ASKED = 16
 STALL_SECONDS = 3.0
 # Seats that were out of touch wait this long for relays that know of later blocks. Links take 3 s to dial.
 WARY_SECONDS = 10.0
+WAIT_FOR_LINKS_SECONDS = 5.0
 COMPLAIN_SECONDS = 15.0
 RECOVER = "If they are gone for good, the founders can restart the ledger with: hearthnet recover"
 
@@ -76,7 +77,7 @@ class Roll:
         stayed in touch than collude.
         """
         in_touch = sum(not (answer.rejoining or answer.wary) for answer in self.present.values())
-        vouched = in_touch > self._seats // 6 and now - self._began >= WAIT_FOR_FIVE_SIXTHS_SECONDS
+        vouched = in_touch > self._seats // 6 and now - self._began >= WAIT_FOR_LINKS_SECONDS
         return (self.complete or vouched) and not self.awaited(now)
 
     def awaited(self, now: float) -> set[bytes]:

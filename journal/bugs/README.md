@@ -53,6 +53,7 @@ and is not part of the project. All testers were models.
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
+- [Once ten people ran thirty relays, every tool call was refused](thirtieth_relay_of_ten_people_refuses_every_tool_call.md)
 - [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
@@ -337,7 +338,6 @@ and is not part of the project. All testers were models.
 - [Codex CLI couldn't use a model with a strict template](strict_template_refuses_codex.md)
 - [One user's system prompt was named on the ledger](system_prompt_reaches_the_bulletin.md)
 - [A held answer's door was then asked to judge it](the_door_of_a_held_answer_is_then_asked_to_judge_it.md)
-- [Once ten people ran thirty relays, every tool call was refused](thirtieth_relay_of_ten_people_refuses_every_tool_call.md)
 - [A thought after a new line was shown as the answer](thought_after_a_newline_is_shown_as_the_answer.md)
 - [A thought that named the call tag lost the answer](thought_that_names_the_call_tag_loses_the_answer.md)
 - [Tokenizing held a real host's event loop](tokenizing-holds-the-event-loop.md)

@@ -10,12 +10,12 @@ the network counted as large, and no newcomer could reach a quorum.
 
 **Cause.** `is_small` compared numbers of operators.
 
-**Fix.** It counts jurors, and asks much less often, since clients now [do without the entries that a jury needs](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md). With 30 relays a network is small only if under 15 people run them,
-and some client's best three of six would still leave the smallest jury no quorum. That is eight people with a host each, but not nine.
+**Fix.** The rule is undone: only the number of relays makes a network small. Clients [do without the entries that a jury needs](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md) instead.
 
-Only counting jurors would, on paper, have mended the three scripts, but left ten people with the leak, and let one large operator lower everyone's guard. We feared that three entries would serve worse than the small network's six.
+We first narrowed it, to count jurors and to apply only where even three entries can't be spared. The three scripts held. But any such threshold has a margin, at which one member's relay or host lowers everyone's guard.
+We feared that three entries would serve worse than the small network's six.
 In simulated time, with ten people and none, one or two of them lost, each rule completed 960 of 960 queries, half of them tool calls.
 
-**Tests.** The last three in `tests/overlay/test_few_people.py`.
+**Tests.** In `tests/overlay/test_few_people.py`, `test_however_few_people_run_thirty_relays_no_entrys_operator_reads` and the test of every choice of six entries.
 
-**Cost.** Those clients have three entries. Any threshold has a margin, and there one person's relay or host still tips it.
+**Cost.** Those clients have three entries, and [six people with thirty relays are refused](thirtieth_relay_of_ten_people_refuses_every_tool_call.md).

@@ -1,6 +1,6 @@
 # Once ten people ran thirty relays, every tool call was refused
 
-Status: fixed
+Status: partly fixed
 
 Scripts: `thirtieth_relay_of_ten_people_refuses_every_tool_call` and `no_new_host_is_admitted_once_ten_people_run_thirty_relays`. Found by an independent tester, a model. 0.3.0 has both, the first in part.
 
@@ -13,8 +13,10 @@ Among seven people no juror could read at all, and a cheat was served unjudged (
 
 We first meant to ask only the second. But a test of privacy has 32 people with relays and 12 hosts, and needs every entry barred there. Such a network mostly works, so it keeps the stronger rule.
 
-**Fix.** That rule [counted the wrong thing, and gave up too much](entry_operators_read_prompts_though_they_run_a_fifth_of_the_hosts.md). Ten people now keep the stronger rule, and their clients use three entries. Seven are still small.
+**Fix.** That rule [counted the wrong thing, and gave up too much](entry_operators_read_prompts_though_they_run_a_fifth_of_the_hosts.md). It is undone. Ten people keep the stronger rule, and their clients [use three entries](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md).
 
-**Tests.** `tests/overlay/test_few_people.py`.
+**Still open.** Three entries are too many among six people, whose queries are [refused](entries-barred-a-whole-jury.md), and among seven a newcomer reaches four jurors of the five that it needs (computed).
+Among seven on real processes a cheat was suspended after 6 wrong answers, but 14 of 17 cases ended undecided, probably since doors barred the other readers, and all was refused once it was out.
+The first fix cured these, at a price in privacy that one member could impose on all.
 
-**Cost.** Networks that count as small have [the leak of small ones](an-entry-and-a-reader-link-a-query.md), for plain queries too: an entry's operator may read a prompt that other entries carry. Their clients also don't replace a lost path at once, or check their entries when a path is late.
+**Tests.** `tests/overlay/test_few_people.py`, where `test_six_people_who_run_thirty_relays_and_all_the_hosts_are_served` is expected to fail.

@@ -13,19 +13,23 @@ from hearthnet.host.core import Host
 from hearthnet.lab.network import Network
 from hearthnet.ledger.jury import quorum_among
 from hearthnet.ledger.records import Parameters, Standing
-from hearthnet.overlay.client.entries import KEPT, is_small, sparing_jurors
+from hearthnet.overlay.client.entries import KEPT, sparing_jurors
 from tests.gateway.rig import cheat, completed, request, tool_request
 from tests.ledger.book_rig import Rig
 
 
 class People(Network):
-    """Ten people run all the relays between them."""
+    """A few people run all the relays between them."""
+
+    people = 10
 
     def _new_key(self):
         known = self._relay_operators
         # A relay's own key has been made by the time that its operator's is asked for.
-        wants_operator = len(self.machines) > len(known) >= 10 and not self._operators and len(known) < 30
-        return known[len(known) % 10] if wants_operator else super()._new_key()
+        wants_operator = (
+            len(self.machines) > len(known) >= self.people and not self._operators and len(known) < 30
+        )
+        return known[len(known) % self.people] if wants_operator else super()._new_key()
 
 
 @pytest.mark.parametrize(("build", "hosts"), [(People, 10), (Network, 6)])
@@ -122,7 +126,6 @@ def run_by(people, fleets):
 )
 def test_where_three_entries_can_be_spared_none_reads_and_any_six_leave_each_jury_its_quorum(people, fleets):
     roster = run_by(people, fleets)
-    assert not is_small(roster)
     for six in combinations(roster.relays()[:people], KEPT):
         barred = {roster.nodes[relay].operator for relay in sparing_jurors(roster, six)}
         for accused in {b"a newcomer", *(host.operator for host in roster.hosts())}:
@@ -132,9 +135,21 @@ def test_where_three_entries_can_be_spared_none_reads_and_any_six_leave_each_jur
             assert may_read[True] >= quorum_among(may_read.total())
 
 
-@pytest.mark.parametrize("fleets", [[1] * 5, [1] * 8, [16, 1, 1, 1, 1]])
-def test_where_they_cannot_the_network_is_small(fleets):
-    assert is_small(run_by(len(fleets), fleets))
+class SixPeople(People):
+    people = 6
+
+
+def test_however_few_people_run_thirty_relays_no_entrys_operator_reads():
+    network = SixPeople(1, relays=30, hosts=6, shared_operators=True).start()
+    client = network.gateway.client
+    hosts = [host for host in client.ledger.roster.hosts() if host.operator in client.entries.operators]
+    assert len(hosts) == 3 and not any(map(client.exposure().may_read, hosts))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Three entries leave two jurors of five.")
+def test_six_people_who_run_thirty_relays_and_all_the_hosts_are_served():
+    network = SixPeople(1, relays=30, hosts=6, shared_operators=True).start()
+    completed(network, network.ask(request()))
 
 
 def test_where_jurors_are_plentiful_no_door_of_a_held_answer_reads_it():

@@ -42,8 +42,6 @@ UNHEARD_OPERATORS = 3
 # With fewer relays than this, entries and a host's doors often coincide, and all six are needed to find
 # disjoint paths.
 SMALL_NETWORK = 30
-# Among so many people, a client's six entries are hardly ever all run by the few who judge.
-FEW_PEOPLE = 15
 # An entry is passed over at this score, which is four refusals with no success between.
 PASSED_OVER_SCORE = 3.25
 # It is also passed over when its paths through so many doors have failed in a row. One host has five, and
@@ -54,17 +52,6 @@ SLOW_SECONDS = 0.3
 # New prompts carry a ticket, drawn this often, and an overloaded entry admits only the lowest. So all entries
 # refuse the same prompts, and one that has refused need not be asked again until the next draw.
 TICKET_SECONDS = 4.0
-
-
-def is_small(roster: Roster) -> bool:
-    """Whether the relays are few, or so few people run them and a jury that three can't always be spared."""
-    if len(roster.relay_numbers) < SMALL_NETWORK:
-        return True
-    relaying = {relay.operator for relay in roster.relays()}
-    return len(relaying) < FEW_PEOPLE and any(
-        sum(sorted(fleets[operator] for operator in relaying)[-KEPT:][:LINKED]) > room
-        for fleets, room in _pools(roster)
-    )
 
 
 def sparing_jurors(roster: Roster, relays: Sequence[Node]) -> list[bytes]:
@@ -273,7 +260,7 @@ class Entries:
     def _reorders(self, change: Change) -> bool:
         roster = self._ledger.roster
         if isinstance(change, EpochSet):
-            return is_small(roster) != self.small_network or self._own_now() != self._own
+            return self._own_now() != self._own
         if isinstance(change, Departed):
             shrunk = not self.small_network and len(roster.relay_numbers) < SMALL_NETWORK
             return shrunk or any(relay not in roster.nodes for relay in self._candidates)
@@ -293,7 +280,7 @@ class Entries:
 
     def _choose(self) -> None:
         relays = self._ledger.roster.relays()
-        self.small_network = is_small(self._ledger.roster)
+        self.small_network = len(relays) < SMALL_NETWORK
         # Guard: test_a_gateway_with_named_entries_contacts_no_other_relay
         if self._named:
             relays = self._named.among(relays)

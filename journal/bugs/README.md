@@ -271,6 +271,7 @@ and is not part of the project. All testers were models.
 - [`--proxy none` still downloaded through `HTTPS_PROXY`](proxy_none_still_uses_https_proxy.md)
 - [A disk that turned read-only killed a relay without a word](read_only_disk_kills_a_relay.md)
 - [Real models broke a strict schema's oneOf and large bounds](real_model_breaks_strict_schemas.md)
+- [A forfeited verdict stopped relays that joined after the recovery](receipts-outlive-a-forfeit.md)
 - [`recover` counted verdicts, and did not compare them](recover-miscounts-another-branch.md)
 - [`recover apply` found no relay while four survivors ran](recover_apply_finds_no_relay_while_four_survivors_run.md)
 - [On a full disk, applying a recovery saved nothing](recover_apply_on_a_full_disk_saves_nothing.md)
@@ -310,6 +311,7 @@ and is not part of the project. All testers were models.
 - [A gateway's short pause lost every long answer](short_pause_loses_every_long_answer.md)
 - [Short system messages were shared](short_system_messages_are_shared.md)
 - [Two signers of one recovery file lost a signature](signers-at-once-lose-a-signature.md)
+- [`recover sign` overlooked a verdict that its own node could prove](signing-overlooks-a-rolled-back-verdict.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
 - [A gateway that slept called a right answer disproved](sleep_disproves_honest_answer.md)
 - [After a sleep, a suspension for silence reads as one for wrong answers](sleep_turns_silence_into_wrong_answers.md)

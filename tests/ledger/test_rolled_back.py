@@ -2,6 +2,7 @@
 
 import pytest
 
+from hearthnet.ledger.follow import checkpoints, disk
 from tests.ledger.cluster_rig import Rig, restart
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
@@ -48,6 +49,35 @@ def test_a_follower_that_went_down_with_them_stops_them_too(seconds, handovers, 
     rig.run(30)
     restart(follower)
     assert all(leased(rig.run(60).relays))
+
+
+@pytest.mark.parametrize("by_link", [False, True])
+def test_a_forfeited_verdict_stops_no_relay_that_joined_after_the_recovery(by_link):
+    rig = Rig(6, followers=1, snapshot_blocks=8)
+    (follower,) = rig.followers
+    snapshots = {node: dict(node.machine.store.synced) for node in rig.start().run(8).relays}
+    rig.run(200).convict()
+    rig.run(15).on_start = rig.on_accusation = lambda *_: None
+    follower.crash()
+    for node, snapshot in snapshots.items():
+        restart(node, snapshot)
+    follower.start()
+    assert all(node.ledger.forked_at() for node in rig.run(30).relays)
+    if by_link:
+        follower.crash()
+    show(rig, drafted(rig, []))
+    rig.run(40)
+    for node in rig.relays[:2]:
+        link = checkpoints.pack(rig.relays[-1].ledger.head, rig.relays[-1].ledger.roster)
+        restart(node, {disk.CHECKPOINT: link})
+        rig.run(20)
+    rig.run(20)
+    if by_link:
+        checkpoints.trust(rig.genesis, follower.machine.store, link)
+        follower.start()
+    else:
+        restart(follower)
+    assert all(leased(rig.run(60).nodes))
 
 
 def test_followers_stop_no_relay_that_is_only_behind():

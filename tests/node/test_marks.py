@@ -5,6 +5,7 @@ import time
 from argparse import Namespace
 from functools import reduce
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -12,9 +13,11 @@ from msgspec.structs import replace
 from hearthnet.cli import recover
 from hearthnet.ledger.consensus.restart import Roll
 from hearthnet.ledger.follow import checkpoints, disk, marks
+from hearthnet.ledger.follow.blocks import Charter
 from hearthnet.ledger.follow.history import History
 from hearthnet.ledger.follow.marks import Mark
-from hearthnet.ledger.follow.messages import Loss, Present
+from hearthnet.ledger.follow.messages import Branch, Loss, Present
+from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.records import Standing, Verdict
 from hearthnet.ledger.roster import Judged, extend_verdict_chain
 from hearthnet.node import seen, state
@@ -142,3 +145,19 @@ def test_a_recovery_counts_as_lost_the_verdicts_of_the_nodes_own_branch(
         with pytest.raises(SetupError, match="--forfeit 1"):
             recover._check_losses(*check, 0)
     recover._check_losses(*check, int(lost))
+
+
+@pytest.mark.parametrize("given_up", [False, True])
+def test_a_node_that_followed_rolled_back_relays_still_counts_the_verdict_that_it_can_prove(
+    tmp_path, monkeypatch, given_up
+):
+    monkeypatch.setattr(seen, "fetch", Mock(side_effect=OSError))
+    (folder := joined(tmp_path)).write_config(GatewayConfig())
+    proven = Branch(replace(HEAD, height=30, time=FIRST.time), Charter(()))
+    with open_state(folder, RUNTIME) as store:
+        History(RUNTIME, store, ROSTER, print, bool).record(b"", [FIRST])
+        (receipts := Receipts(store)).add(proven, has_verdicts=True)
+        checkpoints.save(store, replace(HEAD, height=9, time=HEAD.time + 60_000), ROSTER)
+        if given_up:
+            receipts.give_up(proven.head.date)
+    assert seen.seen_by(folder, 0).verdicts == ([] if given_up else [FIRST])

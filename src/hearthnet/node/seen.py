@@ -9,6 +9,7 @@ import msgspec
 from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.follow.history import ENTRY
+from hearthnet.ledger.follow.receipts import BRANCHES
 from hearthnet.ledger.records import Verdict
 from hearthnet.ledger.roster import Roster, extend_verdict_chain
 from hearthnet.net.runtime import PeerError
@@ -40,9 +41,8 @@ def seen_by(folder: Folder, after: int) -> Seen:
     """`after` is the number of the last verdict that isn't wanted."""
     try:
         rows = read_values(folder.store_path, disk.VERDICTS.key(after + 1), disk.VERDICTS.key(2**63))
-        verdicts = _on_own_branch(
-            map(ENTRY.decode, rows), *checkpoints.read(folder.genesis, folder.checkpoint)
-        )
+        head, roster = checkpoints.read(folder.genesis, folder.checkpoint)
+        verdicts = _on_own_branch(map(ENTRY.decode, rows), head, roster, _was_rolled_back(folder, head))
         block = newest_block(folder, folder.genesis)
     except (StoreError, PeerError) as error:
         raise SetupError(f"can't tell what the node in {folder.path} has seen: {error}") from error
@@ -56,12 +56,21 @@ def seen_by(folder: Folder, after: int) -> Seen:
     return Seen(height, count, verdicts)
 
 
-def _on_own_branch(entries: Iterable[tuple[bytes, Verdict]], head: Head, roster: Roster) -> list[Verdict]:
+def _was_rolled_back(folder: Folder, head: Head) -> bool:
+    """Whether the node can prove a block that is higher than `head` but no later, and was never given up."""
+    rows = read_values(folder.store_path, disk.RECEIPTS, disk.RECEIPTS + b"\0")
+    proven = (branch.head for row in rows for branch in BRANCHES.decode(row))
+    return any(each.height > head.height and each.time <= head.time for each in proven)
+
+
+def _on_own_branch(
+    entries: Iterable[tuple[bytes, Verdict]], head: Head, roster: Roster, rolled_back: bool
+) -> list[Verdict]:
     """A store keeps the verdicts of a branch that its node has left, until others take their numbers."""
     chain, verdicts = roster.verdict_chain, []
     for before, verdict in reversed(list(entries)):
         if verdict.seq > roster.verdict_count:
-            if verdict.time > head.time:
+            if rolled_back or verdict.time > head.time:
                 verdicts.append(verdict)
         elif extend_verdict_chain(before, verdict) == chain:
             chain = before

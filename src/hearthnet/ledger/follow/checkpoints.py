@@ -11,6 +11,7 @@ from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.archive import Archive
 from hearthnet.ledger.follow.blocks import Head, genesis_head
 from hearthnet.ledger.follow.committee import BLS, committee_of
+from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.roster import Roster, RosterImage
 from hearthnet.ledger.state.book import genesis_image
@@ -81,6 +82,8 @@ def trust(genesis: Genesis, store: Store, data: bytes) -> None:
     # Guard: test_a_fresh_checkpoint_beats_a_higher_chain_that_lacks_it
     if bypasses(genesis, store, data):
         disk.erase(store)
+    # A link may leap over a recovery that gave up what a follower can prove.
+    Receipts(store).give_up(head.date)
     store.write({disk.CHECKPOINT: data})
 
 

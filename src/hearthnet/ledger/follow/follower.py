@@ -286,7 +286,8 @@ class Follower(Tracker):
 
     def _settle_fork(self, head: Head, proof: Proof) -> None:
         """A recovery on our own branch is the founders' choice of it."""
-        if recovery_in(head, proof):
+        if recovery := recovery_in(head, proof):
+            self._receipts.give_up(min(recovery.time, head.date))
             self._seated_after = max(self._seated_after, head.height - 1)
             self._set_rival(None)
             self._store.write({disk.RECOVERED: encode(Branch(head, proof))})

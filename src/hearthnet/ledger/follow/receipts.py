@@ -1,6 +1,7 @@
 """The certified heads that a follower can show, should its relays go on from old disks without them."""
 
 from collections import deque
+from collections.abc import Iterable
 
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import Head
@@ -8,7 +9,7 @@ from hearthnet.ledger.follow.messages import HANDOVERS_SHOWN, Branch
 from hearthnet.net.store import Store
 from hearthnet.net.wire import Codec, encode
 
-_BRANCHES: Codec[tuple[Branch, ...]] = Codec(tuple[Branch, ...])
+BRANCHES: Codec[tuple[Branch, ...]] = Codec(tuple[Branch, ...])
 
 
 class Receipts:
@@ -16,8 +17,7 @@ class Receipts:
         self._store = store
         self._latest: deque[Branch] = deque(maxlen=HANDOVERS_SHOWN + 1)
         """The last hand-overs, and the newest head that came with its proof."""
-        saved = store.get(disk.RECEIPTS)
-        self._earlier = _BRANCHES.decode(saved) if saved else ()
+        self._earlier = self._saved()
         """Those of the last run. It starts from an older head, and may pass them on another branch."""
 
     def add(self, branch: Branch, has_verdicts: bool) -> None:
@@ -26,6 +26,17 @@ class Receipts:
         self._latest.append(branch)
         if has_verdicts:
             self._store.write({disk.RECEIPTS: encode(tuple(self._latest))})
+
+    def give_up(self, date: int) -> None:
+        """Forget those up to a recovery's draft or a link, which would stop relays that joined later."""
+
+        def later(branches: Iterable[Branch]) -> tuple[Branch, ...]:
+            return tuple(branch for branch in branches if branch.head.date > date)
+
+        self._earlier = later(self._earlier)
+        self._latest = deque(later(self._latest), self._latest.maxlen)
+        if saved := self._saved():
+            self._store.write({disk.RECEIPTS: encode(later(saved))})
 
     def all(self) -> tuple[Branch, ...]:
         return (*self._earlier, *self._latest)
@@ -36,3 +47,7 @@ class Receipts:
             return ()
         earlier, self._earlier = self._earlier, ()
         return earlier
+
+    def _saved(self) -> tuple[Branch, ...]:
+        saved = self._store.get(disk.RECEIPTS)
+        return BRANCHES.decode(saved) if saved else ()

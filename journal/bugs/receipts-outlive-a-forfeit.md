@@ -1,0 +1,17 @@
+# A forfeited verdict stopped relays that joined after the recovery
+
+Status: fixed
+
+It has no script. A second reader, a model, found it in the change that has followers keep the proof of a verdict over a restart, and showed it in simulated time.
+
+**How it shows.** All relays go back to snapshots, and a follower stops them. The founders recover the ledger and forfeit the verdict. Two of six relays then start from a new link. When the follower next restarts, they report `forked`, and the ledger halts.
+
+**Cause.** The follower kept its proof for good, and showed it at every start. Only a relay that has seen the recovery knows that those blocks were given up, and one that starts from a later link has not.
+
+**Fix.** A follower forgets the proofs up to a recovery's draft when it passes that recovery, and those up to a link's date when it takes the link.
+
+**Test.** `test_a_forfeited_verdict_stops_no_relay_that_joined_after_the_recovery`.
+
+**Cost.** A follower that takes a new link from relays that were rolled back can't stop them any more. A link outranks what a node has seen, here as elsewhere.
+
+**What is left.** By reading, a follower that was off during the recovery and gets no link may show its proof before it reaches that block. It could then stop such a relay, as a follower that had run on always could.

@@ -70,6 +70,7 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A check dated a ban by clocks that were set back](a-ban-is-dated-by-slow-clocks.md)
 - [A check dates an operator's bar from a suspension](a-bar-is-dated-from-a-suspension.md)
 - [A block was lost if the power failed within one sync of its commit](a-block-is-lost-within-one-sync.md)
 - [A running branch with a new committee did not stop the recovered one](a-branch-with-a-new-committee-stops-only-itself.md)

@@ -172,6 +172,16 @@ def retired(*doctors):
     )
 
 
+def dropped_by_slow_clocks(answers_at, skew="clock_behind"):
+    """The drop is dated 10 s, but the ledger is still without it at 39.5 s."""
+    return (
+        add(Fault(skew, (RELAY,), 5, 45, "minor")),
+        change(Status, lambda each: 10 < each.at < 40, verdicts=1),
+        change(Listing, lambda each: 10 < each.at < 40, added=(RISE,)),
+        reply(answers_at, hosts=hosts(CHEAT, HOST)),
+    )
+
+
 def pardoned_by_fast_clocks(answers_at):
     """The cheat is suspended at 10 s, and verified at 150 s by a ledger that is an hour ahead."""
     suspended, pardon = replace(DROP, standing="suspended"), Verdict(3, ID[CHEAT], "verified", 0.8, 3750.0)
@@ -264,6 +274,8 @@ DOCTORED = {
     "reached as it woke": ("bans_hold", *woke_with_a_query(sent=45)),
     "banned host answers": ("bans_hold", reply(45, hosts=hosts(CHEAT, HOST))),
     "answers before its pardon": ("bans_hold", *pardoned_by_fast_clocks(answers_at=148)),
+    "answers 30 s after a drop by slow clocks": ("bans_hold", *dropped_by_slow_clocks(69)),
+    "answers 30 s after a drop that is listed late": ("bans_hold", *dropped_by_slow_clocks(45, "full_disk")),
     "its operator returns": ("bans_hold", reply(45, hosts=hosts("new")), add(Named(CHEAT, ID["new"]))),
     "its operator returns after a suspension and a drop": ("bans_hold", *returned_under_a_new_key(181)),
     "honest host dropped": (
@@ -477,3 +489,10 @@ def test_a_damaged_line_is_named(tmp_path):
     path.write_text('{"type": "fault", "kind": "flood", "nodes": [], "start": 1, "end": 2}')
     with pytest.raises(SetupError, match="line 1"):
         list(events.read(path))
+
+
+def test_a_ban_is_not_dated_before_its_commit_when_the_relays_clocks_are_set_back():
+    record = sound_history()
+    for doctor in dropped_by_slow_clocks(answers_at=68):
+        record = doctor(record)
+    assert not broken(record)

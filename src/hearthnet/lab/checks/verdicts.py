@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from itertools import pairwise
+from statistics import median_low
 
 from hearthnet.lab.bench.records import WRONG
 from hearthnet.lab.checks.leases import BLOCK_LEAD_SECONDS
@@ -30,7 +31,7 @@ class Ban:
     host: str
     name: str
     start: float
-    """The verdict's own time, which is no later than its commit."""
+    """The verdict's own time, or another that is no later than its commit."""
     seen: float
     """When some node first listed it."""
     dropped: float | None
@@ -58,7 +59,7 @@ def bans(history: History) -> list[Ban]:
     for seen, verdict in saved(history):
         host, dropped = verdict.host, verdict.standing == "dropped"
         if verdict.standing != "verified" or verdict.reputation < THRESHOLD:
-            start = min(seen, verdict.time)
+            start = min(seen, max(verdict.time, _not_yet_committed(history, seen, verdict)))
             ban = Ban(host, history.name_of(host), start, seen, start if dropped else None)
             if dropped and host in lasting:
                 ban = replace(ban, start=lasting.pop(host).start)
@@ -66,6 +67,22 @@ def bans(history: History) -> list[Ban]:
         elif host in lasting:
             found.append(replace(lasting.pop(host), end=_dated(history, seen, verdict) - SLACK))
     return [*found, *lasting.values()]
+
+
+def _not_yet_committed(history: History, seen: float, verdict: Verdict) -> float:
+    """Once relays' clocks are set back, the ledger's time lags, and a verdict is dated long before its block.
+
+    That block can't be committed while most relays have yet to reach an earlier one that lacks the verdict.
+    """
+    relays = history.with_role("relay")
+    if not any(history.hits(relay, ("clock_behind",), -math.inf, seen) for relay in relays):
+        return -math.inf
+    lacking = [[each for each in history.statuses[relay] if each.verdicts < verdict.seq] for relay in relays]
+    height = max((each.height for own in lacking for each in own if each.at < seen), default=0)
+    below = [
+        [each.asked for each in own if each.height < height and each.at < seen] for own in lacking if own
+    ]
+    return median_low([max(times, default=-math.inf) for times in below] or [-math.inf])
 
 
 def _dated(history: History, seen: float, verdict: Verdict) -> float:

@@ -35,10 +35,10 @@ def connect(*words, connect=sqlite3.connect, left=[None] * int(sys.argv[2]), **o
 sqlite3.connect = connect
 sqlite_file.open_for_writing(pathlib.Path(sys.argv[1]))
 """
-# Unpacking restores a file's date, but its time of birth shows it to be a copy. That alone is undone.
-BORN_HERE = """
+# Unpacking restores a file's date, but its change of status shows it to be a copy. That alone is undone.
+PLACED_THEN = """
 from hearthnet.node import copies
-copies.birth_time = lambda path: path.stat().st_mtime
+copies._placed = lambda path: path.stat().st_mtime
 """
 
 
@@ -79,7 +79,7 @@ def test_a_network_that_is_killed_in_its_first_start_answers_the_official_client
     folders = [Folder(path) for path in sorted(tmp_path.glob("*-*"))]
     gateway, relays, late = folders[0], folders[-6:-1], folders[-1]
     assert not any(relay.mark for relay in relays)
-    (tmp_path / "sitecustomize.py").write_text(BORN_HERE)
+    (tmp_path / "sitecustomize.py").write_text(PLACED_THEN)
     environment = os.environ | {"PYTHONPATH": os.pathsep.join([str(tmp_path), *filter(None, sys.path)])}
 
     def start(folder: Folder) -> subprocess.Popen:

@@ -13,11 +13,14 @@ and is not part of the project. All testers were models.
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
+- [No host is admitted where the relays' operators run two hosts each](no_host_is_admitted_where_the_relays_operators_run_two_hosts_each.md)
+- [Once ten people run thirty relays, no new host is verified](no_new_host_is_admitted_once_ten_people_run_thirty_relays.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
+- [Once ten people run thirty relays, every tool call is refused](thirtieth_relay_of_ten_people_refuses_every_tool_call.md)
 - [Workers that sleep and then take another job can be refused for good](workers-that-nap-are-refused-for-good.md)
 
 ## Partly fixed
@@ -46,6 +49,7 @@ and is not part of the project. All testers were models.
 - [One entry could learn a user's host, and from that their document](one_entry_learns_the_host_and_the_document.md)
 - [One founder's quota bought a quorum of the committee](one_founders_quota_is_a_committee_quorum.md)
 - [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
+- [One suspended host of six had gateways refuse the other five](one_suspended_host_of_six_has_gateways_refuse_the_other_five.md)
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
@@ -53,8 +57,8 @@ and is not part of the project. All testers were models.
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
-- [Once ten people ran thirty relays, every tool call was refused](thirtieth_relay_of_ten_people_refuses_every_tool_call.md)
 - [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
+- [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 
@@ -114,6 +118,7 @@ and is not part of the project. All testers were models.
 - [An empty turn of the user's was dropped](an-empty-turn-is-dropped.md)
 - [A vote for a model that 0.1.0 opened could not be joined by name](an-old-vote-for-a-model-is-not-joined.md)
 - [A heavy user's overload outlasted its end, two times in five](an-overload-outlasted-its-end.md)
+- [An entry's operator started a host, and read the conversation that it had carried](an_entrys_operator_starts_a_host_and_reads_the_conversation_it_carried.md)
 - [An answer that began with the thought's tag came back empty](answer_that_begins_with_think_is_emptied.md)
 - [An answer that ended in a short outage of jurors was lost](answer_that_ends_in_a_two_second_outage_is_lost.md)
 - [Answers completed while their model was refused](answers_complete_while_their_model_is_refused.md)
@@ -244,6 +249,7 @@ and is not part of the project. All testers were models.
 - [One edited system prompt linked all of a user's later chats](one_edited_system_prompt_links_all_later_chats.md)
 - [One person of five had honest hosts suspended](one_founder_of_five_suspends_honest_hosts.md)
 - [One person of five has honest hosts dropped for good, on default invitations](one_founders_default_quota_drops_honest_hosts.md)
+- [One host declined to judge, and got all of a gateway's prompts](one_host_declines_to_judge_and_gets_all_of_a_gateways_prompts.md)
 - [One start with a join file made a node forget its address](one_join_by_file_makes_a_node_forget_its_address.md)
 - [One leave gave seats to guests that had long stopped, and halted the ledger](one_leave_seats_long_stopped_guests_and_halts_the_ledger.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
@@ -314,6 +320,7 @@ and is not part of the project. All testers were models.
 - [Two signers of one recovery file lost a signature](signers-at-once-lose-a-signature.md)
 - [`recover sign` overlooked a verdict that its own node could prove](signing-overlooks-a-rolled-back-verdict.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
+- [Six named entries among ten people were refused every plain query](six_named_entries_among_ten_people_are_refused_every_plain_query.md)
 - [A gateway that slept called a right answer disproved](sleep_disproves_honest_answer.md)
 - [After a sleep, a suspension for silence reads as one for wrong answers](sleep_turns_silence_into_wrong_answers.md)
 - [Slow links between relays halted the ledger](slow_links_halt_the_ledger.md)
@@ -343,9 +350,9 @@ and is not part of the project. All testers were models.
 - [A held answer's door was then asked to judge it](the_door_of_a_held_answer_is_then_asked_to_judge_it.md)
 - [A thought after a new line was shown as the answer](thought_after_a_newline_is_shown_as_the_answer.md)
 - [A thought that named the call tag lost the answer](thought_that_names_the_call_tag_loses_the_answer.md)
+- [Three relays restarted, and a gateway was refused for an hour](three_relays_restart_and_a_gateway_is_refused_for_an_hour.md)
 - [Tokenizing held a real host's event loop](tokenizing-holds-the-event-loop.md)
 - [The gateway changed the numbers in a signed call](tool_call_numbers_are_changed.md)
-- [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
 - [Calls that shared an id had their results given to the wrong tool](tool_results_go_to_the_wrong_call.md)
 - [A tool without parameters was called with invented arguments](tool_without_parameters_gets_arguments.md)
 - [Two branches met, and neither stopped](two_branches_meet_and_neither_stops.md)

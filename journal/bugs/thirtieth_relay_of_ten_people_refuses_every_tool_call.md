@@ -1,22 +1,24 @@
-# Once ten people ran thirty relays, every tool call was refused
+# Once ten people run thirty relays, every tool call is refused
 
-Status: partly fixed
+Status: open
 
-Scripts: `thirtieth_relay_of_ten_people_refuses_every_tool_call` and `no_new_host_is_admitted_once_ten_people_run_thirty_relays`. Found by an independent tester, a model. 0.3.0 has both, the first in part.
+Script: `thirtieth_relay_of_ten_people_refuses_every_tool_call`. Found by an independent tester, a model. 0.3.0 has it in part.
 
-**How it showed.** Ten people each ran a host and three relays. Every tool call was refused as `no_jury`, and no newcomer was ever verified. With 29 relays all was well.
-Among seven people no juror could read at all, and a cheat was served unjudged (`cheat_is_served_with_no_juror_who_may_read_among_seven_people`).
+**How it shows.** Ten people each run a host and three relays. Every tool call is refused as `no_jury`, and [no newcomer is verified](no_new_host_is_admitted_once_ten_people_run_thirty_relays.md). With 29 relays all is well.
+Among seven people no juror can read at all. A cheat was served unjudged there, and now [every query is refused](entries-barred-a-whole-jury.md).
 
 **Cause.** From 30 relays on, the operators of a node's six entries may read nothing that it sends. That counts relays, and bars people: here six of ten.
 
-**First fix.** A network was also small if under 15 people ran its relays, and six of them would be over two fifths of the jurors' operators. Then only a prompt's own carriers are barred.
+**Two fixes were made, and both undone.** Each made the script pass.
 
-We first meant to ask only the second. But a test of privacy has 32 people with relays and 12 hosts, and needs every entry barred there. Such a network mostly works, so it keeps the stronger rule.
+| Attempt | What testers showed on real processes |
+|---|---|
+| Call a network small if under 15 people run its relays, and six would be over two fifths of the jurors' operators. Then only a prompt's own carriers are barred | [Entries' operators read prompts](entry_operators_read_prompts_though_they_run_a_fifth_of_the_hosts.md) where they ran 3 of 15 jurors, and one member could bring that about for everyone by starting a relay. It also [missed larger fleets](no_host_is_admitted_where_the_relays_operators_run_two_hosts_each.md) |
+| Have a client do without those of its six whose operators run most jurors, until each jury keeps a quorum or three are left | An entry's operator [started a host and read the conversation that it had carried](an_entrys_operator_starts_a_host_and_reads_the_conversation_it_carried.md). [Three restarts](three_relays_restart_and_a_gateway_is_refused_for_an_hour.md) had a gateway refuse everything for an hour |
 
-**Fix.** That rule [counted the wrong thing, and gave up too much](entry_operators_read_prompts_though_they_run_a_fifth_of_the_hosts.md). It is undone. Ten people keep the stronger rule, and their clients [use three entries](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md).
+Both made who may read depend on who runs hosts, which any member can change. We had guarded the second against a host that leaves, and taken one that joins for a small cost.
+Promise 2 outranks availability, so a client's six entries depend on the relays and its secret alone, and their operators never read.
 
-**Still open.** Three entries are too many among six people, whose queries are [refused](entries-barred-a-whole-jury.md), and among seven a newcomer reaches four jurors of the five that it needs (computed).
-Among seven on real processes a cheat was suspended after 6 wrong answers, but 14 of 17 cases ended undecided, probably since doors barred the other readers, and all was refused once it was out.
-The first fix cured these, at a price in privacy that one member could impose on all.
+**Remedy.** Keep to 29 relays, or invite hosts of people who run no relay. A gateway can name `entries` whose operators run no host.
 
-**Tests.** `tests/overlay/test_few_people.py`, where `test_six_people_who_run_thirty_relays_and_all_the_hosts_are_served` is expected to fail.
+**Tests.** In `tests/overlay/test_few_people.py`, `test_ten_people_who_run_thirty_relays_and_all_the_hosts_get_tool_calls` and `test_seven_people_who_run_thirty_relays_and_all_the_hosts_are_served` are expected to fail.

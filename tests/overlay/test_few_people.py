@@ -1,21 +1,21 @@
-"""Among many relays no entry's operator reads a prompt, and yet a client's entries leave it a jury."""
-
-from collections import Counter
-from itertools import combinations
+"""Among many relays no entry's operator reads a prompt, which can leave a client few jurors."""
 
 import pytest
-from msgspec.structs import replace
 
+from hearthnet.audit.abstention import Abstention
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway.core import Gateway
-from hearthnet.gateway.outcome import Completion, State
+from hearthnet.gateway.outcome import State
 from hearthnet.host.core import Host
 from hearthnet.lab.network import Network
-from hearthnet.ledger.jury import quorum_among
 from hearthnet.ledger.records import Parameters, Standing
-from hearthnet.overlay.client.entries import KEPT, sparing_jurors
+from hearthnet.models.standin import STANDIN
+from hearthnet.overlay.client.entries import KEPT
 from tests.gateway.rig import cheat, completed, request, tool_request
-from tests.ledger.book_rig import Rig
+
+too_few_readers = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Six entries' operators are too many of the jurors."
+)
 
 
 class People(Network):
@@ -32,49 +32,22 @@ class People(Network):
         return known[len(known) % self.people] if wants_operator else super()._new_key()
 
 
-@pytest.mark.parametrize(("build", "hosts"), [(People, 10), (Network, 6)])
-def test_tool_calls_are_served_where_the_operators_of_thirty_relays_run_the_few_hosts(build, hosts):
-    network = build(1, relays=30, hosts=hosts, gateways=6, profile="mid", shared_operators=True).start()
-    gateways = list(network.gateways.values())
-    calls = [network.ask(tool_request(seed=n), gateway=each) for n, each in enumerate(gateways)]
-    network.finish(*calls)
-    assert [each.endings[0] for each in calls if not isinstance(each.endings[0], Completion)] == []
+class SevenPeople(People):
+    people = 7
 
 
-@pytest.mark.parametrize(("build", "hosts"), [(People, 16), (People, 10), (Network, 6)])
-def test_elsewhere_thirty_relays_keep_every_entrys_operator_from_reading(build, hosts):
-    network = build(1, relays=30, hosts=hosts, shared_operators=hosts < 16).start()
-    assert not network.gateway.client.entries.small_network
+class TwoHostsEach(People):
+    def _add_host(self, index, build, operator):
+        return super()._add_host(index, build, operator if index < 20 else None)
 
 
-def test_a_gateway_whose_entries_operators_run_half_of_six_hosts_gets_tool_calls():
-    network = Network(1, relays=30, hosts=6, gateways=24, profile="mid", shared_operators=True).start()
-    roster = network.gateway.ledger.roster
-    hosting = {host.operator for host in roster.hosts()}
-
-    def first_six(gateway):
-        return {roster.nodes[relay].operator for relay in gateway.client.entries._candidates[:KEPT]}
-
-    unlucky = max(network.gateways.values(), key=lambda each: len(hosting & first_six(each)))
-    assert len(hosting & first_six(unlucky)) >= 3
-    network.finish(call := network.ask(tool_request(), gateway=unlucky))
-    assert isinstance(call.endings[0], Completion), call.endings[0]
-    for gateway in network.gateways.values():
-        entries, six = gateway.client.entries, first_six(gateway)
-        assert {roster.nodes[relay].operator for relay in entries.kept} == entries.operators <= six
-        assert len(entries.operators) == KEPT - max(0, len(hosting & six) - 2)
+def ending(network, query, gateway=None):
+    network.finish(reading := network.ask(query, gateway=gateway))
+    return getattr(reading.endings[0], "code", "completed")
 
 
-def test_no_host_changes_the_entries_by_leaving():
-    network = Network(1, relays=30, hosts=6, gateways=24, shared_operators=True).start()
-    before = [list(each.client.entries.kept) for each in network.gateways.values()]
-    next(iter(network.hosts.values())).leave()
-    network.world.run(25)
-    assert [each.client.entries.kept for each in network.gateways.values()] == before
-
-
-@pytest.mark.parametrize(("barred", "served"), [(2, True), (3, False), (5, False)])
-def test_no_host_is_used_whose_jury_the_named_entries_keep_from_reading(barred, served):
+def six_hosts_with_entries_of(barred):
+    """The gateway names six entries, `barred` of them run by hosts' operators."""
     network = Network(1, relays=30, hosts=6, shared_operators=True, parameters=Parameters(audit_rate=0.0))
     (name,), machine = network.start().gateways, network.gateway.runtime
     roster = network.gateway.ledger.roster
@@ -85,8 +58,88 @@ def test_no_host_is_used_whose_jury_the_named_entries_keep_from_reading(barred, 
     key, entries = SigningKey(bytes(32)), [relay.address for relay in named]
     network.gateways[name] = Gateway(machine, network.genesis, machine.store, key, entries=entries)
     network.world.run(10)
-    network.finish(reading := network.ask(request()))
-    assert getattr(reading.endings[0], "code", None) == (None if served else "no_jury")
+    return network
+
+
+def readers(network):
+    return list(filter(network.gateway.client.exposure().may_read, network.gateway.ledger.roster.hosts()))
+
+
+@too_few_readers
+def test_ten_people_who_run_thirty_relays_and_all_the_hosts_get_tool_calls():
+    network = People(1, relays=30, hosts=10, shared_operators=True).start()
+    assert ending(network, tool_request()) == "completed"
+
+
+@too_few_readers
+def test_a_gateway_whose_entries_operators_run_half_of_six_hosts_gets_tool_calls():
+    assert ending(six_hosts_with_entries_of(3), tool_request()) == "completed"
+
+
+@too_few_readers
+@pytest.mark.parametrize(("build", "hosts"), [(People, 10), (TwoHostsEach, 25)])
+def test_a_new_host_is_admitted_where_ten_people_run_thirty_relays(build, hosts):
+    network = build(1, relays=30, hosts=hosts, shared_operators=True).start()
+    newcomer = network.join()
+    network.world.run(40)
+    assert network.gateway.ledger.roster.nodes[newcomer].standing is Standing.VERIFIED
+
+
+@too_few_readers
+def test_seven_people_who_run_thirty_relays_and_all_the_hosts_are_served():
+    network = SevenPeople(1, relays=30, hosts=7, shared_operators=True).start()
+    assert ending(network, request()) == "completed"
+
+
+def test_tool_calls_are_served_where_entries_leave_three_jurors_of_five():
+    network = six_hosts_with_entries_of(2)
+    assert {ending(network, tool_request(seed=seed)) for seed in range(20)} == {"completed"}
+
+
+@pytest.mark.parametrize(("build", "people"), [(People, 10), (SevenPeople, 7)])
+def test_however_few_people_run_thirty_relays_no_entrys_operator_reads(build, people):
+    network = build(1, relays=30, hosts=people, shared_operators=True).start()
+    entries = network.gateway.client.entries
+    assert len(entries.kept) == len(entries.operators) == KEPT
+    assert len(readers(network)) == people - KEPT
+
+
+def test_no_host_changes_the_entries_by_leaving():
+    network = Network(1, relays=30, hosts=6, gateways=24, shared_operators=True).start()
+    before = [list(each.client.entries.kept) for each in network.gateways.values()]
+    next(iter(network.hosts.values())).leave()
+    network.world.run(25)
+    assert [each.client.entries.kept for each in network.gateways.values()] == before
+
+
+@pytest.mark.parametrize(("barred", "expected"), [(3, "completed"), (4, "completed"), (5, "no_jury")])
+def test_no_host_is_used_whose_jury_the_named_entries_keep_from_reading(barred, expected):
+    assert ending(six_hosts_with_entries_of(barred), request()) == expected
+
+
+@pytest.mark.parametrize(("barred", "left"), [(2, 4), (3, 3), (4, 0)])
+def test_a_host_that_declines_to_judge_shuts_out_no_rival_but_with_itself(barred, left):
+    network = six_hosts_with_entries_of(barred)
+    leave_a_juror = network.gateway.client.entries.leave_a_juror
+    assert all(map(leave_a_juror, readers(network)))
+    host = network.hosts[readers(network)[0].id]
+    Abstention(host.ledger, host.key, lambda: [STANDIN.name])
+    network.world.run(20)
+    assert network.gateway.ledger.roster.nodes[host.key.id].abstains
+    assert sum(map(leave_a_juror, readers(network))) == left
+    assert ending(network, request()) == ("completed" if left else "no_jury")
+
+
+def test_among_ten_people_a_gateway_is_served_after_its_three_linked_entries_restart():
+    network = People(1, relays=30, hosts=10, shared_operators=True).start()
+    linked = [relay.id for relay, _ in network.gateway.client.entries.usable()]
+    for relay in linked:
+        network.machines[relay].crash()
+    network.world.run(30)
+    for relay in linked:
+        network.restart(relay)
+    network.world.run(15)
+    assert ending(network, request()) == "completed"
 
 
 def test_among_ten_people_with_thirty_relays_one_gateway_has_a_cheat_condemned():
@@ -101,55 +154,6 @@ def test_among_ten_people_with_thirty_relays_one_gateway_has_a_cheat_condemned()
         network.world.run(0.3)
     network.world.run(20)
     assert roster.nodes[culprit].standing in (Standing.SUSPENDED, Standing.DROPPED)
-
-
-def run_by(people, fleets):
-    """A roster whose 30 relays the first `people` run, and where each person has its fleet of hosts."""
-    roster = Rig(relays=30, hosts=sum(fleets)).roster
-    owners = [number % people for number in range(30)]
-    owners += [person for person, fleet in enumerate(fleets) for _ in range(fleet)]
-    for node, person in zip([*roster.relays(), *roster.hosts()], owners, strict=True):
-        roster.nodes[node.id] = roster.numbered[node.number] = replace(node, operator=bytes([person]))
-    return roster
-
-
-@pytest.mark.parametrize(
-    ("people", "fleets"),
-    [
-        (8, [1, 1, 1, 0, 0, 0, 0, 0, 3, 3, 3, 3]),
-        (11, [1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 1, 2, 2, 2, 2]),
-        (10, [2] * 10 + [1] * 5),
-        (10, [16, 1, 1, 1, 1] + [0] * 5 + [1] * 4),
-        (9, [1] * 9),
-        (6, [3, 3, 0, 0, 0, 0, 1, 1, 1]),
-    ],
-)
-def test_where_three_entries_can_be_spared_none_reads_and_any_six_leave_each_jury_its_quorum(people, fleets):
-    roster = run_by(people, fleets)
-    for six in combinations(roster.relays()[:people], KEPT):
-        barred = {roster.nodes[relay].operator for relay in sparing_jurors(roster, six)}
-        for accused in {b"a newcomer", *(host.operator for host in roster.hosts())}:
-            may_read = Counter(
-                each.operator not in barred for each in roster.hosts() if each.operator != accused
-            )
-            assert may_read[True] >= quorum_among(may_read.total())
-
-
-class SixPeople(People):
-    people = 6
-
-
-def test_however_few_people_run_thirty_relays_no_entrys_operator_reads():
-    network = SixPeople(1, relays=30, hosts=6, shared_operators=True).start()
-    client = network.gateway.client
-    hosts = [host for host in client.ledger.roster.hosts() if host.operator in client.entries.operators]
-    assert len(hosts) == 3 and not any(map(client.exposure().may_read, hosts))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Three entries leave two jurors of five.")
-def test_six_people_who_run_thirty_relays_and_all_the_hosts_are_served():
-    network = SixPeople(1, relays=30, hosts=6, shared_operators=True).start()
-    completed(network, network.ask(request()))
 
 
 def test_where_jurors_are_plentiful_no_door_of_a_held_answer_reads_it():

@@ -141,7 +141,7 @@ class Search:
             return False
         client = self._client
         # Guard: test_a_gateway_sends_nothing_to_hosts_that_have_no_jury
-        if hindrance(client.ledger.roster, host, self._stale) or not client.entries.leave_a_jury(host):
+        if hindrance(client.ledger.roster, host, self._stale) or not client.entries.leave_a_juror(host):
             if self._no_host is refusals.NO_HOST:
                 self._no_host = refusals.NO_JURY
             return False

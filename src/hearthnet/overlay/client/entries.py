@@ -2,8 +2,7 @@
 
 They are the first six on the roster in an order that only the client's secret decides, or those that the
 user named. Holding on to an entry against a newcomer that ranks higher would favour relays that never leave,
-as colluders don't. Their operators may read no prompt, so a client does without those of the six that would
-leave a jury no quorum. They become standbys, and no other relay takes their place.
+as colluders don't.
 
 The first three that work are linked. No single host or door can bring in another: an entry is passed over
 only when its own link fails or is slow, when it turns us away, or when its paths have failed across more
@@ -14,14 +13,13 @@ order, which are standbys. Those that carry nothing go last. The standbys are us
 works, and no further relay ever is.
 """
 
-from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Sequence, Set
 from math import inf
 
 from hearthnet.crypto.hashing import digest
-from hearthnet.ledger.jury import jury, quorum_among
+from hearthnet.ledger.jury import jury
 from hearthnet.ledger.records import Node, Role
-from hearthnet.ledger.roster import Change, Departed, EpochSet, Listed, Roster, serving
+from hearthnet.ledger.roster import Change, Departed, Listed, serving
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.runtime import Link, LinkHandler, Runtime, uniform
@@ -52,26 +50,6 @@ SLOW_SECONDS = 0.3
 # New prompts carry a ticket, drawn this often, and an overloaded entry admits only the lowest. So all entries
 # refuse the same prompts, and one that has refused need not be asked again until the next draw.
 TICKET_SECONDS = 4.0
-
-
-def sparing_jurors(roster: Roster, relays: Sequence[Node]) -> list[bytes]:
-    """`relays`, less those whose operators' hosts a jury needs for its quorum. `LINKED` always stay."""
-    kept = list(relays)
-    for fleets, room in _pools(roster):
-        while len(kept) > LINKED and sum(fleets[relay.operator] for relay in kept) > room:
-            kept.remove(max(reversed(kept), key=lambda relay: fleets[relay.operator]))
-    return [relay.id for relay in kept]
-
-
-def _pools(roster: Roster) -> Iterator[tuple[Counter[bytes], int]]:
-    """For each model, how many jurors each operator runs, and how many its smallest jury can do without.
-
-    The absent count, or a host could change a client's entries whenever it liked.
-    """
-    for pool in roster.pools.values():
-        fleets = Counter(juror.operator for juror in map(roster.numbered.get, pool) if juror)
-        smallest = fleets.total() - max(fleets.values(), default=0)
-        yield fleets, smallest - quorum_among(smallest)
 
 
 class Entries:
@@ -110,10 +88,8 @@ class Entries:
         self._hosts: dict[bytes, list[bytes]] | None = None
         self._candidates: list[bytes] = []
         """The six entries and then the standbys, in the secret order."""
-        self._own: list[bytes] = []
-        """Those of the six that are no standbys."""
         self._judged: dict[bytes, bool] = {}
-        """What `leave_a_jury` has worked out since the last change."""
+        """What `leave_a_juror` has worked out since the last change."""
         self._sent_back: set[bytes] = set()
         self._linking_all = False
         self._barred_until = -inf
@@ -156,16 +132,20 @@ class Entries:
                 self._hosts.setdefault(host.operator, []).append(host.id)
         return sum(1 / (1 + self._health.score(host)) for host in self._hosts.get(operator, ()))
 
-    def leave_a_jury(self, host: Node) -> bool:
-        """Whether over two fifths of this host's jury may ever read our prompts. Fewer convict no one."""
+    def leave_a_juror(self, host: Node) -> bool:
+        """Whether a voter of this host's jury may ever read our prompts.
+
+        A host that has no vote itself needs two operators' voters. One alone would have no juror of its own,
+        so its only rival could get all prompts by declining to judge.
+        """
         if self.small_network:
             return True
         if host.id not in self._judged:
             roster = self._ledger.roster
-            its_jury = jury(roster, roster.epoch.number, host)
-            voters = its_jury.voters(host.model)
-            readers = sum(voter.operator not in self.operators for voter in voters)
-            self._judged[host.id] = readers >= min(its_jury.step, len(voters))
+            voters = jury(roster, roster.epoch.number, host).voters(host.model)
+            readers = {voter.operator for voter in voters} - self.operators
+            votes = host.number in roster.epoch.pool(host.model) and host.model not in host.abstains
+            self._judged[host.id] = len(readers) >= (1 if votes else 2)
         return self._judged[host.id]
 
     def measured(self, entry: bytes, round_trip: float) -> None:
@@ -214,7 +194,7 @@ class Entries:
 
     def prefer(self, carried: Set[bytes]) -> None:
         """All candidates were tested at once, and only these `carried` a reply."""
-        self.on_standbys = carried.isdisjoint(self._own)
+        self.on_standbys = carried.isdisjoint(self._candidates[:KEPT])
         self._sent_back = set(self._candidates) - carried
         self._choose()
 
@@ -258,10 +238,8 @@ class Entries:
             self.relink()
 
     def _reorders(self, change: Change) -> bool:
-        roster = self._ledger.roster
-        if isinstance(change, EpochSet):
-            return self._own_now() != self._own
         if isinstance(change, Departed):
+            roster = self._ledger.roster
             shrunk = not self.small_network and len(roster.relay_numbers) < SMALL_NETWORK
             return shrunk or any(relay not in roster.nodes for relay in self._candidates)
         if isinstance(change, Listed) and change.node.role is Role.RELAY:
@@ -271,12 +249,6 @@ class Entries:
 
     def _rank(self, relay: bytes) -> bytes:
         return digest(b"entry order", self._secret, relay)
-
-    def _own_now(self) -> list[bytes]:
-        roster, six = self._ledger.roster, self._candidates[:KEPT]
-        if self.small_network or self._named:
-            return six
-        return sparing_jurors(roster, [roster.nodes[relay] for relay in six if relay in roster.nodes])
 
     def _choose(self) -> None:
         relays = self._ledger.roster.relays()
@@ -289,8 +261,7 @@ class Entries:
             if len(by_operator) < (KEPT if self._named else KEPT + STANDBYS):
                 by_operator.setdefault(relay.operator, relay.id)
         self._candidates = list(by_operator.values())
-        own = self._own = self._own_now()
-        standbys = [relay for relay in self._candidates if relay not in own]
+        own, standbys = self._candidates[:KEPT], self._candidates[KEPT:]
         self.on_standbys &= bool(standbys)
         if self.on_standbys:
             self._barred_until = inf
@@ -304,7 +275,7 @@ class Entries:
             else own
         )
         self.kept = sorted(kept, key=lambda relay: relay in self._sent_back)[:KEPT]
-        barred = self._candidates if self._runtime.now() < self._barred_until else own
-        self.operators = frozenset(operator for operator, relay in by_operator.items() if relay in barred)
+        barred = None if self._runtime.now() < self._barred_until else KEPT
+        self.operators = frozenset(list(by_operator)[:barred])
         self._judged = {}
         self.relink()

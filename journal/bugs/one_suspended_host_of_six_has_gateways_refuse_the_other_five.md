@@ -10,7 +10,9 @@ Script: `one_suspended_host_of_six_has_gateways_refuse_the_other_five`. Found by
 
 **Fix.** One voter who may read is enough.
 
-**Still open.** The script still failed, with 2 of 6 gateways refused. A gateway that the suspension leaves no reader must be, and one that it leaves a single reader may be too.
-Both come of [barring six people among few](thirtieth_relay_of_ten_people_refuses_every_tool_call.md), whose remedy and expected failures apply.
+**Still open.** The script still fails. In one run 2 of 6 gateways ended every query in `no_jury` (untraced). In another, one did in `answer_unchecked`, with three hosts left to it and 58 undecided cases.
+The code from before the rule passed two runs, with other keys. In simulated time, with the same keys and a stalling host that was not yet suspended, twelve gateways completed 60 of 120 queries with the rule or without it,
+and 65 on that older code. The honest hosts were on probation, with too few readers to pass them. We did not get a suspension in simulated time.
+We put what is left down to [barring six people among few](thirtieth_relay_of_ten_people_refuses_every_tool_call.md), whose remedy and expected failures apply.
 
 **Test.** `test_no_host_is_used_whose_jury_the_named_entries_keep_from_reading` in `tests/overlay/test_few_people.py` serves with two readers and with one. Only the script suspends a host.

@@ -32,12 +32,15 @@ class Embeddings:
 def _directions(path: Path, tokens: int) -> NDArray[np.int8]:
     files = map(path.with_name, shards(path.name))
     tensor = next(filter(None, (find_tensor(file, "token_embd.weight") for file in files)))
-    width, rows = tensor.size // tokens, []
+    width, rows = tensor.size // tokens, np.empty(0, np.int8)
     with tensor.path.open("rb") as file:
         file.seek(tensor.offset)
         for start in range(0, tokens, _ROWS_AT_ONCE):
             stored = np.frombuffer(file.read(min(_ROWS_AT_ONCE, tokens - start) * width), np.uint8)
             values = first_values(stored.reshape(-1, width), tensor.kind, KEPT_VALUES)
             lengths = np.maximum(np.linalg.norm(values, axis=1, keepdims=True), np.finfo(np.float32).tiny)
-            rows.append((values / lengths * _UNIT).round().astype(np.int8))
-    return np.concatenate(rows)
+            # Filled in place, since the allocator would keep a list's pieces beside their sum.
+            if not start:
+                rows = np.empty((tokens, values.shape[1]), np.int8)
+            rows[start : start + len(values)] = (values / lengths * _UNIT).round()
+    return rows

@@ -183,6 +183,7 @@ and is not part of the project. All testers were models.
 - [A founder restored from its keys was refused](founder_restored_from_keys_is_refused.md)
 - [A founder restored from its keys started a second ledger](founder_restored_from_keys_starts_second_ledger.md)
 - [Founders with old node keys found nothing](founders_with_old_keys_found_nothing.md)
+- [A gateway said that it was ready with one relay](gateway_says_ready_with_one_relay_and_refuses_every_query.md)
 - [The grammar allowed what the gateway then rejected](grammar_allows_what_the_gateway_then_rejects.md)
 - [A halt reads as a lost connection](halt-reads-as-cut-off.md)
 - [A halt hid a short jury](halt_hides_a_short_jury.md)
@@ -256,6 +257,7 @@ and is not part of the project. All testers were models.
 - [Four people with two hosts each were refused everything](one_of_five_with_two_hosts_closes_the_network.md)
 - [A `oneOf` went unchecked behind a key's pattern](one_of_is_unchecked_behind_a_key_pattern.md)
 - [One person had a founder banned through an uninvited host](one_person_drops_a_founders_hosts_through_an_uninvited_one.md)
+- [One path carried both shares long after a recovery](one_relay_carries_both_shares_long_after_a_recovery.md)
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
 - [One schema killed every host that ran with an unlimited stack](one_schema_kills_hosts_with_unlimited_stack.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)

@@ -5,8 +5,9 @@ The page, `status` and /health all show that condition.
 
 import pytest
 
+from hearthnet.gateway import refusals
 from hearthnet.gateway.outcome import Options
-from hearthnet.ledger.roster import ModelRetired
+from hearthnet.ledger.roster import Departed, ModelRetired
 from hearthnet.node.condition import Cause, Contact, assess_network
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.folder import Folder
@@ -84,6 +85,14 @@ def test_a_refusal_keeps_a_gateway_unready_only_until_an_answer_or_for_ten_secon
     else:
         network.world.run(10)
     assert gateway.ready
+
+
+def test_a_gateway_is_not_ready_while_one_relay_is_listed():
+    network = town(hosts=6, relays=7)
+    roster = network.gateway.ledger.roster
+    assert network.gateway.ready
+    roster.apply([Departed(number) for number in list(roster.relay_numbers)[1:]])
+    assert network.gateway.unready() == refusals.ONE_RELAY
 
 
 def test_a_gateway_that_refuses_only_tool_calls_is_ready():

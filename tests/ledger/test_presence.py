@@ -9,6 +9,7 @@ from hearthnet.ledger.follow.presence import Presence
 from hearthnet.ledger.roster import Called
 from hearthnet.ledger.state.transactions import Call, encode_transaction
 from tests.ledger.cluster_rig import Rig
+from tests.ledger.test_one_ledger import drafted, show
 
 HOST = key_of("host", 0)
 
@@ -65,6 +66,25 @@ def test_a_host_whose_presence_expired_while_it_slept_comes_back():
     assert not shown_key(rig.run(120))
     rig.followers[0].machine.resume()
     assert keys.holds(shown_key(rig.run(20)))
+
+
+def test_a_host_gets_doors_again_as_soon_as_relays_return_after_a_recovery():
+    rig, _, _ = hosted()
+    survivor, *gone = rig.run(20).relays
+    for relay in gone:
+        relay.crash()
+    show(rig, drafted(rig.run(30), gone), [survivor])
+    roster = survivor.ledger.roster
+    assert (
+        rig.serves_within(30, [survivor])
+        and len(rig.run(30).relays[0].ledger.roster.nodes[HOST.id].doors) == 1
+    )
+    for relay in gone:
+        relay.start()
+    assert rig.world.run_until(lambda: len(roster.relay_numbers) == 4, 120)
+    assert rig.world.run_until(lambda: len(roster.nodes[HOST.id].doors) >= 3, 20)
+    key = shown_key(rig.run(20))
+    assert shown_key(rig.run(60)) == key
 
 
 def test_a_host_that_leaves_stays_away():

@@ -108,6 +108,8 @@ class Gateway:
         self.ledger.settle()
         if self._draining:
             return refusals.STOPPING
+        if len(self.ledger.roster.relay_numbers) == 1:
+            return self.cut_off() or refusals.ONE_RELAY
         names = [model] if model else list(self.ledger.roster.models)
         setback = self._services.setbacks.of
         causes = [self._closed(name) or self._lacks_members(name) or setback(name) for name in names]

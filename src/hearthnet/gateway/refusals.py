@@ -92,6 +92,7 @@ _INVALID_FIELDS = {
     "tools": f"A schema in 'tools' {_UNENFORCEABLE}",
     "response_format": f"The schema in 'response_format' {_UNENFORCEABLE}",
 }
+ONE_RELAY = _outage(NO_PATH.code, "The network lists only one relay, and a path needs two.")
 
 
 def unknown_model(name: str, known: list[str]) -> Failure:

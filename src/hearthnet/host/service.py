@@ -31,6 +31,7 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.listed import ListedService
 from hearthnet.node.service import wait_until
 from hearthnet.node.verdicts import OwnVerdicts
+from hearthnet.overlay.wire.shares import THRESHOLD
 
 log = logging.getLogger(__name__)
 
@@ -210,6 +211,8 @@ class HostService(ListedService):
             return "Listed. Waiting for the jury to pass this host's answer to its challenge."
         if node.moving:
             return f"Judging, until its answers under {node.model} can't be judged any more."
+        if len(node.doors) < THRESHOLD:
+            return "Verified, but the ledger lists too few relays of other operators to give it two doors."
         return "Verified, and linking to its doors."
 
     async def stop(self, leave: bool) -> None:

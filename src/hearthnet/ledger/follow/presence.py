@@ -15,7 +15,7 @@ from functools import partial
 
 from hearthnet.crypto.sealing import SealingKeys
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.ledger.records import Node, Standing
+from hearthnet.ledger.records import Node, Role, Standing
 from hearthnet.ledger.roster import Called, Change
 from hearthnet.ledger.state.transactions import Application, Body, Join, Leave, Renew, encode_transaction
 from hearthnet.ledger.view import Ledger
@@ -29,6 +29,8 @@ MAX_RETRY_SECONDS = 60.0
 # to a limit that bounds its record of replays and what its theft lays open.
 KEYS_AN_EPOCH = 4000
 MAX_KEY_EPOCHS = 12
+# With fewer doors, as after a recovery, two of a request's shares may take the same path.
+DISJOINT_DOORS = 3
 
 
 class Presence:
@@ -49,7 +51,7 @@ class Presence:
         self._signed_time = -1
         self._signed_epoch = 0
         self._retry_at = 0.0
-        self._tries = 0
+        self._tries = self._doors_sought = 0
         ledger.watch(self._on_advance)
         runtime.call_later(0, partial(self._on_advance, ()))
 
@@ -96,7 +98,7 @@ class Presence:
         if not node.called:
             self._retry_at, self._tries = 0.0, 0
         due = self._renewal_due(self._shown_epoch)
-        if self._keys.wearing_out or (due and self._key_due(node)):
+        if self._keys.wearing_out or (due and self._key_due(node)) or self._could_gain_doors(node):
             self._rotate()
             self._announce(node)
         elif node.called:
@@ -104,6 +106,20 @@ class Presence:
         elif due and self._ledger.leased():
             self._shown_epoch = roster.epoch.number
             self._submit(Renew(self._ledger.time, self._keys.public))
+
+    def _could_gain_doors(self, node: Node) -> bool:
+        """Doors are topped up at a presence, and within an epoch only a new key makes one count.
+
+        True once for each gain, so a ledger that gives no more doors costs no more keys.
+        """
+        if node.role is not Role.HOST or len(node.doors) >= DISJOINT_DOORS:
+            self._doors_sought = 0
+            return False
+        roster = self._ledger.roster
+        operators = {relay.operator for relay in roster.relays()} - {node.operator}
+        sought = max(self._doors_sought, len(node.doors))
+        self._doors_sought = min(len(operators), roster.parameters.doors, DISJOINT_DOORS)
+        return self._doors_sought > sought
 
     def _key_due(self, node: Node) -> bool:
         """Nodes take turns by number, so that those which started together don't change keys together."""

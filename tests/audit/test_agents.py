@@ -7,7 +7,7 @@ from hearthnet.audit import plan
 from hearthnet.audit.escalation import Result
 from hearthnet.audit.plan import HELD_LEAD, Planner
 from hearthnet.audit.scoring import nothing
-from hearthnet.gateway.outcome import AuditState
+from hearthnet.gateway.outcome import AuditState, Completion, Options
 from hearthnet.lab.world import World
 from hearthnet.models.engine import Grade
 from hearthnet.models.placement import Placement
@@ -180,6 +180,22 @@ def test_a_juror_that_is_far_slower_than_other_slow_ones_is_not_waited_for():
     results = town.confirm(town.signed_answer(host, step(0, context=61)), CONVERSATION)
     town.world.run(14)
     assert results == [Result.PASSED] and len(heard) == 2 * HELD_LEAD + 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A case's waits take no account of its deadline"
+)
+def test_a_long_tool_call_does_not_wait_out_its_deadline_for_two_jurors_while_others_are_idle():
+    town = Town(hosts=20, profile="mid", audit_rate=0.0)
+    backlogs = iter((0, 0, 15, 15, 100, 100))
+    for host in town.hosts.values():
+        later, real = host.runtime.call_later, host.engine.score
+        host.engine.score = lambda *job, later=later, real=real: (
+            later(next(backlogs, 0), lambda: real(*job)).cancel
+        )
+    request = replace(step(0, context=int(4 * MID.speed)), max_tokens=40, must_call=True)
+    town.finish(reading := town.ask(request, Options(deadline=60)))
+    assert isinstance(reading.endings[0], Completion), reading.endings
 
 
 def test_a_conversation_that_moves_to_another_host_keeps_the_jurors_that_both_have(monkeypatch):

@@ -1,0 +1,35 @@
+# A tool call waits out its deadline for slow jurors
+
+Status: open
+
+It has no script. Seeds 710713 and 710714 of `hearthnet lab run random` showed it, at `5f18d1b`. It is a form of [slow jurors filling up](slow-jurors-fill-up-first.md).
+
+**How it shows.** In each, one late step of an agent ends as `deadline_exceeded` in calm, of 531 and 323 queries. Its host had answered within 2 s, and the rest of its 60 s went on the check.
+No juror spoke against it.
+
+**Cause.** A case's waits follow from the prompt's length, and take no account of the deadline. While half of the jurors asked are slow, a late one is counted on for up to three waits, which here were 55 and 69 s.
+
+- In 710714, two of five jurors passed the answer within 4 s, and two more after 16 and 40 s. The fifth was at work until the deadline, and five others were never asked.
+- In 710713, five of six passed it within 15 s. Two more were asked only after 35 s. One of them took 2 s, and the other was as far behind as the sixth.
+
+**Wrong guess.** We suspected the changes since `d63faac`. But 710713 loses another call in calm there. 710714 passes there, and we didn't find which change moved it. It was not the gate's median: without that, the same call fails.
+Small changes decide the check: with 10 more tokens in the agents' prompts both seeds pass, though they still lose 5 and 2 calls to deadlines nearer to their faults.
+
+**What we tried.** Both attempts ask further jurors sooner. All runs are in simulated time, on `e601f17`. The peak is that of `test_the_peak_is_served_with_a_fifth_of_conversations_calling_tools`, which is overloaded as it is.
+
+| | As it is | Go by the second quickest juror, not the median | Count on no late juror past 25 s |
+|---|---|---|---|
+| 710713 and 710714 | Both fail | Both pass | Both pass |
+| 710713: all calls that missed their deadline | 6 | 6 | 8 |
+| 710713: calls of over 30 s | 48 | 45 | 62 |
+| 710713: hearings a held answer | 7.1 | 7.4 | 7.6 |
+| 710713 with 10 more tokens | Passes, with 5 missed | Fails, with 2 missed | Not run |
+| 710714 with 10 and 20 more tokens: calls of over 30 s | 14, 17 | 3, 4 | Not run |
+| 710037 | Fails, with 89 calls refused | Passes, with 98 refused | Not run |
+| The peak, seeds 801 to 803: refused | 45, 62, 220 | 48, 111, 222 | 54, 62, 223 |
+| The peak, seeds 801 to 808: refused, of 4,989 | 1,046 | 1,135 | Not run |
+
+We kept neither. Both pass 710713 by moving its losses out of the calm, and not by losing fewer. The first does shorten waits, but refuses more on seven of the peak's eight seeds:
+further readings are [what the long wait was meant to save](tool-calls-overload-the-peak.md). We didn't try giving a case its query's deadline, so that only those about to miss it ask more.
+
+**Test.** `tests/audit/test_agents.py::test_a_long_tool_call_does_not_wait_out_its_deadline_for_two_jurors_while_others_are_idle` is expected to fail. It passes with the first attempt.

@@ -110,7 +110,9 @@ and is not part of the project. All testers were models.
 - [A new wait hid a broken rule from the simulator](a-wait-hid-a-mutant.md)
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
 - [A decimal maximum forbade its own beginnings](a_decimal_maximum_forbids_its_own_beginnings.md)
+- [A gateway that slept through a forfeit halted the recovered ledger](a_gateway_that_slept_through_a_forfeit_halts_the_recovered_ledger.md)
 - [A new card stopped a founder's votes and invitations](a_new_card_stops_a_founders_votes_and_invitations.md)
+- [A newer join file erased the proof of a saved ban](a_newer_join_file_erases_the_proof_of_a_saved_ban.md)
 - [A range that ended below one forbade 0.9](a_range_that_ends_below_one_forbids_point_nine.md)
 - [Abstainers left a cheat no jury](abstainers_leave_a_cheat_no_jury.md)
 - [`add-founder` makes a founder whom no one can vote as](add_founder_makes_a_phantom.md)
@@ -166,6 +168,7 @@ and is not part of the project. All testers were models.
 - [Documents that disagreed with each other](documents-that-disagree.md)
 - [Dropping a cheat stopped a network of five](dropping_a_cheat_closes_five_hosts.md)
 - [Commands misreported an operator whom 0.3.0 had expelled](earlier-expulsions-were-unknown.md)
+- [Embeddings took a host past its memory cap](embeddings-took-a-host-past-its-cap.md)
 - [A host was served though no juror could read that gateway's prompts](entries-barred-a-whole-jury.md)
 - [The rule for small networks counted people, where juries count hosts](entry_operators_read_prompts_though_they_run_a_fifth_of_the_hosts.md)
 - [An attribute that Markdown unescapes was not held](escaped_attribute_is_not_held.md)

@@ -9,8 +9,9 @@ It has no script, and is a mistake of the lab. Seed 710739 of `hearthnet lab run
 **Cause.** While clocks are behind, [the ledger's time runs at half pace](../../docs/ledger.md#leases). The check took a verdict's own time for that of its commit. In truth no relay had the first ban at 136 s,
 when the ledger was at block 72 and advancing, and all had it at 138 s. Neither host got a query more than a moment later.
 
-**Fix.** In a run in which a relay's clock has been set back, a ban counts from the last moment at which most relays had yet to reach some block that lacks it. It can't have been committed before then.
+**Fix.** In a run in which a relay's clock has been set back, a ban counts from the last moment at which most seats had yet to reach some block that lacks it. It can't have been committed before then.
 Here that is 133.5 and 145.5 s. Other runs are judged as before. Counting from when a node first listed the ban was rejected: that is after the commit, and so would excuse a late query.
+The first form counted all relays. A second reader, a model, showed that relays without seats that lag could then date a ban after its commit. It now counts seats, and only until any relay holds the verdict.
 
 **Tests.** In `tests/lab/test_checks.py`, an answer 29.5 s after that moment passes, which the old check blamed. One a second later is still noticed, and so is a ban that is merely listed late.
 

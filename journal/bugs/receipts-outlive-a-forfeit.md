@@ -14,4 +14,4 @@ It has no script. A second reader, a model, found it in the change that has foll
 
 **Cost.** A follower that takes a new link from relays that were rolled back can't stop them any more. A link outranks what a node has seen, here as elsewhere.
 
-**What is left.** By reading, a follower that was off during the recovery and gets no link may show its proof before it reaches that block. It could then stop such a relay, as a follower that had run on always could.
+A follower that was off during the recovery [could still stop them](a_gateway_that_slept_through_a_forfeit_halts_the_recovered_ledger.md).

@@ -6,7 +6,7 @@ from hearthnet.ledger.follow import checkpoints, disk
 from tests.ledger.cluster_rig import Rig, restart
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
-from tests.ledger.test_one_ledger import drafted, show
+from tests.ledger.test_one_ledger import drafted, rejoin, show
 
 
 @pytest.mark.parametrize("lazy", [False, True])
@@ -51,8 +51,8 @@ def test_a_follower_that_went_down_with_them_stops_them_too(seconds, handovers, 
     assert all(leased(rig.run(60).relays))
 
 
-@pytest.mark.parametrize("by_link", [False, True])
-def test_a_forfeited_verdict_stops_no_relay_that_joined_after_the_recovery(by_link):
+@pytest.mark.parametrize(("off", "by_link"), [(False, False), (True, True), (True, False)])
+def test_a_forfeited_verdict_stops_no_relay_that_joined_after_the_recovery(off, by_link):
     rig = Rig(6, followers=1, snapshot_blocks=8)
     (follower,) = rig.followers
     snapshots = {node: dict(node.machine.store.synced) for node in rig.start().run(8).relays}
@@ -63,7 +63,7 @@ def test_a_forfeited_verdict_stops_no_relay_that_joined_after_the_recovery(by_li
         restart(node, snapshot)
     follower.start()
     assert all(node.ledger.forked_at() for node in rig.run(30).relays)
-    if by_link:
+    if off:
         follower.crash()
     show(rig, drafted(rig, []))
     rig.run(40)
@@ -74,10 +74,26 @@ def test_a_forfeited_verdict_stops_no_relay_that_joined_after_the_recovery(by_li
     rig.run(20)
     if by_link:
         checkpoints.trust(rig.genesis, follower.machine.store, link)
+    if off:
         follower.start()
     else:
         restart(follower)
     assert all(leased(rig.run(60).nodes))
+
+
+def test_a_newer_link_leaves_a_follower_the_proof_of_a_verdict():
+    rig = Rig(6, followers=1)
+    (follower,) = rig.followers
+    snapshots = {node: dict(node.machine.store.synced) for node in rig.start().run(8).relays}
+    rig.convict()
+    ledger = rig.run(30).relays[0].ledger
+    rejoin(rig, follower, checkpoints.pack(ledger.head, ledger.roster))
+    rig.run(30).on_start = rig.on_accusation = lambda *_: None
+    follower.crash()
+    for node, snapshot in snapshots.items():
+        restart(node, snapshot)
+    follower.start()
+    assert all(node.ledger.forked_at() for node in rig.run(60).relays)
 
 
 def test_followers_stop_no_relay_that_is_only_behind():

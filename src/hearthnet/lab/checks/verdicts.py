@@ -72,17 +72,24 @@ def bans(history: History) -> list[Ban]:
 def _not_yet_committed(history: History, seen: float, verdict: Verdict) -> float:
     """Once relays' clocks are set back, the ledger's time lags, and a verdict is dated long before its block.
 
-    That block can't be committed while most relays have yet to reach an earlier one that lacks the verdict.
+    That block can't be committed while most seats have yet to reach an earlier one that lacks the verdict.
     """
-    relays = history.with_role("relay")
+    relays = {name: history.statuses[name] for name in history.with_role("relay")}
     if not any(history.hits(relay, ("clock_behind",), -math.inf, seen) for relay in relays):
         return -math.inf
-    lacking = [[each for each in history.statuses[relay] if each.verdicts < verdict.seq] for relay in relays]
-    height = max((each.height for own in lacking for each in own if each.at < seen), default=0)
+    every = [each for own in relays.values() for each in own]
+    held = min((each.at for each in every if each.verdicts >= verdict.seq), default=seen)
+    lacking = [each for each in every if each.verdicts < verdict.seq and each.at < min(seen, held)]
+    if not (last := max(lacking, key=lambda each: each.height, default=None)):
+        return -math.inf
     below = [
-        [each.asked for each in own if each.height < height and each.at < seen] for own in lacking if own
+        max(
+            (each.asked for each in lacking if each.node == seat and each.height < last.height),
+            default=-math.inf,
+        )
+        for seat in last.committee or ()
     ]
-    return median_low([max(times, default=-math.inf) for times in below] or [-math.inf])
+    return median_low(below or [-math.inf])
 
 
 def _dated(history: History, seen: float, verdict: Verdict) -> float:

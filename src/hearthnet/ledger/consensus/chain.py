@@ -163,7 +163,7 @@ class Chain:
             body.digest(),
             changes_digest(effects.changes),
             nonces=nonces.root,
-            successor=self._successor(plan.changes),
+            successor=self._successor(plan.changes, recovers=not body.leader),
             snapshot=newest[0].digest() if newest and newest[0].head == self.head else b"",
             effects=effects.digest(),
             ahead=time - date,
@@ -279,9 +279,10 @@ class Chain:
             [self.roster.epoch, *epochs][-1], [self.roster.founders.amendments, *founders][-1]
         )
 
-    def _successor(self, changes: tuple[Change, ...]) -> bytes:
+    def _successor(self, changes: tuple[Change, ...], recovers: bool) -> bytes:
+        """A recovery always hands over, so that a node which leaps over it learns what it gave up."""
         successor = self._next_committee(changes).digest
-        return b"" if successor == self.committee.digest else successor
+        return successor if recovers or successor != self.committee.digest else b""
 
 
 def _split(data: bytes, parts: dict[bytes, bytes]) -> tuple[bytes, ...]:

@@ -38,7 +38,7 @@ class Head(Record):
     nonces: DigestOrEmpty = b""
     """The root of a tree over `Body.roots`, if there are any."""
     successor: DigestOrEmpty = b""
-    """The digest of the committee that takes over after this block, if it differs."""
+    """The digest of the committee that takes over after this block, if it differs or this is a recovery."""
     snapshot: DigestOrEmpty = b""
     """The digest of a `Manifest` of the state before this block, at the heights that have one."""
     effects: DigestOrEmpty = b""

@@ -38,7 +38,7 @@ from hearthnet.ledger.follow.messages import (
 from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.follow.tracker import OVERDUE_MISSES, Tracker
 from hearthnet.ledger.records import Genesis, Role
-from hearthnet.ledger.roster import CHANGES, IMAGE, Change, Judged, discredited
+from hearthnet.ledger.roster import CHANGES, IMAGE, Change, discredited
 from hearthnet.ledger.state.transactions import decode_transaction
 from hearthnet.net.runtime import Link, PeerError, Runtime, uniform
 from hearthnet.net.store import Store
@@ -92,7 +92,7 @@ class Follower(Tracker):
         self._recent: deque[Head] = deque(maxlen=RECENT_HEADS)
         self._seated_after = self.head.height - (not self.head.successor)
         """The committee has decided every block above this height."""
-        self._receipts = Receipts(store)
+        self._receipts = Receipts(store, roster.verdict_count)
         self._stamps: dict[Link, Stamp] = {}
         self._eager_until = runtime.now() + EAGER_START_SECONDS
         self._save_at = 0.0
@@ -333,7 +333,7 @@ class Follower(Tracker):
         self._record(changes)
         self.roster.apply(changes)
         self._recent.extend(heads)
-        self._receipts.add(Branch(heads[-1], checked.proof), any(isinstance(it, Judged) for it in changes))
+        self._receipts.add(Branch(heads[-1], checked.proof), self.roster.verdict_count)
         self._settle_fork(heads[-1], checked.proof)
         self._move_to(heads, checked.arrival, checked.hands_over)
         self._untold += changes

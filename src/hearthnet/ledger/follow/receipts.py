@@ -13,18 +13,22 @@ BRANCHES: Codec[tuple[Branch, ...]] = Codec(tuple[Branch, ...])
 
 
 class Receipts:
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, known: int = 0) -> None:
+        """`known` is how many verdicts the follower starts with."""
         self._store = store
         self._latest: deque[Branch] = deque(maxlen=HANDOVERS_SHOWN + 1)
         """The last hand-overs, and the newest head that came with its proof."""
         self._earlier = self._saved()
         """Those of the last run. It starts from an older head, and may pass them on another branch."""
+        self._proven = known if self._earlier else 0
 
-    def add(self, branch: Branch, has_verdicts: bool) -> None:
+    def add(self, branch: Branch, verdicts: int) -> None:
+        """They are saved whenever the count of `verdicts` up to this head is one that no receipt proves."""
         if self._latest and not self._latest[-1].head.successor:
             self._latest.pop()
         self._latest.append(branch)
-        if has_verdicts:
+        if verdicts > self._proven:
+            self._proven = verdicts
             self._store.write({disk.RECEIPTS: encode(tuple(self._latest))})
 
     def give_up(self, date: int) -> None:
@@ -33,7 +37,7 @@ class Receipts:
         def later(branches: Iterable[Branch]) -> tuple[Branch, ...]:
             return tuple(branch for branch in branches if branch.head.date > date)
 
-        self._earlier = later(self._earlier)
+        self._earlier, self._proven = later(self._earlier), 0
         self._latest = deque(later(self._latest), self._latest.maxlen)
         if saved := self._saved():
             self._store.write({disk.RECEIPTS: encode(later(saved))})

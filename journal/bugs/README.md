@@ -122,6 +122,7 @@ and is not part of the project. All testers were models.
 - [A vote for a model that 0.1.0 opened could not be joined by name](an-old-vote-for-a-model-is-not-joined.md)
 - [A heavy user's overload outlasted its end, two times in five](an-overload-outlasted-its-end.md)
 - [An entry's operator started a host, and read the conversation that it had carried](an_entrys_operator_starts_a_host_and_reads_the_conversation_it_carried.md)
+- [An unseated liar got all of a gateway's prompts](an_unseated_liar_gets_all_of_a_gateways_prompts.md)
 - [An answer that began with the thought's tag came back empty](answer_that_begins_with_think_is_emptied.md)
 - [An answer that ended in a short outage of jurors was lost](answer_that_ends_in_a_two_second_outage_is_lost.md)
 - [Answers completed while their model was refused](answers_complete_while_their_model_is_refused.md)

@@ -8,10 +8,8 @@ It has no script. A second reader, a model, found it in the change that has foll
 
 **Cause.** The follower kept its proof for good, and showed it at every start. Only a relay that has seen the recovery knows that those blocks were given up, and one that starts from a later link has not.
 
-**Fix.** A follower forgets the proofs up to a recovery's draft when it passes that recovery, and those up to a link's date when it takes the link.
+**Fix.** A follower forgets the proofs up to a recovery's draft when it passes that recovery, and at first also those up to a link's date, which [lost too much](a_newer_join_file_erases_the_proof_of_a_saved_ban.md).
 
 **Test.** `test_a_forfeited_verdict_stops_no_relay_that_joined_after_the_recovery`.
-
-**Cost.** A follower that takes a new link from relays that were rolled back can't stop them any more. A link outranks what a node has seen, here as elsewhere.
 
 A follower that was off during the recovery [could still stop them](a_gateway_that_slept_through_a_forfeit_halts_the_recovered_ledger.md).

@@ -86,6 +86,7 @@ def test_a_newer_link_leaves_a_follower_the_proof_of_a_verdict():
     (follower,) = rig.followers
     snapshots = {node: dict(node.machine.store.synced) for node in rig.start().run(8).relays}
     rig.convict()
+    hand_over(rig, rig.relays[0], 0)
     ledger = rig.run(30).relays[0].ledger
     rejoin(rig, follower, checkpoints.pack(ledger.head, ledger.roster))
     rig.run(30).on_start = rig.on_accusation = lambda *_: None
@@ -109,3 +110,22 @@ def test_followers_stop_no_relay_that_is_only_behind():
     for node in others:
         node.start()
     assert rig.serves_within(20)
+
+
+def test_a_follower_that_a_link_takes_off_a_mistaken_recovery_stops_no_one():
+    rig = Rig(7, followers=1)
+    (follower,) = rig.followers
+    rig.entries_of = lambda _: rig.relays
+    mistaken, others = rig.relays[:2], rig.relays[2:]
+    rig.start().run(9).convict()
+    rig.run(15).on_start = rig.on_accusation = lambda *_: None
+    for node in (*mistaken, follower):
+        restart(node)  # The referee then lets them fork.
+    rig.run(15).world.isolate(node.machine for node in (*mistaken, follower))
+    show(rig, drafted(rig.run(5), others), mistaken)
+    assert follower.ledger.height < rig.run(30).relays[-1].ledger.height and follower.ledger.leased()
+    for node in (*mistaken, follower):
+        node.crash()
+    rig.run(30).world.heal()
+    rejoin(rig, follower, checkpoints.pack(others[0].ledger.head, others[0].ledger.roster))
+    assert all(leased(rig.run(60).relays[2:])) and follower.ledger.leased()

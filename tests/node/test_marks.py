@@ -156,7 +156,7 @@ def test_a_node_that_followed_rolled_back_relays_still_counts_the_verdict_that_i
     proven = Branch(replace(HEAD, height=30, time=FIRST.time), Charter(()))
     with open_state(folder, RUNTIME) as store:
         History(RUNTIME, store, ROSTER, print, bool).record(b"", [FIRST])
-        (receipts := Receipts(store)).add(proven, has_verdicts=True)
+        (receipts := Receipts(store)).add(proven, verdicts=1)
         checkpoints.save(store, replace(HEAD, height=9, time=HEAD.time + 60_000), ROSTER)
         if given_up:
             receipts.give_up(proven.head.date)

@@ -1,6 +1,7 @@
 """Among many relays no entry's operator reads a prompt, which can leave a client few jurors."""
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.audit.abstention import Abstention
 from hearthnet.crypto.signing import SigningKey
@@ -8,7 +9,8 @@ from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import State
 from hearthnet.host.core import Host
 from hearthnet.lab.network import Network
-from hearthnet.ledger.records import Parameters, Standing
+from hearthnet.ledger.records import UNSEATED_REPUTATION, Parameters, Standing
+from hearthnet.ledger.roster import Listed, seated
 from hearthnet.models.standin import STANDIN
 from hearthnet.overlay.client.entries import KEPT
 from tests.gateway.rig import cheat, completed, request, tool_request
@@ -128,6 +130,15 @@ def test_a_host_that_declines_to_judge_shuts_out_no_rival_but_with_itself(barred
     assert network.gateway.ledger.roster.nodes[host.key.id].abstains
     assert sum(map(leave_a_juror, readers(network))) == left
     assert ending(network, request()) == ("completed" if left else "no_jury")
+
+
+def test_an_unseated_juror_shuts_out_no_rival_but_with_itself():
+    network = six_hosts_with_entries_of(4)
+    ledger, unseated = network.gateway.ledger, replace(readers(network)[0], reputation=UNSEATED_REPUTATION)
+    ledger.roster.apply(changes := [Listed(unseated)])
+    ledger._tell_watchers(changes)
+    assert not seated(unseated)
+    assert not any(map(network.gateway.client.entries.leave_a_juror, readers(network)))
 
 
 def test_among_ten_people_a_gateway_is_served_after_its_three_linked_entries_restart():

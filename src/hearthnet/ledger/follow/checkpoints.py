@@ -82,8 +82,7 @@ def trust(genesis: Genesis, store: Store, data: bytes) -> None:
     # Guard: test_a_fresh_checkpoint_beats_a_higher_chain_that_lacks_it
     if bypasses(genesis, store, data):
         disk.erase(store)
-    # A link may leap over a recovery that gave up what a follower can prove.
-    Receipts(store).give_up(head.date)
+    Receipts(store).forget_recoveries()
     store.write({disk.CHECKPOINT: data})
 
 

@@ -1,10 +1,10 @@
 """The certified heads that a follower can show, should its relays go on from old disks without them."""
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable
 
 from hearthnet.ledger.follow import disk
-from hearthnet.ledger.follow.blocks import Head
+from hearthnet.ledger.follow.blocks import Head, recovery_in
 from hearthnet.ledger.follow.messages import HANDOVERS_SHOWN, Branch
 from hearthnet.net.store import Store
 from hearthnet.net.wire import Codec, encode
@@ -32,15 +32,18 @@ class Receipts:
             self._store.write({disk.RECEIPTS: encode(tuple(self._latest))})
 
     def give_up(self, date: int) -> None:
-        """Forget those up to a recovery's draft or a link, which would stop relays that joined later."""
+        """Forget those up to a recovery's draft, since the founders chose to lose them."""
+        self._keep(lambda branch: branch.head.date > date)
 
-        def later(branches: Iterable[Branch]) -> tuple[Branch, ...]:
-            return tuple(branch for branch in branches if branch.head.date > date)
+    def forget_recoveries(self) -> None:
+        """For a link, which may lead off a mistaken recovery's branch. That one's block stops any other."""
+        self._keep(lambda branch: not recovery_in(branch.head, branch.proof))
 
-        self._earlier, self._proven = later(self._earlier), 0
-        self._latest = deque(later(self._latest), self._latest.maxlen)
+    def _keep(self, wanted: Callable[[Branch], bool]) -> None:
+        self._earlier, self._proven = tuple(filter(wanted, self._earlier)), 0
+        self._latest = deque(filter(wanted, self._latest), self._latest.maxlen)
         if saved := self._saved():
-            self._store.write({disk.RECEIPTS: encode(later(saved))})
+            self._store.write({disk.RECEIPTS: encode(tuple(filter(wanted, saved)))})
 
     def all(self) -> tuple[Branch, ...]:
         return (*self._earlier, *self._latest)

@@ -19,7 +19,7 @@ from math import inf
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.jury import jury
 from hearthnet.ledger.records import Node, Role
-from hearthnet.ledger.roster import Change, Departed, Listed, serving
+from hearthnet.ledger.roster import Change, Departed, Listed, seated, serving
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.runtime import Link, LinkHandler, Runtime, uniform
@@ -144,7 +144,8 @@ class Entries:
             roster = self._ledger.roster
             voters = jury(roster, roster.epoch.number, host).voters(host.model)
             readers = {voter.operator for voter in voters} - self.operators
-            votes = host.number in roster.epoch.pool(host.model) and host.model not in host.abstains
+            pooled = host.number in roster.epoch.pool(host.model)
+            votes = pooled and seated(host) and host.model not in host.abstains
             self._judged[host.id] = len(readers) >= (1 if votes else 2)
         return self._judged[host.id]
 

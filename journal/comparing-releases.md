@@ -1,7 +1,7 @@
 # Comparing 0.4.0 with 0.3.0
 
-We ran the same comparison three times while 0.4.0 was being fixed, on one kind of machine and on seeds 801 to 803.
-[The manual](../docs/performance.md#040-beside-030) has the command and the last, of `f304717`. These are the first two.
+We ran the same comparison four times while 0.4.0 was being fixed, on one kind of machine and on seeds 801 to 803.
+[The manual](../docs/performance.md#040-beside-030) has the command and the last, of `a302dfe`. These are the first three.
 
 ## At `057ad84`
 
@@ -35,7 +35,50 @@ Three networks ran side by side, none with tools. All queries were complete and 
 | | Prefill, s a query | 0.39, 0.39, 0.40 | 0.61, 0.66, 0.65 |
 | | Overlay CPU, ms a query | 52, 50, 59 | 58, 62, 64 |
 
-## What the last one changed
+## At `f304717`
+
+Four networks ran side by side. In the first table's runs, of about 2,700 queries each, none was refused, failed or wrong.
+
+| Hosts | Figure | 0.3.0 | `f304717` |
+|---|---|---|---|
+| Honest | Median | 0.20, 0.21, 0.20 | 0.47, 0.45, 0.45 |
+| | p99 | 1.00, 1.06, 1.00 | 2.50, 2.57, 2.57 |
+| | Cache hits, % | 84, 83, 83 | 51, 50, 49 |
+| | Prefill, s a query | 0.32, 0.32, 0.31 | 0.62, 0.61, 0.62 |
+| | Overlay CPU, ms a query | 47, 45, 48 | 58, 56, 53 |
+| 15% liars | Median | 0.20, 0.20, 0.20 | 0.50, 0.46, 0.50 |
+| | p99 | 1.18, 1.11, 1.00 | 2.71, 3.14, 3.35 |
+| | Cache hits, % | 85, 85, 86 | 54, 55, 53 |
+| | Prefill, s a query | 0.37, 0.36, 0.32 | 0.71, 0.70, 0.72 |
+| | Overlay CPU, ms a query | 49, 48, 49 | 63, 60, 58 |
+| | Upper bound on queries that colluders read, % | 24, 20, 22 | 28, 28, 29 |
+| 15% stallers | Median | 0.25, 0.26, 0.26 | 0.67, 0.61, 0.62 |
+| | p99 | 1.69, 1.82, 1.70 | 3.34, 3.33, 3.26 |
+| | Cache hits, % | 78, 75, 78 | 43, 41, 42 |
+| | Prefill, s a query | 0.38, 0.39, 0.36 | 0.70, 0.69, 0.69 |
+| | Overlay CPU, ms a query | 53, 52, 55 | 71, 69, 65 |
+| | Upper bound on queries that colluders read, % | 26, 30, 32 | 43, 31, 45 |
+| | Upper bound on linked queries (`linked_share`), % | 9.0, 10.4, 11.0 | 15.1, 10.7, 15.8 |
+
+Cache hits are the share of prompt tokens, of which an infinite cache would hold 93%. Prefill, CPU and the colluders' shares include the warm-up.
+Some process waited for a core 14 to 15% of the time in 0.3.0, and 18 to 19% in 0.4.0, whose first run also lost some CPU to the machine's other tenants.
+
+**With tools, 0.4.0 refuses queries that 0.3.0 answered.** With `--tools 0.2`, a fifth of conversations call tools, which needs
+[nearly all of the hosts' time](bugs/tool-calls-overload-the-peak.md). 0.3.0's runs ended within 177 s.
+**All three of 0.4.0's were stopped at a limit of 205 s, and gave no figures.** Seed 801 was then run on a machine that other work kept busy, and ended after 232 s.
+That run may overstate the cost. On the quiet machine, the earlier `057ad84` refused 7.8, 9.4 and 9.2%.
+
+| With tools | 0.3.0 | `f304717`, one run on a busy machine |
+|---|---|---|
+| Refused as `overloaded`, % | 0, 0, 0 | 4.4 |
+| Failed otherwise | 0, 0, 0 | 0 |
+| Wrong | 0, 0, 0 | 0 |
+| Median | 0.77, 0.90, 1.33 | 9.8 |
+| p99 | 9.9, 12.5, 16.2 | None, as over 1% were refused |
+| Cache hits, % | 49, 46, 44 | 34 |
+| Audits' model time, s a query | 0.72, 0.73, 0.88 | 1.36 |
+
+## What changed from `09fbc79` to `f304717`
 
 Among honest hosts, p99 fell from 2.9 to 2.6 s, within the earlier runs' range, and 0.3.0's rose from 0.9 to 1.0. Among liars the median
 rose from 0.42 to 0.50 s and prefill from 0.64 to 0.71 s, while 0.3.0's hardly moved. 0.4.0's overlay CPU rose by an eighth.
@@ -43,3 +86,12 @@ The fourth network made the machine busier, so we can't say how much of this is 
 
 **What went wrong.** We gave each run 205 s for its 120 s of load. That was too little for 0.4.0 with tools, and the benchmark prints
 its figures only at the end, so [all three were lost](bugs/tool-calls-overload-the-peak.md#on-real-processes). Allow six minutes.
+
+## What changed from `f304717` to `a302dfe`
+
+Little that three runs can show. By their medians, the honest median went from 0.45 to 0.51 s, p99 from 2.6 to 2.8 s, and cache hits from 50 to 48%.
+0.3.0's median rose too, from 0.20 to 0.21 and 0.24 s, on a noisier machine. With six minutes allowed, all runs with tools ended, the longest after 234 s.
+One query among stallers was refused as `no_verified_host`. We don't know why.
+
+**What went wrong.** During 0.3.0's first run the machine's 32 cores waited 3,327 s for the host's, in 225 s. Its times are ten to thirty times the usual, and it refused queries.
+We report it and leave it out of the ratios, which it would turn in 0.4.0's favour. There was no time to repeat it. The other waits were 103 and 359 s for 0.3.0, and 982, 309 and 243 s for 0.4.0.

@@ -43,7 +43,7 @@ and is not part of the project. All testers were models.
 - [An honest answer was called disproved when another host continued it](honest_answer_is_disproved_when_continued.md)
 - [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
-- [The large runs failed, and only 400 hosts were run again](large-runs-were-not-repeated.md)
+- [The large runs failed, and 0.4.0 fails checks from 480 hosts on one machine](large-runs-were-not-repeated.md)
 - [Old copies of a former committee went on beside today's](old-copies-of-a-former-committee.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)

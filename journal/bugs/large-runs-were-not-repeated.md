@@ -1,4 +1,4 @@
-# The large runs failed, and only 400 hosts were run again
+# The large runs failed, and 0.4.0 fails checks from 480 hosts on one machine
 
 Status: partly fixed
 
@@ -19,8 +19,32 @@ Neither has been run since, so nothing shows that 0.4.0 passes either, or that i
 
 One machine of 32 cores ran 0.3.0 (`46d3afd`) and 0.4.0 (`8699787`) in turn, on three seeds: 400 hosts, 40 relays and 5,328
 gateways at the peak's load for each host. Colluders were 60 hosts of 14 kinds and 6 relays. Epochs were 75 s, so that 160 s of
-load crossed two turns, and churn was three times the peak's. [Performance](../../docs/performance.md#four-hundred-hosts-among-colluders)
-has the command and each run's figures. No run was left out.
+load crossed two turns, and churn was three times the peak's. No run was left out.
+
+    mkdir run
+    hearthnet bench --traffic peak --deadline 60 --hosts 400 --relays 40 --gateways 0 --embedded 5328 --processes 24 --link-delay \
+        --churn 0.3 --set epoch_seconds=75 --warmup 50 --seconds 110 --seed 2301 --records run/load CHEATS \
+        -- --seed 2301 --byzantine 6 --watch "$PWD/run/watch"
+    hearthnet lab report run
+
+CHEATS is a `--cheat` for each of `brag=14`, `frame=5`, `swap=4`, `sleeper=4`, `rare=4`, `stall=4`, `brag+stall=4`, `vouch=4`, `brag+picky+haggle=4`, `lazy=3`, `mute=3`, `picky=3`, `boast=2` and `junk+quits=2`.
+
+| Figure | 0.3.0 | `8699787` |
+|---|---|---|
+| Complete and right, % of about 39,000 | 99.51, 99.45, 99.43 | 99.44, 99.45, 99.46 |
+| Wrong, all from cheats | 123, 143, 166 | 147, 155, 142 |
+| Failed as `answer_disproved`, all through cheats | 67, 70, 63 | 71, 59, 70 |
+| Refused or failed otherwise | 3, 0, 1 | 2, 0, 2 |
+| Past their deadline | 0, 0, 0 | 0, 0, 0 |
+| Banned by the end, of the hosts that completed wrong answers | 14 of 14, 13 of 13, 12 of 13 | 11 of 12, 10 of 12, 11 of 13 |
+| Median, with wrong answers timed like right ones | 0.25, 0.25, 0.26 | 0.66, 0.66, 0.71 |
+| p99, likewise | 1.40, 1.48, 1.58 | 4.07, 3.56, 4.14 |
+| Cache hits, % | 78, 79, 78 | 46, 47, 46 |
+| Queries that colluders read, % | 12, 12, 13 | 17, 16, 15 |
+| Overlay CPU, ms a query | 47, 46, 48 | 62, 58, 65 |
+| The machine's cores busy, % | 39, 38, 41 | 50, 48, 55 |
+
+The first six rows include the warm-up. Some process waited for a core 20 to 26% of the time.
 
 **No check failed in any of the six runs,** so there was no broken promise to fix. Of 0.4.0's 117,958 queries none was late or
 ended twice, and every wrong answer was a cheat's. Verdicts had one order, bans held, and no honest host was punished.
@@ -58,5 +82,61 @@ closed, so we take it for a dial that began as its process ended. It was not fol
 - The committee had at most 40 seats, not 151, and no traffic left loopback.
 - We sized them from earlier costs, and guessed low. The cores were half busy, and 61% at most, so the machine may carry
   more. Some process already waited for a core a quarter of the time, as in the peak's run.
+
+## An outage on 480 to 640 hosts
+
+To find the most that the machine carries, we grew the network, with relays, gateways, cheats and load in proportion. We paused half of the relays for 35 s at 55 s,
+and killed 5% of the hosts at 130 s. [Performance](../../docs/performance.md#an-outage-among-480-hosts) has the method.
+Each size ran once, on seeds 2311 to 2313. Each cell has 0.3.0 and then `d63faac`.
+
+| | 480 hosts | 560 hosts | 640 hosts |
+|---|---|---|---|
+| Queries | 48,661 | 57,350 | 64,753 |
+| Checks that failed | None; `service_returns` | None; that and `completions` | None; those and `within_deadline` |
+| Served again after the pause, s, where 15 are allowed | 11.4; **16.0** | 12.0; **17.5** | 11.6; **29.2** |
+| Failed in calm, where 0.1% may | 2 of 27,568; 19 of 26,581 | 3 of 32,310; **147 of 30,272** | 1 of 36,528; **635 of 30,935** |
+| Past their deadline | 0; 0 | 0; 0 | 0; **7, by up to 6.0 s** |
+| Median added time, s | 0.54; 2.15 | 0.58; 3.48 | 0.60; 18.6 |
+| Cores busy, mean (most), % | 56 (81); 73 (95) | 72 (90); 83 (97) | 75 (95); 89 (99) |
+| Time that some process waited for a core, % | 29; 38 | 40; 51 | 46; 56 |
+| The load generator's lag at p99, s | 0.47; 0.58 | 0.74; 0.81 | 0.85; 5.8 |
+
+Of the failures in calm, 140 of the 147 and all 635 were `overloaded`. The load's processes hold the gateways, so on 640 hosts those stood nearly 6 s behind.
+No check of answers, verdicts, bans or refusals in the outage failed in any of the six runs. On 560 hosts the load printed "Event loop is closed" as it ended, which was not followed.
+
+Two bugs came of it: [one dead seat delayed the return](one-dead-seat-delays-a-return.md), and [a starved node blamed its relays' release](a-starved-dialler-blames-the-release.md).
+
+## 480 hosts again, after those fixes
+
+We ran `5162803` on three seeds. It has both fixes, and a gateway that [reacts sooner to a lack of CPU](starved_gateway_ends_late.md).
+**The return was still late, and more failed in calm than before.** The sizes of 560 and 640 were not run again.
+
+| | 0.3.0, seed 2311 | 0.3.0, seed 2312 | `5162803`, seed 2311 | `5162803`, seed 2312 |
+|---|---|---|---|---|
+| Queries | 48,661 | 49,137 | 48,661 | 49,137 |
+| Checks that failed | None | None | `service_returns`, `completions` | The same |
+| Served again after the pause, s | 8.0 | 11.0 | **15.1** | **17.6** |
+| Failed in calm | 1 of 27,564 | 0 of 27,622 | **49 of 26,626** | **190 of 26,184** |
+| Of those, `overloaded` | 0 | 0 | 48 | 180 |
+| Failed after the kill, all `overloaded` | 0 of 2,575 | 0 of 2,558 | 0 of 3,377 | **70 of 3,814** |
+| Refused as `no_committee_majority`, in the whole run | 7,786 | 8,831 | 10,904 | 12,507 |
+| Ended as `deadline_exceeded`, and none late | 0 | 0 | 0 | 4 |
+| Wrong, and `answer_disproved` | 172, 52 | 289, 90 | 268, 96 | 282, 103 |
+| Median added time, s | 0.49 | 0.52 | 2.27 | 3.39 |
+| p99 to the first text in calm, s | 3.4 | 3.2 | 8.7 | 12.9 |
+| Cores busy, mean (most), % | 58 (92) | 56 (88) | 76 (93) | 77 (93) |
+| Time that some process waited for a core, % | 31 | 30 | 38 | 44 |
+| The load generator's lag at p99, s | 0.51 | 0.48 | 0.88 | 1.16 |
+| CPU of the whole run, s | 4,025 | 3,818 | 4,482 | 4,745 |
+| The cores' wait for other tenants, s | 55 | 15 | 22 | 74 |
+
+**Seed 2313 gave no figures in either release.** `lab report` stopped, since a fault named a node that was not in its records. They know a host that churn brought in only if it
+was seen in a query or a verdict, so we guess that we killed one that was not. The records were not kept. Those runs took 3,943 and 4,732 s of CPU.
+
+**What we know of the cause.** On seed 2311 the return went from 16.0 to 15.1 s, where the simulation had promised a gain of nearly 5. But 0.3.0's went from 11.4 to 8.0 with no change at all, so
+single runs can't show what the fix gained. The same seed's failures in calm went from 19 to 49, which may be noise too, or the gateway's change. We traced neither.
+0.4.0 used a fifth more CPU, and each of the load's processes holds about 267 gateways, so a lack of CPU is our first guess. It may not be all: 0.3.0 passed on 640 hosts with its cores as busy.
+
+Two of 0.4.0's three loads printed as they ended that a dialling task had been destroyed, and one of 0.3.0's that its loop was closed.
 
 **Test.** None. The failed runs took 61 and 168 machines, and these take a whole one.

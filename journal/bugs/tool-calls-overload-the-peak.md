@@ -62,11 +62,14 @@ We tried reading no declined prompt, in case those evict conversations. It refus
 
 ## On real processes
 
-We [measured again](../../docs/performance.md#040-beside-030) at `f304717`, on 80 hosts. 0.3.0 refused nothing, and ended within 177 s.
+We [measured again](../comparing-releases.md) at `f304717`, on 80 hosts. 0.3.0 refused nothing, and ended within 177 s.
 All three runs of 0.4.0 were stopped at our limit of 205 s, and gave no figures. We then ran seed 801 once, on a machine that other work kept busy.
 It ended after 232 s. Of 2,762 queries, 122 (4.4%) were refused as `overloaded`, none of them with tools. No other failed, and none was wrong.
 The median added wait was 8.3 s without tools and 16.7 s with them, and a tenth of either kind waited over 51 s. On the quiet machine 0.3.0's medians were 0.6 and 2.9 s.
 The load generator itself was 1.6 s late at p99, so the run may overstate the cost, and it doesn't show how much the fixes gained.
+
+[At `a302dfe`](../../docs/performance.md#040-beside-030), with six minutes allowed, all three runs ended. They refused 2.3, 6.2 and 5.8%, none of them with tools, where `057ad84` had refused 7.8, 9.4 and 9.2%.
+The median added wait was 8.9, 5.4 and 7.3 s. No other query failed, and none was wrong.
 
 ## What was tried and not kept
 

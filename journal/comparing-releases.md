@@ -93,5 +93,5 @@ Little that three runs can show. By their medians, the honest median went from 0
 0.3.0's median rose too, from 0.20 to 0.21 and 0.24 s, on a noisier machine. With six minutes allowed, all runs with tools ended, the longest after 234 s.
 One query among stallers was refused as `no_verified_host`. We don't know why.
 
-**What went wrong.** During 0.3.0's first run the machine's 32 cores waited 3,327 s for the host's, in 225 s. Its times are ten to thirty times the usual, and it refused queries.
+**What went wrong.** During 0.3.0's first run the machine's 32 cores waited 3,327 s for the host's, in 225 s. Its times are at least seven times the usual without tools, and it refused queries.
 We report it and leave it out of the ratios, which it would turn in 0.4.0's favour. There was no time to repeat it. The other waits were 103 and 359 s for 0.3.0, and 982, 309 and 243 s for 0.4.0.

@@ -7,6 +7,7 @@ and is not part of the project. All testers were models.
 
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)
+- [A door bars the last reader, and plain queries fail among honest hosts](a_door_bars_the_last_reader_and_plain_queries_fail_among_honest_hosts.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [An overload that ends in a trial leaves its backlog](an-overload-that-ends-in-a-trial.md)
 - [A batch whose workers sleep never recovers from an overload beside it](batch_begun_at_once_never_recovers_from_an_overload.md)
@@ -16,8 +17,10 @@ and is not part of the project. All testers were models.
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [No host is admitted where the relays' operators run two hosts each](no_host_is_admitted_where_the_relays_operators_run_two_hosts_each.md)
 - [Once ten people run thirty relays, no new host is verified](no_new_host_is_admitted_once_ten_people_run_thirty_relays.md)
+- [Among six people, one relay's restart loses held answers](one_relay_restart_loses_held_answers_among_six_people.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
+- [A short drop of the user's connection uses up a query's jurors](short_drop_of_the_users_connection_uses_up_a_querys_jurors.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)

@@ -11,6 +11,7 @@ It has no script. An independent tester, a model, read it in the code, and we sh
 **Fix.** If every seat that answers has lost something, they wait 10 s, in which today's relays reach them. A relay that hears from a stranger who is ahead also asks for its evidence, and hand-overs are shown at any age. They stop only a relay that still keeps its own block at that height.
 
 **What is left.** Copies that no one dials for 10 s start a second ledger. That is the case of [every seat being a copy](old_disks_overwrite_a_saved_verdict.md): they get the same messages as a committee that has moved.
+Its expected failure is `tests/ledger/test_branches.py::test_old_copies_of_whole_folders_start_no_second_ledger`.
 
 **Tests.** The two whose names begin with `test_old_copies`, in `tests/ledger/test_changed_committees.py`.
 

@@ -2,6 +2,8 @@
 
 from functools import partial
 
+import pytest
+
 from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.host.core import Host
 from hearthnet.lab.cheats import build_host
@@ -57,6 +59,15 @@ def failed(network, reading):
     ending = ending_of(network, reading)
     assert isinstance(ending, Failure)
     return ending
+
+
+def lost_to(code, network, *readings):
+    """How many end in `code`. Any other failure fails the test, even one that is expected to fail."""
+    network.finish(*readings)
+    codes = [each.endings[0].code for each in readings if isinstance(each.endings[0], Failure)]
+    if set(codes) - {code}:
+        pytest.fail(f"expected no failure but {code}, and got {codes}")
+    return len(codes)
 
 
 def under_way(network, asked=None, options=None):

@@ -13,7 +13,7 @@ from hearthnet.ledger.records import UNSEATED_REPUTATION, Parameters, Standing
 from hearthnet.ledger.roster import Listed, seated
 from hearthnet.models.standin import STANDIN
 from hearthnet.overlay.client.entries import KEPT
-from tests.gateway.rig import cheat, completed, request, tool_request
+from tests.gateway.rig import cheat, completed, lost_to, request, tool_request
 
 too_few_readers = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="Six entries' operators are too many of the jurors."
@@ -48,13 +48,21 @@ def ending(network, query, gateway=None):
     return getattr(reading.endings[0], "code", "completed")
 
 
-def six_hosts_with_entries_of(barred):
-    """The gateway names six entries, `barred` of them run by hosts' operators."""
-    network = Network(1, relays=30, hosts=6, shared_operators=True, parameters=Parameters(audit_rate=0.0))
+def six_hosts_with_entries_of(barred, seed=1, suspect=None):
+    """The gateway names six entries, `barred` of them run by hosts' operators, but none by `suspect`'s."""
+    network = Network(
+        seed,
+        relays=30,
+        hosts=6,
+        shared_operators=True,
+        parameters=Parameters(audit_rate=0.0),
+        build_host=lambda index: suspect if suspect and not index else Host,
+    )
     (name,), machine = network.start().gateways, network.gateway.runtime
     roster = network.gateway.ledger.roster
     hosting = {host.operator for host in roster.hosts()}
-    named = [relay for relay in roster.relays() if relay.operator in hosting][:barred]
+    spared = {roster.nodes[next(iter(network.hosts))].operator} if suspect else set()
+    named = [relay for relay in roster.relays() if relay.operator in hosting - spared][:barred]
     named += [relay for relay in roster.relays() if relay.operator not in hosting][: KEPT - barred]
     machine.crash()
     key, entries = SigningKey(bytes(32)), [relay.address for relay in named]
@@ -70,12 +78,13 @@ def readers(network):
 @too_few_readers
 def test_ten_people_who_run_thirty_relays_and_all_the_hosts_get_tool_calls():
     network = People(1, relays=30, hosts=10, shared_operators=True).start()
-    assert ending(network, tool_request()) == "completed"
+    assert not lost_to("no_jury", network, network.ask(tool_request()))
 
 
 @too_few_readers
 def test_a_gateway_whose_entries_operators_run_half_of_six_hosts_gets_tool_calls():
-    assert ending(six_hosts_with_entries_of(3), tool_request()) == "completed"
+    network = six_hosts_with_entries_of(3)
+    assert not lost_to("no_jury", network, network.ask(tool_request()))
 
 
 @too_few_readers
@@ -90,7 +99,29 @@ def test_a_new_host_is_admitted_where_ten_people_run_thirty_relays(build, hosts)
 @too_few_readers
 def test_seven_people_who_run_thirty_relays_and_all_the_hosts_are_served():
     network = SevenPeople(1, relays=30, hosts=7, shared_operators=True).start()
-    assert ending(network, request()) == "completed"
+    assert not lost_to("no_jury", network, network.ask(request()))
+
+
+def plain_queries_drawn_for_audits(network):
+    """One a second. A drawn answer isn't held, but a case that ends undecided puts its host on probation."""
+    network.gateway.auditor.lottery.draws = lambda *_: True
+    readings = []
+    for seed in range(10):
+        readings.append(network.ask(request(f"Name {seed} rivers.", seed, max_tokens=10)))
+        network.world.run(1)
+    return readings
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A door's operator runs the last reader.")
+def test_plain_queries_complete_where_entries_leave_two_honest_hosts():
+    network = six_hosts_with_entries_of(4, seed=3)
+    assert not lost_to("no_jury", network, *plain_queries_drawn_for_audits(network))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One honest reader can't outvote the liar.")
+def test_plain_queries_complete_where_entries_leave_three_hosts_and_one_stalls_and_lies():
+    network = six_hosts_with_entries_of(3, suspect=cheat("stall+frame"))
+    assert not lost_to("answer_unchecked", network, *plain_queries_drawn_for_audits(network))
 
 
 def test_tool_calls_are_served_where_entries_leave_three_jurors_of_five():

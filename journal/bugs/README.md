@@ -8,6 +8,7 @@ and is not part of the project. All testers were models.
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)
 - [A door bars the last reader, and plain queries fail among honest hosts](a_door_bars_the_last_reader_and_plain_queries_fail_among_honest_hosts.md)
+- [A lost recovery stops every later one after a rollback](a_lost_recovery_stops_every_later_one_after_a_rollback.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [An overload that ends in a trial leaves its backlog](an-overload-that-ends-in-a-trial.md)
 - [A batch whose workers sleep never recovers from an overload beside it](batch_begun_at_once_never_recovers_from_an_overload.md)

@@ -129,3 +129,26 @@ def test_a_follower_that_a_link_takes_off_a_mistaken_recovery_stops_no_one():
     rig.run(30).world.heal()
     rejoin(rig, follower, checkpoints.pack(others[0].ledger.head, others[0].ledger.roster))
     assert all(leased(rig.run(60).relays[2:])) and follower.ledger.leased()
+
+
+STANDS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No recovery gives up a higher one.")
+
+
+@pytest.mark.parametrize("had_recovered", [False, pytest.param(True, marks=STANDS)])
+def test_founders_can_recover_a_ledger_that_was_rolled_back_past_a_recovery(had_recovered):
+    rig = Rig(6, followers=1)
+    snapshots = {node: dict(node.machine.store.synced) for node in rig.start().run(8).relays}
+    rig.run(30).on_start = rig.on_accusation = lambda *_: None
+    if had_recovered:
+        link = checkpoints.pack(rig.relays[0].ledger.head, rig.relays[0].ledger.roster)
+        for node in rig.relays[1:]:
+            restart(node, {disk.CHECKPOINT: link})
+        show(rig, drafted(rig.run(30), []))
+    rig.run(30).convict()
+    rig.run(15)
+    for node, snapshot in snapshots.items():
+        restart(node, snapshot)
+    if not all(node.ledger.forked_at() for node in rig.run(30).relays):
+        pytest.fail("the follower stopped no one")
+    show(rig, drafted(rig, []))
+    assert all(leased(rig.run(60).relays))

@@ -8,4 +8,6 @@ We found it by running `memory_cap_is_not_a_cap` again, the script of an earlier
 
 **Cause.** Each model's 13 MB table was joined from a list of pieces, which the allocator could keep beside it. One load of two took 28 MB.
 
-**Fix.** The table is filled in place, with the same bytes. The script holds at 0.94 GB, which is little room, and the tables are not counted against `--memory-gb`. It has no test of its own.
+**Fix.** The table is filled in place, with the same bytes. The script holds at 0.94 GB, which is little room, and the tables are not counted against `--memory-gb`.
+
+**Test.** `tests/models/llama/test_embeddings.py::test_a_models_table_is_never_held_twice_while_it_is_read`. Without the fix its peak is twice the table.

@@ -30,6 +30,16 @@ def streams(network, number):
     return readings
 
 
+def hold_up(network, *turns, between=None):
+    """The gateway stands still for each of these seconds, and runs for `between` after each."""
+    for seconds in turns:
+        network.gateway.runtime.pause()
+        network.world.run(seconds)
+        network.gateway.runtime.resume()
+        if between:
+            network.world.run(between)
+
+
 def test_promise_1_a_lost_link_under_many_streams_is_repaired_a_stretch_at_a_time(spent, monkeypatch):
     network = town()
     readings, machine, path_failed = streams(network, 60), network.gateway.runtime, Exchange.path_failed
@@ -60,9 +70,7 @@ def test_promise_1_a_deadline_goes_before_the_work_that_has_piled_up(spent):
 
     for _ in range(100):
         network.gateway.client.runtime.call_later(1, work)
-    machine.pause()
-    network.world.run(3)
-    machine.resume()
+    hold_up(network, 3)
     assert failed(network, reading).status == 504
     assert ran == [True] * 100
 
@@ -91,15 +99,11 @@ def test_promise_1_an_answer_whose_last_check_outlasts_its_deadline_is_not_compl
 def test_promise_1_a_starved_gateway_ends_its_queries_early_enough_for_its_clients():
     """Each turn of its loop takes 0.7 s, and an ending needs three more to reach its client."""
     network, turn = town(), 0.7
-    machine = network.gateway.runtime
     readings = [
         network.ask(request(seed=n, max_tokens=4000), Options(deadline=15 + n / 4)) for n in range(20)
     ]
     network.world.run(2)
-    for _ in range(40):
-        machine.pause()
-        network.world.run(turn)
-        machine.resume()
+    hold_up(network, *[turn] * 40)
     for n, reading in enumerate(readings):
         assert reading.endings[0].status == 504
         assert 15 + n / 4 - 8 * turn < reading.ended - reading.asked <= 15 + n / 4 - 3 * turn
@@ -107,28 +111,19 @@ def test_promise_1_a_starved_gateway_ends_its_queries_early_enough_for_its_clien
 
 def test_promise_1_the_nearest_deadline_shares_its_turn_with_few_other_endings():
     network, turn = town(), 1.0
-    machine = network.gateway.runtime
     readings = [
         network.ask(request(seed=n, max_tokens=4000), Options(deadline=8 + n / 10)) for n in range(60)
     ]
     network.world.run(3)
-    for _ in range(10):
-        machine.pause()
-        network.world.run(turn)
-        machine.resume()
-        network.world.run(0.001)
+    hold_up(network, *[turn] * 10, between=0.001)
     assert 0 < sum(each.ended == readings[0].ended for each in readings) <= 16
     assert all(each.ended - each.asked <= 8 + n / 10 - 2.5 * turn for n, each in enumerate(readings))
 
 
 def test_a_starved_gateway_with_uneven_turns_goes_by_the_long_ones():
     network = town()
-    machine = network.gateway.runtime
     reading, _ = under_way(network, request(max_tokens=4000), Options(deadline=15))
-    for turn in [0.9, 0.2] * 15:
-        machine.pause()
-        network.world.run(turn)
-        machine.resume()
+    hold_up(network, *[0.9, 0.2] * 15)
     assert reading.endings[0].status == 504 and reading.ended - reading.asked <= 15 - 3 * 0.9
 
 
@@ -156,9 +151,7 @@ def test_promise_1_one_slow_turn_is_enough_to_end_a_query_early(spent, monkeypat
 def test_one_pause_ends_no_query_early():
     network = town()
     reading, _ = under_way(network, request(max_tokens=360), Options(deadline=11))
-    network.gateway.runtime.pause()
-    network.world.run(5)
-    network.gateway.runtime.resume()
+    hold_up(network, 5)
     completed(network, reading)
 
 
@@ -166,11 +159,7 @@ def test_one_pause_ends_no_query_early():
 def test_pauses_with_quick_turns_between_them_end_no_query_early(pauses):
     network = town()
     reading, _ = under_way(network, request(max_tokens=300), Options(deadline=11))
-    for _ in range(pauses):
-        network.gateway.runtime.pause()
-        network.world.run(1.5)
-        network.gateway.runtime.resume()
-        network.world.run(0.3)
+    hold_up(network, *[1.5] * pauses, between=0.3)
     completed(network, reading)
 
 
@@ -190,11 +179,9 @@ def test_frames_that_came_during_a_pause_are_not_asked_for_again(monkeypatch):
 
 def test_a_heavy_user_is_not_refused_because_turns_of_the_loop_are_long():
     network = town(profile="instant")
-    machine, readings = network.gateway.runtime, []
+    readings = []
     for turn in range(40):
-        machine.pause()
-        network.world.run(0.4)
-        machine.resume()
+        hold_up(network, 0.4)
         for seed in range(8 * turn, 8 * turn + 8):
             readings.append(network.ask(request(f"{seed:08} " * 1200, seed, max_tokens=1)))
     network.finish(*readings)

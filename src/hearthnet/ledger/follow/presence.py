@@ -98,7 +98,7 @@ class Presence:
         if not node.called:
             self._retry_at, self._tries = 0.0, 0
         due = self._renewal_due(self._shown_epoch)
-        if self._keys.wearing_out or (due and self._key_due(node)) or self._could_gain_doors(node):
+        if self._keys.wearing_out or (due and self._key_due(node)) or self._seek_doors(node):
             self._rotate()
             self._announce(node)
         elif node.called:
@@ -107,10 +107,11 @@ class Presence:
             self._shown_epoch = roster.epoch.number
             self._submit(Renew(self._ledger.time, self._keys.public))
 
-    def _could_gain_doors(self, node: Node) -> bool:
-        """Doors are topped up at a presence, and within an epoch only a new key makes one count.
+    def _seek_doors(self, node: Node) -> bool:
+        """Note how many doors a host could have, and return whether that is more than it has or last sought.
 
-        True once for each gain, so a ledger that gives no more doors costs no more keys.
+        Doors are topped up at a presence, and within an epoch only a new key makes one count. Each gain is
+        sought once, so a ledger that gives no more doors costs no more keys.
         """
         if node.role is not Role.HOST or len(node.doors) >= DISJOINT_DOORS:
             self._doors_sought = 0

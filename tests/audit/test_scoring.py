@@ -3,6 +3,7 @@
 from itertools import count
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from hearthnet.audit import scoring
@@ -102,4 +103,14 @@ def test_bursts_of_tiny_transcripts_cannot_push_an_ordinary_one_out_of_its_lane(
         for _ in range(MAX_LANE + 1):
             bench.offer(b"lane", next(numbers), words=1)
         bench.world.run(0.5)
+    assert 0 in bench.numbers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A flood of the same size looks like users")
+def test_a_flood_of_transcripts_of_its_own_size_keeps_no_hearing_out_of_its_lane():
+    bench = Bench()
+    for number in range(1, MAX_LANE + 1):
+        bench.offer(b"lane", number)
+    bench.offer(b"lane", 0)
+    bench.world.run(60)
     assert 0 in bench.numbers

@@ -33,7 +33,7 @@ def test_a_flash_crowd_is_spread():
     assert figures["each_query"]["slots_added"] > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="since the sharing lot it has 2.9 times")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="since the sharing lot it has 2.6 times")
 def test_a_flash_crowds_busiest_host_has_under_twice_the_mean_load():
     assert simulate("flash")["busiest_host_to_mean"] < 2
 

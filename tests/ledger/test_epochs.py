@@ -10,8 +10,8 @@ def seats(rig):
     return {rig.name_of[seat.id] for seat in rig.roster.epoch.committee}
 
 
-def invite(rig, name):
-    rig.block(rig.joining(name, invitation=rig.invitation("r0", name)))
+def invite(rig, name, inviter="r0"):
+    rig.block(rig.joining(name, invitation=rig.invitation(inviter, name)))
     rig.present.append(name)
 
 
@@ -142,6 +142,24 @@ def test_one_founders_invitations_buy_no_third_of_the_committee(founders):
     rig.next_epoch(2)
     assert 3 * len(seats(rig).intersection(["r0", *guests])) < len(seats(rig))
     assert len(seats(rig)) > founders
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each is only held under a quorum")
+def test_neither_of_two_founders_who_bring_most_relays_gets_a_third_of_the_committee():
+    rig, guests = Rig(relays=6, hosts=40, founder_quota=0), names("relay new", 10)
+    for name, inviter in zip(guests, ["r0", "r1"] * 5, strict=True):
+        invite(rig, name, inviter)
+    rig.next_epoch(4)
+    assert 3 * len(seats(rig).intersection(["r0", *guests[::2]])) < len(seats(rig))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the draw then has no limit for one founder")
+def test_one_founders_invitations_buy_no_quorum_where_the_founders_set_the_quota():
+    rig, guests = Rig(relays=6, founder_quota=64), names("relay new", 12)
+    for name in guests:
+        invite(rig, name)
+    rig.next_epoch(4)
+    assert 3 * len(seats(rig).intersection(["r0", *guests])) <= 2 * len(seats(rig))
 
 
 def seated_by_an_earlier_release(monkeypatch, guests):

@@ -51,6 +51,12 @@ def test_a_long_first_part_that_varies_does_not_expose_the_part_after_it():
     assert ever_drawn(chat(prose(f"page {n}", 250), RULES) for n in range(60)) < 1.5 / sharing.LOT_ODDS
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both of its lots are drawn anew")
+def test_a_note_with_a_clock_is_not_exposed_by_the_documents_after_it():
+    chats = (chat(f"The time is 13:{n:02}.", NOTE, user=prose(f"document {n}", 900)) for n in range(60))
+    assert ever_drawn(chats) < 1.5 / sharing.LOT_ODDS
+
+
 def test_a_field_of_any_length_redraws_about_as_often_as_its_share_of_the_text():
     def lots(app, length):
         text = prose(f"app {app}", 1000)[:4000]

@@ -157,6 +157,11 @@ def test_the_stand_in_refuses_what_its_released_answers_ignored(parse, fields, p
     assert caught.value.param == param
 
 
+@pytest.mark.xfail(strict=True, raises=RequestError, reason="its released answers ignored the description")
+def test_the_stand_in_takes_a_namespace_with_a_description_as_codex_sends_it():
+    responses(tools=[SEA], model="standin")
+
+
 @pytest.mark.parametrize(
     ("path", "name"), [("chat/completions", "messages"), ("messages", "messages"), ("responses", "input")]
 )

@@ -72,3 +72,9 @@ def test_with_the_vocabulary_a_count_in_any_script_is_within_an_eighth(counts, l
 def test_the_count_of_a_prompt_in_another_script_is_within_a_quarter(counts):
     true, counted, _ = counts(*OTHERS["Georgian"])
     assert counted == pytest.approx(true, rel=0.25)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it lacks the template's words about tools")
+def test_the_count_of_a_prompt_with_tools_is_within_an_eighth(counts, llama):
+    true, counted, _ = counts(*OTHERS["tools"], llama.vocabulary.pieces)
+    assert counted == pytest.approx(true, rel=0.125)

@@ -5,8 +5,7 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
-from itertools import pairwise
-from statistics import median_low
+from itertools import pairwise, takewhile
 
 from hearthnet.lab.bench.records import WRONG
 from hearthnet.lab.checks.leases import BLOCK_LEAD_SECONDS
@@ -72,30 +71,33 @@ def bans(history: History) -> list[Ban]:
 def _not_yet_committed(history: History, seen: float, verdict: Verdict) -> float:
     """Once relays' clocks are set back, the ledger's time lags, and a verdict is dated long before its block.
 
-    That block can't be committed while most seats have yet to reach an earlier one that lacks the verdict.
+    That block can't be committed while every seat has yet to reach an earlier one that lacks the verdict.
+    Most seats would not do, since a recovery may go on with any one, watched or not.
     """
-    relays = {name: history.statuses[name] for name in history.with_role("relay")}
+    relays = history.with_role("relay")
     if not any(history.hits(relay, ("clock_behind",), -math.inf, seen) for relay in relays):
         return -math.inf
-    every = [each for own in relays.values() for each in own]
-    held = min((each.at for each in every if each.verdicts >= verdict.seq), default=seen)
-    lacking = [each for each in every if each.verdicts < verdict.seq and each.at < min(seen, held)]
+    held = _first_held(history, seen, verdict)
+    lacking = [each for relay in relays for each in history.statuses[relay] if each.at < held]
     if not (last := max(lacking, key=lambda each: each.height, default=None)):
         return -math.inf
-    below = [
-        max(
-            (each.asked for each in lacking if each.node == seat and each.height < last.height),
-            default=-math.inf,
+
+    def last_below(seat: str) -> float:
+        """A seat that has reached the block and is then rolled back may have voted on the next."""
+        below = takewhile(
+            lambda each: each.height < last.height, (each for each in lacking if each.node == seat)
         )
-        for seat in last.committee or ()
-    ]
-    return median_low(below or [-math.inf])
+        return max((each.asked for each in below), default=-math.inf)
+
+    return min(map(last_below, last.committee or ()), default=-math.inf)
 
 
 def _dated(history: History, seen: float, verdict: Verdict) -> float:
     """A verdict that clocks have dated after it was listed goes by when some node first held it."""
-    if verdict.time <= seen:
-        return verdict.time
+    return verdict.time if verdict.time <= seen else _first_held(history, seen, verdict)
+
+
+def _first_held(history: History, seen: float, verdict: Verdict) -> float:
     holding = (each.at for node in history.statuses.values() for each in node if each.verdicts >= verdict.seq)
     return min(seen, min(holding, default=seen))
 

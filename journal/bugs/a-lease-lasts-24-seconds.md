@@ -23,4 +23,4 @@ an answer is broken. Idle followers also asked 40 times where the limit is 32. I
 
 A tolerance of under 2 s for dates would shrink the error. We did not try it, since slow links need that tolerance too.
 
-**Test.** `tests/ledger/test_lease.py` is expected to fail with wrong clocks.
+**Test.** `tests/ledger/test_lease.py::test_a_lease_ends_20_s_after_its_head_was_made` is expected to fail with wrong clocks.

@@ -22,3 +22,4 @@ Script `a_clock_redraws_the_sharing_lot`. Found by an independent tester, a mode
 **Still open.** A first part of 256 bytes or more that changes is a new draw for all that follows, and so is a change in both of two lots' texts. A stranger must know the changing text.
 A lot for every part would end the first, and nearly all sharing of prompts with several parts:
 `tests/routing/test_redrawn_lots.py::test_a_long_first_part_that_varies_does_not_expose_the_part_after_it`.
+The second exposes a fifth of gateways in 60 chats: `test_a_note_with_a_clock_is_not_exposed_by_the_documents_after_it`. Both tests are expected to fail.

@@ -24,9 +24,9 @@ It now counts with that, by taking the longest piece each time, on 16 KB of the 
 Those samples lay at a fixed stride, and gave half the truth for text that alternates at it, as a tester saw. Each now lies at another place in its stride. The case `alternating` shows it.
 
 **What is left.** A count before the gateway's first answer from that model, since it started. To fetch for a count would break the rule that nothing leaves the machine for one. No fixed rate for other
-scripts suits all vocabularies. Tools are counted without the template's words about them: 71 for 96.
+scripts suits all vocabularies. Tools are counted without the template's words about them: 58 for 96, with the vocabulary.
 
 **Tests.** `tests/models/llama/test_counts.py`, and `test_after_an_answer_a_prompt_in_another_script_is_counted_closely` in `tests/models/llama/test_network.py`.
-`test_the_count_of_a_prompt_in_another_script_is_within_a_quarter`, which has no vocabulary, is expected to fail.
+`test_the_count_of_a_prompt_in_another_script_is_within_a_quarter`, which has no vocabulary, is expected to fail. So is `test_the_count_of_a_prompt_with_tools_is_within_an_eighth`.
 
 **Cost.** Without the vocabulary, prose is counted about a fifth too high.

@@ -24,7 +24,6 @@ Leads that proved to be bugs have their own pages.
 | Lab | The load of `hearthnet bench` prints "Task was destroyed" for a dial at its end (seen) |
 | Lab | Seed 711009 of `hearthnet lab run random` breaks two checks (seen, not traced). In calm, 9 of 333 queries miss their deadline and 4 are refused as `overloaded`. `d63faac` breaks that check too, with 16 of 337 missed, so it may be [slow jurors](a-tool-call-waits-out-its-deadline.md). And after 16 nodes are killed and return, a gateway serves again in 19.5 s, where `d63faac` takes 8.8 and passes |
 | Refusals | One `no_relays` was untrue in a record of 24,889 queries, and three tries didn't repeat it (seen) |
-| Lab | After clocks were set back, `bans_hold` can date a ban late if no relay's status or listing records its commit, as in a minority's recovery with an unwatched survivor (39 s, in a made-up history) |
 
 **Not tried by any tester:** four-week lapses, `daily_gb` across midnight, floods of transactions, pools of over 46 jurors, and a trained thinking model.
 

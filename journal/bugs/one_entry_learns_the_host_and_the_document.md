@@ -22,4 +22,4 @@ listed parts, which many users send, and among 32 hosts or fewer. There little g
 **What was not built.** Fixing each entry's door by the gateway's secret would give hosts three bits that name the gateway. And even one
 door confirms a wrong guess only five times in as many as there are relays. A full fix needs a third relay on each path.
 
-**Tests.** `tests/routing/test_rare_parts.py`, whose second is expected to fail.
+**Tests.** `tests/routing/test_rare_parts.py`. There `test_no_prompts_host_depends_on_its_shared_part` is expected to fail.

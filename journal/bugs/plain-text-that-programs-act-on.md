@@ -22,4 +22,4 @@ answer covers it.
 The middle rule stops no cheat, who picks the spelling. The last holds nearly all text about code or files, and colluders read 68% of held prompts. Neither was kept.
 `audit_always` with `whole_answers` holds everything.
 
-**Test.** Both tests of `tests/gateway/test_unheld.py` are expected to fail.
+**Test.** In `tests/gateway/test_unheld.py`, `test_a_link_that_an_app_would_preview_is_held` and `test_an_agent_s_plain_text_command_is_held` are expected to fail.

@@ -28,4 +28,4 @@ It also did nothing for names behind a proxy, which looks them up itself.
 **To try next.** Decide once, at joining, whether the network is public, and keep that in the folder. Exempt a relay's
 knock at its own address.
 
-**Test.** `tests/net/test_private_addresses.py` is expected to fail.
+**Test.** `tests/net/test_private_addresses.py::test_a_public_network_dials_no_private_address` is expected to fail.

@@ -13,4 +13,4 @@ answers ignored it.
 **Why it is open.** The stand-in must give a request its released answer or refuse it, and no request may lose meaning in
 silence. Only a refusal keeps both rules. The changelog tells Codex users to take a real model.
 
-**Test.** `tests/gateway/api/test_inner_fields.py` has the refusal.
+**Test.** `tests/gateway/api/test_inner_fields.py` has the refusal. There `test_the_stand_in_takes_a_namespace_with_a_description_as_codex_sends_it` is expected to fail.

@@ -131,10 +131,7 @@ def test_a_follower_that_a_link_takes_off_a_mistaken_recovery_stops_no_one():
     assert all(leased(rig.run(60).relays[2:])) and follower.ledger.leased()
 
 
-STANDS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No recovery gives up a higher one.")
-
-
-@pytest.mark.parametrize("had_recovered", [False, pytest.param(True, marks=STANDS)])
+@pytest.mark.parametrize("had_recovered", [False, True])
 def test_founders_can_recover_a_ledger_that_was_rolled_back_past_a_recovery(had_recovered):
     rig = Rig(6, followers=1)
     snapshots = {node: dict(node.machine.store.synced) for node in rig.start().run(8).relays}

@@ -4,7 +4,8 @@ Evidence is a committed head at a height where our chain has another, signed by 
 decide that height. Keys of committees long past must not be able to stop a network, so it counts only while
 we keep that height's block, or if it is a recovery by today's founders. A later recovery settles it.
 A higher head that our committee signed is evidence too, if it is no later than our newest.
-Blocks that a recovery gave up are no evidence, unless their branch went on after it was drafted.
+Blocks that a recovery gave up, earlier recoveries among them, are no evidence, unless their branch went on
+after it was drafted.
 """
 
 from bisect import bisect_left
@@ -12,7 +13,7 @@ from collections.abc import Iterator
 
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.follow.archive import Archive
-from hearthnet.ledger.follow.blocks import Head, Recovery, recovery_in
+from hearthnet.ledger.follow.blocks import Head, recovery_in
 from hearthnet.ledger.follow.committee import check_proof
 from hearthnet.ledger.follow.leap import Leap
 from hearthnet.ledger.follow.messages import HANDOVERS_SHOWN, PAGE_PROOFS, Branch, Heartbeat
@@ -21,7 +22,9 @@ from hearthnet.net.runtime import PeerError
 
 def contradicts(chain: Chain, rival: Branch) -> bool:
     head, archive, settled = rival.head, chain.archive, chain.archive.recovered
-    if not head.height or (settled and head.height < settled.head.height):
+    if not head.height:
+        return False
+    if settled and head.height < settled.head.height and rival.drafted <= settled.drafted:
         return False
     if _outlives_recovery(chain, rival):
         return True
@@ -33,10 +36,7 @@ def contradicts(chain: Chain, rival: Branch) -> bool:
     elif own := archive.head(head.height):
         differs = own != head
     else:
-        recovery = recovery_in(head, rival.proof)
-        by_founders = recovery is not None and recovery.founders == chain.roster.founders.amendments
-        handover = archive.last_handover(head.height) if by_founders else None
-        differs = by_founders and bool(head.successor) and not (handover and handover.head == head)
+        differs = _is_other_recovery(chain, rival)
     try:
         if differs:
             check_proof(
@@ -47,18 +47,30 @@ def contradicts(chain: Chain, rival: Branch) -> bool:
     return differs
 
 
+def _is_other_recovery(chain: Chain, block: Branch) -> bool:
+    """Whether it claims to be a recovery by today's founders, and can't be on our branch."""
+    head, recovery = block.head, recovery_in(block.head, block.proof)
+    if not (recovery and recovery.founders == chain.roster.founders.amendments and head.successor):
+        return False
+    if head.height > chain.head.height:
+        return not _may_be_ours(chain, head)
+    handover = chain.archive.last_handover(head.height)
+    return not (handover and handover.head == head)
+
+
+def supersedes(settled: Branch, rival: Branch) -> bool:
+    """Whether both are recoveries, and the first was drafted after the rival's block."""
+    return bool(rival.drafted) and rival.head.date < settled.drafted
+
+
 def _is_given_up(chain: Chain, rival: Branch) -> bool:
     """Whether our last recovery took this block's place, or was drafted after it."""
     head, settled = rival.head, chain.archive.recovered
-    recovery = settled and recovery_in(settled.head, settled.proof)
-    if not (settled and recovery) or recovery_in(head, rival.proof):
+    if not settled:
         return False
-    return head.height == settled.head.height or head.date <= _drafted(recovery, settled)
-
-
-def _drafted(recovery: Recovery, block: Branch) -> int:
-    """The draft has the date of one machine's clock, and its block one that the caretakers agreed on."""
-    return min(recovery.time, block.head.date)
+    if rival.drafted:
+        return supersedes(settled, rival)
+    return head.height == settled.head.height or head.date <= settled.drafted
 
 
 def _may_be_ours(chain: Chain, head: Head) -> bool:
@@ -71,21 +83,26 @@ def _may_be_ours(chain: Chain, head: Head) -> bool:
 
 
 def _outlives_recovery(chain: Chain, rival: Branch) -> bool:
-    """Whether the committee that our last recovery replaced, or its heirs, committed this after the draft."""
+    """Whether the committee that our last recovery replaced, or its heirs, committed this after the draft.
+
+    Once we have dropped that recovery's block, only a branch that the founders recovered too still counts.
+    """
     head, archive, settled = rival.head, chain.archive, chain.archive.recovered
-    if not (settled and archive.head(settled.head.height)) or _may_be_ours(chain, head):
+    recovery = settled and recovery_in(settled.head, settled.proof)
+    if not (settled and recovery) or head.date <= settled.drafted:
         return False
-    recovery = recovery_in(settled.head, settled.proof)
-    if recovery is None or head.date <= _drafted(recovery, settled):
+    recent = archive.head(settled.head.height) is not None and not _may_be_ours(chain, head)
+    if not (recent or rival.lineage or rival.drafted):
         return False
     heirs = Leap(recovery.after, archive.committee(recovery.after, chain.founding), whole=False)
+    proven = [rival]
     try:
         if rival.lineage:
-            heirs.on_handovers(rival.lineage, lambda *_: None)
+            heirs.on_handovers(rival.lineage, lambda block, proof, _: proven.append(Branch(block, proof)))
         check_proof(heirs.committee, head, rival.proof)
     except PeerError:
         return False
-    return True
+    return recent or any(_is_other_recovery(chain, block) for block in proven)
 
 
 def sign_of_life(chain: Chain, rival: Branch) -> Branch | None:
@@ -99,7 +116,7 @@ def sign_of_life(chain: Chain, rival: Branch) -> Branch | None:
 
     def is_later(height: int) -> bool:
         head = archive.head(height)
-        return head is not None and head.date > _drafted(recovery, rival)
+        return head is not None and head.date > rival.drafted
 
     heights = range(rival.head.height, chain.head.height + 1)
     first = heights.start + bisect_left(heights, True, key=is_later)

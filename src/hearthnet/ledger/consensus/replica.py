@@ -243,14 +243,20 @@ class Replica(Tracker):
 
     def _on_branch(self, link: Link, rival: Branch) -> None:
         cost = REQUEST_BYTES * (1 + len(rival.lineage.handovers if rival.lineage else ()))
+        if self._rival or not self._feed.afford(link, cost):
+            return
         # Guard: test_nodes_that_are_shown_two_branches_stop_until_the_founders_choose
-        if not self._rival and self._feed.afford(link, cost) and branches.contradicts(self.chain, rival):
+        if branches.contradicts(self.chain, rival):
             self._set_rival(rival)
             self._store.write({disk.RIVAL: encode(rival)})
             for message in self._fork_evidence():
                 link.send(message)
             self._seat_member()
             self._tell_watchers(())
+        # Our recovery stops the sender's branch, which then shows whether it went on.
+        # Guard: test_two_recoveries_stop_though_only_the_earlier_one_dials_the_other
+        elif (recovered := self.chain.archive.recovered) and branches.supersedes(recovered, rival):
+            link.send(MESSAGES.encode(recovered))
 
     def _review_rival(self, rival: Branch | None) -> None:
         self._set_rival(rival if rival and branches.contradicts(self.chain, rival) else None)

@@ -16,7 +16,7 @@ from cachetools import TTLCache
 
 from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.ledger.follow.alarm import Alarm
-from hearthnet.ledger.follow.blocks import Head, Manifest, Proof, Step, changes_digest, recovery_in
+from hearthnet.ledger.follow.blocks import Head, Manifest, Proof, Step, changes_digest
 from hearthnet.ledger.follow.committee import Committee, check_proof, committee_of
 from hearthnet.ledger.follow.courier import COPIES, Courier
 from hearthnet.ledger.follow.history import Reader
@@ -286,11 +286,11 @@ class Follower(Tracker):
 
     def _settle_fork(self, head: Head, proof: Proof) -> None:
         """A recovery on our own branch is the founders' choice of it."""
-        if recovery := recovery_in(head, proof):
-            self._receipts.give_up(min(recovery.time, head.date))
+        if drafted := (block := Branch(head, proof)).drafted:
+            self._receipts.give_up(drafted)
             self._seated_after = max(self._seated_after, head.height - 1)
             self._set_rival(None)
-            self._store.write({disk.RECOVERED: encode(Branch(head, proof))})
+            self._store.write({disk.RECOVERED: encode(block)})
 
     @property
     def _eager(self) -> bool:

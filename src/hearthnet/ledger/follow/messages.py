@@ -19,6 +19,7 @@ from hearthnet.ledger.follow.blocks import (
     Step,
     VoteSignature,
     changes_digest,
+    recovery_in,
 )
 from hearthnet.ledger.records import Verdict
 from hearthnet.net.wire import LEDGER, Codec, Count, Digest, Id, Record
@@ -244,6 +245,15 @@ class Branch(Record, tag=23):
     proof: Proof
     lineage: Handovers | None = None
     """The hand-overs between the halt that the receiver's recovery names and this head, if there are any."""
+
+    @property
+    def drafted(self) -> int:
+        """When the recovery that it carries out was drafted, or 0 if there is none.
+
+        The draft has the date of one machine's clock, and its block one that the caretakers agreed on.
+        """
+        recovery = recovery_in(self.head, self.proof)
+        return min(recovery.time, self.head.date) if recovery else 0
 
 
 class WantMembership(Record, tag=24):

@@ -1,0 +1,106 @@
+"""The founders recover both sides of a partition, and each side goes on and saves a verdict."""
+
+import pytest
+
+from hearthnet.lab.ledgersim.cluster import Node
+from tests.ledger.cluster_rig import Rig, restart
+from tests.ledger.test_branches import cure, leased
+from tests.ledger.test_one_ledger import drafted, show
+
+# With snapshots this close, relays have dropped their recoveries' blocks when the two sides meet.
+EARLY_OR_LATE = pytest.mark.parametrize("snapshot_blocks", [128, 8])
+
+
+def recover(rig: Rig, side: list[Node]) -> None:
+    show(rig, drafted(rig, [node for node in rig.relays if node not in side]), side)
+    assert all(node.ledger.leased() for node in rig.run(20).relays if node in side)
+
+
+def meet(rig: Rig, *sides: list[Node]) -> None:
+    for side in sides:
+        rig.accuse(side[0])
+    rig.run(60)
+    assert len({side[0].ledger.roster.verdict_chain for side in sides} - {b""}) == len(sides)
+    rig.world.heal()
+    rig.run(60)
+
+
+def recovered_twice(second_is: str, **parameters) -> tuple[Rig, list[Node], list[Node]]:
+    """The second recovery is drafted after the first one's block, at the same height or another."""
+    rig = Rig(7, followers=0, **parameters)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    behind, lost, ahead = rig.relays[:2], rig.relays[2:5], rig.relays[5:]
+    rig.start().run(9).world.isolate(node.machine for node in behind)
+    rig.run(0 if second_is == "level" else 20)
+    for node in lost:
+        node.crash()
+    first, second = (behind, ahead) if second_is == "higher" else (ahead, behind)
+    recover(rig.run(10), first)
+    recover(rig, second)
+    heights = [side[0].ledger.chain.archive.recovered.head.height for side in (first, second)]
+    assert (heights[0] == heights[1]) == (second_is == "level")
+    meet(rig, first, second)
+    return rig, first, second
+
+
+@EARLY_OR_LATE
+@pytest.mark.parametrize("second_is", ["level", "lower"])
+@pytest.mark.parametrize("chosen", [0, 1])
+def test_two_recoveries_stop_when_they_meet_until_the_founders_choose(second_is, snapshot_blocks, chosen):
+    rig, *sides = recovered_twice(second_is, snapshot_blocks=snapshot_blocks)
+    kept, other = sides[chosen], sides[1 - chosen]
+    assert all(node.ledger.forked_at() for node in kept + other)
+    for node in kept + other:
+        restart(node)
+    rig.run(30)
+    assert all(node.ledger.forked_at() for node in kept + other)
+    recover(rig, kept)
+    rig.run(30)
+    assert all(leased(kept)) and not any(leased(other))
+    for node in rig.relays[2:5]:
+        node.start()
+    cure(rig, [node for node in rig.relays if node not in kept], kept[0])
+
+
+@EARLY_OR_LATE
+def test_a_recovery_that_is_both_later_and_higher_stops_the_other(snapshot_blocks):
+    _, first, _ = recovered_twice("higher", snapshot_blocks=snapshot_blocks)
+    assert all(node.ledger.forked_at() for node in first)
+
+
+def test_two_recoveries_stop_though_only_the_earlier_one_dials_the_other():
+    """Survivors dial only the seats that they unlisted, and the earlier one's had none."""
+    rig = Rig(8, followers=0, committee_seats=4)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    seat_of = rig.start().run(9).relays[0].ledger.chain.seat_of
+    seats = [node for node in rig.relays if node.id in seat_of]
+    first, second = [node for node in rig.relays if node not in seats], seats[2:]
+    for node in seats[:2]:
+        node.crash()
+    rig.run(10).world.isolate(node.machine for node in first)
+    recover(rig, first)
+    recover(rig, second)
+    meet(rig, first, second)
+    assert all(node.ledger.forked_at() for node in first + second)
+
+
+def rolled_back_past_a_recovery() -> tuple[Rig, Node]:
+    """All but one relay go back to snapshots, and are recovered. That one has the lost blocks."""
+    rig = Rig(7, followers=0)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    *others, whole = rig.start().run(8).relays
+    snapshots = {node: dict(node.machine.store.synced) for node in others}
+    recover(rig.run(30), rig.relays)
+    whole.crash()
+    for node, snapshot in snapshots.items():
+        restart(node, snapshot)
+    recover(rig.run(1), others)
+    return rig, whole
+
+
+@pytest.mark.parametrize("away", [0, 60])
+def test_a_relay_that_returns_with_a_lost_recovery_stops_only_itself(away):
+    rig, whole = rolled_back_past_a_recovery()
+    rig.run(away)
+    whole.start()
+    assert all(leased(rig.run(60).relays[:-1])) and whole.ledger.forked_at()

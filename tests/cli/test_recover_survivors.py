@@ -43,6 +43,6 @@ def test_a_step_that_is_given_one_folder_loses_no_verdict_of_the_machines_other_
     for folder in (relay, host):
         folder.path.mkdir(parents=True)
         write_json(folder.genesis_path, rig.genesis)
-    monkeypatch.setattr(recover, "seen_by", lambda folder, _: Seen(9, int(folder.path == host.path), []))
+    monkeypatch.setattr(recover, "seen_by", lambda folder, *_: Seen(9, int(folder.path == host.path), []))
     with pytest.raises(SetupError, match="--forfeit 1"):
         recover._check_losses(SimpleNamespace(dir=relay.path), relay, recover._Halt(9, rig.roster), 0)

@@ -3,7 +3,7 @@
 import shutil
 import time
 from argparse import Namespace
-from functools import reduce
+from functools import partial, reduce
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -161,3 +161,31 @@ def test_a_node_that_followed_rolled_back_relays_still_counts_the_verdict_that_i
         if given_up:
             receipts.give_up(proven.head.date)
     assert seen.seen_by(folder, 0).verdicts == ([] if given_up else [FIRST])
+
+
+def followed_past_a_lost_ban(tmp_path, monkeypatch, since: list[Verdict]):
+    """The check of a node that saw FIRST, and has since followed rolled-back relays beyond its height."""
+    monkeypatch.setattr(seen, "fetch", Mock(side_effect=OSError))
+    (folder := joined(tmp_path)).write_config(GatewayConfig())
+    with open_state(folder, RUNTIME) as store:
+        for verdicts in filter(None, ([FIRST], since)):
+            History(RUNTIME, store, ROSTER, print, bool).record(b"", verdicts)
+        Receipts(store).add(Branch(replace(HEAD, height=30, time=FIRST.time), Charter(())), verdicts=1)
+        checkpoints.save(store, replace(HEAD, height=40, time=HEAD.time + 60_000), roster_with(since))
+    return partial(recover._check_losses, Namespace(dir=tmp_path), folder, forfeits=0)
+
+
+def test_a_node_that_followed_rolled_back_relays_past_a_verdict_counts_it_until_a_recovery(
+    tmp_path, monkeypatch
+):
+    check = followed_past_a_lost_ban(tmp_path, monkeypatch, [])
+    with pytest.raises(SetupError, match="--forfeit 1"):
+        check(recover._Halt(40, ROSTER))
+    check(recover._Halt(40, ROSTER, given_up=FIRST.time))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a store has one place for each number")
+def test_a_node_counts_a_lost_verdict_whose_number_it_has_seen_taken(tmp_path, monkeypatch):
+    check = followed_past_a_lost_ban(tmp_path, monkeypatch, since := [ban(1, 3, 30)])
+    with pytest.raises(SetupError, match="--forfeit 1"):
+        check(recover._Halt(40, roster_with(since), since))

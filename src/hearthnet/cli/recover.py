@@ -51,6 +51,8 @@ class _Halt(NamedTuple):
     roster: Roster
     verdicts: Sequence[Verdict] = ()
     """Its last page of them, if the relays give that. Another branch may have others under their numbers."""
+    given_up: int = 0
+    """When its last recovery was drafted. A node that came back by a link has not seen that."""
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -161,7 +163,9 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
         if not (shown or alone):  # Every survivor may have joined since the folder's checkpoint.
             listed = folder.permitted({relay.id: relay.address for relay in own.roster.relays()})
             shown = await _find_halt(visitor, _LAST_LOOK_BLOCKS, listed)
-        halt = shown if shown and shown.height > own.head.height else _Halt(own.head.height, own.roster)
+        given_up = own.archive.recovered.drafted if own.archive.recovered else 0
+        halt = _Halt(own.head.height, own.roster, given_up=given_up)
+        halt = shown if shown and shown.height > halt.height else halt
         _check_current(visitor, halt, whole)
         _check_losses(args, folder, halt, whole.forfeits)
         saved = asyncio.Event()
@@ -194,7 +198,7 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] | None = 
             return None
         count = ledger.roster.verdict_count
         page = await page_after(ledger, max(0, count - PAGE_VERDICTS)) if count else None
-        return _Halt(ledger.height, ledger.roster, page or ())
+        return _Halt(ledger.height, ledger.roster, page or (), early.ledger.given_up)
 
 
 async def _some_survivors(visitor: Visit, more: Mapping[bytes, str] | None = None) -> dict[bytes, str]:
@@ -226,7 +230,7 @@ def _check_losses(args: argparse.Namespace, used: Folder, halt: _Halt, forfeits:
     for folder in _this_machines(args.dir):
         if not os.path.exists(folder.genesis_path) or folder.genesis.network() != used.genesis.network():
             continue
-        seen = seen_by(folder, kept - len(theirs))
+        seen = seen_by(folder, kept - len(theirs), halt.given_up)
         others = [verdict for verdict in seen.verdicts if verdict != theirs.get(verdict.seq)]
         lost = max(0, seen.verdict_count - kept) + sum(verdict.seq <= kept for verdict in others)
         if seen.height > halt.height or lost:

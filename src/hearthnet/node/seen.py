@@ -37,12 +37,12 @@ class Seen:
     """Those of the verdicts asked for that the node has stored."""
 
 
-def seen_by(folder: Folder, after: int) -> Seen:
-    """`after` is the number of the last verdict that isn't wanted."""
+def seen_by(folder: Folder, after: int, given_up: int = 0) -> Seen:
+    """`after` is the last verdict that isn't wanted, and `given_up` the date of the last recovery's draft."""
     try:
         rows = read_values(folder.store_path, disk.VERDICTS.key(after + 1), disk.VERDICTS.key(2**63))
         head, roster = checkpoints.read(folder.genesis, folder.checkpoint)
-        verdicts = _on_own_branch(map(ENTRY.decode, rows), head, roster, _was_rolled_back(folder, head))
+        verdicts = _on_own_branch(map(ENTRY.decode, rows), head, roster, _unsettled(folder, given_up))
         block = newest_block(folder, folder.genesis)
     except (StoreError, PeerError) as error:
         raise SetupError(f"can't tell what the node in {folder.path} has seen: {error}") from error
@@ -56,21 +56,24 @@ def seen_by(folder: Folder, after: int) -> Seen:
     return Seen(height, count, verdicts)
 
 
-def _was_rolled_back(folder: Folder, head: Head) -> bool:
-    """Whether the node can prove a block that is higher than `head` but no later, and was never given up."""
+def _unsettled(folder: Folder, given_up: int) -> range:
+    """The times from the last recovery to the newest block that the node can prove.
+
+    A verdict of then that its branch lacks was lost in a rollback, and no one has agreed to that.
+    """
     rows = read_values(folder.store_path, disk.RECEIPTS, disk.RECEIPTS + b"\0")
-    proven = (branch.head for row in rows for branch in BRANCHES.decode(row))
-    return any(each.height > head.height and each.time <= head.time for each in proven)
+    proven = (branch.head.time for row in rows for branch in BRANCHES.decode(row))
+    return range(given_up + 1, max(proven, default=0) + 1)
 
 
 def _on_own_branch(
-    entries: Iterable[tuple[bytes, Verdict]], head: Head, roster: Roster, rolled_back: bool
+    entries: Iterable[tuple[bytes, Verdict]], head: Head, roster: Roster, unsettled: range
 ) -> list[Verdict]:
     """A store keeps the verdicts of a branch that its node has left, until others take their numbers."""
     chain, verdicts = roster.verdict_chain, []
     for before, verdict in reversed(list(entries)):
         if verdict.seq > roster.verdict_count:
-            if rolled_back or verdict.time > head.time:
+            if verdict.time in unsettled or verdict.time > head.time:
                 verdicts.append(verdict)
         elif extend_verdict_chain(before, verdict) == chain:
             chain = before

@@ -1,5 +1,6 @@
 """Which folders a relay takes for copies, and what it still knows when some of their files are lost."""
 
+import gc
 import shutil
 import sqlite3
 import time
@@ -13,7 +14,7 @@ from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.blocks import Charter, Step
 from hearthnet.ledger.follow.messages import Loss
 from hearthnet.net.wire import encode
-from hearthnet.node import copies, joining, seen, state
+from hearthnet.node import copies, joining, seen, state, system
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.files import ensure_key
 from hearthnet.node.folder import Folder
@@ -74,6 +75,27 @@ def test_reading_the_backup_of_a_running_store_does_not_hide_that_it_is_a_copy(t
     wait()
     shutil.copytree(backup, folder.store_path.parent)
     read(folder)
+    assert mark_at_start(folder).loss is Loss.VOTES
+
+
+HIDDEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the times of a store that ran")
+
+
+@pytest.mark.parametrize("over_it", [False, pytest.param(True, marks=HIDDEN)])
+def test_another_programs_read_does_not_hide_that_a_store_is_a_copy(tmp_path, in_haste, over_it):
+    folder = of_an_earlier_release(tmp_path / "relay")
+    if not system.born(folder.store_path):
+        pytest.skip("this file system doesn't say when a file was made")
+    gc.collect()  # A closed store can still be read, and only the last connection writes as it closes.
+    with closing(sqlite3.connect(folder.store_path)) as running:
+        running.execute("PRAGMA user_version = 4")
+        backup = shutil.copytree(folder.store_path.parent, tmp_path / "backup")
+    if not over_it:
+        shutil.rmtree(folder.store_path.parent)
+    wait()
+    shutil.copytree(backup, folder.store_path.parent, dirs_exist_ok=True)
+    with closing(sqlite3.connect(folder.store_path)) as reader:
+        reader.execute("SELECT count(*) FROM items").fetchall()
     assert mark_at_start(folder).loss is Loss.VOTES
 
 

@@ -15,6 +15,7 @@ from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS
 from hearthnet.ledger.follow.marks import Mark
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sqlite_file import StoreError, read_values
+from hearthnet.node import system
 from hearthnet.node.folder import Folder
 
 # A file is in place this soon after its date. One that came later was put there by someone else.
@@ -41,6 +42,7 @@ def is_unmarked_copy(folder: Folder) -> bool:
     """Releases up to 0.3.0 wrote no mark. But a relay that last ran here got its key before its newest block.
 
     A program that copies only what differs leaves the key, but dates the store from before its arrival.
+    Another program's read may date it anew, and then only the birth of its file, after its blocks, shows it.
     """
     store = folder.store_path
     with suppress(OSError, StoreError, PeerError):
@@ -48,8 +50,9 @@ def is_unmarked_copy(folder: Folder) -> bool:
         if read_values(store, disk.MARK, disk.MARK + b"\0"):
             return False
         for step in read_values(store, disk.STEPS.key(0), disk.STEPS.key(2**63))[-1:]:
-            ran = (STEP.decode(step)[0].head.date - CLOCK_TOLERANCE_MS) / 1000 + _clock_lead(folder)
-            return predated or _placed(folder.key_path) > ran
+            ran = STEP.decode(step)[0].head.date / 1000 + _clock_lead(folder)
+            remade = system.born(store) > ran + WRITING_SECONDS
+            return predated or remade or _placed(folder.key_path) > ran - CLOCK_TOLERANCE_MS / 1000
     return False
 
 

@@ -11,7 +11,7 @@ from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.archive import Archive
 from hearthnet.ledger.follow.blocks import Head, genesis_head
 from hearthnet.ledger.follow.committee import BLS, committee_of
-from hearthnet.ledger.follow.receipts import Receipts
+from hearthnet.ledger.follow.receipts import forget_recoveries
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.roster import Roster, RosterImage
 from hearthnet.ledger.state.book import genesis_image
@@ -82,7 +82,7 @@ def trust(genesis: Genesis, store: Store, data: bytes) -> None:
     # Guard: test_a_fresh_checkpoint_beats_a_higher_chain_that_lacks_it
     if bypasses(genesis, store, data):
         disk.erase(store)
-    Receipts(store).forget_recoveries()
+    forget_recoveries(store)
     store.write({disk.CHECKPOINT: data})
 
 

@@ -18,7 +18,7 @@ class Receipts:
         self._store = store
         self._latest: deque[Branch] = deque(maxlen=HANDOVERS_SHOWN + 1)
         """The last hand-overs, and the newest head that came with its proof."""
-        self._earlier = self._saved()
+        self._earlier = _saved(store)
         """Those of the last run. It starts from an older head, and may pass them on another branch."""
         self._proven = known if self._earlier else 0
 
@@ -33,17 +33,13 @@ class Receipts:
 
     def give_up(self, date: int) -> None:
         """Forget those up to a recovery's draft, since the founders chose to lose them."""
-        self._keep(lambda branch: branch.head.date > date)
 
-    def forget_recoveries(self) -> None:
-        """For a link, which may lead off a mistaken recovery's branch. That one's block stops any other."""
-        self._keep(lambda branch: not recovery_in(branch.head, branch.proof))
+        def wanted(branch: Branch) -> bool:
+            return branch.head.date > date
 
-    def _keep(self, wanted: Callable[[Branch], bool]) -> None:
         self._earlier, self._proven = tuple(filter(wanted, self._earlier)), 0
         self._latest = deque(filter(wanted, self._latest), self._latest.maxlen)
-        if saved := self._saved():
-            self._store.write({disk.RECEIPTS: encode(tuple(filter(wanted, saved)))})
+        _keep_saved(self._store, wanted)
 
     def all(self) -> tuple[Branch, ...]:
         return (*self._earlier, *self._latest)
@@ -55,6 +51,17 @@ class Receipts:
         earlier, self._earlier = self._earlier, ()
         return earlier
 
-    def _saved(self) -> tuple[Branch, ...]:
-        saved = self._store.get(disk.RECEIPTS)
-        return BRANCHES.decode(saved) if saved else ()
+
+def forget_recoveries(store: Store) -> None:
+    """For a link, which may lead off a mistaken recovery's branch. That one's block stops any other."""
+    _keep_saved(store, lambda branch: not recovery_in(branch.head, branch.proof))
+
+
+def _keep_saved(store: Store, wanted: Callable[[Branch], bool]) -> None:
+    if saved := _saved(store):
+        store.write({disk.RECEIPTS: encode(tuple(filter(wanted, saved)))})
+
+
+def _saved(store: Store) -> tuple[Branch, ...]:
+    saved = store.get(disk.RECEIPTS)
+    return BRANCHES.decode(saved) if saved else ()

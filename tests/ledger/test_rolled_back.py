@@ -149,3 +149,37 @@ def test_founders_can_recover_a_ledger_that_was_rolled_back_past_a_recovery(had_
         pytest.fail("the follower stopped no one")
     show(rig, drafted(rig, []))
     assert all(leased(rig.run(60).relays))
+
+
+def went_down_together(rig: Rig, snapshots) -> bool:
+    """Whether the follower stops the relays, once all have been killed and those have gone back."""
+    (follower,) = rig.followers
+    rig.run(15).on_start = rig.on_accusation = lambda *_: None
+    follower.crash()
+    for node, snapshot in snapshots.items():
+        restart(node, snapshot)
+    follower.start()
+    return all(node.ledger.forked_at() for node in rig.run(60).relays)
+
+
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a verdict saves a hand-over")
+
+
+@pytest.mark.parametrize("restarts", [0, 1, pytest.param(2, marks=FORGOTTEN)])
+def test_a_follower_that_restarted_between_a_hand_over_and_a_verdict_can_prove_both(restarts):
+    rig = Rig(6, followers=1)
+    snapshots = {node: dict(node.machine.store.synced) for node in rig.start().run(8).relays}
+    hand_over(rig, rig.relays[0], 0)
+    for _ in range(restarts):
+        restart(rig.run(20).followers[0])
+    rig.run(20).convict()
+    assert went_down_together(rig, snapshots)
+
+
+def test_a_follower_can_prove_a_verdict_however_many_hand_overs_have_followed():
+    rig = Rig(6, followers=1)
+    snapshots = {node: dict(node.machine.store.synced) for node in rig.start().run(8).relays}
+    rig.convict()
+    for heir in range(6):
+        hand_over(rig.run(12), rig.relays[0], heir)
+    assert went_down_together(rig, snapshots)

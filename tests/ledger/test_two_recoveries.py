@@ -68,6 +68,14 @@ def test_a_recovery_that_is_both_later_and_higher_stops_the_other(snapshot_block
     assert all(node.ledger.forked_at() for node in first)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it passes for the founders' choice of a branch"
+)
+def test_a_recovery_that_is_both_later_and_higher_stops_too():
+    _, _, second = recovered_twice("higher")
+    assert all(node.ledger.forked_at() for node in second)
+
+
 def test_two_recoveries_stop_though_only_the_earlier_one_dials_the_other():
     """Survivors dial only the seats that they unlisted, and the earlier one's had none."""
     rig = Rig(8, followers=0, committee_seats=4)

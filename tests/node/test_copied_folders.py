@@ -78,14 +78,18 @@ def test_reading_the_backup_of_a_running_store_does_not_hide_that_it_is_a_copy(t
     assert mark_at_start(folder).loss is Loss.VOTES
 
 
+def skip_without_births(folder: Folder) -> None:
+    if not system.born(folder.store_path):
+        pytest.skip("this file system doesn't say when a file was made")
+
+
 HIDDEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the times of a store that ran")
 
 
 @pytest.mark.parametrize("over_it", [False, pytest.param(True, marks=HIDDEN)])
 def test_another_programs_read_does_not_hide_that_a_store_is_a_copy(tmp_path, in_haste, over_it):
     folder = of_an_earlier_release(tmp_path / "relay")
-    if not system.born(folder.store_path):
-        pytest.skip("this file system doesn't say when a file was made")
+    skip_without_births(folder)
     gc.collect()  # A closed store can still be read, and only the last connection writes as it closes.
     with closing(sqlite3.connect(folder.store_path)) as running:
         running.execute("PRAGMA user_version = 4")
@@ -97,6 +101,18 @@ def test_another_programs_read_does_not_hide_that_a_store_is_a_copy(tmp_path, in
     with closing(sqlite3.connect(folder.store_path)) as reader:
         reader.execute("SELECT count(*) FROM items").fetchall()
     assert mark_at_start(folder).loss is Loss.VOTES
+
+
+def test_a_store_whose_log_alone_is_synced_back_is_a_copy(tmp_path, in_haste):
+    folder = of_an_earlier_release(tmp_path / "relay")
+    skip_without_births(folder)
+    with closing(sqlite3.connect(folder.store_path)) as running:
+        running.execute("PRAGMA user_version = 4")
+        backup = shutil.copy2(log := f"{folder.store_path}-wal", tmp_path / "backup")
+        wait()
+        assert not copies.is_unmarked_copy(folder)
+        shutil.move(shutil.copy2(backup, tmp_path / "part"), log)
+        assert copies.is_unmarked_copy(folder)
 
 
 def test_a_folder_that_is_upgraded_where_it_ran_has_lost_nothing(tmp_path, in_haste):

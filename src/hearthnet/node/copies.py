@@ -43,10 +43,12 @@ def is_unmarked_copy(folder: Folder) -> bool:
 
     A program that copies only what differs leaves the key, but dates the store from before its arrival.
     Another program's read may date it anew, and then only the birth of its file, after its blocks, shows it.
+    SQLite's log may be all that differs. Any reader may change its status, so its birth counts instead.
     """
-    store = folder.store_path
+    store, log = folder.store_path, Path(f"{folder.store_path}-wal")
     with suppress(OSError, StoreError, PeerError):
         predated = _placed(store) > store.stat().st_mtime + WRITING_SECONDS
+        predated |= log.exists() and system.born(log) > log.stat().st_mtime + WRITING_SECONDS
         if read_values(store, disk.MARK, disk.MARK + b"\0"):
             return False
         for step in read_values(store, disk.STEPS.key(0), disk.STEPS.key(2**63))[-1:]:

@@ -3,6 +3,7 @@
 import pytest
 
 from hearthnet.lab.ledgersim.cluster import Node
+from hearthnet.ledger.follow.messages import Branch
 from tests.ledger.cluster_rig import Rig, restart
 from tests.ledger.test_branches import cure, leased
 from tests.ledger.test_one_ledger import drafted, show
@@ -16,13 +17,13 @@ def recover(rig: Rig, side: list[Node]) -> None:
     assert all(node.ledger.leased() for node in rig.run(20).relays if node in side)
 
 
-def meet(rig: Rig, *sides: list[Node]) -> None:
+def met(rig: Rig, *sides: list[Node]) -> Rig:
     for side in sides:
         rig.accuse(side[0])
     rig.run(60)
     assert len({side[0].ledger.roster.verdict_chain for side in sides} - {b""}) == len(sides)
     rig.world.heal()
-    rig.run(60)
+    return rig.run(60)
 
 
 def recovered_twice(second_is: str, **parameters) -> tuple[Rig, list[Node], list[Node]]:
@@ -39,7 +40,6 @@ def recovered_twice(second_is: str, **parameters) -> tuple[Rig, list[Node], list
     recover(rig, second)
     heights = [side[0].ledger.chain.archive.recovered.head.height for side in (first, second)]
     assert (heights[0] == heights[1]) == (second_is == "level")
-    meet(rig, first, second)
     return rig, first, second
 
 
@@ -48,6 +48,7 @@ def recovered_twice(second_is: str, **parameters) -> tuple[Rig, list[Node], list
 @pytest.mark.parametrize("chosen", [0, 1])
 def test_two_recoveries_stop_when_they_meet_until_the_founders_choose(second_is, snapshot_blocks, chosen):
     rig, *sides = recovered_twice(second_is, snapshot_blocks=snapshot_blocks)
+    met(rig, *sides)
     kept, other = sides[chosen], sides[1 - chosen]
     assert all(node.ledger.forked_at() for node in kept + other)
     for node in kept + other:
@@ -64,7 +65,8 @@ def test_two_recoveries_stop_when_they_meet_until_the_founders_choose(second_is,
 
 @EARLY_OR_LATE
 def test_a_recovery_that_is_both_later_and_higher_stops_the_other(snapshot_blocks):
-    _, first, _ = recovered_twice("higher", snapshot_blocks=snapshot_blocks)
+    rig, first, second = recovered_twice("higher", snapshot_blocks=snapshot_blocks)
+    met(rig, first, second)
     assert all(node.ledger.forked_at() for node in first)
 
 
@@ -72,7 +74,17 @@ def test_a_recovery_that_is_both_later_and_higher_stops_the_other(snapshot_block
     strict=True, raises=AssertionError, reason="it passes for the founders' choice of a branch"
 )
 def test_a_recovery_that_is_both_later_and_higher_stops_too():
-    _, _, second = recovered_twice("higher")
+    rig, first, second = recovered_twice("higher")
+    met(rig, first, second)
+    assert all(node.ledger.forked_at() for node in second)
+
+
+def test_two_recoveries_stop_though_the_first_sign_of_life_is_lost():
+    rig, first, second = recovered_twice("lower")
+    rig.meddle = lambda by, to, sent: None if by in first and isinstance(sent, Branch) else sent
+    assert all(node.ledger.forked_at() for node in met(rig, first, second).relays if node in first)
+    rig.meddle = lambda by, to, sent: sent
+    rig.run(30)
     assert all(node.ledger.forked_at() for node in second)
 
 
@@ -88,7 +100,7 @@ def test_two_recoveries_stop_though_only_the_earlier_one_dials_the_other():
     rig.run(10).world.isolate(node.machine for node in first)
     recover(rig, first)
     recover(rig, second)
-    meet(rig, first, second)
+    met(rig, first, second)
     assert all(node.ledger.forked_at() for node in first + second)
 
 

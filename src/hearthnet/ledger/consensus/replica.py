@@ -243,10 +243,12 @@ class Replica(Tracker):
 
     def _on_branch(self, link: Link, rival: Branch) -> None:
         cost = REQUEST_BYTES * (1 + len(rival.lineage.handovers if rival.lineage else ()))
-        if self._rival or not self._feed.afford(link, cost):
+        if self._rival not in (None, rival) or not self._feed.afford(link, cost):
             return
+        if self._rival:
+            self._repeat_sign_of_life(link, rival)
         # Guard: test_nodes_that_are_shown_two_branches_stop_until_the_founders_choose
-        if branches.contradicts(self.chain, rival):
+        elif branches.contradicts(self.chain, rival):
             self._set_rival(rival)
             self._store.write({disk.RIVAL: encode(rival)})
             for message in self._fork_evidence():
@@ -257,6 +259,12 @@ class Replica(Tracker):
         # Guard: test_two_recoveries_stop_though_only_the_earlier_one_dials_the_other
         elif (recovered := self.chain.archive.recovered) and branches.supersedes(recovered, rival):
             link.send(MESSAGES.encode(recovered))
+
+    def _repeat_sign_of_life(self, link: Link, rival: Branch) -> None:
+        """The first may have been lost. A recovery's block is not sent, as it might be answered in kind."""
+        later = branches.sign_of_life(self.chain, rival)
+        if later and self._floor.reached and not later.drafted:
+            link.send(MESSAGES.encode(later))
 
     def _review_rival(self, rival: Branch | None) -> None:
         self._set_rival(rival if rival and branches.contradicts(self.chain, rival) else None)

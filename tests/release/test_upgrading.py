@@ -38,7 +38,8 @@ sqlite_file.open_for_writing(pathlib.Path(sys.argv[1]))
 # Unpacking restores a file's date, but its birth and change of status show a copy. That alone is undone.
 PLACED_THEN = """
 from hearthnet.node import copies, system
-copies._placed = system.born = lambda path: path.stat().st_mtime
+copies._placed = lambda path: path.stat().st_mtime
+system.born = lambda path: 0.0
 """
 
 

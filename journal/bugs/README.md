@@ -6,9 +6,9 @@ and is not part of the project. All testers were models.
 ## Open
 
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
+- [A restart forgets the hand-over before a verdict](a-restart-forgets-the-hand-over-before-a-verdict.md)
 - [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)
 - [A door bars the last reader, and plain queries fail among honest hosts](a_door_bars_the_last_reader_and_plain_queries_fail_among_honest_hosts.md)
-- [A lost recovery stops every later one after a rollback](a_lost_recovery_stops_every_later_one_after_a_rollback.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [An overload that ends in a trial leaves its backlog](an-overload-that-ends-in-a-trial.md)
 - [A batch whose workers sleep never recovers from an overload beside it](batch_begun_at_once_never_recovers_from_an_overload.md)
@@ -36,6 +36,7 @@ and is not part of the project. All testers were models.
 - [A clock in a short first message redrew the sharing lot](a_clock_redraws_the_sharing_lot.md)
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
+- [Another program's read hid that a store was a copy](another_programs_read_hides_a_copied_store.md)
 - [A choosy cheat outlived six people when one was away](choosy_cheat_outlives_six_people_with_one_away.md)
 - [Colluders can block convictions on quiet nights](colluders-block-convictions-at-night.md)
 - [Colluders could hold a third of the committee at night](colluders-hold-a-third-at-night.md)
@@ -59,12 +60,14 @@ and is not part of the project. All testers were models.
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
 - [With short memory, each broken stream broke more](short_memory_breaks_streams_in_a_cascade.md)
+- [`recover sign` overlooked a verdict that its own node could prove](signing-overlooks-a-rolled-back-verdict.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
 - [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
 - [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
+- [Two recoveries never stopped each other](two_recoveries_never_stop_each_other.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 
 ## No fix is possible
@@ -115,6 +118,7 @@ and is not part of the project. All testers were models.
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
 - [A decimal maximum forbade its own beginnings](a_decimal_maximum_forbids_its_own_beginnings.md)
 - [A gateway that slept through a forfeit halted the recovered ledger](a_gateway_that_slept_through_a_forfeit_halts_the_recovered_ledger.md)
+- [A lost recovery stopped every later one after a rollback](a_lost_recovery_stops_every_later_one_after_a_rollback.md)
 - [A new card stopped a founder's votes and invitations](a_new_card_stops_a_founders_votes_and_invitations.md)
 - [A newer join file erased the proof of a saved ban](a_newer_join_file_erases_the_proof_of_a_saved_ban.md)
 - [A range that ended below one forbade 0.9](a_range_that_ends_below_one_forbids_point_nine.md)
@@ -329,7 +333,6 @@ and is not part of the project. All testers were models.
 - [A gateway's short pause lost every long answer](short_pause_loses_every_long_answer.md)
 - [Short system messages were shared](short_system_messages_are_shared.md)
 - [Two signers of one recovery file lost a signature](signers-at-once-lose-a-signature.md)
-- [`recover sign` overlooked a verdict that its own node could prove](signing-overlooks-a-rolled-back-verdict.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
 - [Six named entries among ten people were refused every plain query](six_named_entries_among_ten_people_are_refused_every_plain_query.md)
 - [A gateway that slept called a right answer disproved](sleep_disproves_honest_answer.md)

@@ -13,4 +13,4 @@ We knew, and looked at the date first in one function. Three others read the sto
 
 **Test.** `test_reading_the_backup_of_a_running_store_does_not_hide_that_it_is_a_copy`.
 
-**What is left.** Another program that opens the restored store, such as `sqlite3` or 0.3.0's `doctor`, still dates it anew. It then looks like [a snapshot](old_disks_overwrite_a_saved_verdict.md).
+Another program that opens the restored store, such as `sqlite3` or 0.3.0's `doctor`, [still dates it anew](another_programs_read_hides_a_copied_store.md).

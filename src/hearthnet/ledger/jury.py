@@ -2,7 +2,7 @@
 
 from array import array
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import islice
@@ -119,16 +119,21 @@ def _in_a_shortage(roster: Roster, whole: Jury, voters: Sequence[Node], by_day: 
     if len(voters) >= whole.quorum:
         return len(voters) if by_day else whole.suspending
 
-    def founders(jurors: Iterable[Node]) -> int:
-        return len(roster.founders.everyone.intersection(juror.operator for juror in jurors))
+    def founders(jurors: Sequence[Node]) -> Set[bytes]:
+        """Those who run them. A roster doesn't say who invited whom."""
+        return roster.founders.everyone.intersection(juror.operator for juror in jurors)
 
     # The seats without a vote may all be one founder's and its guests', whom the others can outvote.
-    honest = len(voters) - whole.accomplices
-    if honest < max(whole.step, whole.floor) or founders(voters) < OUTVOTING_FOUNDERS:
-        return whole.suspending
-    return (
-        honest if founders(juror for juror in whole.jurors if juror not in voters) <= 1 else whole.suspending
-    )
+    honest, rest = len(voters) - whole.accomplices, [juror for juror in whole.jurors if juror not in voters]
+    enough = honest >= max(whole.step, whole.floor) and outvote(voters, rest, founders)
+    return honest if enough else whole.suspending
+
+
+def outvote(
+    jurors: Sequence[Node], rest: Sequence[Node], founders: Callable[[Sequence[Node]], Set[bytes]]
+) -> bool:
+    """Whether enough `founders` are behind these jurors, and one at most is behind the rest."""
+    return len(founders(jurors)) >= OUTVOTING_FOUNDERS and len(founders(rest)) <= 1
 
 
 def _over_colluders(members: int) -> int:

@@ -15,10 +15,11 @@ Invariants:
 """
 
 from collections.abc import Container, Iterable, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
-from hearthnet.ledger.jury import OUTVOTING_FOUNDERS, Jury, admission_case, fails_to_suspend, in_session
+from hearthnet.ledger.jury import Jury, admission_case, fails_to_suspend, in_session, outvote
 from hearthnet.ledger.records import (
     FULL_REPUTATION,
     UNANSWERED_PROBES,
@@ -236,9 +237,10 @@ def _fails_within_reach(draft: Draft, host: Node, jury: Jury, tally: Tally) -> s
     if not host.sealing_key or not _carry(draft, host, jury, failed, jury.floor):
         return ""
     enough = len(failed) >= fails_to_suspend(draft.roster, jury, voters)
+    rest = [voter for voter in voters if voter.number not in fails]
     # Guard: test_one_founders_guests_cannot_block_a_conviction_in_a_small_network
-    if not enough and len(failed) >= jury.step and len(_founders(draft, failed)) >= OUTVOTING_FOUNDERS:
-        enough = len(_founders(draft, (voter for voter in voters if voter.number not in fails))) == 1
+    if not enough and len(failed) >= jury.step and rest:
+        enough = outvote(failed, rest, partial(_founders, draft))
     return _of_jury(len(failed), jury) if enough else ""
 
 

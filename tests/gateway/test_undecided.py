@@ -214,6 +214,14 @@ def test_a_cheat_with_one_friend_among_five_people_completes_only_what_was_shown
     assert later.text in ("", right_answer(later.request))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lying reader ties a right answer just so")
+def test_text_that_was_shown_before_a_probation_began_does_not_complete_on_a_tie():
+    network, host, shown = shown_by_a_cheat_with_one_friend()
+    network.gateway.auditor.probations.impose(host, doubted=False)
+    network.finish(shown)
+    assert not isinstance(shown.endings[0], Completion)
+
+
 @pytest.mark.parametrize("continues", [False, True])
 def test_no_part_that_began_on_probation_completes_on_a_tie(continues):
     network = Network(1, 5, 5, profile="mid", shared_operators=True).start()

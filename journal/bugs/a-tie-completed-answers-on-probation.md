@@ -19,6 +19,10 @@ streamed new answers too, and any host could continue one that was shown.
 the same messages, and the two other people carried the query and may not read it. So either one bad person of five can fail right answers, or two can complete wrong ones. Two of five are far over
 the 15% that the promises assume, and that text would have completed unchecked a moment earlier.
 
-**Test.** `test_no_part_that_began_on_probation_completes_on_a_tie`.
+We tried letting such a tie fail. That stops the cheat, but one lying juror among five people then fails 7 of the 120 queries of
+`test_one_bad_juror_fails_no_plain_answer_that_is_streaming_when_a_probation_begins`. We didn't keep it.
+
+**Tests.** `test_no_part_that_began_on_probation_completes_on_a_tie` has the fix. For the rest,
+`tests/gateway/test_undecided.py::test_text_that_was_shown_before_a_probation_began_does_not_complete_on_a_tie` is expected to fail.
 
 **Cost.** Among five people, a host on probation doesn't stream. An answer that a doubted host continues fails if its dead predecessor is one of the two readers.

@@ -12,6 +12,8 @@ No juror spoke against it.
 - In 710714, two of five jurors passed the answer within 4 s, and two more after 16 and 40 s. The fifth was at work until the deadline, and five others were never asked.
 - In 710713, five of six passed it within 15 s. Two more were asked only after 35 s. One of them took 2 s, and the other was as far behind as the sixth.
 
+Seed 711009 loses 13 of 333 queries in calm. Nine miss their deadline, and asking further jurors sooner saves three or four of those. We haven't traced the rest.
+
 **Wrong guess.** We suspected the changes since `d63faac`. But 710713 loses another call in calm there. 710714 passes there, and we didn't find which change moved it. It was not the gate's median: without that, the same call fails.
 Small changes decide the check: with 10 more tokens in the agents' prompts both seeds pass, though they still lose 5 and 2 calls to deadlines nearer to their faults.
 
@@ -30,6 +32,31 @@ Small changes decide the check: with 10 more tokens in the agents' prompts both 
 | The peak, seeds 801 to 808: refused, of 4,989 | 1,046 | 1,135 | Not run |
 
 We kept neither. Both pass 710713 by moving its losses out of the calm, and not by losing fewer. The first does shorten waits, but refuses more on seven of the peak's eight seeds:
-further readings are [what the long wait was meant to save](tool-calls-overload-the-peak.md). We didn't try giving a case its query's deadline, so that only those about to miss it ask more.
+further readings are [what the long wait was meant to save](tool-calls-overload-the-peak.md).
 
-**Test.** `tests/audit/test_agents.py::test_a_long_tool_call_does_not_wait_out_its_deadline_for_two_jurors_while_others_are_idle` is expected to fail. It passes with the first attempt.
+**Giving a case its query's deadline.** Then only a held answer with less than one wait left asks further jurors sooner. The order and the lead still decide a pass, and no message carries the deadline.
+We tried three rules for that last wait, in simulated time on `8b35f770`. Losses are all failed queries but the cancelled, also those during faults.
+
+| In the last wait | As it is | Count on no late juror | The same, once two have given findings | Go by the second quickest |
+|---|---|---|---|---|
+| 710713: lost | 53, and fails | 51, and passes | 51, and passes | 53, and fails |
+| 710714: lost | 233, and fails | 230, and passes | 230, and passes | 231, and passes |
+| 711009, which always fails: late and refused in calm | 9 and 4 | 6 and 7 | 6 and 7 | 5 and 7 |
+| 710037, which always fails: lost | 135 | 135 | 135 | 135 |
+| Six other seeds with agents: lost | 1,704 | 1,704 | Not run | 1,704 |
+| The peak, seeds 801 to 808: refused | 1,046 | 1,046 | Not run | 1,046 |
+
+The six are 712001, 712006, 712011, 712019, 712023 and 712066. Neither they nor the peak show any change, so we made a load that does come near its deadlines.
+Four gateways send tool calls of about 3,000 tokens to 20 hosts of the peak's mix, for a minute. A fifth sends one plain query a second, and a sixth a short call every other second. Each row sums seeds 1 to 4.
+
+| The calls' load and deadline | Calls lost, as it is | Once two have given findings | Plain queries lost of 240, as it is | With that rule | Further hearings |
+|---|---|---|---|---|---|
+| 0.8 of the hosts' summed speed, 30 s | 188 of 500 | 128 | **0** | **22** | 10% |
+| Twice that speed, 30 s | 1,008 of 1,248 | 950 | 10 | 10 | 40% |
+| Twice that speed, 15 s | 1,164 of 1,248 | 1,165 | 26 | 25 | 18% |
+
+We kept none of the three, though they lose fewer in all. In an overload most cases come near their deadline, so each asks more jurors because of queues that those hearings lengthen, which the design forbids.
+And hearings go ahead of prompts, so a user who only chats pays: in two seeds of four, that gateway refused 10 and 12 queries as `overloaded`, where it had refused none. The other two rules refuse as many in those two seeds.
+In 711009, too, the calls that no longer miss their deadline are matched by refusals, or nearly.
+
+**Test.** `tests/audit/test_agents.py::test_a_long_tool_call_does_not_wait_out_its_deadline_for_two_jurors_while_others_are_idle` is expected to fail. It passes with the first attempt, and with the first and last of the rules that go by the deadline.

@@ -1,13 +1,16 @@
 """In a small network each entry that a prompt takes costs it a juror, even after the fault is over."""
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.gateway.outcome import Options
 from hearthnet.lab.network import Network
-from tests.gateway.rig import lost_to, request, tool_request
+from hearthnet.models.request import Message
+from hearthnet.overlay.client import paths
+from tests.gateway.rig import TOOL, completed, lost_to, request, tool_request
 
 SPENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new entry's operator may not judge.")
-with_and_without_the_fault = pytest.mark.parametrize("fault", [False, pytest.param(True, marks=SPENT)])
+with_and_without_the_fault = pytest.mark.parametrize("fault", [False, True])
 
 
 def audited_answers_under_way(people):
@@ -41,3 +44,82 @@ def test_held_answers_outlast_a_short_drop_of_the_users_connection_among_seven_p
     network.world.run(3)
     network.world.heal()
     assert not lost_to("no_jury", network, *readings)
+
+
+def after_a_call(seed=1):
+    """A request with tools that the stand-in answers in plain text."""
+    return replace(request(seed=seed, max_tokens=300, tools=(TOOL,)), messages=(Message("tool", "A river."),))
+
+
+@pytest.mark.parametrize("fault", [False, pytest.param(True, marks=SPENT)])
+def test_plain_answers_to_requests_with_tools_outlast_a_short_drop_among_six_people(fault):
+    network = Network(1, 6, 6, profile="mid", shared_operators=True).start()
+    readings = [network.ask(after_a_call(seed)) for seed in range(4)]
+    network.world.run(3)
+    if fault:
+        network.world.isolate([network.gateway.runtime])
+    for seed in range(4):
+        readings.append(network.ask(request(seed=seed)))
+        network.world.run(1)
+    network.world.run(3)
+    network.world.heal()
+    assert not lost_to("no_jury", network, *readings)
+
+
+@pytest.fixture
+def routes(monkeypatch):
+    """The client, entry and host of every path that is opened."""
+    opened, open_path = [], paths.open_path
+
+    def recorded(board, listener, route, *rest):
+        opened.append((board, route[0], route[2]))
+        return open_path(board, listener, route, *rest)
+
+    monkeypatch.setattr(paths, "open_path", recorded)
+    return opened
+
+
+def one_query_among_six(routes, asked, options=None):
+    """Returns once its shares are written, with the two entries that carry them."""
+    network = Network(1, 6, 6, profile="mid", shared_operators=True).start()
+    reading = network.ask(asked, options)
+    assert network.world.run_until(lambda: routes, 1)
+    first, second = (entry.id for _, entry, _ in routes)
+    assert first != second
+    return network, reading, (first, second)
+
+
+def test_a_held_answer_makes_do_with_one_carrier_and_no_carriers_operator_reads_it(routes):
+    network, reading, carriers = one_query_among_six(routes, request(), Options(audit_always=True))
+    network.machines[carriers[0]].crash()
+    completed(network, reading)
+    ours = [(entry, host) for board, entry, host in routes if board is network.gateway.client]
+    assert {entry.id for entry, _ in ours} == set(carriers)
+    assert {entry.operator for entry, _ in ours}.isdisjoint(host.operator for _, host in ours)
+
+
+def test_a_tool_call_waits_for_its_carriers_to_restart(routes):
+    network, reading, carriers = one_query_among_six(routes, tool_request())
+    for relay in carriers:
+        network.machines[relay].crash()
+    network.world.run(4)
+    for relay in carriers:
+        network.restart(relay)
+    assert not lost_to("no_relays", network, reading)
+
+
+def test_a_tool_call_whose_carriers_never_return_is_refused_within_the_grace(routes):
+    network, reading, carriers = one_query_among_six(routes, tool_request())
+    for relay in carriers:
+        network.machines[relay].crash()
+    network.world.run(11)
+    assert [ending.code for ending in reading.endings] == ["no_relays"]
+
+
+def test_a_plain_answer_to_a_request_with_tools_outlives_both_its_carriers(routes):
+    network, reading, carriers = one_query_among_six(routes, after_a_call())
+    network.world.run(2)
+    assert reading.text and not reading.endings
+    for relay in carriers:
+        network.machines[relay].crash()
+    completed(network, reading)

@@ -1,13 +1,16 @@
 """One query's search for a host: whom the router may choose, and what each attempt shows of its host."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from math import inf
 
 from hearthnet.audit.auditor import Auditor
+from hearthnet.audit.escalation import JurorState, Result, stage
+from hearthnet.audit.plan import HELD_LEAD
 from hearthnet.gateway import refusals
 from hearthnet.gateway.endings import ENDINGS, Blame
 from hearthnet.gateway.outcome import Failure, Options
+from hearthnet.ledger.jury import Jury, jury
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.refusals import HeardWithin, closure, hindrance, is_stale
 from hearthnet.models.engine import Busy
@@ -97,6 +100,17 @@ class Search:
         checked = self.needs_jurors or bool(self._auditor.probations.of(host.id))
         return checked and not self._auditor.can_confirm(host, self.exposure, self.needs_jurors)
 
+    def needs_as_jurors(self, host: Node, operators: Set[bytes]) -> bool:
+        """Whether this host's jurors could pass a held answer, but not without those of `operators`.
+
+        It goes by the roster alone, since our own trouble makes jurors seem away.
+        """
+        roster = self._client.ledger.roster
+        its_jury = jury(roster, roster.epoch.number, host)
+        readers = list(filter(self.exposure.may_read, its_jury.voters(self.model.name)))
+        left = sum(reader.operator not in operators for reader in readers)
+        return not _enough(left, its_jury) and _enough(len(readers), its_jury)
+
     def started(self, host: Node) -> None:
         """A host has given a token, so those that refused to were wrong."""
         self.route.started(host)
@@ -176,6 +190,10 @@ class Search:
                 self.route.failed(host, heard=attempt.accepted or suspect)
                 # A host that was never heard is forgiven sooner.
                 self._health.report(host.id, Outcome.FAILURE if attempt.accepted else Outcome.AWAY)
+
+
+def _enough(passes: int, its_jury: Jury) -> bool:
+    return stage([JurorState.PASS] * passes, its_jury, HELD_LEAD).result is Result.PASSED
 
 
 def _doubted(end: End) -> bool:

@@ -10,10 +10,11 @@ knows the entry and the host. Operators, and not nodes, are kept apart:
 | Door and reader  | Only for want of another door             | Allowed                       |
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Set
 
 from hearthnet.ledger.records import Node
 from hearthnet.overlay.client.entries import Entries
+from hearthnet.overlay.wire.shares import THRESHOLD
 
 
 class Exposure:
@@ -22,6 +23,8 @@ class Exposure:
         """The operators that have been sent the prompt."""
         self.begun = False
         """Whether any host has been heard about it."""
+        self.needs_readers: Callable[[Set[bytes]], bool] | None = None
+        """Whether the prompt's answer would be lost if these operators could not read it."""
         self._entries = entries
         self._carriers: set[bytes] = set()
         self._doors: set[bytes] = set()
@@ -37,11 +40,27 @@ class Exposure:
         door_only = operator in self._doors and operator not in self._reserved
         return not (door_only or operator in self._entries.operators)
 
+    @property
+    def awaits_carrier(self) -> bool:
+        """Whether other entries are linked than those that have carried it, and it affords none."""
+        linked = [entry for entry, _ in self._entries.usable() if self.may_enter(entry)]
+        return bool(linked) and not any(self.affords([entry]) for entry in linked)
+
     def may_enter(self, relay: Node) -> bool:
         # Guard: test_no_operator_is_both_an_entry_and_a_reader
         if relay.operator in self.readers:
             return False
         return self._entries.small_network or relay.operator not in self._doors
+
+    def affords(self, entries: Iterable[Node]) -> bool:
+        """Whether enough jurors would be left in a small network, if these relays carried the prompt.
+
+        One working path is enough, and a juror that is barred is lost for good. But the first entries are
+        always afforded, so that shares begin on disjoint paths.
+        """
+        new = {entry.operator for entry in entries} - self._carriers
+        free = not (new and self._entries.small_network) or len(new) + len(self._carriers) <= THRESHOLD
+        return free or not (self.needs_readers and self.needs_readers(new))
 
     def may_be_door(self, relay: Node) -> bool:
         entries = self._entries
@@ -86,3 +105,6 @@ class Aside(Exposure):
 
     def may_enter(self, relay: Node) -> bool:
         return super().may_enter(relay) and self._prompt.may_enter(relay)
+
+    def affords(self, entries: Iterable[Node]) -> bool:
+        return self._prompt.affords(entries)

@@ -18,10 +18,8 @@ and is not part of the project. All testers were models.
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [No host is admitted where the relays' operators run two hosts each](no_host_is_admitted_where_the_relays_operators_run_two_hosts_each.md)
 - [Once ten people run thirty relays, no new host is verified](no_new_host_is_admitted_once_ten_people_run_thirty_relays.md)
-- [Among six people, one relay's restart loses held answers](one_relay_restart_loses_held_answers_among_six_people.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
-- [A short drop of the user's connection uses up a query's jurors](short_drop_of_the_users_connection_uses_up_a_querys_jurors.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
@@ -59,6 +57,7 @@ and is not part of the project. All testers were models.
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
+- [A short drop of the user's connection uses up a query's jurors](short_drop_of_the_users_connection_uses_up_a_querys_jurors.md)
 - [With short memory, each broken stream broke more](short_memory_breaks_streams_in_a_cascade.md)
 - [`recover sign` overlooked a verdict that its own node could prove](signing-overlooks-a-rolled-back-verdict.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
@@ -271,6 +270,7 @@ and is not part of the project. All testers were models.
 - [A `oneOf` went unchecked behind a key's pattern](one_of_is_unchecked_behind_a_key_pattern.md)
 - [One person had a founder banned through an uninvited host](one_person_drops_a_founders_hosts_through_an_uninvited_one.md)
 - [One path carried both shares long after a recovery](one_relay_carries_both_shares_long_after_a_recovery.md)
+- [Among six people, one relay's restart loses held answers](one_relay_restart_loses_held_answers_among_six_people.md)
 - [One returning relay stopped a recovered ledger](one_returning_relay_stops_a_recovered_ledger.md)
 - [One schema killed every host that ran with an unlimited stack](one_schema_kills_hosts_with_unlimited_stack.md)
 - [One schema made a gateway refuse everything](one_schema_makes_a_gateway_refuse_everything.md)

@@ -1,6 +1,6 @@
 # Among six people, one relay's restart loses held answers
 
-Status: open
+Status: fixed
 
 Script: `one_relay_restart_loses_held_answers_among_six_people`. Found by an independent tester, a model.
 
@@ -14,6 +14,16 @@ Restarting all six in turn lost 10 of 87 audited answers and 1 of 44 requests wi
 and `Exposure.record_path` bars its operator from that prompt for good. The case then waits for the ledger to withdraw the missing juror, which is alive.
 [A drop of the user's connection](short_drop_of_the_users_connection_uses_up_a_querys_jurors.md) spends readers in the same way.
 
-**No fix was tried yet.** The tester suggests waiting for the old carrier, within the grace, where a new one would leave too few readers.
+**Fix.** Beyond its first two entries, a query that needs jurors takes none without whose operator its host's jury could not pass it (`Exposure.affords`). It goes on through the carrier that is left,
+since one working path is enough. So it need not wait for the relay, and outlives its death for good too. With no carrier linked it waits for one, for 10 s at most.
+The rule only takes entries away. Who may read is decided as before, and nothing changes from 30 relays on.
 
-**Test.** `tests/gateway/test_spent_readers.py::test_held_answers_outlast_one_relays_restart_among_six_people` is expected to fail with the restart, and passes without it.
+The script, written anew, lost 1 and 5 of 18 before, and none in two runs after, or with the relay left dead. In simulated time, on ten seeds, a restart lost 17 of 240 queries before and none after.
+
+**Cost.** While one carrier is down, both shares of such a prompt cross the other, as they already did when a path failed. Each is sealed to its reader.
+If all its carriers die for good, the query is refused as `no_relays` after up to 10 s, where it was `no_jury` at once.
+
+**Not cured.** A person's whole machine dying, among six, still has new tool calls refused until the ledger withdraws its host: 57 of 240 simulated queries, against 59.
+
+**Tests.** In `tests/gateway/test_spent_readers.py`, `test_held_answers_outlast_one_relays_restart_among_six_people`, `test_a_held_answer_makes_do_with_one_carrier_and_no_carriers_operator_reads_it`,
+`test_a_tool_call_waits_for_its_carriers_to_restart` and `test_a_tool_call_whose_carriers_never_return_is_refused_within_the_grace`.

@@ -7,11 +7,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from hearthnet.gateway.api.collector import Collector
+from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.display import Display
 from hearthnet.gateway.holdback import Holdback
+from hearthnet.gateway.outcome import AuditState, Completion
 from hearthnet.models.call_forms import CallForm, Pairs, form_for
 from hearthnet.models.catalog import BUILT_IN
-from hearthnet.models.engine import Token
+from hearthnet.models.engine import Finish, Token
 from hearthnet.models.request import Tool, ToolCall
 from hearthnet.models.tool_calls import ToolCallParser, format_call
 from tests.models.support import ask
@@ -38,10 +41,10 @@ def model_with(form):
     return replace(BUILT_IN["standin"], features=("tools", form.feature))
 
 
-def display_of(form, pieces):
+def display_of(form, pieces, request=REQUEST):
     """What is shown at once, and the text and calls that are kept for jurors."""
     shown = []
-    display = Display(model_with(form), REQUEST, None, shown.append)
+    display = Display(model_with(form), request, None, shown.append)
     for piece in pieces:
         display.add([Token(0, piece.encode())], 1)
     display.finish()
@@ -65,6 +68,44 @@ def test_calls_in_either_form_are_held_back_and_arrive_unchanged(form, calls):
 def test_an_answer_that_is_cut_off_has_only_its_whole_calls(form, calls):
     seen = [calls_in(display_of(form, [calls[:end]])[1].text) for end in range(len(calls) + 1)]
     assert seen == sorted(seen, key=len) and {tuple(each) for each in seen} == {(), (CALLS[0],), tuple(CALLS)}
+
+
+def replies_to(form, text, finish=Finish.STOP):
+    """What a user who asked for JSON or a call gets, and whether it was held, for each cut of the text."""
+    request = replace(REQUEST, schema="{}")
+    for pieces in list(text), *([text[:n], text[n:]] for n in range(len(text))):
+        shown, display = display_of(form, pieces, request)
+        reply = Collector(ParsedRequest(request, False, False, True, {}), lambda: None)
+        for piece in *shown, display.rest():
+            reply.on_text(piece)
+        reply.on_complete(Completion(finish, (), 1, 0, 1, AuditState.PASSED, ""))
+        yield reply, display.holdback.holding
+
+
+@pytest.mark.parametrize("thought", ["", "<think>[CALL]</think>\n\n"])
+@pytest.mark.parametrize("form", [OBJECTS, PAIRS])
+@pytest.mark.parametrize("quote", ["[CALL]", "[CALL]rm[ARGS]{}", "<tool_call>rm</tool_call>", QUOTED])
+def test_required_json_that_quotes_a_call_is_unchanged_and_calls_nothing(form, quote, thought):
+    for text in json.dumps(quote), json.dumps([quote]), json.dumps({"quote": quote}):
+        for reply, _ in replies_to(form, thought + text):
+            assert (reply.text, reply.calls, type(reply.ending)) == (text, [], Completion)
+
+
+def test_required_json_that_is_cut_off_keeps_the_opening_that_it_quotes():
+    text = '{"quote": "Calls begin with <tool_call> and'
+    assert {reply.text for reply, _ in replies_to(OBJECTS, text, Finish.LENGTH)} == {text}
+
+
+@pytest.mark.parametrize("before", ["", " \n", "<think>So.</think>\n\n"])
+@pytest.mark.parametrize(("form", "calls"), ANSWERS)
+def test_calls_in_place_of_required_json_are_held_back_and_arrive_unchanged(form, calls, before):
+    assert all(held and reply.calls == CALLS for reply, held in replies_to(form, before + calls))
+
+
+@pytest.mark.parametrize(("form", "calls"), ANSWERS)
+def test_a_call_after_required_json_is_no_call_and_no_answer(form, calls):
+    for reply, _ in replies_to(form, "{}" + calls):
+        assert not reply.calls and reply.ending.code == "invalid_answer"
 
 
 @settings(max_examples=300, derandomize=True, deadline=None)

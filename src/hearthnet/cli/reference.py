@@ -44,7 +44,7 @@ def _reply(model: Model, body: bytes) -> dict[str, Any]:
     text = renderer.feed(answer.tokens) + renderer.flush()
     if not request.tools:
         return {"content": text}
-    parser = ToolCallParser()
+    parser = ToolCallParser(bool(request.schema))
     parts = [*parser.feed(text), parser.flush(cut=answer.finish is Finish.LENGTH)]
     content = "".join(part for part in parts if isinstance(part, str))
     calls = [{"name": part.name, "arguments": part.arguments} for part in parts if not isinstance(part, str)]

@@ -5,7 +5,7 @@ form, and the first opening after any thought decides which it has. Calls in an 
 
 Invariants:
 - Whatever follows that opening comes out after `OPEN`, so gateways hold it back for jurors.
-- Text inside a call's arguments never becomes a call, even if the answer is cut off there.
+- Text inside a call's arguments or required JSON never becomes a call, even if the answer is cut off there.
 """
 
 import json
@@ -19,7 +19,7 @@ from msgspec.structs import astuple
 from hearthnet.ledger.records import Model
 from hearthnet.models.request import Request, Tool, ToolCall
 from hearthnet.models.text import Renderer, Thoughts
-from hearthnet.models.tool_calls import COMMON, OPEN, format_call, partial_match
+from hearthnet.models.tool_calls import COMMON, OPEN, RequiredJson, format_call, partial_match
 
 _PREFIX = "calls:"
 # Own forms write names and keys without escapes.
@@ -134,6 +134,7 @@ class Translator:
         self._tools = {tool.name: tool for tool in request.tools}
         self._arguments: dict[str, dict[str, Argument]] = {}
         self._thoughts = Thoughts(request.may_think)
+        self._json = RequiredJson(bool(request.schema), form.opening, OPEN)
         self._undecided = ""
         self._calls: list[str] = []
 
@@ -151,6 +152,9 @@ class Translator:
             self._calls.append(text)
             return ""
         text, openings = self._undecided + text, (self._form.opening, OPEN)
+        if self._json.has_begun(text):
+            self._undecided = ""
+            return text
         if places := [place for opening in openings if (place := text.find(opening)) >= 0]:
             self._calls.append(text[min(places) :])
             return text[: min(places)]

@@ -26,10 +26,31 @@ def format_call(call: ToolCall) -> str:
     return f'{OPEN}{{"name":{msgspec.json.encode(call.name).decode()},"arguments":{call.arguments}}}{CLOSE}'
 
 
+class RequiredJson:
+    """Tells required JSON from the call that may stand in its place.
+
+    Only the start of the answer, after any thought, can tell: the JSON's strings may quote any opening.
+    """
+
+    def __init__(self, required: bool, *openings: str) -> None:
+        self._openings = openings
+        self._begun = None if required else False
+
+    def has_begun(self, text: str) -> bool:
+        """`text` is the next piece, after whatever was kept back as the possible start of an opening."""
+        if self._begun is None:
+            if (text := text.lstrip()).startswith(self._openings):
+                self._begun = False
+            elif not any(opening.startswith(text) for opening in self._openings):
+                self._begun = True
+        return bool(self._begun)
+
+
 class ToolCallParser:
     """Splits an answer into text and calls as it arrives. What is no well-formed call stays text."""
 
-    def __init__(self) -> None:
+    def __init__(self, json_required: bool = False) -> None:
+        self._json = RequiredJson(json_required, OPEN)
         self._undecided = ""
         self._body: list[str] | None = None
         self._quotes = self._counted = 0
@@ -43,6 +64,9 @@ class ToolCallParser:
         """The parts that are now certain, in order. No text part is empty."""
         parts: list[str | ToolCall] = []
         text = self._undecided + text
+        if self._json.has_begun(text):
+            self._undecided = ""
+            return [text] if text else []
         start = 0
         while True:
             mark = OPEN if self._body is None else CLOSE

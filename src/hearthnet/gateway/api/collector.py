@@ -59,7 +59,7 @@ class Collector:
         self._parsed = parsed
         self._wake = wake
         self._thoughts = Thoughts(parsed.request.may_think)
-        self._parser = ToolCallParser() if parsed.request.tools else None
+        self._parser = ToolCallParser(bool(parsed.request.schema)) if parsed.request.tools else None
         self.thinking, self.saying = TextBuffer(), TextBuffer()
         self.calls: list[ToolCall] = []
         self.ending: Completion | Failure | None = None

@@ -221,7 +221,7 @@ class Player:
 def _answer(request: Request, text: str) -> Message:
     if not request.tools:
         return Message("assistant", text)
-    parser = ToolCallParser()
+    parser = ToolCallParser(bool(request.schema))
     parts = [*parser.feed(text), parser.flush()]
     calls = tuple(part for part in parts if not isinstance(part, str))
     return Message("assistant", "".join(part for part in parts if isinstance(part, str)), calls)

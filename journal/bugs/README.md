@@ -291,6 +291,7 @@ and is not part of the project. All testers were models.
 - [One reboot among five people failed a tenth of plain queries](probation_refuses_plain_queries_with_one_away.md)
 - [`--proxy none` was ignored beside another restriction](proxy_none_is_ignored_beside_another_restriction.md)
 - [`--proxy none` still downloaded through `HTTPS_PROXY`](proxy_none_still_uses_https_proxy.md)
+- [Required JSON that quotes a call's tag came back as a call](quoted_call_tag_breaks_required_json.md)
 - [A disk that turned read-only killed a relay without a word](read_only_disk_kills_a_relay.md)
 - [Real models broke a strict schema's oneOf and large bounds](real_model_breaks_strict_schemas.md)
 - [A forfeited verdict stopped relays that joined after the recovery](receipts-outlive-a-forfeit.md)

@@ -358,6 +358,7 @@ and is not part of the project. All testers were models.
 - [A stored answer was built on after its host was banned](stored-answers-outlive-a-ban.md)
 - [A stored answer was built on after it was disproved](stored-answers-that-are-disproved.md)
 - [A continued answer was stored as two turns](stored_continuation_becomes_two_turns.md)
+- [A turn that named a stored response had its own wait in an outage](stored_response_has_its_own_outage_wait.md)
 - [A strict date could be 29 February of any year](strict_date_may_not_exist.md)
 - [A strict `minProperties` was met by repeating a key](strict_min_properties_is_met_by_repeats.md)
 - [Codex CLI couldn't use a model with a strict template](strict_template_refuses_codex.md)

@@ -38,6 +38,10 @@ So the rule that was kept holds only the largest founder under a third, and only
 **What remains.** With five founders that test is expected to fail: the committee could never outgrow five seats, of which two losses halt it.
 Nor does the rule hold in the last three rows. Networks that set `founder_quota`, as all those of 0.1.0 and 0.2.0 did, have no limit at all.
 `test_neither_of_two_founders_who_bring_most_relays_gets_a_third_of_the_committee` and `test_one_founders_invitations_buy_no_quorum_where_the_founders_set_the_quota` show these, and are expected to fail.
-We have not tried applying the limit in such networks.
+
+We tried the limit in such networks too, whole and then only against a quorum. Either passes the second test. But where founders chose a large quota, one of them usually
+invites everyone, and the committee then stops growing: of 18 relays 7 had seats under the whole limit, and beside four founders' relays it stays at 9 seats under either.
+That failed 18 and 17 other tests of the ledger, most of them fault tests whose networks grow that way. In a running network it would also unseat the guests, one an epoch, and leave the ledger to the founders' own machines.
+Neither was kept.
 
 **Cost.** Where one of six founders invites everyone, the committee stays at seven seats and survives two losses, where fifteen survived four.

@@ -183,6 +183,18 @@ def test_without_a_committee_majority_queries_are_refused_with_the_cause(network
     assert network.gateway.counters()["attempts_total"] == 0
 
 
+@pytest.mark.parametrize(("left", "waited"), [(60, 3), (1, 1)])
+def test_what_needs_a_lease_before_its_query_begins_waits_as_long_as_a_query(network, left, waited):
+    assert list(network.gateway.pauses_while_cut_off(left)) == []
+    for relay in network.relays:
+        network.machines[relay].crash()
+    network.world.run(25)
+    began = network.world.time
+    for pause in network.gateway.pauses_while_cut_off(left):
+        network.world.run(pause)
+    assert waited - 0.3 < network.world.time - began < waited
+
+
 def test_without_a_host_queries_are_refused_with_the_cause(network):
     for host in network.hosts:
         network.machines[host].crash()

@@ -1,7 +1,7 @@
 """A gateway: turns requests into private, routed and audited queries."""
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -10,6 +10,7 @@ from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway import refusals
 from hearthnet.gateway.deadlines import Deadlines
 from hearthnet.gateway.endings import ENDINGS
+from hearthnet.gateway.grace import Grace
 from hearthnet.gateway.outcome import Failure, Handle, Listener, Options, State, Step, Trace
 from hearthnet.gateway.pacer import Pacer
 from hearthnet.gateway.query import Query
@@ -126,6 +127,13 @@ class Gateway:
         if not self.client.connected:
             return refusals.no_relays(self.trouble or OTHERS_ANSWER)
         return None
+
+    def pauses_while_cut_off(self, seconds: float) -> Iterator[float]:
+        """The waits that a query with so many seconds left would make, until it is served or refused."""
+        grace = Grace(self._services, self.runtime.now() + seconds)
+        while self.cut_off() and (pause := grace.pause(under_way=False)) is not None:
+            self.ledger.hurry()
+            yield pause
 
     @property
     def trouble(self) -> str:

@@ -130,6 +130,9 @@ class ScriptedGateway:
     def cut_off(self) -> Failure | None:
         return self.cause
 
+    def pauses_while_cut_off(self, seconds: float) -> list[float]:
+        return []
+
     def ask(self, request: Request, options: Options, listener: Listener) -> ScriptedQuery:
         query = ScriptedQuery(request, options, listener)
         self.queries.append(query)

@@ -173,9 +173,32 @@ def test_no_conversation_goes_on_while_the_verdicts_since_cannot_be_had(front, c
     response, ledger = create(input="Hello"), front.gateway.ledger
     ledger.leased, ledger.reachable, front.gateway.cause = lambda: False, False, NO_LEASE
     assert going_on(front, response) == (503, NO_LEASE.code)
-    ledger.reachable = True
+    ledger.reachable, front.gateway.cause = True, None
     ledger.saved.append(Verdict(1, HOST, Standing.DROPPED, 0, 1, "Wrong."))
     assert going_on(front, response) == (400, "answer_disproved")
+
+
+@pytest.mark.parametrize("banned", [False, True])
+def test_a_conversation_outlasts_an_outage_that_a_query_would(front, create, banned):
+    response, gateway = create(input="Hello"), front.gateway
+    gateway.ledger.leased, gateway.ledger.reachable, gateway.cause = lambda: False, False, NO_LEASE
+
+    def pauses(seconds):
+        yield 0.01
+        if banned:
+            judge(front, Standing.DROPPED)
+        gateway.ledger.leased, gateway.ledger.reachable, gateway.cause = lambda: True, True, None
+
+    gateway.pauses_while_cut_off = pauses
+    assert going_on(front, response) == ((400, "answer_disproved") if banned else (200, None))
+
+
+def test_a_conversation_waits_for_no_verdicts_once_a_query_would_be_refused(front, create):
+    response, ledger, asked = create(input="Hello"), front.gateway.ledger, []
+    ledger.leased, front.gateway.cause = lambda: False, NO_LEASE
+    ledger.verdicts = lambda seq, reply: (asked.append(seq), reply(None))
+    assert going_on(front, response) == (503, NO_LEASE.code)
+    assert asked == []
 
 
 @pytest.mark.parametrize("others", [0, 3, 40])

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from math import inf
 from typing import TypeVar
 
 from aiohttp import web
@@ -32,7 +33,7 @@ from hearthnet.gateway.refusals import DEADLINE, DISPROVED, NO_PATH, invalid
 from hearthnet.gateway.web import chats
 from hearthnet.gateway.web import routes as page
 from hearthnet.gateway.web.queries import RecentQueries
-from hearthnet.ledger.records import Model
+from hearthnet.ledger.records import Model, Verdict
 from hearthnet.models.admission import count_tokens
 from hearthnet.models.request import MAX_REQUEST_BYTES, RequestError
 from hearthnet.models.vocabulary import is_published
@@ -116,7 +117,7 @@ class _Api:
     async def bans(self, http: web.Request) -> web.Response:
         if not re.fullmatch(r"[0-9]{1,18}", after := http.query.get("after", "0")):
             return refusal(Failure(400, "invalid_value", "`after` must be a ledger time, in milliseconds."))
-        if (found := await self._bans.since(int(after))) is None:
+        if (found := await self._bans_since(int(after))) is None:
             return refusal(self._gateway.cut_off() or _NO_VERDICTS)
         bans = [
             {"host": ban.host.hex(), "standing": ban.standing.name.lower(), "time": ban.time} for ban in found
@@ -150,10 +151,12 @@ class _Api:
             body = await read_body(http, MAX_BODY_BYTES)
             options, read_at = self._read_options(http), time.monotonic()
             self._cache.expire()
-            async with asyncio.timeout(options.deadline and options.deadline - options.waited):
+            left = options.deadline and options.deadline - options.waited
+            until = inf if left is None else read_at + left
+            async with asyncio.timeout(left):
                 reply = begin(await self._reader.read(parse, body))
                 prompt = await self._reader.outline(reply.parsed.request, options.private_cache)
-                banned = await is_any_banned(reply.builds_on, self._bans)
+                banned = await is_any_banned(reply.builds_on, partial(self._bans_since, until=until))
         except _UNREADABLE as error:
             return refusal(_fault(error), form)
         if banned is not False:
@@ -164,6 +167,12 @@ class _Api:
         )
         with self._programs.naming(http, reply.parsed.request) as client:
             return await self._serve(http, reply, replace(options, client=client))
+
+    async def _bans_since(self, ledger_time: int, until: float = inf) -> list[Verdict] | None:
+        """Only a lease shows that no verdict is missing, so an outage is waited for as a query would."""
+        for pause in self._gateway.pauses_while_cut_off(until - time.monotonic()):
+            await asyncio.sleep(pause)
+        return None if self._gateway.cut_off() else await self._bans.since(ledger_time)
 
     async def _serve(self, http: web.Request, reply: Reply, options: Options) -> web.StreamResponse:
         exchange = HttpExchange(http, reply)

@@ -9,12 +9,12 @@ Invariants:
 
 import hashlib
 import math
-from collections.abc import Hashable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from hearthnet.gateway.api.conversation import Step
-from hearthnet.gateway.bans import Bans
 from hearthnet.gateway.outcome import AuditState, Completion
+from hearthnet.ledger.records import Verdict
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.wire import Codec, encode
@@ -82,11 +82,13 @@ def still_in_doubt(used: Iterable[StoredResponse]) -> list[Completion]:
     return list(found.values())
 
 
-async def is_any_banned(answers: Sequence[Completion], bans: Bans) -> bool | None:
+async def is_any_banned(
+    answers: Sequence[Completion], bans_since: Callable[[int], Awaitable[list[Verdict] | None]]
+) -> bool | None:
     """Whether a host of these was banned since its answer. None if the verdicts can't be had now."""
     if not answers:
         return False
-    if (found := await bans.since(min(answer.ledger_time for answer in answers))) is None:
+    if (found := await bans_since(min(answer.ledger_time for answer in answers))) is None:
         return None
     latest = {ban.host: ban.time for ban in found}
     return any(latest.get(host, 0) > answer.ledger_time for answer in answers for host in answer.hosts)

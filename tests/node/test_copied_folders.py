@@ -30,7 +30,6 @@ MOMENT = 0.5
 def in_haste(monkeypatch):
     """Seconds count as minutes."""
     monkeypatch.setattr(copies, "WRITING_SECONDS", MOMENT)
-    monkeypatch.setattr(copies, "COPYING_SECONDS", MOMENT)
     monkeypatch.setattr(copies, "CLOCK_TOLERANCE_MS", 1000 * MOMENT)
 
 
@@ -145,7 +144,6 @@ def test_a_backup_whose_files_are_moved_into_the_folder_vouches_for_no_votes(tmp
 
 @pytest.mark.parametrize("copied", [False, True])
 def test_a_folder_with_another_inode_is_a_copy_only_if_its_key_is_new(tmp_path, monkeypatch, copied):
-    monkeypatch.setattr(copies, "COPYING_SECONDS", MOMENT)
     ensure_key(Folder(tmp_path / "relay").key_path)
     wait()
     folder = marked(tmp_path / "relay")
@@ -154,6 +152,42 @@ def test_a_folder_with_another_inode_is_a_copy_only_if_its_key_is_new(tmp_path, 
     else:
         monkeypatch.setattr(copies, "place", lambda _: 1)
     assert mark_at_start(folder).loss is (Loss.VOTES if copied else Loss.NONE)
+
+
+@pytest.mark.parametrize("same_inode", [False, True])
+@pytest.mark.parametrize("linked", [False, True])
+def test_a_mirror_whose_key_came_long_ago_vouches_for_no_votes(tmp_path, monkeypatch, same_inode, linked):
+    ensure_key(key := Folder(tmp_path / "relay").key_path)
+    if linked:
+        key.symlink_to(key.rename(tmp_path / "secret"))
+    folder = marked(tmp_path / "relay")
+    if same_inode:
+        skip_without_births(folder)
+        monkeypatch.setattr(copies, "place", lambda _: 2)  # Each is the root of a volume.
+    wait()
+    mirror = Folder(shutil.copytree(folder.path, tmp_path / "mirror", symlinks=True))
+    monkeypatch.setattr(state, "time", SimpleNamespace(time=lambda: time.time() + 3600))
+    assert mark_at_start(folder).loss is Loss.NONE
+    shutil.copy2(folder.mark_path, mirror.mark_path)
+    assert mark_at_start(mirror).loss is Loss.VOTES
+
+
+@pytest.mark.parametrize("births", ["known", "no longer known"])
+def test_a_folder_that_is_given_its_key_at_each_start_has_lost_nothing(tmp_path, monkeypatch, births):
+    ensure_key(key := Folder(tmp_path / "relay").key_path)
+    folder = marked(tmp_path / "relay")
+    wait()
+    shutil.move(shutil.copy(key, tmp_path / "secret"), key)
+    if births != "known":
+        monkeypatch.setattr(system, "born", lambda _: 0.0)
+    assert mark_at_start(folder) == replace(MARK, node=folder.key.id)
+
+
+def test_a_mount_that_rounds_times_and_numbers_files_anew_makes_no_copy(tmp_path):
+    ensure_key(Folder(tmp_path).key_path)
+    mark = marks.read((folder := marked(tmp_path)).mark)
+    finer = replace(mark, place=mark.place + 1, born=mark.born + 1999, keyed=mark.keyed + 1999)
+    assert not copies.is_copy(folder, finer)
 
 
 def test_a_folder_on_a_volume_whose_clock_is_ahead_has_lost_nothing(tmp_path, monkeypatch):

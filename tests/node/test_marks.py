@@ -41,7 +41,7 @@ def marked(path) -> Folder:
 
 def mark_at_start(folder: Folder) -> Mark:
     with open_state(folder, RUNTIME) as store:
-        return replace(marks.read(store.get(disk.MARK)), written=0, place=0)
+        return replace(marks.read(store.get(disk.MARK)), written=0, place=0, born=0, keyed=0)
 
 
 @pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2])

@@ -9,6 +9,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.archive import STEP
 from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS
@@ -20,21 +22,31 @@ from hearthnet.node.folder import Folder
 
 # A file is in place this soon after its date. One that came later was put there by someone else.
 WRITING_SECONDS = 5.0
-# A copy of a running relay's folder may take its key this long before its mark.
-COPYING_SECONDS = 600.0
+# A new mount may round a file's times down by this much.
+ROUNDING_MS = 2000
 
 
 def place(folder: Folder) -> int:
     return folder.path.stat().st_ino % 2**53
 
 
-def is_copy(folder: Folder, mark: Mark) -> bool:
-    """A copy that was made at once, and later moved into place, shows only in its folder's inode and its key.
+def bound_to(folder: Folder, mark: Mark) -> Mark:
+    """The mark, with what tells this folder from its copies. A key that is a link counts as the link."""
+    keyed = folder.key_path.lstat().st_ctime if folder.key_path.exists() else 0
+    born_ms, keyed_ms = (max(0, int(1000 * each)) for each in (system.born(folder.path), keyed))
+    return replace(mark, place=place(folder), born=born_ms, keyed=keyed_ms)
 
-    The inode is not enough, since some file systems number their files anew at each mount.
+
+def is_copy(folder: Folder, mark: Mark) -> bool:
+    """A copy whose mark was copied at once, and that was moved into place, shows in its folder and its key.
+
+    It takes both, since some file systems number their files anew at each mount, and some containers are
+    given their key at each start. A folder on a fresh volume may have the same inode, but has another birth.
     """
+    here = bound_to(folder, mark)
+    reborn = bool(mark.born and here.born) and not _same_time(mark.born, here.born)
+    moved = (mark.place != here.place or reborn) and not _same_time(mark.keyed, here.keyed)
     written = mark.written / 1000 + _clock_lead(folder)
-    moved = mark.place != place(folder) and _key_changed(folder) > written - COPYING_SECONDS
     return moved or _placed(folder.mark_path) > written + WRITING_SECONDS
 
 
@@ -63,8 +75,8 @@ def _placed(path: Path) -> float:
     return path.stat().st_ctime
 
 
-def _key_changed(folder: Folder) -> float:
-    return _placed(folder.key_path if folder.key_path.exists() else folder.path)
+def _same_time(noted: int, found: int) -> bool:
+    return noted > 0 and 0 <= noted - found <= ROUNDING_MS
 
 
 def _clock_lead(folder: Folder) -> float:

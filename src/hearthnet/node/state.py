@@ -115,7 +115,7 @@ def note_founding(folder: Folder, genesis: Genesis) -> None:
 def _write_mark(folder: Folder, mark: Mark, dated: bool = True) -> None:
     node = folder.key.id if folder.key_path.exists() else b""
     written = int(1000 * time.time()) if dated else 0
-    mark = replace(mark, written=written, node=node, place=copies.place(folder))
+    mark = copies.bound_to(folder, replace(mark, written=written, node=node))
     write_file(folder.mark_path, marks.pack(mark))
 
 

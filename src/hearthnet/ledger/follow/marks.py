@@ -46,6 +46,10 @@ class Mark(Record):
     """The inode of the folder that it was written in."""
     missed: Count = 0
     """The verdicts of a higher block that has lapsed, until the relay has rejoined."""
+    born: Count = 0
+    """When that folder was made, in milliseconds on its volume's clock. 0 where the system doesn't say."""
+    keyed: Count = 0
+    """When the key beside it last changed status, on the same clock."""
 
     @property
     def most_verdicts(self) -> int:

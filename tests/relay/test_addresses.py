@@ -53,6 +53,28 @@ def test_relays_that_move_together_resume_the_ledger(relays, movers):
     assert reading.endings[0].completion_tokens == 5
 
 
+def test_a_host_and_a_gateway_that_are_killed_after_every_relay_has_moved_come_back():
+    network = Network(1, relays=5, hosts=6).start()
+    for index, relay in enumerate(list(network.relays)):
+        move(network, relay, f"10.8.0.{index + 1}")
+        assert settles(network, 60)
+        network.world.run(20)
+    host = next(iter(network.hosts))
+    for node in host, *network.gateways:
+        network.restart(node)
+    assert network.world.run_until(lambda: network.hosts[host].ready and network.gateway.ready, 90)
+
+
+def test_a_host_among_many_relays_saves_its_roster_only_once_an_eighth_have_moved():
+    network = Network(1, relays=24, hosts=6, gateways=0).start()
+    store, heights = network.machines[next(iter(network.hosts))].store, []
+    for index, relay in enumerate(list(network.relays)[:4]):
+        move(network, relay, f"10.8.0.{index + 1}")
+        network.world.run(25)
+        heights.append(checkpoints.load(network.genesis, store)[0].height)
+    assert heights[0] == heights[1] < heights[2] == heights[3]
+
+
 def test_a_peer_that_gives_false_addresses_does_not_keep_movers_apart():
     network = Network(1, relays=6, hosts=6).start()
     *movers, liar, _, _ = network.relays

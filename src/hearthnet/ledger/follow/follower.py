@@ -55,6 +55,9 @@ WARY_SECONDS = 3600.0
 MAX_FORGERS = 64
 # The roster is written whole, so rarely. A warm start fetches the heads since, or a snapshot.
 SAVE_EPOCHS = 6
+# It is written sooner once one relay in this many has moved, since a restart knows no other addresses.
+# A relay that only comes or goes counts as half a move.
+SAVE_MOVED_ONE_IN = 8
 # A stamp arrives with its block, so only the last few heads can be asked about.
 RECENT_HEADS = 16
 
@@ -98,6 +101,7 @@ class Follower(Tracker):
         self._stamps: dict[Link, Stamp] = {}
         self._eager_until = runtime.now() + EAGER_START_SECONDS
         self._save_at = 0.0
+        self._saved_addresses: dict[bytes, str] = {}
         self._misfit = False
         self._untold: list[Change] = []
         self._next_news = Alarm(runtime, self._tell)
@@ -382,7 +386,10 @@ class Follower(Tracker):
         return min(parameters.lease_seconds / 2 - self._tip_age(), parameters.epoch_seconds / 4)
 
     def _save(self) -> None:
-        if self._runtime.now() >= self._save_at and self.leased():
+        differing = len(self.addresses().items() ^ self._saved_addresses.items())
+        outdated = differing * SAVE_MOVED_ONE_IN >= 2 * len(self._saved_addresses)
+        if (outdated or self._runtime.now() >= self._save_at) and self.leased():
+            self._saved_addresses = self.addresses()
             self._save_at = self._runtime.now() + SAVE_EPOCHS * self.roster.parameters.epoch_seconds
             checkpoints.save(self._store, self.head, self.roster)
 

@@ -274,6 +274,49 @@ def test_an_upgrade_leaves_invited_members_what_decrees_granted_them():
     assert left[:2] == [30, 37] and sum(left[2:]) <= 7 + 7 + 30
 
 
+def left_by_upgrade(invited: list[tuple[str, str, int]], granted: str, holders: list[str]) -> list[int]:
+    """Each inviter hands a guest so many invitations. One member is granted 30 as soon as it is one."""
+    rig = Rig()
+    grant = GrantQuota(key(granted).id, 30)
+    if granted == "h0":
+        rig.decree(grant)
+    for by, name, handed in invited:
+        rig.block(rig.joining(name, invitation=rig.invitation(by, name, handed)))
+        if name == granted:
+            rig.decree(grant)
+    rig.roster.usual_relays = 0  # As an earlier release leaves it.
+    rig.block()
+    return [rig.node(name).quota for name in holders]
+
+
+def guests_of(inviter: str, count: int) -> list[tuple[str, str, int]]:
+    return [(inviter, name, 0) for name in names(f"guest of {inviter} ", count)]
+
+
+@pytest.mark.parametrize(
+    ("invited", "left"),
+    [
+        (guests_of("h0", 3), 34),
+        (guests_of("h0", 20), 30),
+        (guests_of("h0", 65), 29),
+        ([("h0", "guest", 63), *guests_of("h0", 1)], 29),
+    ],
+)
+def test_an_upgrade_leaves_a_founder_what_decrees_granted_it(invited, left):
+    assert left_by_upgrade(invited, "h0", ["h0"]) == [left]
+
+
+@pytest.mark.parametrize("spent", [0, 12, 30])
+def test_an_upgrade_gives_a_founder_that_has_run_low_none_of_a_guests_grant(spent):
+    invited = [*guests_of("h0", 49), ("h0", "guest", 0), *guests_of("guest", spent)]
+    assert left_by_upgrade(invited, "guest", ["h0", "guest"]) == [0, 30 - spent]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same accounts follow from a guest's grant")
+def test_an_upgrade_knows_whose_grant_it_was_when_founder_and_guest_both_hold_more():
+    assert left_by_upgrade([("h0", "guest", 50)], "h0", ["h0", "guest"]) == [30, 7]
+
+
 def test_an_upgrade_publishes_the_quota_of_a_founder_that_has_spent_it():
     rig = Rig(founder_quota=1)
     rig.block(rig.joining("guest", invitation=rig.invitation("h0", "guest")))

@@ -6,7 +6,7 @@ Stored blocks build on the first state as earlier releases made it, so whatever 
 from hearthnet.ledger.records import Genesis, Parameters, Role, Standing
 from hearthnet.ledger.roster import Counted, Expelled
 from hearthnet.ledger.state import founding, membership, usual, votes
-from hearthnet.ledger.state.draft import Draft
+from hearthnet.ledger.state.draft import Account, Draft
 
 
 def start(draft: Draft, genesis: Genesis) -> None:
@@ -39,18 +39,37 @@ def _size_quotas(draft: Draft, genesis: Genesis) -> None:
     sized, given = founding.sized_quotas(genesis), genesis.parameters.founder_quota
     least = min(filter(None, sized.values()), default=0)
     members = {node.id: account for node, account in draft.census() if node.member}
-    founder_of = {member: draft.founder_of(member).id for member in members}
-    # An invitation becomes a member or is handed on, so whatever else a founder's guests hold was granted.
-    granted = {founder: -max(given, members[founder].quota) for founder in sized}
+    guests: dict[bytes, dict[bytes, Account]] = {founder: {} for founder in sized}
     for member, account in members.items():
-        granted[founder_of[member]] += account.quota + (member not in sized)
+        if member not in sized:
+            guests[draft.founder_of(member).id][member] = account
+    founder_of = {guest: founder for founder in sized for guest in guests[founder]}
+    own, granted = {}, {}
+    for founder in sized:
+        own[founder], granted[founder] = _grants(founder, members[founder].quota, guests[founder], given)
     for member, account in members.items():
         if member in sized:
-            draft.amend(member, quota=max(0, account.quota - given + sized[member]))
+            left = max(min(account.quota, own[member]), account.quota - given + sized[member])
+            draft.amend(member, quota=left)
         else:
             kept = max(0, min(account.quota - least, granted[founder_of[member]]))
             granted[founder_of[member]] -= kept
             draft.amend(member, quota=min(account.quota, least + kept))
+
+
+def _grants(founder: bytes, quota: int, guests: dict[bytes, Account], given: int) -> tuple[int, int]:
+    """What decrees granted to a founder that has `quota` left, and to all below it.
+
+    An invitation becomes a member or is handed on, so whatever else they hold was granted. No account says
+    to whom. Votes go to those who have run out, and who therefore hold no more than was granted.
+    """
+    total = quota + sum(guest.quota + 1 for guest in guests.values()) - given
+    invited = sum(guest.inviter == founder for guest in guests.values())
+    own = max(0, quota + invited - given)
+    if quota <= total:
+        held = sum(guest.quota for guest in guests.values() if guest.quota <= total)
+        own = max(own, min(quota, total - held - (len(guests) - invited)))
+    return own, total - own
 
 
 def _publish_quotas(draft: Draft, genesis: Genesis) -> None:

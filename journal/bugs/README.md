@@ -47,6 +47,7 @@ and is not part of the project. All testers were models.
 - [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
 - [The large runs failed, and 0.4.0 fails checks from 480 hosts on one machine](large-runs-were-not-repeated.md)
+- [A mirrored folder passed for a whole one, and a ban was lost](mirrored_folders_pass_for_whole.md)
 - [Old copies of a former committee went on beside today's](old-copies-of-a-former-committee.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
@@ -68,6 +69,7 @@ and is not part of the project. All testers were models.
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 - [Two recoveries never stopped each other](two_recoveries_never_stop_each_other.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
+- [The upgrade cut a founder's granted invitations](upgrade_cuts_a_founders_granted_invitations.md)
 
 ## No fix is possible
 
@@ -313,6 +315,7 @@ and is not part of the project. All testers were models.
 - [A relay that repaired its store said that a copy was running](repaired_relay_says_it_is_copied.md)
 - [Repeated keys passed behind a reference](repeated_keys_pass_behind_a_reference.md)
 - [New queries waited behind all that had piled up in a pause](requests_pile_up_in_a_pause.md)
+- [A restart forgot the relays' new addresses](restart_forgets_the_relays_new_addresses.md)
 - [Jurors that restarted in a closed network lost their findings](restart_in_a_closed_network_loses_findings.md)
 - [A restarted gateway denied a model that it had served](restarted_gateway_denies_its_model.md)
 - [Restarts put one user's system prompt on the bulletin](restarts_put_one_users_prompt_on_the_bulletin.md)

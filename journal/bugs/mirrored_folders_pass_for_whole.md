@@ -1,6 +1,6 @@
 # A mirrored folder passed for a whole one, and a ban was lost
 
-Status: fixed
+Status: partly fixed
 
 **Script:** `mirrored_folders_pass_for_whole`. Found by an independent tester, a model. We caused it, by [excusing new inodes](folders-taken-for-copies.md).
 
@@ -12,8 +12,8 @@ Status: fixed
 
 **Not built.** The key's time alone would make a copy of a container that is given its key at each start. An exact comparison would do so where a new mount rounds times down, so they may be 2 s earlier.
 
-**Tests.** `test_a_mirror_whose_key_came_long_ago_vouches_for_no_votes` in `tests/node/test_copied_folders.py`. The two after it hold that such a container and such a mount are no copies. Volumes and mounts are simulated there.
+**Tests.** `test_a_mirror_whose_key_came_long_ago_vouches_for_no_votes` in `tests/node/test_copied_folders.py`. Two others there hold that such a container and such a mount are no copies. Volumes and mounts are simulated there.
 
-**What it can't know.** Where the system gives no time of birth, a mirror with its original's inode passes. So does one whose key is a hard link to the original's, until a link is added or removed. Both are as [a snapshot](old_disks_overwrite_a_saved_verdict.md) is.
+**What is left.** Where the system gives no time of birth, a mirror with its original's inode passes. So does one whose key is a hard link to the original's, until a link is added or removed. Both are as [a snapshot](old_disks_overwrite_a_saved_verdict.md) is. The first looks just like a folder that was given its key anew, and `test_a_mirror_with_the_same_inode_is_known_without_times_of_birth` is expected to fail.
 
 **Cost.** Two fields in `floor`, which no release has written yet. A folder whose inode changes at each mount, and whose key or link to it is put there anew at each start, counts as a copy.

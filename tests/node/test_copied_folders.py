@@ -172,6 +172,16 @@ def test_a_mirror_whose_key_came_long_ago_vouches_for_no_votes(tmp_path, monkeyp
     assert mark_at_start(mirror).loss is Loss.VOTES
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a folder with a key put in anew")
+def test_a_mirror_with_the_same_inode_is_known_without_times_of_birth(tmp_path, monkeypatch):
+    monkeypatch.setattr(system, "born", lambda _: 0.0)
+    monkeypatch.setattr(copies, "place", lambda _: 2)
+    ensure_key(Folder(tmp_path / "relay").key_path)
+    folder = marked(tmp_path / "relay")
+    wait()
+    assert mark_at_start(Folder(shutil.copytree(folder.path, tmp_path / "mirror"))).loss is Loss.VOTES
+
+
 @pytest.mark.parametrize("births", ["known", "no longer known"])
 def test_a_folder_that_is_given_its_key_at_each_start_has_lost_nothing(tmp_path, monkeypatch, births):
     ensure_key(key := Folder(tmp_path / "relay").key_path)

@@ -71,7 +71,7 @@ def test_no_first_start_leaves_a_folder_that_dials_without_its_restrictions(home
 def test_restrictions_are_saved_before_a_link_is_fetched_and_other_options_once_they_work(monkeypatch):
     def fetch(source, folder):
         seen.append(restricted(folder))
-        return JoinFile.of(GENESIS)
+        return links.Offer(JoinFile.of(GENESIS), [])
 
     seen, folder = [], prepare("gateway", "--join", LINK)
     monkeypatch.setattr(setup, "read_offer", fetch)
@@ -268,7 +268,9 @@ def test_a_full_disk_that_cannot_note_the_join_file_stops_no_start(tmp_path, mon
 
 
 def test_a_first_fetch_obeys_proxy_none_beside_another_restriction(monkeypatch):
-    monkeypatch.setattr(setup, "read_offer", fetch := Mock(return_value=JoinFile.of(GENESIS)))
+    monkeypatch.setattr(
+        setup, "read_offer", fetch := Mock(return_value=links.Offer(JoinFile.of(GENESIS), []))
+    )
     fetch.side_effect = lambda _, folder: proxies.append(folder.proxy) or fetch.return_value
     proxies = []
     prepare("gateway", "--join", LINK, "--proxy", "none", "--private-cache")

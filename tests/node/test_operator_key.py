@@ -47,3 +47,16 @@ def test_a_node_that_was_given_a_wrong_operator_key_can_be_given_the_right_one(h
         prepare("host", "--operator", tmp_path / "right.key")
     folder.operator_path.unlink()
     assert prepare("host", "--operator", tmp_path / "right.key").operator.id == right.id
+
+
+@pytest.mark.parametrize("lost", [("operator.key",), ("node.key",), ("operator.key", "node.key")])
+def test_a_lost_key_is_not_replaced_in_silence_and_its_remedy_works(home, tmp_path, lost):  # noqa: F811
+    old = prepare("host", "--join", LINK)
+    first = old.key.id
+    for path in (home / "operator.key", *(old.path / name for name in lost)):
+        path.unlink()
+    with pytest.raises(SetupError, match=f"move {old.path} away"):
+        prepare("host", "--join", LINK)
+    assert not any((old.path / name).exists() for name in lost)
+    old.path.rename(tmp_path / "old")
+    assert prepare("host", "--join", LINK).key.id != first

@@ -7,6 +7,7 @@ are trusted as the sender is: one gives the genesis, and the ledger is followed 
 import asyncio
 import contextlib
 import os
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -14,12 +15,22 @@ from hearthnet.cli.terminal import note
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.sockets import SocketRuntime
-from hearthnet.net.wire import Digest, Id, Record
+from hearthnet.net.wire import Digest, Id, Record, encode
 from hearthnet.node import system
 from hearthnet.node.errors import SetupError, UnreachableError
 from hearthnet.node.files import read_bytes, write_file
 from hearthnet.node.folder import Folder
-from hearthnet.node.joining import LINK_PREFIX, JoinFile, pack_link, parse_join_file, read_source, unpack_link
+from hearthnet.node.joining import (
+    LINK_PREFIX,
+    JoinFile,
+    check_join_file,
+    join,
+    needs_no_link,
+    pack_link,
+    parse_join_file,
+    read_source,
+    unpack_link,
+)
 from hearthnet.node.visit import Visit
 from hearthnet.relay.checkup import ask_relays
 from hearthnet.relay.reach import Founding, WantGenesis
@@ -35,6 +46,12 @@ class _Link(Record):
     invitation: bytes
 
 
+class Offer(NamedTuple):
+    file: JoinFile
+    names: list[bytes]
+    """Those by which a folder remembers the file, address or short link that gave it."""
+
+
 def short_link(offer: JoinFile, sender: Folder) -> str | None:
     """None if the sender runs no relay."""
     if sender.config.role == "gateway":
@@ -45,53 +62,75 @@ def short_link(offer: JoinFile, sender: Folder) -> str | None:
     return _PREFIX + pack_link(link) if own else None
 
 
-def read_offer(source: str, folder: Folder) -> JoinFile:
-    """`folder` says how to connect.
+def read_offer(source: str, folder: Folder) -> Offer:
+    """Fetch and check what `--join` names. `folder` says how to connect.
 
-    A node that is in the network already starts from its folder if nothing can be fetched. `--join` may be in
+    A node that is in the network already starts from its folder if that brings nothing. `--join` may be in
     the command of every start, and a halted ledger may be waiting for this very node. An address or file that
     has never worked here may be meant for another network.
     """
-    link = None
+    link, network = None, None
+    names = [] if LINK_PREFIX in source else [_name(os.fsencode(source))]
     try:
         text = read_source(source, folder.proxy if folder.config.role == "gateway" else None)
-        if not text.startswith(_PREFIX):
-            return parse_join_file(text, source)
-        link = unpack_link(text.removeprefix(_PREFIX), _Link)
-        return system.run(_fetch(link, folder))
+        if text.startswith(_PREFIX):
+            link = unpack_link(text.removeprefix(_PREFIX), _Link)
+            network = link.network
+            names.append(_name(encode(link)))
+            file = system.run(_fetch(link, folder, used=names[-1] in _sources(folder)))
+        else:
+            file = parse_join_file(text, source)
+            network = file.genesis.network()
+        check_join_file(folder, file)
     except SetupError as error:
-        absent = isinstance(error, UnreachableError) or isinstance(error.__cause__, OSError)
-        if not (absent and folder.genesis_path.exists()):
+        joined = folder.genesis_path.exists() and network in (None, folder.genesis.network())
+        if not (joined and (link or _has_worked(names, folder))):
             raise
-        if link.network != folder.genesis.network() if link else not _has_worked(source, folder):
+        _go_without(error, folder)
+        file = replace(JoinFile.of(folder.genesis), invitation=link.invitation if link else b"")
+    return Offer(file, names)
+
+
+def take_offer(offer: Offer, folder: Folder) -> None:
+    """Keep what it brings. Neither a full disk nor a file that once worked stops a restart."""
+    joined, known = folder.genesis_path.exists(), _sources(folder)
+    try:
+        join(folder, offer.file, folder.config.role)
+    except SetupError as error:
+        if not (joined and (isinstance(error.__cause__, OSError) or _has_worked(offer.names, folder))):
             raise
-        cause = str(error).splitlines()[0]
-        note(f"Starting from what {folder.path} holds, since --join brought nothing newer: {cause}")
-        return replace(JoinFile.of(folder.genesis), invitation=link.invitation if link else b"")
+        _go_without(error, folder)
+        return
+    if new := [name for name in offer.names if name not in known]:
+        with contextlib.suppress(SetupError):
+            write_file(folder.source_path, b"".join([*new, *known][:_MAX_SOURCES]))
 
 
-def note_source(source: str, folder: Folder) -> None:
-    """It has given a file of the folder's network. Only its digest is kept, since it may hold a password."""
-    if LINK_PREFIX not in source and not _has_worked(source, folder):
-        with contextlib.suppress(SetupError):  # A full disk must not stop a restart.
-            write_file(folder.source_path, b"".join([_name(source), *_sources(folder)][:_MAX_SOURCES]))
+def _go_without(error: SetupError, folder: Folder) -> None:
+    cause = str(error).splitlines()[0]
+    note(f"Starting from what {folder.path} holds, since --join brought nothing newer: {cause}")
 
 
-def _has_worked(source: str, folder: Folder) -> bool:
-    return _name(source) in _sources(folder)
+def _has_worked(names: list[bytes], folder: Folder) -> bool:
+    return not set(names).isdisjoint(_sources(folder))
 
 
 def _sources(folder: Folder) -> list[bytes]:
     """The newest comes first."""
-    names, size = read_bytes(folder.source_path) if folder.source_path.exists() else b"", len(_name(""))
+    names, size = read_bytes(folder.source_path) if folder.source_path.exists() else b"", len(_name(b""))
     return [names[start : start + size] for start in range(0, len(names), size)]
 
 
-def _name(source: str) -> bytes:
-    return digest(b"join source", os.fsencode(source))
+def _name(source: bytes) -> bytes:
+    """Only a digest is kept, since an address may hold a password."""
+    return digest(b"join source", source)
 
 
-async def _fetch(link: _Link, folder: Folder) -> JoinFile:
+async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
+    """A link that was `used` here before leads wherever its relays are today, which may be a second ledger.
+
+    That is no owner's choice of a branch, so a relay that has no need of a link gets no checkpoint from it.
+    """
     if not (relays := folder.permitted(link.relays)):
         raise UnreachableError("the link's relay is not among your `entries`; add it, or ask for a join file")
     runtime = SocketRuntime(asyncio.get_running_loop(), proxy=folder.proxy)
@@ -110,4 +149,7 @@ async def _fetch(link: _Link, folder: Folder) -> JoinFile:
             restored = folder.config.role == "relay" and folder.key_path.exists()
             if not (restored and visitor.at_halt) or folder.genesis_path.exists():
                 raise UnreachableError(str(error)) from error
-        return replace(JoinFile.of(genesis, visitor.checkpoint()), invitation=link.invitation)
+        # Guard: test_only_a_new_short_link_takes_a_relay_off_its_ledger
+        keeps = used and needs_no_link(folder, visitor.ledger.given_up)
+        checkpoint = b"" if keeps else visitor.checkpoint()
+        return replace(JoinFile.of(genesis, checkpoint), invitation=link.invitation)

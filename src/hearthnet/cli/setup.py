@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from hearthnet.cli import options
-from hearthnet.cli.links import note_source, read_offer
+from hearthnet.cli.links import read_offer, take_offer
 from hearthnet.net.dialling import DIRECT
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import SocketRuntime
@@ -21,7 +21,6 @@ from hearthnet.node.config import KINDS, Config, GatewayConfig, HostConfig, Rela
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import ensure_key, exists, make_folder, read_key, write_key
 from hearthnet.node.folder import Folder
-from hearthnet.node.joining import check_join_file, join
 from hearthnet.node.process import run_nodes
 from hearthnet.node.service import Service
 from hearthnet.node.state import note_keys, open_state
@@ -88,15 +87,13 @@ def prepare(args: argparse.Namespace, kind: type[C], needs_network: bool = True)
     if restrictions:
         _establish(folder, args, restrictions)
         folder.change_config(**changes)  # A new folder has only those, and the fetch needs `--proxy none`.
-    if offer := args.join and read_offer(args.join, folder):
-        check_join_file(folder, offer)
+    offer = read_offer(args.join, folder) if args.join else None
     if not restrictions:
         _establish(folder, args, {})
     # The other options are saved once they have worked.
     folder.change_config(**changes)
     if offer:
-        join(folder, offer, role)
-        note_source(args.join, folder)
+        take_offer(offer, folder)
     assert isinstance(folder.config, kind)
     return folder, folder.config
 
@@ -106,12 +103,14 @@ def _establish(folder: Folder, args: argparse.Namespace, restrictions: dict[str,
     make_folder(folder.path)
     folder.lock.take()
     config = folder.config
+    if exists(folder.config_path) and not exists(folder.key_path):
+        raise SetupError(f"{folder.key_path} is missing; restore it from a backup. {_if_lost(folder)}")
     if config.role != "gateway":
         _adopt_operator(folder, args.operator)
     new = not (exists(folder.config_path) or exists(folder.key_path))
     if new:
         ensure_key(folder.key_path)
-    if config.role == "relay" and exists(folder.key_path):
+    if config.role == "relay":
         note_keys(folder, new, before_joining=not (args.join or folder.genesis_path.exists()))
     if exists(folder.config_path):
         folder.save_changes(restrictions)
@@ -146,13 +145,18 @@ def _default_operator() -> Path:
     return options.home() / "operator.key"
 
 
+def _if_lost(folder: Folder) -> str:
+    """The folder's invitation and votes are the old node's, so a new one needs a new folder."""
+    return f"If it is lost, move {folder.path} away, and give --join and your settings to begin as a new node"
+
+
 def _adopt_operator(folder: Folder, chosen: Path | None) -> None:
     if not folder.operator_path.exists():
         if exists(folder.key_path) and not (chosen or _default_operator().exists()):
             raise SetupError(
                 f"{folder.path} has a node's key but no operator.key, and the network knows that node only "
                 "under its own operator; give that key with --operator, from a backup or another of your "
-                f"nodes. If it is lost, delete {folder.key_path} to begin as a new node"
+                f"nodes. {_if_lost(folder)}"
             )
         if sys.stderr.isatty() and not (chosen or _default_operator().exists()):
             print(_NEW_OPERATOR.format(folder=folder.path, key=_default_operator()), file=sys.stderr)

@@ -15,13 +15,14 @@ from urllib.request import BaseHandler, ProxyHandler, Request, build_opener, get
 
 import msgspec
 
-from hearthnet.ledger.follow import checkpoints
+from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.state.founding import GenesisError, check_genesis
 from hearthnet.ledger.state.transactions import Invite, decode_transaction
 from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT, proxy_for
 from hearthnet.net.runtime import PeerError
+from hearthnet.net.sqlite_file import StoreError, read_values
 from hearthnet.node.errors import SetupError, UnreachableError
 from hearthnet.node.files import MAX_FILE_BYTES, read_text, write_file, write_json
 from hearthnet.node.folder import Folder, network_name
@@ -160,6 +161,24 @@ def join(folder: Folder, offer: JoinFile, role: str) -> None:
     if offer.checkpoint:
         _take_checkpoint(folder, offer, role)
     _keep_genesis(folder, offer)
+
+
+def needs_no_link(folder: Folder, drafted: int) -> bool:
+    """Whether this is a relay that has all its blocks, and knows of no other branch.
+
+    `drafted` dates the last recovery where the link leads. If that is news, the founders chose that branch.
+    """
+    mark, store = marks.read(folder.mark), folder.store_path
+    if not (mark.block and folder.genesis_path.exists()) or mark.loss or drafted > recovered_at(folder):
+        return False
+    with suppress(PeerError, StoreError):
+        newest = disk.STEPS.key(mark.block.head.height)
+        return (
+            newest_block(folder, folder.genesis) == mark.block
+            and bool(read_values(store, newest, newest + b"\0"))
+            and not read_values(store, disk.RIVAL, disk.RIVAL + b"\0")
+        )
+    return False
 
 
 def _keep_genesis(folder: Folder, offer: JoinFile) -> None:

@@ -1,0 +1,115 @@
+"""A `--join` that was left in a node's command neither stops its start nor chooses a branch for it."""
+
+import errno
+import os
+import shutil
+import tempfile
+from unittest.mock import AsyncMock
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.cli import links
+from hearthnet.crypto.signing import SigningKey
+from hearthnet.lab.ledgersim.cluster import Cluster
+from hearthnet.ledger.follow import disk
+from hearthnet.ledger.records import Parameters
+from hearthnet.ledger.state.transactions import Invite, encode_transaction
+from hearthnet.node import files
+from hearthnet.node.errors import SetupError
+from hearthnet.node.joining import JoinFile
+from hearthnet.node.state import open_state
+from hearthnet.node.visit import Visit
+from hearthnet.relay.reach import Founding
+from tests.node.test_checkpoint import GENESIS, RUNTIME, checkpoint
+from tests.node.test_failed_starts import GENESIS as OTHER
+from tests.node.test_failed_starts import home, prepare, short_link  # noqa: F401
+
+RELAY = ("relay", "--address", "127.0.0.1:7", "--join")
+USUAL = short_link(GENESIS.network())
+
+
+def lead_to(monkeypatch, offered: bytes, recovered: int = 0) -> None:
+    """From now on every short link gives this checkpoint."""
+
+    async def follow(visitor):
+        visitor.ledger.given_up = recovered
+        return True
+
+    monkeypatch.setattr(links, "ask_relays", AsyncMock(return_value={bytes(32): Founding(GENESIS)}))
+    monkeypatch.setattr(Visit, "follow", follow)
+    monkeypatch.setattr(Visit, "checkpoint", lambda _: offered)
+
+
+def relay_that_has_run(monkeypatch, source=USUAL):
+    lead_to(monkeypatch, b"")
+    cluster = Cluster(1, 4, 0, Parameters()).start()
+    cluster.world.run(16)
+    with open_state(folder := prepare(*RELAY, source), RUNTIME) as store:
+        store.write(cluster.relays[0].machine.store.items)
+    return folder
+
+
+@pytest.mark.parametrize("in_file", [False, True])
+@pytest.mark.parametrize("height", [2, 900])
+def test_only_a_new_short_link_takes_a_relay_off_its_ledger(monkeypatch, tmp_path, height, in_file):
+    def give(link):
+        (tmp_path / "link").write_text(link)
+        return tmp_path / "link" if in_file else link
+
+    relay_that_has_run(monkeypatch, give(USUAL))
+    lead_to(monkeypatch, second := checkpoint(height))
+    assert prepare(*RELAY, give(USUAL)).checkpoint != second
+    assert prepare(*RELAY, give(short_link(GENESIS.network(), "127.0.0.1:2001"))).checkpoint == second
+
+
+@pytest.mark.parametrize("trouble", ["forked", "recovery", "lost store", "lost checkpoint"])
+def test_the_same_short_link_cures_a_relay_that_is_told_to_get_a_new_one(monkeypatch, trouble):
+    """A member's `network share` prints the same link each time."""
+    folder = relay_that_has_run(monkeypatch)
+    if trouble == "forked":
+        with open_state(folder, RUNTIME) as store:
+            store.write({disk.RIVAL: b"another block"})
+    elif trouble == "lost store":
+        shutil.rmtree(folder.store_path.parent)
+    elif trouble == "lost checkpoint":
+        folder.checkpoint_path.write_bytes(b"damaged")
+    lead_to(monkeypatch, chosen := checkpoint(900), recovered=trouble == "recovery")
+    assert prepare(*RELAY, USUAL).checkpoint == chosen
+
+
+@pytest.mark.parametrize("now", ["empty", "page", "bytes", "cut link", "damaged", "a friend's"])
+def test_a_join_file_that_has_worked_stops_no_start_by_going_bad(tmp_path, capsys, now):
+    offer, path = JoinFile.of(GENESIS), tmp_path / "invitation.json"
+    files.write_json(path, offer)
+    prepare("host", "--join", path)
+    invitation = encode_transaction(GENESIS.network(), SigningKey(bytes(32)), Invite(bytes(32), 0))
+    texts = {"empty": b"", "page": b"<html>", "bytes": b"\xff", "cut link": USUAL[:-9].encode()}
+    if now in texts:
+        path.write_bytes(texts[now])
+    else:
+        bad = {"checkpoint": b"damaged"} if now == "damaged" else {"invitation": invitation}
+        files.write_json(path, replace(offer, **bad))
+    assert not prepare("host", "--join", path).invitation
+    assert "brought nothing newer" in capsys.readouterr().err
+    with pytest.raises(SetupError):
+        prepare("host", "--join", path.rename(tmp_path / "unknown.json"))
+
+
+def test_a_join_file_that_has_become_another_networks_is_refused(tmp_path):
+    files.write_json(path := tmp_path / "network.json", JoinFile.of(GENESIS))
+    prepare("gateway", "--join", path)
+    files.write_json(path, JoinFile.of(OTHER))
+    with pytest.raises(SetupError, match="belongs to"):
+        prepare("gateway", "--join", path)
+
+
+def test_a_checkpoint_that_does_not_fit_on_the_disk_stops_no_start(monkeypatch, capsys):
+    def full(**_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    prepare("gateway", "--join", JoinFile.of(GENESIS, own := checkpoint(5, age=60)).link())
+    lead_to(monkeypatch, checkpoint(9))
+    monkeypatch.setattr(tempfile, "mkstemp", full)
+    assert prepare("gateway", "--join", USUAL).checkpoint == own
+    assert "No space left" in capsys.readouterr().err

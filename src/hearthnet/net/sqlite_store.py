@@ -14,6 +14,7 @@ import logging
 import sqlite3
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
@@ -78,8 +79,7 @@ class SqliteStore:
             return
         apply_batch(rows, batch)
         self._was_set_aside = True
-        self.close()
-        self._reader.close()
+        self._let_go()
         name = self._move_file("aside")
         log.warning("The ledger that this node held is set aside as %s.", name)
         waiting = self._waiting
@@ -92,12 +92,29 @@ class SqliteStore:
         self._watchers.append(watcher)
 
     def close(self) -> None:
-        """Write what is left, unless the disk refuses it. Reads still work, for links yet to close."""
+        """Write what is left, unless the disk refuses it. Reads still work, for links yet to close.
+
+        SQLite's log is emptied into the file, but stays with its index, since a full disk would have no room
+        to make them again. The last connection would delete them, so that is the reader, which may not.
+        """
+        self._stop_writing()
+        with suppress(sqlite3.Error):
+            self._reader.execute("PRAGMA user_version").fetchall()  # Until it has read, it doesn't count.
+            self._writer.execute("PRAGMA busy_timeout = 0")
+            self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        self._writer.close()
+
+    def _let_go(self) -> None:
+        """Of a file that is about to be moved. The writer closes last, so that it takes the log away."""
+        self._stop_writing()
+        self._reader.close()
+        self._writer.close()
+
+    def _stop_writing(self) -> None:
         with self._changed:
             self._closing = True
             self._changed.notify()
         self._thread.join()
-        self._writer.close()
 
     def _open(self) -> None:
         self._unwritten: dict[bytes, bytes | None] = {}
@@ -107,7 +124,9 @@ class SqliteStore:
         self._closing = self._failing = self._damaged = False
         try:
             self._writer = open_for_writing(self._path)
-            self._reader = sqlite3.connect(self._path, isolation_level=None)
+            self._reader = sqlite3.connect(
+                f"{self._path.absolute().as_uri()}?mode=ro", uri=True, isolation_level=None
+            )
         except sqlite3.Error as error:
             raise StoreError(f"can't open {self._path}: {error}; check that its disk has room") from error
         self._thread = threading.Thread(target=self._write_forever, name="store", daemon=True)
@@ -136,8 +155,7 @@ class SqliteStore:
     def _start_over(self, fault: str) -> None:
         if self._closing:
             return
-        self.close()
-        self._reader.close()
+        self._let_go()
         self._give_up_file(fault)
         self._open()
         self._tell_watchers()

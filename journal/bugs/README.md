@@ -197,6 +197,7 @@ and is not part of the project. All testers were models.
 - [A founder restored from its keys was refused](founder_restored_from_keys_is_refused.md)
 - [A founder restored from its keys started a second ledger](founder_restored_from_keys_starts_second_ledger.md)
 - [Founders with old node keys found nothing](founders_with_old_keys_found_nothing.md)
+- [On a full disk a node could not restart](full_disk_stops_a_restart.md)
 - [A gateway said that it was ready with one relay](gateway_says_ready_with_one_relay_and_refuses_every_query.md)
 - [The grammar allowed what the gateway then rejected](grammar_allows_what_the_gateway_then_rejects.md)
 - [A halt reads as a lost connection](halt-reads-as-cut-off.md)
@@ -215,6 +216,7 @@ and is not part of the project. All testers were models.
 - [`invite` misreported repeats and expelled nodes](invite-misreports-repeats-and-expulsions.md)
 - [`invite --quota` hands nothing to a member that is away](invite_hands_no_quota_to_a_member_that_is_away.md)
 - [`invite` reports invitations that it never gave](invite_reports_quota_never_given.md)
+- [Inviting a friend stopped your own node's next start](inviting_a_friend_stops_your_own_restart.md)
 - [Uneven round trips were taken for a full uplink](jitter_is_taken_for_a_full_uplink.md)
 - [`--join` with a newer file erased the last copies of the ledger](join_erases_the_last_copies.md)
 - [An error printed a join link's control characters](join_link_controls_the_terminal.md)
@@ -242,6 +244,7 @@ and is not part of the project. All testers were models.
 - [A longer branch does not stop the recovered one](longer_branch_does_not_stop_the_recovered_one.md)
 - [Lost hosts were called lost relays](lost-hosts-were-called-lost-relays.md)
 - [A lost operator key is replaced in silence](lost_operator_key_is_replaced_in_silence.md)
+- [The remedy for a lost operator key left a node that could not start](lost_operator_key_remedy_leads_nowhere.md)
 - [Lost relays were called lost hosts](lost_relays_were_called_lost_hosts.md)
 - [Requests of many messages made other queries late](many_messages_make_other_queries_late.md)
 - [The plan for memory was 4% short with half the layers offloaded](memory-with-half-the-layers-offloaded.md)
@@ -253,6 +256,7 @@ and is not part of the project. All testers were models.
 - [Nodes that are set up together get two operators](nodes_started_together_get_two_operators.md)
 - [A nullable, recursive tool could not be called](nullable_recursive_tool_never_ends.md)
 - [An old admission verified a new model](old_admission_verifies_a_new_model.md)
+- [An old short link in a relay's command made it drop the true ledger](old_link_in_the_command_hides_a_second_ledger.md)
 - [One dead seat delayed the return from a pause by 10 s](one-dead-seat-delays-a-return.md)
 - [Where one organiser invited everyone, honest jurors can't suspend a colluder at night](one-organisers-guests-cannot-suspend-at-night.md)
 - [One silent host changed the doors of other prompts](one-silent-host-changed-other-prompts-doors.md)

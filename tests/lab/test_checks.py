@@ -470,6 +470,14 @@ def test_a_fault_may_name_a_machine_or_an_id_but_not_a_stranger():
         History([written(sound_history()), [Fault("kill", ("stranger",), 1, 2)]])
 
 
+@pytest.mark.parametrize("role", ["host", "relay"])
+def test_a_fault_may_name_a_node_that_churn_brought_in_and_no_query_met(role):
+    newcomer = next(place for place in PLACES if place.role == role).successor()
+    for word in (newcomer.key.id.hex(), newcomer.name):
+        fault = Fault("kill", (word,), 1, 2)
+        assert History([written(sound_history()), [fault]]).faults[0].nodes == (newcomer.name,)
+
+
 def test_a_record_reads_back_though_its_last_line_was_torn(tmp_path):
     path = tmp_path / "record.jsonl"
     writer = events.Writer(path)

@@ -150,15 +150,19 @@ class History:
         return run
 
     def _members(self) -> dict[str, Member]:
-        """The founders, and those of their successors that were seen."""
+        """The founders, and those of their successors that were seen or that a fault names."""
         seen = {host for query in self.queries for host in query.hosts}
         seen.update(
             v.host for each in self.listings.values() for listed in each[-1:] for v in listed.verdicts
         )
+        seen.update(
+            form for each in self.all(Fault) for word in each.nodes for form in (word, word[:ID_DIGITS])
+        )
         nodes = {}
         for place in self.plan.places():
-            for each in self.plan.holders(place) if place.role == "host" else [place]:
-                if (node := each.key.id.hex()[:ID_DIGITS]) in seen or not each.generation:
+            for each in [place] if place.role == "gateway" else self.plan.holders(place):
+                node = each.key.id.hex()[:ID_DIGITS]
+                if node in seen or each.name in seen or not each.generation:
                     nodes[node] = Member(each.name, each.role, each.cheat, self.plan.machines[each.machine])
         names = {member.name: member for member in nodes.values()}
         return nodes | {event.id: names[event.name] for event in self.all(events.Named)}

@@ -52,3 +52,20 @@ def test_the_word_of_a_sixth_of_the_seats_ends_no_ones_wait(in_touch, reassured)
     roll = Roll(Mock(keys=range(151), quorum=101, recovery=None), b"", 0.0, unsettled=False)
     roll.present = {seat: Present(b"", 1, False, (), wary=seat >= in_touch) for seat in range(150)}
     assert roll.reassures(9.0) == reassured
+
+
+@pytest.mark.parametrize("seconds", [16, 35])
+def test_heartbeats_that_waited_through_a_pause_do_not_make_links_look_slow(seconds):
+    """Busy links are closed a few seconds into a pause, so the last heartbeats on them are old."""
+    rig = Rig(10, followers=0).start().run(19)
+    away, prompt = rig.relays[:4], rig.fate
+    pause(rig, away)
+    rig.run(6)
+    rig.fate = lambda sender, receiver, message: [] if receiver in away else prompt(sender, receiver, message)
+    rig.run(seconds - 6)
+    rig.fate = prompt
+    for node in away:
+        node.machine.resume()
+    for _ in range(100):
+        rig.run(0.1)
+        assert not any(node.ledger.voter.pulse.delay() for node in rig.relays)

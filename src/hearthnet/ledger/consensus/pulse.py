@@ -25,6 +25,9 @@ BEATS_VALID = 2.5
 USUAL_DELAY_SECONDS = 0.3
 # With much more, a block is a lease old before the next one comes.
 LONGEST_DELAY_SECONDS = 3.0
+# A relay that has heard no one for this long was away, and then takes this long to read what waited for it.
+AWAY_SECONDS = 2 * SHORTEST_BEAT_SECONDS
+BACKLOG_SECONDS = 3.0
 
 
 @dataclass(frozen=True)
@@ -53,6 +56,7 @@ class Pulse:
         """Since when this relay has had a seat, and a lease as well."""
         self._probed: float | None = None
         """When the write was made that the disk has yet to confirm."""
+        self._last_heard = self._backlog_until = runtime.now()
 
     def interval(self, relay: bytes) -> float:
         chain = self._chain
@@ -90,7 +94,10 @@ class Pulse:
             self._listening_since = now
 
     def hear(self, relay: bytes) -> None:
-        self._heard[relay] = self._runtime.now()
+        now = self._runtime.now()
+        if now - self._last_heard > AWAY_SECONDS:
+            self._backlog_until = now + BACKLOG_SECONDS
+        self._heard[relay] = self._last_heard = now
         self._lost.discard(relay)
 
     def lose(self, relay: bytes) -> None:
@@ -104,6 +111,9 @@ class Pulse:
         valid_until = self._runtime.now() + BEATS_VALID * self.interval(relay)
         lag = self._uptime() - beat.sent
         delay = 0.0 if beat.lag is None else (lag + beat.lag) / 2000
+        # One that waited through our own pause shows no slow link, and would lengthen every view by 6 s.
+        if self._runtime.now() < self._backlog_until and (earlier := self._beats.get(relay)):
+            lag, delay = earlier.lag, earlier.delay
         self._beats[relay] = _Beat(
             valid_until, beat.able and not behind, beat.clock - self._clock(), lag, delay
         )

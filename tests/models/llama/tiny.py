@@ -97,3 +97,22 @@ def make(
         features=("tools", "schema", *([form.feature] if (form := find_form(Vocabulary(path))) else [])),
         tolerances=tolerances,
     ), path
+
+
+def byte_vocabulary(folder: Path, splitter: str) -> Path:
+    """A file without weights, which has a token for each byte and one of llama.cpp's pre-tokenizers."""
+    printable = [*range(33, 127), *range(161, 173), *range(174, 256)]
+    tokens = [*map(chr, (*printable, *range(256, 512 - len(printable)))), "aa", "<|end|>"]
+    writer = gguf.GGUFWriter(path := folder / "bytes.gguf", "llama")
+    writer.add_tokenizer_model("gpt2")
+    writer.add_tokenizer_pre(splitter)
+    writer.add_token_list(tokens)
+    writer.add_token_types([KIND.NORMAL] * 257 + [KIND.CONTROL])
+    writer.add_token_merges(["a a"])
+    writer.add_bos_token_id(257)
+    writer.add_eos_token_id(257)
+    writer.add_chat_template(TURNS)
+    writer.write_header_to_file()
+    writer.write_kv_data_to_file()
+    writer.close()
+    return path

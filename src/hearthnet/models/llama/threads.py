@@ -1,9 +1,16 @@
-"""Threads with room on their stacks for any grammar that has passed its trial."""
+"""Threads with room on their stacks for native code that recurses."""
 
+from collections.abc import Callable
+from concurrent.futures import Future
 from threading import Lock, Thread, stack_size
+from typing import TypeVar
 
 from hearthnet.models.llama.compiler import STACK_BYTES
 
+T = TypeVar("T")
+
+# What any thread has to spare.
+_SPARE_BYTES = 1 << 20
 # The size is a setting of the whole process.
 _sizing = Lock()
 
@@ -11,10 +18,39 @@ _sizing = Lock()
 class DeepThread(Thread):
     """The default stack depends on the system. Under `ulimit -s unlimited`, glibc gives only 2 MB."""
 
+    stack_bytes = 4 * STACK_BYTES
+    """Enough for any grammar that has passed its trial."""
+
     def start(self) -> None:
         with _sizing:
-            usual = stack_size(4 * STACK_BYTES)
+            usual = stack_size(self.stack_bytes)
             try:
                 super().start()
             finally:
                 stack_size(usual)
+
+
+def with_stack(size: int, work: Callable[[], T]) -> T:
+    """Do `work` with `size` bytes of stack, or as near to that as the system gives, and wait for it.
+
+    A stack takes memory only as far as it is used, and gives it back when its thread ends.
+    """
+    outcome = Future[T]()
+
+    def run() -> None:
+        try:
+            outcome.set_result(work())
+        except Exception as error:
+            outcome.set_exception(error)
+
+    while size > _SPARE_BYTES:
+        thread = DeepThread(target=run, name="deep")
+        thread.stack_bytes = (size // STACK_BYTES + 2) * STACK_BYTES
+        try:
+            thread.start()
+        except (RuntimeError, ValueError):
+            size //= 2
+        else:
+            thread.join()
+            return outcome.result()
+    return work()

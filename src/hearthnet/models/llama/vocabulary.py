@@ -3,7 +3,7 @@
 import ctypes
 import re
 import string
-from functools import cache, cached_property
+from functools import cache, cached_property, partial
 from pathlib import Path
 from weakref import finalize
 
@@ -11,10 +11,14 @@ import llama_cpp as llama
 
 from hearthnet.models.call_forms import CallForm
 from hearthnet.models.llama.native import load
+from hearthnet.models.llama.threads import with_stack
 from hearthnet.models.text import END_THINK, THINK
 from hearthnet.models.tool_calls import CLOSE, OPEN
 
 _MAX_PIECE_BYTES = 1024
+# Many pre-tokenizers use `std::regex`, which recurses for each character of a word, and a whole text may be
+# one word. GCC's takes 320 bytes each time on x86.
+_STACK_BYTES_A_BYTE = 1024
 # Gateways look for these in an answer, as for a call form's parts, so they are text even as control tokens.
 _SHOWN = (OPEN, CLOSE, THINK, END_THINK)
 
@@ -76,7 +80,8 @@ class Vocabulary:
         count = -len(text) - 2
         while count < 0:
             found = (llama.llama_token * -count)()
-            count = llama.llama_tokenize(self._handle, text, len(text), found, len(found), False, False)
+            native = partial(llama.llama_tokenize, self._handle, text, len(text), found, -count, False, False)
+            count = with_stack(_STACK_BYTES_A_BYTE * len(text), native)
         ids: list[int] = []
         for id in found[:count]:
             # llama.cpp finds added tokens in any text, whatever it is told.

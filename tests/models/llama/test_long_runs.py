@@ -1,0 +1,48 @@
+"""llama.cpp splits text into words with `std::regex`, which recurses for each character of a word."""
+
+import json
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from hearthnet.models.llama import threads
+from hearthnet.models.llama.vocabulary import Vocabulary
+from hearthnet.models.request import MAX_REQUEST_BYTES
+from tests.models.llama import tiny
+
+# An overflow ends the whole process, so it gets one of its own.
+COUNT = """
+import pathlib, sys
+from hearthnet.models.llama.vocabulary import Vocabulary
+print(len(Vocabulary(pathlib.Path(sys.argv[1])).encode(sys.stdin.read())))
+"""
+
+
+@pytest.mark.parametrize(
+    ("splitter", "text"),
+    [
+        ("tekken", "ACGT" * (MAX_REQUEST_BYTES // 4)),
+        ("gpt-4o", " " * 70_000),
+        ("deepseek-v3", "!" * 70_000),
+        ("bloom", json.dumps("\x01" * 20_000)),
+    ],
+    ids=["letters", "spaces", "marks", "escapes"],
+)
+def test_a_run_of_any_length_is_tokenized(tmp_path, splitter, text):
+    command = [sys.executable, "-c", COUNT, tiny.byte_vocabulary(tmp_path, splitter)]
+    done = subprocess.run(command, input=text, capture_output=True, text=True)
+    assert (done.returncode, done.stdout) == (0, f"{len(text)}\n")
+
+
+@pytest.mark.parametrize("most", [0, 255 << 20])
+def test_a_system_that_has_no_such_stack_still_tokenizes_a_long_text(tmp_path, monkeypatch, most):
+    def stack_size(size):
+        if size > most:
+            raise ValueError("size not valid")  # As Windows says from 256 MB.
+        return threading.stack_size(size)
+
+    monkeypatch.setattr(threads, "stack_size", stack_size)
+    text = "A few words. " * 50_000
+    assert len(Vocabulary(tiny.byte_vocabulary(tmp_path, "tekken")).encode(text)) == len(text)

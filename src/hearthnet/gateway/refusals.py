@@ -5,7 +5,7 @@ from dataclasses import replace
 from hearthnet.gateway.outcome import Failure
 from hearthnet.ledger.records import Model
 from hearthnet.models.ending import context_error
-from hearthnet.models.request import RequestError
+from hearthnet.models.request import UNREADABLE, RequestError
 from hearthnet.overlay.wire.messages import Declined
 
 # When to ask again after an outage, which seldom ends sooner.
@@ -135,5 +135,6 @@ def by_hosts(model: Model, declines: list[Declined]) -> Failure:
         return invalid(context_error(model))
     for param, message in _INVALID_FIELDS.items():
         if all(each.param == param for each in declines):
-            return Failure(400, "invalid_value", message, param)
+            reasons = (why for code, why in UNREADABLE.items() if all(each.code == code for each in declines))
+            return Failure(400, "invalid_value", next(reasons, message), param)
     return INVALID_REQUEST

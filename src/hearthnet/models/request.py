@@ -119,6 +119,15 @@ class RequestError(Exception):
         self.code = code
 
 
+# Why a real model's tokenizer can't be given a prompt, by the code of a host's refusal.
+UNREADABLE = {
+    "no_token": "The model has no token for a character of the prompt, such as a control character. "
+    "Remove or escape it.",
+    "long_run": "The model's tokenizer would take too long over the prompt's runs of digits or blanks. "
+    "Break them into lines.",
+}
+
+
 def texts(request: Request) -> Iterator[str]:
     """All the text that goes into the prompt."""
     yield request.schema

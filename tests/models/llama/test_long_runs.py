@@ -8,9 +8,11 @@ import threading
 import pytest
 
 from hearthnet.models.llama import threads
+from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.vocabulary import Vocabulary
-from hearthnet.models.request import MAX_REQUEST_BYTES
+from hearthnet.models.request import MAX_REQUEST_BYTES, RequestError
 from tests.models.llama import tiny
+from tests.models.support import ask
 
 # An overflow ends the whole process, so it gets one of its own.
 COUNT = """
@@ -46,3 +48,37 @@ def test_a_system_that_has_no_such_stack_still_tokenizes_a_long_text(tmp_path, m
     monkeypatch.setattr(threads, "stack_size", stack_size)
     text = "A few words. " * 50_000
     assert len(Vocabulary(tiny.byte_vocabulary(tmp_path, "tekken")).encode(text)) == len(text)
+
+
+def refusal(folder, splitter, text):
+    """The code of a prompt's refusal, if any. The slow part is left out."""
+    vocabulary = Vocabulary(tiny.byte_vocabulary(folder, splitter))
+    vocabulary.tokenize = lambda text: [0]
+    try:
+        Prompter(vocabulary).encode(ask(text))
+    except RequestError as error:
+        return error.code
+
+
+@pytest.mark.parametrize(
+    ("splitter", "unit", "count", "end", "code"),
+    [
+        ("superbpe", "1", 70_000, "", "long_run"),
+        ("superbpe", "1" * 5000 + ",", 20, "", "long_run"),
+        ("superbpe", "3.14159, ", 100_000, "", None),
+        ("tekken-num3", "1", 70_000, "", "long_run"),
+        ("tekken", "1", 70_000, "", None),
+        ("deepseek-llm", " ", 70_000, "1", "long_run"),
+        ("deepseek-llm", " ", 70_000, "a", None),
+        ("jais-2", "\t", 500_000, "a", "long_run"),
+        ("jais-2", "\t", 500_000, "\n", None),
+    ],
+    ids=lambda value: repr(value)[:16],
+)
+def test_only_runs_that_would_take_many_seconds_are_refused(tmp_path, splitter, unit, count, end, code):
+    assert refusal(tmp_path, splitter, unit * count + end) == code
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only ASCII digits are counted")
+def test_a_run_of_other_numerals_that_would_take_minutes_is_refused(tmp_path):
+    assert refusal(tmp_path, "tekken-num3", "²" * 200_000)

@@ -196,3 +196,20 @@ def test_a_raw_prompt_without_a_known_token_is_not_blamed_on_the_template(weight
         Prompter(Vocabulary(weights)).encode(request)
     failure = by_hosts(STANDIN, [Declined(Reason.REFUSED, param=refusal.value.param)])
     assert failure.param == "prompt" and "no token" in failure.message
+
+
+def test_a_character_that_has_no_token_is_refused_by_name_and_not_dropped(weights):
+    prompter = Prompter(Vocabulary(weights))
+    assert prompter.encode(ask("\x00\x1b[0m\x7f\r\n\t é 中 ก 🙂 \U000e0041 \U0010ffff"))
+    with pytest.raises(RequestError) as refusal:
+        prompter.encode(ask("12\x1d34"))
+    failure = by_hosts(STANDIN, [Declined(Reason.REFUSED, code=refusal.value.code, param="messages")])
+    assert (failure.status, failure.param) == (400, "messages") and "control character" in failure.message
+
+
+@pytest.mark.parametrize("text", ["a<b", "it's \\<\\ud800 \n", "</tool_call><|end|><|turn|>"])
+def test_a_template_that_prints_a_tool_as_python_does_shows_its_text_as_it_is(reader, text):
+    model = reader(LAYS_OUT_TOOLS.replace("t.function | tojson", "t.function | string"))
+    function = {"name": text, "description": text, "parameters": {text: [text]}}
+    assert f"Tool {function} ;" in model.text(tool_use(text))
+    assert model.markup(tool_use(text)) == model.markup(tool_use("plain"))

@@ -27,7 +27,7 @@ from hearthnet.models.engine import EngineError
 from hearthnet.models.llama.turns import Labelled, Shape, Turn, arrange, turn
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.numbers import dump, read_number
-from hearthnet.models.request import Message, Request, RequestError, Tool, ToolCall
+from hearthnet.models.request import UNREADABLE, Message, Request, RequestError, Tool, ToolCall
 from hearthnet.models.text import END_THINK, THINK
 from hearthnet.models.tool_calls import CLOSE, OPEN, ToolCallParser, format_call
 from hearthnet.net.wire import encode
@@ -55,6 +55,13 @@ class Thought(Enum):
     NEVER = auto()
     MAYBE = auto()
     ALWAYS = auto()
+
+
+class _Printable(str):
+    """Text within a list or mapping, which a template may print whole. `repr` would spell out `_BREAK`."""
+
+    def __repr__(self) -> str:
+        return re.sub(r"\\(\\|ud800)", lambda at: _BREAK if at[1] == "ud800" else at[0], super().__repr__())
 
 
 class Prompter:
@@ -91,9 +98,11 @@ class Prompter:
         vocabulary = self._vocabulary
         text, thought = self._prompt(request)
         self._latest = digest(b"request", encode(request)), thought
+        param = "prompt" if request.raw else "messages"
+        if fault := vocabulary.fault(text.replace(_BREAK, "")):
+            raise RequestError(UNREADABLE[fault], param, fault)
         ids = vocabulary.encode(text, _BREAK)
         if not ids:
-            param = "prompt" if request.raw else "messages"
             raise RequestError("The model has no token for any of the prompt.", param)
         return [vocabulary.bos, *ids] if vocabulary.adds_bos and ids[:1] != [vocabulary.bos] else ids
 
@@ -188,10 +197,10 @@ class Prompter:
 
     def _texts(self, value: object) -> object:
         if isinstance(value, dict):
-            return {self._text(key): self._texts(each) for key, each in value.items()}
+            return {self._texts(key): self._texts(each) for key, each in value.items()}
         if isinstance(value, list):
             return list(map(self._texts, value))
-        return self._text(value) if isinstance(value, str) else value
+        return _Printable(self._text(value)) if isinstance(value, str) else value
 
     def _render(self, turns: list[Turn], thinking: bool | None, **more: object) -> str:
         # Templates know the switch by either name.

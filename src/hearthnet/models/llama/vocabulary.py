@@ -21,6 +21,15 @@ _MAX_PIECE_BYTES = 1024
 _STACK_BYTES_A_BYTE = 1024
 # Gateways look for these in an answer, as for a call form's parts, so they are text even as control tokens.
 _SHOWN = (OPEN, CLOSE, THINK, END_THINK)
+# The pre-tokenizers whose time grows with the square of a run: those runs, and the length that takes 5 s.
+# Characters are listed, since a juror must refuse just what a host does, whichever Unicode it knows.
+_BLANK = "[\t\v\f \x85\xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000]"
+_SLOW_RUNS = {
+    b"superbpe": ("[0-9]+", 10_000),
+    b"tekken-num3": ("[0-9]+", 30_000),
+    b"deepseek-llm": (f"(?<!{_BLANK}){_BLANK}++(?=[^\r\n!-/:-~])", 12_000),
+    b"jais-2": (f"(?<!{_BLANK}){_BLANK}++(?![\r\n])", 130_000),
+}
 
 
 class Vocabulary:
@@ -47,6 +56,8 @@ class Vocabulary:
         self.markup: dict[int, str] = {}
         """How a template spells each token that gives a prompt its structure."""
         buffer = ctypes.create_string_buffer(_MAX_PIECE_BYTES)
+        size = llama.llama_model_meta_val_str(model, b"tokenizer.ggml.pre", buffer, len(buffer))
+        self._slow_runs = _SLOW_RUNS.get(buffer.raw[: max(0, size)])
         for id in ids:
             size = llama.llama_token_to_piece(handle, id, buffer, len(buffer), 0, True)
             piece, kind = ctypes.string_at(buffer, max(0, size)), llama.llama_vocab_get_attr(handle, id)
@@ -59,6 +70,19 @@ class Vocabulary:
             self.pieces.append(b"" if hidden else piece)
         self._ids = {spelling: id for id, spelling in self.markup.items() if spelling}
         self._markup = re.compile(f"({'|'.join(map(re.escape, sorted(self._ids, key=len, reverse=True)))})")
+        # Other kinds of tokenizer respell text first, so their tokens don't tell which bytes they can read.
+        exact = llama.llama_vocab_type(handle) == llama.LLAMA_VOCAB_TYPE_BPE
+        self._known = bytes(set(b"".join(self.pieces) + "".join(self._ids).encode()) if exact else range(256))
+
+    def fault(self, text: str) -> str:
+        """The key in `UNREADABLE` of why `encode` must not be given this text, or nothing."""
+        if text.encode().translate(None, self._known):  # llama.cpp would drop these bytes.
+            return "no_token"
+        if self._slow_runs:
+            runs, longest = self._slow_runs
+            if sum(len(run) ** 2 for run in re.findall(runs, text)) > longest**2:
+                return "long_run"
+        return ""
 
     def encode(self, text: str, ignored: str = "") -> list[int]:
         """As llama.cpp reads a template's output. The mark `ignored` is no text, and splits a spelling."""

@@ -94,6 +94,7 @@ and is not part of the project. All testers were models.
 - [A drawn prompt confirmed a guess at its last kilobyte](a-drawn-prompt-confirms-its-tail.md)
 - [A drawn surge outlasts its fault](a-drawn-surge-outlasts-its-fault.md)
 - [Any failing address let a node start its old network](a-failing-address-starts-the-old-network.md)
+- [A fault on a newcomer stopped the lab's report](a-fault-on-a-newcomer-stopped-the-report.md)
 - [A user with few queries open stayed overloaded for good](a-few-workers-are-refused-for-good.md)
 - [A founder who gained a quorum kept it](a-founder-kept-a-quorum.md)
 - [A host was silent while it prepared](a-host-was-silent-while-it-prepared.md)
@@ -101,6 +102,7 @@ and is not part of the project. All testers were models.
 - [After a long run, an honest host's ordinary text could count against it](a-long-run-tips-later-text.md)
 - [With old stores, a lost `checkpoint` let the ledger go on from the past](a-lost-checkpoint-voids-the-floor.md)
 - [Going back to the chat page lost later turns](a-page-from-the-cache-undoes-later-turns.md)
+- [Seats took their own pause for slow links](a-pause-looked-like-slow-links.md)
 - [A pause's backlog is taken for an overload](a-pauses-backlog-is-taken-for-an-overload.md)
 - [A probation ended too easily](a-probation-ends-too-easily.md)
 - [Chats missed a ban that had the number of a forfeited verdict](a-recovery-frees-the-number-of-a-ban.md)

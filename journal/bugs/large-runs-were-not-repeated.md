@@ -131,12 +131,50 @@ We ran `5162803` on three seeds. It has both fixes, and a gateway that [reacts s
 | The cores' wait for other tenants, s | 55 | 15 | 22 | 74 |
 
 **Seed 2313 gave no figures in either release.** `lab report` stopped, since a fault named a node that was not in its records. They know a host that churn brought in only if it
-was seen in a query or a verdict, so we guess that we killed one that was not. The records were not kept. Those runs took 3,943 and 4,732 s of CPU.
+was seen in a query or a verdict, so we guess that we killed one that was not. That is [fixed](a-fault-on-a-newcomer-stopped-the-report.md). The records were not kept. Those runs took 3,943 and 4,732 s of CPU.
 
-**What we know of the cause.** On seed 2311 the return went from 16.0 to 15.1 s, where the simulation had promised a gain of nearly 5. But 0.3.0's went from 11.4 to 8.0 with no change at all, so
+**What we knew of the cause.** On seed 2311 the return went from 16.0 to 15.1 s, where the simulation had promised a gain of nearly 5. But 0.3.0's went from 11.4 to 8.0 with no change at all, so
 single runs can't show what the fix gained. The same seed's failures in calm went from 19 to 49, which may be noise too, or the gateway's change. We traced neither.
 0.4.0 used a fifth more CPU, and each of the load's processes holds about 267 gateways, so a lack of CPU is our first guess. It may not be all: 0.3.0 passed on 640 hosts with its cores as busy.
 
 Two of 0.4.0's three loads printed as they ended that a dialling task had been destroyed, and one of 0.3.0's that its loop was closed.
 
-**Test.** None. The failed runs took 61 and 168 machines, and these take a whole one.
+## The trace
+
+We ran 480 hosts six more times, noting each seat's steps and each failed query's. The runs took turns, before and after [one fix](a-pause-looked-like-slow-links.md), on seeds 2311 to 2313.
+Both sides are `9dcb4e1d` with the fix to the report. Times are seconds from the relays' return. **All six still failed both checks,** and no other.
+
+| | Before | After |
+|---|---|---|
+| The median waking seat calls the roll | 1.3, 3.4, 1.4 | 2.4, 3.2, 2.4 |
+| It may vote | 4.2, 8.4, 6.6 | 7.2, 8.2, 7.5 |
+| The first new block's date | 12.0, 12.5, 11.4 | 9.1, 12.1, 8.4 |
+| The next, with the jurors' answers | 14.0, 14.6, 13.8 | 11.1, 12.6, 10.4 |
+| First texts come by the hundred from | 18, 20, 18 | 16, 16, 14 |
+| Served again, as the check counts, where 15 are allowed | **17.2, 18.6, 17.3** | **15.7, 16.4, 16.1** |
+| Failed in calm, of about 26,000 | **136, 54, 96** | **14, 140, 54** |
+| Failed after the kill, of about 4,000 | **60, 44, 9** | **22, 42, 49** |
+| The cores' wait for other tenants, s | 354, 121, 84 | 57, 25, 32 |
+
+The last row favours the fix, so not all of its gain may be its own. It did nothing for the failures in calm.
+
+**The return.** Most of the difference from 0.3.0 is the [wait for word of a recovery](one-dead-seat-delays-a-return.md): 5 s from the roll call, which a crowded machine begins up to 3.4 s late.
+With no lack of CPU, 30 simulated pauses of 24 of 48 relays, with 7 colluding and one dead, took 7.9 to 12.3 s to serve again, and 2.4 to 6.4 in 0.3.0. With 20 relays, 60 took 7.6 to 14.1, and 2.3 to 9.2.
+So little slack is left. The sample of 256 jurors is not the cause: enough had answered by the next block in every run, and gateways need that block for their leases anyway.
+The last 3 to 5 s pass at the gateways, which all catch up at once. The check takes the load's gateways for one, so any refusal of a query sent just before the 15 s fails it, also an `overloaded` one.
+
+**The attempt that failed.** We counted the 5 s from waking, and not from the roll call. That passes the test below. But seats that were held up for 3 s then asked for only 2 s,
+and in a simulation they kept a second ledger beside a recovery whose survivors they would have reached 3.5 s after the hold-up. Today's rule did not. Promise 3 outranks the 15 s, so the wait stays.
+
+**The refusals.** Of the 660 `overloaded` outside the outage and its 15 s, 488 were `processor_full` and 172 `relays_full`. None was for want of hosts or jurors.
+The queue's rule for an overload refused 570: it sheds what has waited 5 s in a growing queue. The other 90 had waited for half of their time.
+Of those after the outage, 84% fell on two gateways in each run, and the median refused query's gateway had 56 to 94 open. So these are heavy users, whose gateways share a process with 266 others on a crowded machine.
+We found no wrong rule there, and did not look for one in the 172. The [early endings](starved_gateway_ends_late.md) are not the cause, since they give `deadline_exceeded`.
+We take it that 0.3.0 escaped by using less CPU, but did not trace it.
+
+**Seed 711009** of `hearthnet lab run random` is another matter. Sixteen of 27 hosts are killed under a heavy load, and one gateway goes on shedding as `hosts_full` for 25 s after they return.
+Bisection ends at `f352de95`, where 8.9 s become 15.4. But that seems to be chance: on eight other seeds of the same scenario, its parent took 2.0 to 14.9 s, and it took 2.0 to 12.8.
+
+**Tests.** `tests/ledger/test_waking.py::test_seats_that_are_slow_to_get_over_a_pause_leave_gateways_5_s_of_the_15` is expected to fail, and shows the late return.
+None can show the refusals. Simulated work costs no CPU, and where a test adds a cost, to refuse is right: `test_a_gateway_whose_processor_is_full_refuses_soon_and_says_why`.
+Seed 711009 has none, since it would pass or fail with unrelated changes. The runs on 61 and 168 machines have none either.

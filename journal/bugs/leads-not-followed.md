@@ -21,7 +21,7 @@ Leads that proved to be bugs have their own pages.
 | Real models | The 4 s that a host has to prepare a request include its wait behind up to 16 others, of up to 0.9 s each. In a burst of slow schemas an honest host may be late |
 | Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
 | Lab | The load of `hearthnet bench` prints "Task was destroyed" for a dial at its end (seen) |
-| Lab | Seed 711009 of `hearthnet lab run random` breaks two checks (seen, not traced). In calm, 9 of 333 queries miss their deadline and 4 are refused as `overloaded`. `d63faac` breaks that check too, with 16 of 337 missed, so it may be [slow jurors](a-tool-call-waits-out-its-deadline.md). And after 16 nodes are killed and return, a gateway serves again in 19.5 s, where `d63faac` takes 8.8 and passes |
+| Lab | Seed 711009 of `hearthnet lab run random` breaks two checks (seen, not traced). In calm, 9 of 333 queries miss their deadline and 4 are refused as `overloaded`. `d63faac` breaks that check too, with 16 of 337 missed, so it may be [slow jurors](a-tool-call-waits-out-its-deadline.md). And after 16 nodes are killed and return, a gateway serves again in 19.5 s, where `d63faac` takes 8.8 and passes, which [seems to be chance](large-runs-were-not-repeated.md#the-trace) |
 | Refusals | One `no_relays` was untrue in a record of 24,889 queries, and three tries didn't repeat it (seen) |
 
 **Not tried by any tester:** four-week lapses, `daily_gb` across midnight, floods of transactions, pools of over 46 jurors, and a trained thinking model.

@@ -12,7 +12,7 @@ On real processes the relays' logs showed no block for 12 s. The simulation had 
 **Cause.** A seat that wakes waits up to 10 s to hear of a recovery, and only an answer from every seat cut that short.
 
 **Fix.** After 5 s it is enough that over a sixth of the seats answer that they never lost touch. That is more than collude, and an honest seat that could reach a recovery's survivors has followed it.
-The simulation is back in 8.7 to 8.9 s. On 480 real hosts [the return was still late](large-runs-were-not-repeated.md#480-hosts-again-after-those-fixes), at 15.1 and 17.6 s, for a reason that is not known.
+The simulation is back in 8.7 to 8.9 s. On 480 real hosts [the return was still late](large-runs-were-not-repeated.md#480-hosts-again-after-those-fixes), at 15.1 and 17.6 s, and [this wait is most of the reason](large-runs-were-not-repeated.md#the-trace).
 
 | Option | Why not |
 |---|---|

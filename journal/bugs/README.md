@@ -47,6 +47,7 @@ and is not part of the project. All testers were models.
 - [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
 - [The large runs failed, and 0.4.0 fails checks from 480 hosts on one machine](large-runs-were-not-repeated.md)
+- [A long run stalls four pre-tokenizers](long_run_stalls_a_tokenizer.md)
 - [A mirrored folder passed for a whole one, and a ban was lost](mirrored_folders_pass_for_whole.md)
 - [Old copies of a former committee went on beside today's](old-copies-of-a-former-committee.md)
 - [Old stores overwrote a saved ban](old_disks_overwrite_a_saved_verdict.md)
@@ -150,6 +151,7 @@ and is not part of the project. All testers were models.
 - [Branches that had unlisted each other never met](branches-that-never-meet.md)
 - [Bundled schemas and caseless patterns always failed](bundled_and_caseless_schemas_always_fail.md)
 - [A stranger could make a healthy relay report that it is unreachable](busy_peers_make_a_healthy_relay_unreachable.md)
+- [A byte that has no token is dropped from a prompt](byte_without_a_token_is_dropped.md)
 - [`calibrate` could lose its result](calibrate-loses-its-result.md)
 - [The terminal's chat may dump core](chat-may-dump-core.md)
 - [`hearthnet chat` joined up an image that was not held](chat_joins_up_an_unheld_image.md)
@@ -243,6 +245,7 @@ and is not part of the project. All testers were models.
 - [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [No host could continue a long answer](long_answer_is_not_continued.md)
 - [A long `multipleOf` froze the gateway](long_multiple_of_freezes_the_gateway.md)
+- [One long word kills every host that it reaches](long_word_kills_every_host.md)
 - [A longer branch does not stop the recovered one](longer_branch_does_not_stop_the_recovered_one.md)
 - [Lost hosts were called lost relays](lost-hosts-were-called-lost-relays.md)
 - [A lost operator key is replaced in silence](lost_operator_key_is_replaced_in_silence.md)
@@ -296,6 +299,7 @@ and is not part of the project. All testers were models.
 - [Plain Thai or Hebrew counts as a long run](plain_thai_or_hebrew_excuses_a_cheat.md)
 - [Planted parts let a stranger read a field](planted_parts_reveal_a_field.md)
 - [Under a schema, begun JSON was neither continued nor refused](prefill_is_not_continued_under_a_schema.md)
+- [A template that prints a tool spells out our mark](printed_tool_spells_the_break.md)
 - [One reboot among five people failed a tenth of plain queries](probation_refuses_plain_queries_with_one_away.md)
 - [`--proxy none` was ignored beside another restriction](proxy_none_is_ignored_beside_another_restriction.md)
 - [`--proxy none` still downloaded through `HTTPS_PROXY`](proxy_none_still_uses_https_proxy.md)

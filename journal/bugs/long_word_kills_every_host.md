@@ -10,7 +10,7 @@ An independent tester, a model, found it with `long_word_kills_every_host`. 0.3.
 
 **Fix.** `Vocabulary.tokenize`, through which hosts, jurors and grammars all go, gives a text of over 1 KB a thread with 1,024 bytes of stack for each of its bytes. The size follows the rendered text, since a template's escapes can make that longer than the request. Gateways count without llama.cpp. No text is cut, so no token changes: five texts had the same tokens either way in 20 real vocabularies.
 
-**Test.** `test_a_run_of_any_length_is_tokenized` in `tests/models/llama/test_long_runs.py`. The script now gets 400 `context_length_exceeded`, and no host dies.
+**Test.** `test_a_run_of_any_length_is_tokenized` in `tests/models/llama/test_long_runs.py`. The script now gets 400 `context_length_exceeded`, and no host dies. With a vocabulary in which the word fits, a tool call for it was held, checked by jurors and released.
 
 **Cost.** A stack takes memory only as far as it is used, and until its thread ends. One word of 1 MiB takes 1.5 s and 0.4 GB, outside `memory_gb`, where prose takes 0.8 s and 0.08 GB. A query and an audit can each do so at once. A context of 8,192 admits an eighth of that.
 

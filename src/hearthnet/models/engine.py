@@ -119,6 +119,10 @@ class Output(Protocol):
     def broken(self) -> bool:
         """Whether the answer broke off, for another host to continue. No token follows the next `take`."""
 
+    @property
+    def unenforceable(self) -> str:
+        """The parameter whose schema broke the answer off, if one did. It is set before `broken`."""
+
     def take(self) -> list[Token]:
         """The tokens made since the last call. It works after the end too."""
 

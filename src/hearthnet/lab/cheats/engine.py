@@ -126,3 +126,7 @@ class _Told:
     @property
     def broken(self) -> bool:
         return self._real.broken
+
+    @property
+    def unenforceable(self) -> str:
+        return self._real.unenforceable

@@ -33,6 +33,8 @@ from hearthnet.models.llama.runs import Runs
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.prefixes import BLOCK_TOKENS
 from hearthnet.models.request import Request
+from hearthnet.models.text import Thoughts
+from hearthnet.models.tool_calls import OPEN
 
 Callback = Callable[[], object]
 
@@ -138,10 +140,7 @@ class Task:
         if not isfinite(logits.item(logits.argmax()) - logits.item(logits.argmin())):
             self.break_off()
             return
-        try:
-            self._step(logits)
-        except GrammarError:
-            self.break_off(spoilt=False)
+        self._step(logits)
 
     def break_off(self, spoilt: bool = True) -> None:
         """End without a result."""
@@ -197,8 +196,6 @@ class Task:
         favourite = int(logits.argmax())
         forced = bool(allowed[favourite] == -inf) or not (whole or token.id == favourite)
         steered = forced or self._is_tippable()
-        if margin < inf:
-            self._advance()
         self.evidence.margins.append(margin)
         self.evidence.spreads.append(distance)
         self.evidence.forced |= forced
@@ -206,6 +203,9 @@ class Task:
         if not steered:
             self.evidence.unsteered.append(sample := Sample(token.id, margin, distance))
             self._strayed |= is_wrong(sample, self.setting.model.tolerances)
+        # Last, so that a token which breaks the grammar has been weighed.
+        if margin < inf:
+            self._advance()
         return margin < inf and self.position < len(self.tokens)
 
 
@@ -244,6 +244,16 @@ class Audit(Task):
             self.lose_grammar()
             self._step(logits)
 
+    def _advance(self) -> None:
+        try:
+            super()._advance()
+        except GrammarError:
+            # An honest host's last token may break the grammar, which no token is then left to need.
+            if self.position < len(self.tokens) - 1:
+                self.lose_grammar()
+            self._grammar = None
+            super()._advance()
+
     def _conclude(self) -> None:
         self.over = True
         self.setting.counters["model_audits"] += 1
@@ -256,6 +266,7 @@ class Audit(Task):
 class Writing(Task):
     finish: Finish | None = None
     rejected = unproved = broken = False
+    unenforceable = ""
 
     def begin(self, on_first: Callback, on_end: Callback) -> None:
         self._on_first, self._on_end = on_first, on_end
@@ -288,15 +299,38 @@ class Writing(Task):
         return Token(id, self.setting.vocabulary.pieces[id], fingerprint(logits, self.request, self.position))
 
     def _step(self, logits: Logits) -> None:
+        try:
+            self._go_on(logits)
+        except GrammarError:
+            # Or a cheat could lead the grammar astray, and have honest hosts refuse the request for it.
+            if self._rejects_given():
+                return
+            self.unenforceable = self._followed()
+            self.break_off(spoilt=False)
+
+    def _rejects_given(self) -> bool:
+        """End the task if the tokens that were weighed are wrong, and say whether they are."""
+        evidence, tolerances = self.evidence, self.setting.model.tolerances
+        # Guard: test_a_real_answer_continues_after_right_tokens_and_never_after_wrong_ones
+        if evidence.margins and evidence.bars_continuing(tolerances):
+            self.unproved = not evidence.disproves(tolerances)
+            self._reject()
+        return self.rejected
+
+    def _followed(self) -> str:
+        """The parameter whose schema the answer so far follows, if the request has any."""
+        request, form = self.request, self.setting.vocabulary.call_form
+        written = b"".join(token.text for token in self.tokens).decode(errors="replace")
+        said = Thoughts(request.may_think).feed(written)[1]
+        if request.schema and not (
+            request.must_call or said.startswith((OPEN, form.opening if form else OPEN))
+        ):
+            return "response_format"
+        return "tools" if request.tools else ""
+
+    def _go_on(self, logits: Logits) -> None:
         if self.position < len(self.tokens):
-            if self._weigh(logits):
-                return
-            # Guard: test_a_real_answer_continues_after_right_tokens_and_never_after_wrong_ones
-            if self.evidence.bars_continuing(tolerances := self.setting.model.tolerances):
-                self.unproved = not self.evidence.disproves(tolerances)
-                self._reject()
-                return
-            if not self._ending.finish:
+            if self._weigh(logits) or self._rejects_given() or not self._ending.finish:
                 return
         else:
             token = self.choose(logits)

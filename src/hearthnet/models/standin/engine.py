@@ -213,6 +213,7 @@ class _Writing(_Task):
     """Tokens are computed a batch ahead and released by the clock, so a batch costs one wake-up."""
 
     unproved = broken = False
+    unenforceable = ""
 
     def __init__(
         self,

@@ -400,3 +400,4 @@ and is not part of the project. All testers were models.
 - [A lost file made a relay forget verdicts, or a recovery](what-a-lost-file-made-a-relay-forget.md)
 - [Grammars forbade a right string, and allowed values that can't be read](what-grammars-forced-and-allowed.md)
 - [A whole tool call was thrown away when its model's last host stopped](whole_tool_call_is_thrown_away_when_its_models_last_host_stops.md)
+- [A grammar that broke in mid-answer was called an outage](word_limit_pattern_is_called_an_outage.md)

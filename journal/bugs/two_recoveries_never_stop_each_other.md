@@ -24,5 +24,19 @@ We added the last after the later side went on in one of two runs on real proces
 **Cost.** A recovery that was drafted by clocks far ahead, and then given up, stops a later one that is above it too, until the founders draft after that date.
 
 **What is left.** If the later recovery is also the higher, or the earlier branch changed its committee over 32 times before the later draft, only the earlier branch stops. It says `forked`, and keeps its verdicts until it is given a link.
-The first looks just like the founders' choice of a branch. To count blocks that descend from below that choice would let the caretakers of any branch that was ever given up stop the ledger, whatever the founders sign. We did not build that.
 `test_a_recovery_that_is_both_later_and_higher_stops_too` is expected to fail.
+
+**An attempt that failed.** The earlier branch showed its hand-overs from its own recovery on. The later one stopped for a block of that recovery's heirs that was dated after its own draft. In simulated time that test then passed.
+But the two caretakers of the earlier branch could then stop the later one for good. The founders chose it three times, and each time one message with the others' newest block stopped it again. Any host or gateway can pass that on.
+We dropped the change. `test_the_caretakers_of_a_lower_recovery_cannot_stop_the_branch_that_the_founders_chose` fails with it.
+
+**Why the blocks can't tell.** In each of these cases a relay holds its own recovery, and is shown a lower and earlier one, with a block that its caretakers dated after our draft:
+
+| The founders | The relay must |
+|---|---|
+| Did not know of the earlier branch | Stop |
+| Knew of it, and chose ours | Go on |
+| Recovered ours after a rollback that lost the earlier recovery | Go on |
+
+A recovery names its own halt and no branch that it gives up, so the founders sign the same bytes in all three. Caretakers date their own blocks, and may be a single relay.
+A relay could remember that it had stopped before the founders chose, but not after a rollback or a lost store. To tell the cases apart, a recovery would have to name the branches that it gives up, which changes what founders sign.

@@ -3,7 +3,7 @@
 import pytest
 
 from hearthnet.lab.ledgersim.cluster import Node
-from hearthnet.ledger.follow.messages import Branch
+from hearthnet.ledger.follow.messages import MESSAGES, Branch
 from tests.ledger.cluster_rig import Rig, restart
 from tests.ledger.test_branches import cure, leased
 from tests.ledger.test_one_ledger import drafted, show
@@ -77,6 +77,19 @@ def test_a_recovery_that_is_both_later_and_higher_stops_too():
     rig, first, second = recovered_twice("higher")
     met(rig, first, second)
     assert all(node.ledger.forked_at() for node in second)
+
+
+def test_the_caretakers_of_a_lower_recovery_cannot_stop_the_branch_that_the_founders_chose():
+    rig, first, second = recovered_twice("higher")
+    recover(rig, second)
+    archive, height = first[0].ledger.chain.archive, first[0].ledger.height
+    halt = archive.recovered.head.height - 1
+    lineage = archive.page(halt, archive.next_handovers(halt, height))
+    newest = Branch(archive.head(height), archive.proof(height), lineage)
+    for sender, node in (second, second[::-1]):
+        rig.deliver(sender, node, MESSAGES.encode(newest))
+    rig.run(20)
+    assert all(leased(second))
 
 
 def test_two_recoveries_stop_though_the_first_sign_of_life_is_lost():

@@ -1,8 +1,8 @@
 # `recover sign` overlooked a verdict that its own node could prove
 
-Status: partly fixed
+Status: fixed
 
-Script `signing_overlooks_a_verdict_after_following_past_it`, for the second case below. A second reader, a model, found it on real processes, while trying the founder guide's way out of two branches.
+Script `signing_overlooks_a_verdict_after_following_past_it`, for the second case below, and `signing_overlooks_a_verdict_whose_number_is_taken` for the third. A second reader, a model, found it on real processes, while trying the founder guide's way out of two branches.
 
 **How it shows.** A ban is saved, all nodes are killed, and the relays go back to snapshots. The restarted hosts stop them within 2 s. But `recover sign` beside such a host asks for no `--forfeit`, so the founders lose the ban unawares.
 
@@ -14,7 +14,11 @@ Script `signing_overlooks_a_verdict_after_following_past_it`, for the second cas
 
 **Tests.** `test_a_node_that_followed_rolled_back_relays_still_counts_the_verdict_that_it_can_prove` and `test_a_node_that_followed_rolled_back_relays_past_a_verdict_counts_it_until_a_recovery`. In the script, a later recovery asks for no second forfeit.
 
-**Cost.** A node that a link took off another branch asks for `--forfeit` of that branch's verdicts at the next recovery, unless their numbers are taken. It may also ask again for a forfeited one, if the ledger's hand-overs take longer to fetch than the check of the halt.
+**A third case.** The new branch gives the ban's number to another verdict, and the node follows it that far. A store has one place for each number, so the lost one was overwritten. If the node leapt there or took a link, it stayed, but was skipped as not on the checkpoint's chain.
+Now a store keeps the last 1,000 verdicts that were overwritten, under a new key. The rule of the fix holds for these and for all stored verdicts, whatever their numbers. Two lost verdicts of one number count as two.
+`test_a_node_counts_a_lost_verdict_whose_number_it_has_seen_taken` and the five tests after it check that.
 
-**What is left.** A store has one place for each number. If the new branch has given the number to another verdict, and the node has followed it that far, the lost one is overwritten. A proof holds no count of verdicts, so nothing is left to go by.
-To keep it takes a new kind of stored record, which we did not build. `test_a_node_counts_a_lost_verdict_whose_number_it_has_seen_taken` is expected to fail.
+A forfeited verdict now stays in the store, so only the date of the last recovery keeps it from being asked for again. So each step waits for the ledger's hand-overs, as it did before only if the node's checkpoint was at or past the halt.
+
+**Cost.** A node that a link took off another branch asks for `--forfeit` of that branch's verdicts at the next recovery. On a ledger with a year of hand-overs, each step of `recover` takes a few minutes more.
+A forfeited verdict that clocks far ahead have dated is asked for until a recovery is drafted after that date. As for all verdicts, only the numbers of the ledger's last 1,000 are compared.

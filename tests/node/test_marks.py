@@ -1,11 +1,12 @@
 """What a folder's files say that its node has seen, also when they are damaged, copied or outdated."""
 
+import asyncio
 import shutil
 import time
 from argparse import Namespace
 from functools import partial, reduce
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -14,12 +15,13 @@ from hearthnet.cli import recover
 from hearthnet.ledger.consensus.restart import Roll
 from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.blocks import Charter
-from hearthnet.ledger.follow.history import History
+from hearthnet.ledger.follow.history import DISPLACED, History
 from hearthnet.ledger.follow.marks import Mark
-from hearthnet.ledger.follow.messages import Branch, Loss, Present
+from hearthnet.ledger.follow.messages import PAGE_VERDICTS, Branch, Loss, Present
 from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.records import Standing, Verdict
 from hearthnet.ledger.roster import Judged, extend_verdict_chain
+from hearthnet.net.store import MemoryStore
 from hearthnet.node import seen, state
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.errors import SetupError
@@ -184,8 +186,54 @@ def test_a_node_that_followed_rolled_back_relays_past_a_verdict_counts_it_until_
     check(recover._Halt(40, ROSTER, given_up=FIRST.time))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a store has one place for each number")
 def test_a_node_counts_a_lost_verdict_whose_number_it_has_seen_taken(tmp_path, monkeypatch):
     check = followed_past_a_lost_ban(tmp_path, monkeypatch, since := [ban(1, 3, 30)])
     with pytest.raises(SetupError, match="--forfeit 1"):
         check(recover._Halt(40, roster_with(since), since))
+    check(recover._Halt(40, roster_with(since), since), forfeits=1)
+    check(recover._Halt(40, roster_with(since), since, given_up=FIRST.time))
+
+
+def test_a_node_counts_a_lost_verdict_whose_number_is_taken_in_its_link(tmp_path, monkeypatch):
+    check, roster = followed_past_a_lost_ban(tmp_path, monkeypatch, []), roster_with(since := [ban(1, 3, 30)])
+    with open_state(Folder(tmp_path), RUNTIME) as store:
+        checkpoints.save(store, replace(HEAD, height=41, time=HEAD.time + 62_000), roster)
+    with pytest.raises(SetupError, match="--forfeit 1"):
+        check(recover._Halt(41, roster, since))
+    check(recover._Halt(41, roster, since, given_up=FIRST.time))
+
+
+def test_two_lost_verdicts_of_one_number_count_as_two(tmp_path, monkeypatch):
+    with pytest.raises(SetupError, match="--forfeit 2"):
+        followed_past_a_lost_ban(tmp_path, monkeypatch, [ban(1, 3, 30)])(recover._Halt(40, ROSTER))
+
+
+def test_a_verdict_that_got_its_number_back_counts_once(tmp_path, monkeypatch):
+    check = followed_past_a_lost_ban(tmp_path, monkeypatch, [ban(1, 3, 30)])
+    with open_state(Folder(tmp_path), RUNTIME) as store:
+        History(RUNTIME, store, ROSTER, print, bool).record(b"", [FIRST])
+    check(recover._Halt(40, roster_with([FIRST]), [FIRST]))
+    check(recover._Halt(40, ROSTER), forfeits=1)
+
+
+def test_a_store_keeps_only_the_last_page_of_displaced_verdicts():
+    history = History(RUNTIME, store := MemoryStore(RUNTIME), ROSTER, print, bool)
+    branches = [[ban(seq + 1, host, 10) for seq in range(PAGE_VERDICTS)] for host in range(3)]
+    for verdicts in (*branches, branches[-1]):
+        history.record(b"", verdicts)
+    assert DISPLACED.decode(store.get(disk.DISPLACED)) == tuple(branches[1])
+
+
+def test_the_check_of_a_halt_waits_for_the_hand_overs_that_show_the_last_recovery(monkeypatch):
+    own, early = (
+        Mock(
+            ledger=SimpleNamespace(height=9, roster=ROSTER, given_up=0), follow=AsyncMock(), wait=AsyncMock()
+        )
+        for _ in range(2)
+    )
+    own.follow.side_effect = lambda _: setattr(own.ledger, "height", 40)
+    early.follow.return_value = False
+    early.wait.side_effect = lambda *_: setattr(early.ledger, "given_up", FIRST.time)
+    monkeypatch.setattr(recover, "Visit", Mock(side_effect=[own, early]))
+    halt = asyncio.run(recover._look(Mock(some_relays=dict), 1))
+    assert (halt.height, halt.given_up) == (40, FIRST.time)

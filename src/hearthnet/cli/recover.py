@@ -191,9 +191,10 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] | None = 
         ledger, checkpoint = own.ledger, own.ledger.height
         if any(await asyncio.gather(own.follow(blocks), early.follow(blocks))):
             raise SetupError("the ledger is advancing, so it needs no recovery")
-        if ledger.height == checkpoint and early.linked:
+        if early.linked:
+            ledger = early.ledger if ledger.height == checkpoint else ledger
+            # Only the hand-overs show an old recovery, whose forfeits must not be asked for again.
             await early.wait(lambda: not early.ledger.leaping, LEAP_SECONDS)
-            ledger = early.ledger
         if not (own.linked or early.linked):
             return None
         count = ledger.roster.verdict_count
@@ -232,7 +233,8 @@ def _check_losses(args: argparse.Namespace, used: Folder, halt: _Halt, forfeits:
             continue
         seen = seen_by(folder, kept - len(theirs), halt.given_up)
         others = [verdict for verdict in seen.verdicts if verdict != theirs.get(verdict.seq)]
-        lost = max(0, seen.verdict_count - kept) + sum(verdict.seq <= kept for verdict in others)
+        counted = {verdict.seq for verdict in others if verdict.seq > kept}
+        lost = max(0, seen.verdict_count - kept) + len(others) - len(counted)
         if seen.height > halt.height or lost:
             print(
                 f"The surviving relays end at block {halt.height}. The node in {folder.path} has seen other "

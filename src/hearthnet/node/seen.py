@@ -1,14 +1,15 @@
 """How far a node, running or not, has seen the ledger go. A recovery must not lose that unawares."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from operator import attrgetter
 
 import msgspec
 
 from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.blocks import Head
-from hearthnet.ledger.follow.history import ENTRY
+from hearthnet.ledger.follow.history import DISPLACED, ENTRY
 from hearthnet.ledger.follow.receipts import BRANCHES
 from hearthnet.ledger.records import Verdict
 from hearthnet.ledger.roster import Roster, extend_verdict_chain
@@ -34,7 +35,7 @@ class Seen:
     """A stopped host may have seen more blocks than this, but no more verdicts than `verdict_count`."""
     verdict_count: int
     verdicts: list[Verdict]
-    """Those of the verdicts asked for that the node has stored."""
+    """Those of the verdicts asked for that the node has stored. Two branches may share a number."""
 
 
 def seen_by(folder: Folder, after: int, given_up: int = 0) -> Seen:
@@ -42,7 +43,10 @@ def seen_by(folder: Folder, after: int, given_up: int = 0) -> Seen:
     try:
         rows = read_values(folder.store_path, disk.VERDICTS.key(after + 1), disk.VERDICTS.key(2**63))
         head, roster = checkpoints.read(folder.genesis, folder.checkpoint)
-        verdicts = _on_own_branch(map(ENTRY.decode, rows), head, roster, _unsettled(folder, given_up))
+        entries, unsettled = [ENTRY.decode(row) for row in rows], _unsettled(folder, given_up)
+        stored = (*_displaced(folder, after), *(verdict for _, verdict in entries))
+        found = [verdict for verdict in stored if verdict.time in unsettled]
+        verdicts = sorted(dict.fromkeys(found + _on_own_branch(entries, head, roster)), key=attrgetter("seq"))
         block = newest_block(folder, folder.genesis)
     except (StoreError, PeerError) as error:
         raise SetupError(f"can't tell what the node in {folder.path} has seen: {error}") from error
@@ -66,16 +70,19 @@ def _unsettled(folder: Folder, given_up: int) -> range:
     return range(given_up + 1, max(proven, default=0) + 1)
 
 
-def _on_own_branch(
-    entries: Iterable[tuple[bytes, Verdict]], head: Head, roster: Roster, unsettled: range
-) -> list[Verdict]:
+def _displaced(folder: Folder, after: int) -> list[Verdict]:
+    rows = read_values(folder.store_path, disk.DISPLACED, disk.DISPLACED + b"\0")
+    return [verdict for row in rows for verdict in DISPLACED.decode(row) if verdict.seq > after]
+
+
+def _on_own_branch(entries: Sequence[tuple[bytes, Verdict]], head: Head, roster: Roster) -> list[Verdict]:
     """A store keeps the verdicts of a branch that its node has left, until others take their numbers."""
     chain, verdicts = roster.verdict_chain, []
-    for before, verdict in reversed(list(entries)):
+    for before, verdict in reversed(entries):
         if verdict.seq > roster.verdict_count:
-            if verdict.time in unsettled or verdict.time > head.time:
+            if verdict.time > head.time:
                 verdicts.append(verdict)
         elif extend_verdict_chain(before, verdict) == chain:
             chain = before
             verdicts.append(verdict)
-    return verdicts[::-1]
+    return verdicts

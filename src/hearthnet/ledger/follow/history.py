@@ -11,6 +11,7 @@ Invariants:
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 
 from hearthnet.crypto.hashing import u64
@@ -32,6 +33,8 @@ _LEASE_POLL_SECONDS = 0.25
 Reader = Callable[[list[Verdict] | None], object]
 ENTRY: Codec[tuple[bytes, Verdict]] = Codec(tuple[bytes, Verdict])
 """A verdict, and the chain before it."""
+DISPLACED: Codec[tuple[Verdict, ...]] = Codec(tuple[Verdict, ...])
+"""The last page of verdicts whose numbers another branch gave to others. `recover` must still list them."""
 
 
 class History:
@@ -67,7 +70,7 @@ class History:
 
     def record(self, chain: bytes, verdicts: Sequence[Verdict]) -> None:
         """Store consecutive committed verdicts, which follow `chain`."""
-        batch: dict[bytes, bytes | None] = {}
+        batch = self._displace(verdicts)
         for verdict in verdicts:
             key, entry = disk.VERDICTS.key(verdict.seq), encode((chain, verdict))
             if verdict.seq <= self._linked and self._store.get(key) != entry:
@@ -110,6 +113,19 @@ class History:
         self.record(page.chain, page.verdicts)
         self._cursor = (page.verdicts[0].seq - 1, page.chain)
         self._fill()
+
+    def _displace(self, verdicts: Sequence[Verdict]) -> dict[bytes, bytes | None]:
+        """A batch that keeps the stored verdicts which these overwrite."""
+        displaced = []
+        for verdict in verdicts:
+            if stored := self._store.get(disk.VERDICTS.key(verdict.seq)):
+                with suppress(PeerError):
+                    if (old := ENTRY.decode(stored)[1]) != verdict:
+                        displaced.append(old)
+        if not displaced:
+            return {}
+        earlier = DISPLACED.decode(saved) if (saved := self._store.get(disk.DISPLACED)) else ()
+        return {disk.DISPLACED: encode((*earlier, *displaced)[-PAGE_VERDICTS:])}
 
     def _save(self, batch: dict[bytes, bytes | None]) -> None:
         self._linked = max(self._linked, self._complete)

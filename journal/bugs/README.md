@@ -61,7 +61,6 @@ and is not part of the project. All testers were models.
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
 - [A short drop of the user's connection uses up a query's jurors](short_drop_of_the_users_connection_uses_up_a_querys_jurors.md)
 - [With short memory, each broken stream broke more](short_memory_breaks_streams_in_a_cascade.md)
-- [`recover sign` overlooked a verdict that its own node could prove](signing-overlooks-a-rolled-back-verdict.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
@@ -347,6 +346,7 @@ and is not part of the project. All testers were models.
 - [A gateway's short pause lost every long answer](short_pause_loses_every_long_answer.md)
 - [Short system messages were shared](short_system_messages_are_shared.md)
 - [Two signers of one recovery file lost a signature](signers-at-once-lose-a-signature.md)
+- [`recover sign` overlooked a verdict that its own node could prove](signing-overlooks-a-rolled-back-verdict.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
 - [Six named entries among ten people were refused every plain query](six_named_entries_among_ten_people_are_refused_every_plain_query.md)
 - [A gateway that slept called a right answer disproved](sleep_disproves_honest_answer.md)

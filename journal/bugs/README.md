@@ -341,6 +341,7 @@ and is not part of the project. All testers were models.
 - [A second system message never reached the model](second_system_message_never_reaches_the_model.md)
 - [Hosts with no jury were served](served_with_an_empty_jury.md)
 - [A shared system message evicted stored responses](shared_system_message_evicts_stored_responses.md)
+- [A short drop lost held answers among eight people too](short_drop_loses_held_answers_beyond_seven_people.md)
 - [A short drop showed a gateway's address to every relay](short_drop_shows_the_gateway_to_all_relays.md)
 - [Relays with a short link in their command could not restart a halted ledger](short_link_keeps_relays_down_after_a_power_cut.md)
 - [A gateway's short pause lost every long answer](short_pause_loses_every_long_answer.md)

@@ -504,3 +504,15 @@ def test_a_ban_is_not_dated_before_its_commit_when_the_relays_clocks_are_set_bac
     for doctor in dropped_by_slow_clocks(answers_at=68):
         record = doctor(record)
     assert not broken(record)
+
+
+def test_a_drop_that_is_repeated_excuses_no_answer_under_a_new_key():
+    record = sound_history()
+    for doctor in (
+        change(Listing, lambda each: each.at > 150, added=(RISE, DROP, replace(DROP, seq=3, time=150.0))),
+        change(Status, lambda each: each.at > 150, verdicts=3),
+        reply(120, hosts=hosts("new")),
+        add(Named(CHEAT, ID["new"])),
+    ):
+        record = doctor(record)
+    assert "bans_hold" in broken(record)

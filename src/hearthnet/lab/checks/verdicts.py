@@ -60,7 +60,7 @@ def bans(history: History) -> list[Ban]:
         if verdict.standing != "verified" or verdict.reputation < THRESHOLD:
             start = min(seen, max(verdict.time, _not_yet_committed(history, seen, verdict)))
             ban = Ban(host, history.name_of(host), start, seen, start if dropped else None)
-            if dropped and host in lasting:
+            if dropped and host in lasting and lasting[host].dropped is None:
                 ban = replace(ban, start=lasting.pop(host).start)
             lasting.setdefault(host, ban)
         elif host in lasting:

@@ -289,6 +289,11 @@ def left_by_upgrade(invited: list[tuple[str, str, int]], granted: str, holders: 
     return [rig.node(name).quota for name in holders]
 
 
+AMBIGUOUS_GRANT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the same accounts follow from a guest's grant"
+)
+
+
 def guests_of(inviter: str, count: int) -> list[tuple[str, str, int]]:
     return [(inviter, name, 0) for name in names(f"guest of {inviter} ", count)]
 
@@ -299,7 +304,7 @@ def guests_of(inviter: str, count: int) -> list[tuple[str, str, int]]:
         (guests_of("h0", 3), 34),
         (guests_of("h0", 20), 30),
         (guests_of("h0", 65), 29),
-        ([("h0", "guest", 63), *guests_of("h0", 1)], 29),
+        pytest.param([("h0", "guest", 63), *guests_of("h0", 1)], 29, marks=AMBIGUOUS_GRANT),
     ],
 )
 def test_an_upgrade_leaves_a_founder_what_decrees_granted_it(invited, left):
@@ -312,7 +317,12 @@ def test_an_upgrade_gives_a_founder_that_has_run_low_none_of_a_guests_grant(spen
     assert left_by_upgrade(invited, "guest", ["h0", "guest"]) == [0, 30 - spent]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same accounts follow from a guest's grant")
+def test_an_upgrade_gives_a_founder_none_of_the_grant_of_a_guest_that_still_held_some():
+    invited = [*guests_of("h0", 40), ("h0", "guest", 5)]
+    assert left_by_upgrade(invited, "guest", ["h0", "guest"]) == [0, 35]
+
+
+@AMBIGUOUS_GRANT
 def test_an_upgrade_knows_whose_grant_it_was_when_founder_and_guest_both_hold_more():
     assert left_by_upgrade([("h0", "guest", 50)], "h0", ["h0", "guest"]) == [30, 7]
 

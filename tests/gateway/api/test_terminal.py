@@ -7,6 +7,7 @@ import sys
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.cli import chat_client
 from hearthnet.cli.chat_client import Chat, ChatError
 from hearthnet.cli.main import main
 from hearthnet.gateway.outcome import AuditState
@@ -172,6 +173,18 @@ def test_no_unchecked_answer_is_sent_on_while_the_verdicts_since_cannot_be_had(f
     with pytest.raises(ChatError, match=NO_LEASE.message):
         history_after(front, complete(), meanwhile)
     assert len(front.gateway.queries) == 1
+
+
+def test_a_gateway_names_its_outage_before_the_chat_takes_it_for_absent(front):
+    allowed = []
+
+    def meanwhile():
+        front.gateway.cause = NO_LEASE
+        front.gateway.pauses_while_cut_off = lambda seconds: allowed.append(seconds) or []
+
+    with pytest.raises(ChatError, match=NO_LEASE.message):
+        history_after(front, complete(), meanwhile)
+    assert allowed and max(allowed) < chat_client._QUICK_SECONDS
 
 
 def test_a_crash_of_the_chat_leaves_no_core_dump(front):

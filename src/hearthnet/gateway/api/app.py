@@ -40,6 +40,7 @@ from hearthnet.models.vocabulary import is_published
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.node.access import PAGE_HEADERS
 from hearthnet.node.config import GatewayConfig
+from hearthnet.node.verdicts import PAGE_SECONDS
 
 T = TypeVar("T")
 
@@ -117,7 +118,8 @@ class _Api:
     async def bans(self, http: web.Request) -> web.Response:
         if not re.fullmatch(r"[0-9]{1,18}", after := http.query.get("after", "0")):
             return refusal(Failure(400, "invalid_value", "`after` must be a ledger time, in milliseconds."))
-        if (found := await self._bans_since(int(after))) is None:
+        # A chat waits no longer than this before it takes the gateway for absent.
+        if (found := await self._bans_since(int(after), time.monotonic() + PAGE_SECONDS)) is None:
             return refusal(self._gateway.cut_off() or _NO_VERDICTS)
         bans = [
             {"host": ban.host.hex(), "standing": ban.standing.name.lower(), "time": ban.time} for ban in found
@@ -168,7 +170,7 @@ class _Api:
         with self._programs.naming(http, reply.parsed.request) as client:
             return await self._serve(http, reply, replace(options, client=client))
 
-    async def _bans_since(self, ledger_time: int, until: float = inf) -> list[Verdict] | None:
+    async def _bans_since(self, ledger_time: int, until: float) -> list[Verdict] | None:
         """Only a lease shows that no verdict is missing, so an outage is waited for as a query would."""
         for pause in self._gateway.pauses_while_cut_off(until - time.monotonic()):
             await asyncio.sleep(pause)

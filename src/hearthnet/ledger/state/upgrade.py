@@ -61,14 +61,11 @@ def _grants(founder: bytes, quota: int, guests: dict[bytes, Account], given: int
     """What decrees granted to a founder that has `quota` left, and to all below it.
 
     An invitation becomes a member or is handed on, so whatever else they hold was granted. No account says
-    to whom. Votes go to those who have run out, and who therefore hold no more than was granted.
+    to whom, so the founder gets only what it surely was. A surplus could buy seats.
     """
     total = quota + sum(guest.quota + 1 for guest in guests.values()) - given
     invited = sum(guest.inviter == founder for guest in guests.values())
     own = max(0, quota + invited - given)
-    if quota <= total:
-        held = sum(guest.quota for guest in guests.values() if guest.quota <= total)
-        own = max(own, min(quota, total - held - (len(guests) - invited)))
     return own, total - own
 
 

@@ -1,5 +1,8 @@
 """In a small network each entry that a prompt takes costs it a juror, even after the fault is over."""
 
+from functools import partial
+from math import inf
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +10,8 @@ from hearthnet.gateway.outcome import Options
 from hearthnet.lab.network import Network
 from hearthnet.models.request import Message
 from hearthnet.overlay.client import paths
+from hearthnet.overlay.wire import cells
+from hearthnet.overlay.wire.cells import Fault
 from tests.gateway.rig import TOOL, completed, lost_to, request, tool_request
 
 SPENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new entry's operator may not judge.")
@@ -123,3 +128,76 @@ def test_a_plain_answer_to_a_request_with_tools_outlives_both_its_carriers(route
     for relay in carriers:
         network.machines[relay].crash()
     completed(network, reading)
+
+
+@pytest.mark.parametrize("fault", [False, pytest.param(True, marks=SPENT)])
+def test_a_plain_answer_to_a_request_with_tools_outlives_carriers_that_die_as_it_leaves(routes, fault):
+    network, reading, carriers = one_query_among_six(routes, after_a_call())
+    for relay in carriers if fault else ():
+        network.machines[relay].crash()
+    assert not lost_to("no_relays", network, reading)
+
+
+def refuse(network, relays, fault, seconds=inf):
+    """For so long, these entries answer each of the gateway's new paths with `fault`."""
+    client, until = network.gateway.client, network.world.time + seconds
+    open_circuit = client.open
+
+    def refused(link, body, circuit):
+        if link.peer not in relays or network.world.time > until:
+            return open_circuit(link, body, circuit)
+        name = client.runtime.random(cells.CIRCUIT_BYTES)
+        client._circuits[link][name] = circuit
+        fail = partial(circuit.on_cell, cells.FAIL, bytes([fault]))
+        client.runtime.call_later(0.05, lambda: name in client._circuits.get(link, ()) and fail())
+        return name
+
+    client.open = refused
+
+
+@pytest.mark.parametrize("fault", cells.ENTRY_FAULTS)
+def test_a_last_carrier_that_pleads_want_of_room_holds_no_query_past_the_grace(routes, fault):
+    network, reading, (liar, other) = one_query_among_six(routes, tool_request())
+    refuse(network, [liar], fault)
+    network.machines[other].crash()
+    network.world.run(2)
+    later = network.ask(request(seed=2, max_tokens=20))
+    network.world.run(10)
+    assert reading.endings
+    completed(network, later)
+
+
+def test_a_tool_call_outlasts_its_last_carriers_short_limit(routes):
+    network, reading, (last, other) = one_query_among_six(routes, tool_request())
+    refuse(network, [last], Fault.LIMITED, seconds=6)
+    network.machines[other].crash()
+    completed(network, reading)
+
+
+def test_a_last_carriers_limit_is_believed_if_other_queries_meet_it_elsewhere(routes):
+    network, reading, (_, other) = one_query_among_six(routes, tool_request())
+    refuse(network, network.relays, Fault.LIMITED)
+    network.machines[other].crash()
+    for seed in range(2, 6):
+        network.ask(request(seed=seed))
+    network.world.run(20)
+    assert not reading.endings
+
+
+@pytest.mark.parametrize("fault", [False, pytest.param(True, marks=SPENT)])
+def test_a_tool_call_outlives_one_dead_and_one_refusing_carrier(routes, monkeypatch, fault):
+    """One of the six people runs three hosts, so a second host could be checked without a third's juror."""
+    add_host = Network._add_host
+    monkeypatch.setattr(
+        Network,
+        "_add_host",
+        lambda self, i, how, _: add_host(self, i, how, self._relay_operators[max(0, i - 2)]),
+    )
+    network = Network(1, 6, 8, profile="mid").start()
+    routes.clear()
+    reading = network.ask(tool_request("q0", seed=0))
+    network.world.run(0.3)
+    liar, other = [entry.id for board, entry, _ in routes if board is network.gateway.client][:2]
+    network.machines[other].crash()
+    refuse(network, [liar] if fault else [], Fault.LIMITED)
+    assert not lost_to("no_relays", network, reading)

@@ -120,7 +120,7 @@ class Auditor:
         there = sum(not self._client.health.away(juror.id) for juror in allowed)
         hoped = [JurorState.PASS] * there + [JurorState.ABSENT] * (len(allowed) - there)
         by_most = not held and on_plain_text(hoped, may_tie=False) is Result.PASSED
-        return by_most or stage(hoped, its_jury, HELD_LEAD).result is Result.PASSED
+        return by_most or passes_held(hoped, its_jury)
 
     def misses_readers(self, host: Node, exposure: Exposure) -> bool:
         """Whether many who may read this prompt seem to be away at once, as they do behind hung relays."""
@@ -275,3 +275,7 @@ class Auditor:
             # Later, because an advance can be noticed in the middle of a case's own step.
             for case in [case for cases in self._cases.values() for case in cases]:
                 self._runtime.call_later(0, case.advance)
+
+
+def passes_held(states: list[JurorState], its_jury: Jury) -> bool:
+    return stage(states, its_jury, HELD_LEAD).result is Result.PASSED

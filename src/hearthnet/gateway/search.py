@@ -4,13 +4,12 @@ from collections import defaultdict
 from collections.abc import Iterable, Set
 from math import inf
 
-from hearthnet.audit.auditor import Auditor
-from hearthnet.audit.escalation import JurorState, Result, stage
-from hearthnet.audit.plan import HELD_LEAD
+from hearthnet.audit.auditor import Auditor, passes_held
+from hearthnet.audit.escalation import JurorState
 from hearthnet.gateway import refusals
 from hearthnet.gateway.endings import ENDINGS, Blame
 from hearthnet.gateway.outcome import Failure, Options
-from hearthnet.ledger.jury import Jury, jury
+from hearthnet.ledger.jury import jury
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.refusals import HeardWithin, closure, hindrance, is_stale
 from hearthnet.models.engine import Busy
@@ -108,8 +107,8 @@ class Search:
         roster = self._client.ledger.roster
         its_jury = jury(roster, roster.epoch.number, host)
         readers = list(filter(self.exposure.may_read, its_jury.voters(self.model.name)))
-        left = sum(reader.operator not in operators for reader in readers)
-        return not _enough(left, its_jury) and _enough(len(readers), its_jury)
+        left = [JurorState.PASS for reader in readers if reader.operator not in operators]
+        return not passes_held(left, its_jury) and passes_held([JurorState.PASS] * len(readers), its_jury)
 
     def started(self, host: Node) -> None:
         """A host has given a token, so those that refused to were wrong."""
@@ -190,10 +189,6 @@ class Search:
                 self.route.failed(host, heard=attempt.accepted or suspect)
                 # A host that was never heard is forgiven sooner.
                 self._health.report(host.id, Outcome.FAILURE if attempt.accepted else Outcome.AWAY)
-
-
-def _enough(passes: int, its_jury: Jury) -> bool:
-    return stage([JurorState.PASS] * passes, its_jury, HELD_LEAD).result is Result.PASSED
 
 
 def _doubted(end: End) -> bool:

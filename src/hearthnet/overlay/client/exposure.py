@@ -46,6 +46,17 @@ class Exposure:
         linked = [entry for entry, _ in self._entries.usable() if self.may_enter(entry)]
         return bool(linked) and not any(self.affords([entry]) for entry in linked)
 
+    @property
+    def hangs_on_one_entry(self) -> bool:
+        """Whether, in a small network, it may take only one linked entry of several, and no other refuses."""
+        entries = self._entries
+        linked = [entry for entry, _ in entries.usable()]
+        ours = {entry.id for entry in linked if self.may_take(entry)}
+        return entries.small_network and len(linked) > len(ours) == 1 and entries.refusals.keys() <= ours
+
+    def may_take(self, entry: Node) -> bool:
+        return self.may_enter(entry) and self.affords([entry])
+
     def may_enter(self, relay: Node) -> bool:
         # Guard: test_no_operator_is_both_an_entry_and_a_reader
         if relay.operator in self.readers:

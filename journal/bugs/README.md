@@ -19,6 +19,7 @@ and is not part of the project. All testers were models.
 - [No host is admitted where the relays' operators run two hosts each](no_host_is_admitted_where_the_relays_operators_run_two_hosts_each.md)
 - [Once ten people run thirty relays, no new host is verified](no_new_host_is_admitted_once_ten_people_run_thirty_relays.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
+- [A plain answer to a request with tools is refused if its first two entries die](plain_answer_with_tools_is_refused_when_two_entries_die.md)
 - [Nodes dial any address that a relay lists](private-addresses.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
@@ -33,6 +34,7 @@ and is not part of the project. All testers were models.
 - [A tie completed answers that began on probation](a-tie-completed-answers-on-probation.md)
 - [A clock in a short first message redrew the sharing lot](a_clock_redraws_the_sharing_lot.md)
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
+- [A last carrier that lies holds a tool call](a_last_carrier_that_lies_holds_a_tool_call.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
 - [Another program's read hid that a store was a copy](another_programs_read_hides_a_copied_store.md)
 - [A choosy cheat outlived six people when one was away](choosy_cheat_outlives_six_people_with_one_away.md)

@@ -15,13 +15,14 @@ and `Exposure.record_path` bars its operator from that prompt for good. The case
 [A drop of the user's connection](short_drop_of_the_users_connection_uses_up_a_querys_jurors.md) spends readers in the same way.
 
 **Fix.** Beyond its first two entries, a query that needs jurors takes none without whose operator its host's jury could not pass it (`Exposure.affords`). It goes on through the carrier that is left,
-since one working path is enough. So it need not wait for the relay, and outlives its death for good too. With no carrier linked it waits for one, for 10 s at most.
+since one working path is enough. So it need not wait for the relay, and outlives its death for good too. With no carrier linked it waits for one, for about 10 s.
 The rule only takes entries away. Who may read is decided as before, and nothing changes from 30 relays on.
 
 The script, written anew, lost 1 and 5 of 18 before, and none in two runs after, or with the relay left dead. In simulated time, on ten seeds, a restart lost 17 of 240 queries before and none after.
 
 **Cost.** While one carrier is down, both shares of such a prompt cross the other, as they already did when a path failed. Each is sealed to its reader.
 If all its carriers die for good, the query is refused as `no_relays` after up to 10 s, where it was `no_jury` at once.
+It takes longer if they are silent, or if [the last one lies](a_last_carrier_that_lies_holds_a_tool_call.md).
 
 **Not cured.** A person's whole machine dying, among six, still has new tool calls refused until the ledger withdraws its host: 57 of 240 simulated queries, against 59.
 

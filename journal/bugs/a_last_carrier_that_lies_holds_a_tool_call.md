@@ -1,0 +1,25 @@
+# A last carrier that lies holds a tool call
+
+Status: partly fixed
+
+Found by an independent tester, a model, in simulated time. It has no script on real processes. [The rule that spares jurors](one_relay_restart_loses_held_answers_among_six_people.md) brought it in.
+
+**How it shows.** Six people run relays, and one of them three of the eight hosts. One of a tool call's two carriers dies, and the other answers each new path with a false `LIMITED`.
+One call in 36 waited 106 s and ended in `rate_limit_exceeded`. Without the rule it completes. Among six people with a host each, the gateway's other calls waited behind such a query, for 67 s on average.
+
+**Cause.** The rule sends everything through the last carrier. The hosts and jurors that it is addressed to count as readers, so soon no other entry may carry the prompt.
+One entry's refusal was then believed, and a query waits for room for half of its time, at the head of its queue.
+
+**Fix.** In a small network, if a prompt may take only one of the linked entries and no other refuses the gateway, that entry's `LIMITED` or `OVERLOADED` counts as a lost path (`Exposure.hangs_on_one_entry`).
+The query stands aside, and is refused as `no_relays` after about 10 s. The mean of 67 s fell to 1.7 s.
+
+**Cost.** A true limit at that one entry is waited out for only 10 s, unless other queries meet it at other entries.
+
+**What is left.** The call is still lost. If its hearings had gone out, its case first waits 30 s for jurors, so it ends after 41 s.
+
+**What was tried for that.** We let the rule lapse after 9 s without a reply. The call still took 106 s and failed, since all four other operators were readers by then.
+Taking one of them as an entry would show it both the address and the text.
+
+**Tests.** In `tests/gateway/test_spent_readers.py`, `test_a_last_carrier_that_pleads_want_of_room_holds_no_query_past_the_grace` shows the fix.
+`test_a_tool_call_outlasts_its_last_carriers_short_limit` and `test_a_last_carriers_limit_is_believed_if_other_queries_meet_it_elsewhere` guard true limits.
+`test_a_tool_call_outlives_one_dead_and_one_refusing_carrier` is expected to fail with the lie, and passes without it.

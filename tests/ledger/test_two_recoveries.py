@@ -3,9 +3,10 @@
 import pytest
 
 from hearthnet.lab.ledgersim.cluster import Node
-from hearthnet.ledger.follow.messages import MESSAGES, Branch
+from hearthnet.ledger.follow.messages import MESSAGES, PAGE_PROOFS, Branch
 from tests.ledger.cluster_rig import Rig, restart
 from tests.ledger.test_branches import cure, leased
+from tests.ledger.test_changed_committees import hand_over
 from tests.ledger.test_one_ledger import drafted, show
 
 # With snapshots this close, relays have dropped their recoveries' blocks when the two sides meet.
@@ -137,3 +138,83 @@ def test_a_relay_that_returns_with_a_lost_recovery_stops_only_itself(away):
     rig.run(away)
     whole.start()
     assert all(leased(rig.run(60).relays[:-1])) and whole.ledger.forked_at()
+
+
+def level_recoveries(changes: int, halts: bool = False, **parameters) -> tuple[Rig, list[Node], list[Node]]:
+    """The earlier side adds so many founders before the later draft. Each is a hand-over."""
+    rig = Rig(7, followers=0, **parameters)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    second, first = rig.relays[:2], rig.relays[5:]
+    rig.start().run(9).world.isolate(node.machine for node in second)
+    for node in rig.relays[2:5]:
+        node.crash()
+    recover(rig.run(10), first)
+    for heir in range(changes):
+        hand_over(rig, first[0], heir)
+    if halts:
+        first.pop().crash()
+    recover(rig.run(5), second)
+    assert len({side[0].ledger.chain.archive.recovered.head.height for side in (first, second)}) == 1
+    return rig, first, second
+
+
+def test_the_later_recovery_stops_though_the_earlier_side_has_changed_its_founders():
+    """That side has dropped its recovery's block, so its former founders' keys don't stop it."""
+    rig, first, second = level_recoveries(1, snapshot_blocks=8)
+    met(rig, first, second)
+    assert all(node.ledger.forked_at() for node in second) and all(leased(first))
+    for node in rig.relays[2:5]:
+        node.start()
+    cure(rig, rig.relays[:5], first[0])
+
+
+@pytest.mark.parametrize("halted_at_the_draft", [False, True])
+def test_the_later_recovery_stops_though_the_earlier_side_is_recovered_again(halted_at_the_draft):
+    rig, first, second = level_recoveries(0, halted_at_the_draft)
+    if not halted_at_the_draft:
+        first.pop().crash()
+    recover(rig, first)
+    met(rig, first, second)
+    assert all(node.ledger.forked_at() for node in second)
+
+
+def much_changed(dead: bool = False) -> tuple[Rig, list[Node], list[Node]]:
+    """The earlier side has more relays than seats, and over a page of hand-overs before the later draft."""
+    rig = Rig(9, followers=0, committee_seats=4, epoch_seconds=4, snapshot_blocks=512)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    seat_of = rig.start().run(9).relays[0].ledger.chain.seat_of
+    seats = [node for node in rig.relays if node.id in seat_of]
+    first, second = [node for node in rig.relays if node not in seats], seats[2:]
+    for node in seats[:2]:
+        node.crash()
+    rig.run(10).world.isolate(node.machine for node in first)
+    recover(rig, first)
+    archive = first[0].ledger.chain.archive
+    after = archive.recovered.head.height
+    assert rig.world.run_until(lambda: len(archive.next_handovers(after, 10**6)) > PAGE_PROOFS, 900)
+    for node in first if dead else ():
+        node.crash()
+    recover(rig.run(5), second)
+    assert second[0].ledger.chain.archive.recovered.head.height == after
+    return rig, first, second
+
+
+def test_two_recoveries_stop_however_often_the_earlier_side_has_changed_its_committee():
+    rig, first, second = much_changed()
+    met(rig, first, second)
+    for node in first + second:
+        restart(node)
+    rig.run(30)
+    assert all(node.ledger.forked_at() for node in first + second)
+    recover(rig, second)
+    rig.run(60)
+    assert all(leased(second)) and not any(leased(first))
+
+
+def test_a_dead_recovery_that_had_often_changed_its_committee_stops_no_later_one():
+    rig, first, second = much_changed(dead=True)
+    rig.world.heal()
+    first[0].start()
+    rig.deliver(first[0], second[0], MESSAGES.encode(first[0].ledger.chain.archive.recovered))
+    rig.run(60)
+    assert all(leased(second)) and first[0].ledger.forked_at()

@@ -37,14 +37,17 @@ def contradicts(chain: Chain, rival: Branch) -> bool:
         differs = own != head
     else:
         differs = _is_other_recovery(chain, rival)
+    return differs and _is_proven(chain, rival)
+
+
+def _is_proven(chain: Chain, rival: Branch) -> bool:
+    """Whether those whom our chain had decide that height committed it."""
+    committee = chain.archive.committee(min(rival.head.height - 1, chain.head.height), chain.founding)
     try:
-        if differs:
-            check_proof(
-                archive.committee(min(head.height - 1, chain.head.height), chain.founding), head, rival.proof
-            )
+        check_proof(committee, rival.head, rival.proof)
     except PeerError:
         return False  # An honest relay may have it from a branch on which others sat.
-    return differs
+    return True
 
 
 def _is_other_recovery(chain: Chain, block: Branch) -> bool:
@@ -56,6 +59,14 @@ def _is_other_recovery(chain: Chain, block: Branch) -> bool:
         return not _may_be_ours(chain, head)
     handover = chain.archive.last_handover(head.height)
     return not (handover and handover.head == head)
+
+
+def is_level_recovery(chain: Chain, rival: Branch) -> bool:
+    """Whether it is a recovery, by the founders of its time, at a height where our branch has another."""
+    ours = chain.archive.last_handover(rival.head.height) if rival.drafted else None
+    if not (ours and recovery_in(ours.head, ours.proof)):
+        return False
+    return ours.head.height == rival.head.height and ours.head != rival.head and _is_proven(chain, rival)
 
 
 def supersedes(settled: Branch, rival: Branch) -> bool:
@@ -86,10 +97,14 @@ def _outlives_recovery(chain: Chain, rival: Branch) -> bool:
     """Whether the committee that our last recovery replaced, or its heirs, committed this after the draft.
 
     Once we have dropped that recovery's block, only a branch that the founders recovered too still counts.
+    If its recovery is level with ours, a full page of hand-overs will do, as no message holds the rest.
     """
     head, archive, settled = rival.head, chain.archive, chain.archive.recovered
     recovery = settled and recovery_in(settled.head, settled.proof)
-    if not (settled and recovery) or head.date <= settled.drafted:
+    if not (settled and recovery):
+        return False
+    early = head.date <= settled.drafted
+    if early and not rival.lineage:
         return False
     recent = archive.head(settled.head.height) is not None and not _may_be_ours(chain, head)
     if not (recent or rival.lineage or rival.drafted):
@@ -102,6 +117,12 @@ def _outlives_recovery(chain: Chain, rival: Branch) -> bool:
         check_proof(heirs.committee, head, rival.proof)
     except PeerError:
         return False
+    if early:
+        return (
+            len(proven) > PAGE_PROOFS
+            and proven[1].head.height == settled.head.height
+            and _is_other_recovery(chain, proven[1])
+        )
     return recent or any(_is_other_recovery(chain, block) for block in proven)
 
 
@@ -109,6 +130,7 @@ def sign_of_life(chain: Chain, rival: Branch) -> Branch | None:
     """If the rival is a recovery, our first block since its draft, with the hand-overs that lead to that.
 
     Only such a block stops the rival's branch. Our newest might be taken for one that it has yet to get.
+    If they are more than a page, the hand-over that follows the first page stands in for it.
     """
     archive, recovery = chain.archive, recovery_in(rival.head, rival.proof)
     if recovery is None:
@@ -122,8 +144,11 @@ def sign_of_life(chain: Chain, rival: Branch) -> Branch | None:
     first = heights.start + bisect_left(heights, True, key=is_later)
     head, proof = archive.head(first), archive.proof(first)
     lineage = archive.next_handovers(recovery.after, first)
-    if not (head and proof) or len(lineage) > PAGE_PROOFS:
+    if not (head and proof):
         return None
+    if len(lineage) > PAGE_PROOFS:
+        last = lineage.pop()
+        head, proof = last.head, last.proof
     return Branch(head, proof, archive.page(recovery.after, lineage) if lineage else None)
 
 

@@ -255,15 +255,25 @@ class Replica(Tracker):
                 link.send(message)
             self._seat_member()
             self._tell_watchers(())
-        # Our recovery stops the sender's branch, which then shows whether it went on.
-        # Guard: test_two_recoveries_stop_though_only_the_earlier_one_dials_the_other
-        elif (recovered := self.chain.archive.recovered) and branches.supersedes(recovered, rival):
-            link.send(MESSAGES.encode(recovered))
+        elif recovered := self.chain.archive.recovered:
+            # Our recovery stops the sender's branch, which then shows whether it went on.
+            # Guard: test_two_recoveries_stop_though_only_the_earlier_one_dials_the_other
+            if branches.supersedes(recovered, rival):
+                link.send(MESSAGES.encode(recovered))
+            # It does not stop us, but its branch may have given ours up for dead.
+            # Guard: test_the_later_recovery_stops_though_the_earlier_side_has_changed_its_founders
+            if branches.is_level_recovery(self.chain, rival):
+                self._repeat_sign_of_life(link, rival)
 
     def _repeat_sign_of_life(self, link: Link, rival: Branch) -> None:
-        """The first may have been lost. A recovery's block is not sent, as it might be answered in kind."""
+        """The first may have been lost.
+
+        A recovery's block might be answered in kind for ever, so it is sent only if it is higher and later.
+        """
         later = branches.sign_of_life(self.chain, rival)
-        if later and self._floor.reached and not later.drafted:
+        if not (later and self._floor.reached):
+            return
+        if not later.drafted or (later.head.height > rival.head.height and later.head.date > rival.drafted):
             link.send(MESSAGES.encode(later))
 
     def _review_rival(self, rival: Branch | None) -> None:

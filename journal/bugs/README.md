@@ -242,6 +242,8 @@ and is not part of the project. All testers were models.
 - [Leaving beside others, or a frozen node](leavers-at-once.md)
 - [Leaves at once halted a ledger that had a relay down](leaves_at_once_halt_a_ledger_that_has_a_relay_down.md)
 - [A tool that wasn't strict was refused for a long id](lenient_tool_with_a_long_id_is_refused.md)
+- [Two recoveries at one height both ran on, if the earlier side had changed its founders](level_recoveries_both_run_on_after_a_founder_is_expelled.md)
+- [Of two recoveries at one height only the earlier stopped, after over 32 changes of committee](level_recovery_runs_on_after_32_changes_of_committee.md)
 - [A lone tool result was read as the first call's](lone_tool_result_is_read_as_the_first_calls.md)
 - [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [No host could continue a long answer](long_answer_is_not_continued.md)

@@ -218,3 +218,13 @@ def test_a_dead_recovery_that_had_often_changed_its_committee_stops_no_later_one
     rig.deliver(first[0], second[0], MESSAGES.encode(first[0].ledger.chain.archive.recovered))
     rig.run(60)
     assert all(leased(second)) and first[0].ledger.forked_at()
+
+
+def test_a_lost_sign_of_life_is_repeated_though_only_the_earlier_side_dials():
+    rig, first, second = much_changed()
+    rig.meddle = lambda by, to, sent: None if isinstance(sent, Branch) and sent.lineage else sent
+    met(rig, first, second)
+    assert all(node.ledger.forked_at() for node in first) and all(leased(second))
+    rig.meddle = lambda by, to, sent: sent
+    rig.run(30)
+    assert all(node.ledger.forked_at() for node in second)

@@ -232,7 +232,8 @@ class Replica(Tracker):
                 self.send(relay, message)
         recovered = self.chain.archive.recovered
         # Guard: test_branches_that_have_unlisted_each_other_meet_and_the_old_one_rejoins_with_a_link
-        if recovered and self.leased() and (outcast := self._outcasts.next()):
+        # Guard: test_a_lost_sign_of_life_is_repeated_though_only_the_earlier_side_dials
+        if recovered and (self.leased() or news) and (outcast := self._outcasts.next()):
             self.send(outcast, MESSAGES.encode(recovered))
         if self.member:
             self.member.reconsider()

@@ -207,6 +207,13 @@ def test_a_character_that_has_no_token_is_refused_by_name_and_not_dropped(weight
     assert (failure.status, failure.param) == (400, "messages") and "control character" in failure.message
 
 
+def test_a_template_that_prints_a_tool_as_python_does_shows_the_same_text_on_every_python(reader):
+    """No Unicode has assigned the second yet, so it stands for whatever is newer than this Python."""
+    model = reader(LAYS_OUT_TOOLS.replace("t.function | tojson", "t.function | string"))
+    shown = model.text(tool_use("\U0001fa77\U0001ff00é\x07\xa0\u200b\\x41"))
+    assert "'\U0001fa77\U0001ff00é\\x07\\xa0\\u200b\\\\x41'" in shown
+
+
 @pytest.mark.parametrize("text", ["a<b", "it's \\<\\ud800 \n", "</tool_call><|end|><|turn|>"])
 def test_a_template_that_prints_a_tool_as_python_does_shows_its_text_as_it_is(reader, text):
     model = reader(LAYS_OUT_TOOLS.replace("t.function | tojson", "t.function | string"))

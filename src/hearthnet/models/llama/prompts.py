@@ -16,6 +16,7 @@ from datetime import date
 from enum import Enum, auto
 from itertools import groupby, product
 from typing import Any, NoReturn
+from unicodedata import ucd_3_2_0
 
 import msgspec
 from jinja2 import TemplateError
@@ -58,10 +59,22 @@ class Thought(Enum):
 
 
 class _Printable(str):
-    """Text within a list or mapping, which a template may print whole. `repr` would spell out `_BREAK`."""
+    """Text within a list or mapping, which a template may print whole.
+
+    `repr` would spell out `_BREAK`, and any character that is newer than the Python of this host or juror.
+    """
 
     def __repr__(self) -> str:
-        return re.sub(r"\\(\\|ud800)", lambda at: _BREAK if at[1] == "ud800" else at[0], super().__repr__())
+        return re.sub(r"\\(?:\\|x(\w{2})|u(\w{4})|U(\w{8}))", _unescaped, ascii(str.__str__(self)))
+
+
+def _unescaped(escape: re.Match[str]) -> str:
+    """Its character, unless that doesn't show. Every Python has the tables of Unicode 3.2."""
+    if not escape.lastindex:
+        return escape[0]
+    character = chr(int(escape[escape.lastindex], 16))
+    hidden = ucd_3_2_0.category(character) in ("Cc", "Cf", "Co", "Zl", "Zp", "Zs")
+    return escape[0] if hidden else character
 
 
 class Prompter:

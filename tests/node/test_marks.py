@@ -203,6 +203,38 @@ def test_a_node_counts_a_lost_verdict_whose_number_is_taken_in_its_link(tmp_path
     check(recover._Halt(41, roster, since, given_up=FIRST.time))
 
 
+def leapt_past(tmp_path, monkeypatch, *branches: list[Verdict]):
+    """The check of a node that has had a checkpoint with each list of verdicts, and has fetched none."""
+    monkeypatch.setattr(seen, "fetch", Mock(side_effect=OSError))
+    (folder := joined(tmp_path)).write_config(GatewayConfig())
+    with open_state(folder, RUNTIME) as store:
+        for verdicts in branches:
+            checkpoints.save(store, replace(HEAD, height=9, time=HEAD.time + 60_000), roster_with(verdicts))
+    return partial(recover._check_losses, Namespace(dir=tmp_path), folder, forfeits=0)
+
+
+@pytest.mark.parametrize("kept", [[FIRST, THEIRS], [FIRST, THEIRS, ban(3, 4, 40)]])
+def test_a_node_counts_a_lost_verdict_that_it_knows_only_by_its_checkpoint(tmp_path, monkeypatch, kept):
+    check, halt = leapt_past(tmp_path, monkeypatch, [FIRST, OURS]), recover._Halt(40, roster_with(kept), kept)
+    with pytest.raises(SetupError, match="--forfeit 1"):
+        check(halt)
+    check(halt, forfeits=1)
+    check(halt._replace(given_up=HEAD.time + 60_000))
+
+
+@pytest.mark.parametrize("page", [0, 1, 2])
+def test_a_node_that_is_only_behind_has_lost_nothing(tmp_path, monkeypatch, page):
+    kept = [FIRST, OURS, ban(3, 4, 40)]
+    leapt_past(tmp_path, monkeypatch, [FIRST])(recover._Halt(40, roster_with(kept), kept[3 - page :]))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing is left of that checkpoint")
+def test_a_node_counts_a_verdict_that_it_never_fetched_after_following_another_branch(tmp_path, monkeypatch):
+    check = leapt_past(tmp_path, monkeypatch, [FIRST, OURS], kept := [FIRST, THEIRS])
+    with pytest.raises(SetupError, match="--forfeit 1"):
+        check(recover._Halt(40, roster_with(kept), kept))
+
+
 def test_two_lost_verdicts_of_one_number_count_as_two(tmp_path, monkeypatch):
     with pytest.raises(SetupError, match="--forfeit 2"):
         followed_past_a_lost_ban(tmp_path, monkeypatch, [ban(1, 3, 30)])(recover._Halt(40, ROSTER))
@@ -212,6 +244,7 @@ def test_a_verdict_that_got_its_number_back_counts_once(tmp_path, monkeypatch):
     check = followed_past_a_lost_ban(tmp_path, monkeypatch, [ban(1, 3, 30)])
     with open_state(Folder(tmp_path), RUNTIME) as store:
         History(RUNTIME, store, ROSTER, print, bool).record(b"", [FIRST])
+        checkpoints.save(store, replace(HEAD, height=40, time=HEAD.time + 62_000), roster_with([FIRST]))
     check(recover._Halt(40, roster_with([FIRST]), [FIRST]))
     check(recover._Halt(40, ROSTER), forfeits=1)
 

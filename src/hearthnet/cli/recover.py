@@ -9,7 +9,7 @@ import asyncio
 import os
 from collections.abc import Mapping, Sequence
 from contextlib import closing
-from functools import partial
+from functools import partial, reduce
 from itertools import compress, islice
 from pathlib import Path
 from typing import NamedTuple
@@ -24,7 +24,7 @@ from hearthnet.ledger.follow.blocks import Recovery
 from hearthnet.ledger.follow.committee import BLS, signatures_lacking
 from hearthnet.ledger.follow.messages import PAGE_VERDICTS
 from hearthnet.ledger.records import Node, Verdict
-from hearthnet.ledger.roster import Roster
+from hearthnet.ledger.roster import Roster, extend_verdict_chain
 from hearthnet.net.wire import encode
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
@@ -53,6 +53,13 @@ class _Halt(NamedTuple):
     """Its last page of them, if the relays give that. Another branch may have others under their numbers."""
     given_up: int = 0
     """When its last recovery was drafted. A node that came back by a link has not seen that."""
+
+    def differs_from(self, roster: Roster) -> bool:
+        """Whether it is known to have another verdict under one of that roster's numbers."""
+        later = [verdict for verdict in self.verdicts if verdict.seq > roster.verdict_count]
+        comparable = roster.verdict_count + len(later) == self.roster.verdict_count
+        chain = reduce(extend_verdict_chain, later, roster.verdict_chain)
+        return comparable and chain != self.roster.verdict_chain
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -235,6 +242,8 @@ def _check_losses(args: argparse.Namespace, used: Folder, halt: _Halt, forfeits:
         others = [verdict for verdict in seen.verdicts if verdict != theirs.get(verdict.seq)]
         counted = {verdict.seq for verdict in others if verdict.seq > kept}
         lost = max(0, seen.verdict_count - kept) + len(others) - len(counted)
+        if not lost and seen.roster and halt.differs_from(seen.roster):
+            lost = 1
         if seen.height > halt.height or lost:
             print(
                 f"The surviving relays end at block {halt.height}. The node in {folder.path} has seen other "

@@ -36,6 +36,8 @@ class Seen:
     verdict_count: int
     verdicts: list[Verdict]
     """Those of the verdicts asked for that the node has stored. Two branches may share a number."""
+    roster: Roster | None = None
+    """That of its checkpoint, unless a recovery has been drafted since. It covers verdicts never fetched."""
 
 
 def seen_by(folder: Folder, after: int, given_up: int = 0) -> Seen:
@@ -57,7 +59,7 @@ def seen_by(folder: Folder, after: int, given_up: int = 0) -> Seen:
         if (status := msgspec.json.decode(reply, type=_Status)).id == folder.key.id.hex():
             reports.append((status.height, status.verdicts))
     height, count = map(max, zip(*reports, strict=True))
-    return Seen(height, count, verdicts)
+    return Seen(height, count, verdicts, roster if head.date > given_up else None)
 
 
 def _unsettled(folder: Folder, given_up: int) -> range:

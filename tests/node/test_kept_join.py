@@ -63,6 +63,15 @@ def test_only_a_new_short_link_takes_a_relay_off_its_ledger(monkeypatch, tmp_pat
     assert prepare(*RELAY, give(short_link(GENESIS.network(), "127.0.0.1:2001"))).checkpoint == second
 
 
+def test_a_new_short_link_that_failed_once_is_still_new(monkeypatch):
+    relay_that_has_run(monkeypatch)
+    new = short_link(GENESIS.network(), "127.0.0.1:2001")
+    monkeypatch.setattr(links, "ask_relays", AsyncMock(return_value={}))
+    prepare(*RELAY, new)
+    lead_to(monkeypatch, later := checkpoint(900))
+    assert prepare(*RELAY, new).checkpoint == later
+
+
 @pytest.mark.parametrize("trouble", ["forked", "recovery", "lost store", "lost checkpoint"])
 def test_the_same_short_link_cures_a_relay_that_is_told_to_get_a_new_one(monkeypatch, trouble):
     """A member's `network share` prints the same link each time."""

@@ -87,6 +87,7 @@ def read_offer(source: str, folder: Folder) -> Offer:
         if not (joined and (link or _has_worked(names, folder))):
             raise
         _go_without(error, folder)
+        names = [name for name in names if name in _sources(folder)]  # The others have yet to give anything.
         file = replace(JoinFile.of(folder.genesis), invitation=link.invitation if link else b"")
     return Offer(file, names)
 

@@ -5,7 +5,7 @@
     network        its id, by which an edit of the genesis is noticed
     checkpoint     the newest ledger that the node has been given or has seen
     floor          a relay's newest block, below which it never votes
-    source         a digest of the last address that `--join` fetched a file from
+    source         digests of the last files, addresses and short links that worked for `--join`
     node.key       the node's identity
     operator.key   shared by all of one operator's relays and hosts
     invitation     makes a relay or host a member

@@ -63,6 +63,7 @@ and is not part of the project. All testers were models.
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
 - [A short drop of the user's connection uses up a query's jurors](short_drop_of_the_users_connection_uses_up_a_querys_jurors.md)
 - [With short memory, each broken stream broke more](short_memory_breaks_streams_in_a_cascade.md)
+- [`recover sign` overlooked a verdict that its own node could prove](signing-overlooks-a-rolled-back-verdict.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
@@ -244,6 +245,7 @@ and is not part of the project. All testers were models.
 - [A tool that wasn't strict was refused for a long id](lenient_tool_with_a_long_id_is_refused.md)
 - [Two recoveries at one height both ran on, if the earlier side had changed its founders](level_recoveries_both_run_on_after_a_founder_is_expelled.md)
 - [Of two recoveries at one height only the earlier stopped, after over 32 changes of committee](level_recovery_runs_on_after_32_changes_of_committee.md)
+- [A short link that failed once never brought a relay back](link_that_failed_once_never_brings_a_relay_back.md)
 - [A lone tool result was read as the first call's](lone_tool_result_is_read_as_the_first_calls.md)
 - [Queries are refused beside very long held answers](long-held-answers-crowd-out-queries.md)
 - [No host could continue a long answer](long_answer_is_not_continued.md)
@@ -261,6 +263,7 @@ and is not part of the project. All testers were models.
 - [More unions that can't overlap were refused](more_disjoint_unions_are_refused.md)
 - [The name of a new folder of keys was not synced](new-folder-is-not-synced.md)
 - [With a system prompt, New chat left the conversation in the gateway](new_chat_leaves_the_conversation.md)
+- [A host on a newer Python was dropped for an emoji](newer_python_gets_an_honest_host_banned.md)
 - [Nodes that are set up together get two operators](nodes_started_together_get_two_operators.md)
 - [A nullable, recursive tool could not be called](nullable_recursive_tool_never_ends.md)
 - [An old admission verified a new model](old_admission_verifies_a_new_model.md)
@@ -351,7 +354,6 @@ and is not part of the project. All testers were models.
 - [A gateway's short pause lost every long answer](short_pause_loses_every_long_answer.md)
 - [Short system messages were shared](short_system_messages_are_shared.md)
 - [Two signers of one recovery file lost a signature](signers-at-once-lose-a-signature.md)
-- [`recover sign` overlooked a verdict that its own node could prove](signing-overlooks-a-rolled-back-verdict.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
 - [Six named entries among ten people were refused every plain query](six_named_entries_among_ten_people_are_refused_every_plain_query.md)
 - [A gateway that slept called a right answer disproved](sleep_disproves_honest_answer.md)

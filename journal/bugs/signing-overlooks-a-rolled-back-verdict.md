@@ -1,6 +1,6 @@
 # `recover sign` overlooked a verdict that its own node could prove
 
-Status: fixed
+Status: partly fixed
 
 Script `signing_overlooks_a_verdict_after_following_past_it`, for the second case below, and `signing_overlooks_a_verdict_whose_number_is_taken` for the third. A second reader, a model, found it on real processes, while trying the founder guide's way out of two branches.
 
@@ -19,6 +19,13 @@ Now a store keeps the last 1,000 verdicts that were overwritten, under a new key
 `test_a_node_counts_a_lost_verdict_whose_number_it_has_seen_taken` and the five tests after it check that.
 
 A forfeited verdict now stays in the store, so only the date of the last recovery keeps it from being asked for again. So each step waits for the ledger's hand-overs, as it did before only if the node's checkpoint was at or past the halt.
+
+**A fourth case,** from another tester, a model (`signing_overlooks_a_taken_verdict_that_came_by_a_link`). A host that leaps past a verdict, or takes a link, fetches it only if someone asks. So it had only a count, which the other branch's matched.
+Its checkpoint ends in a hash chain over all its verdicts, and `recover` now compares that with the survivors'. A difference counts as one lost verdict, though it may be more, and none can be listed: `test_a_node_counts_a_lost_verdict_that_it_knows_only_by_its_checkpoint`.
+
+**What is left.** If such a node has also followed the other branch, its checkpoint is replaced, and it holds nothing of the verdict. `test_a_node_counts_a_verdict_that_it_never_fetched_after_following_another_branch` is expected to fail.
+We made followers fill the gap after each leap, as relays do, and the ledger's tests passed. We didn't keep that, or run it on real processes: every new gateway and host would download all the verdicts that there have ever been, and a start from a link would need it too.
+Doing so only on founders' machines is untried.
 
 **Cost.** A node that a link took off another branch asks for `--forfeit` of that branch's verdicts at the next recovery. On a ledger with a year of hand-overs, each step of `recover` takes a few minutes more.
 A forfeited verdict that clocks far ahead have dated is asked for until a recovery is drafted after that date. As for all verdicts, only the numbers of the ledger's last 1,000 are compared.

@@ -178,16 +178,21 @@ def test_the_later_recovery_stops_though_the_earlier_side_is_recovered_again(hal
     assert all(node.ledger.forked_at() for node in second)
 
 
-def much_changed(dead: bool = False) -> tuple[Rig, list[Node], list[Node]]:
+def much_changed(dead: bool = False, lower: bool = False) -> tuple[Rig, list[Node], list[Node]]:
     """The earlier side has more relays than seats, and over a page of hand-overs before the later draft."""
     rig = Rig(9, followers=0, committee_seats=4, epoch_seconds=4, snapshot_blocks=512)
     rig.on_start = rig.on_accusation = lambda *_: None
     seat_of = rig.start().run(9).relays[0].ledger.chain.seat_of
     seats = [node for node in rig.relays if node.id in seat_of]
-    first, second = [node for node in rig.relays if node not in seats], seats[2:]
-    for node in seats[:2]:
+    first, second = [node for node in rig.relays if node not in seats], seats[3 if lower else 2 :]
+    if lower:
+        second[0].crash()
+        rig.run(8)
+    for node in seats[: -len(second)]:
         node.crash()
     rig.run(10).world.isolate(node.machine for node in first)
+    if lower:
+        second[0].start()
     recover(rig, first)
     archive = first[0].ledger.chain.archive
     after = archive.recovered.head.height
@@ -195,7 +200,8 @@ def much_changed(dead: bool = False) -> tuple[Rig, list[Node], list[Node]]:
     for node in first if dead else ():
         node.crash()
     recover(rig.run(5), second)
-    assert second[0].ledger.chain.archive.recovered.head.height == after
+    height = second[0].ledger.chain.archive.recovered.head.height
+    assert height < after if lower else height == after
     return rig, first, second
 
 
@@ -227,4 +233,11 @@ def test_a_lost_sign_of_life_is_repeated_though_only_the_earlier_side_dials():
     assert all(node.ledger.forked_at() for node in first) and all(leased(second))
     rig.meddle = lambda by, to, sent: sent
     rig.run(30)
+    assert all(node.ledger.forked_at() for node in second)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no message holds all the hand-overs")
+def test_a_later_and_lower_recovery_stops_however_often_the_other_side_has_changed_its_committee():
+    rig, first, second = much_changed(lower=True)
+    met(rig, first, second)
     assert all(node.ledger.forked_at() for node in second)

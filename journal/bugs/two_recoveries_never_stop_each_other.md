@@ -24,7 +24,7 @@ We added the last after the later side went on in one of two runs on real proces
 **Cost.** A recovery that was drafted by clocks far ahead, and then given up, stops a later one that is above it too, until the founders draft after that date.
 
 **What is left.** If the later recovery is also the higher, or is lower and the earlier branch changed its committee over 32 times before the later draft, only the earlier branch stops. It says `forked`, and keeps its verdicts until it is given a link.
-`test_a_recovery_that_is_both_later_and_higher_stops_too` is expected to fail.
+`test_a_recovery_that_is_both_later_and_higher_stops_too` and `test_a_later_and_lower_recovery_stops_however_often_the_other_side_has_changed_its_committee` are expected to fail.
 
 **An attempt that failed.** The earlier branch showed its hand-overs from its own recovery on. The later one stopped for a block of that recovery's heirs that was dated after its own draft. In simulated time that test then passed.
 But the two caretakers of the earlier branch could then stop the later one for good. The founders chose it three times, and each time one message with the others' newest block stopped it again. Any host or gateway can pass that on.

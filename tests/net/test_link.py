@@ -1,6 +1,7 @@
 """Links deliver whole messages in order, and a bad peer costs only its link."""
 
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -158,6 +159,37 @@ def test_an_expected_peer_keeps_its_link_by_pongs_and_loses_it_by_silence():
     link.expect()
     world.run(7)
     assert near.closed == [link]
+
+
+@pytest.mark.parametrize("delay", [1.0, 1.2, 1.6, 2.2, 2.4])
+@pytest.mark.parametrize("since_a_sweep", [0.0, 0.9])
+def test_a_slow_link_opens(delay, since_a_sweep):
+    world, near, far = World(1, delay), Recorder(), Recorder()
+    machine = world.machine("10.0.0.2")
+    world.machine("10.0.0.1").listen("10.0.0.1:1", RELAY, far)
+    machine.dial("10.0.0.3:1", RELAY.id, HOST, Recorder())
+    world.run(since_a_sweep)
+    machine.dial("10.0.0.1:1", RELAY.id, HOST, near).send(b"\1one")
+    world.run(30)
+    assert (far.messages, near.closed, far.closed) == ([b"\1one"], [], [])
+
+
+@pytest.mark.parametrize(("steps", "closed_within"), [(0, 6.1), (1, 8.3), (2, None)])
+def test_a_listener_waits_for_each_step_of_a_slow_handshake_and_no_longer(steps, closed_within):
+    """A tunnel connects at once, so the listener's wait begins three delays before the hello comes."""
+    world, far, out, back = World(1), Recorder(), Wire(), Wire()
+    machine = world.machine("10.0.0.1")
+    dialler = SecureLink(machine, Watchdog(machine), Recorder(), None, RELAY.id)
+    listener = SecureLink(machine, Watchdog(machine), far, RELAY, None)
+    back.close = Mock()
+    dialler.attach(out, "")
+    listener.attach(back, "")
+    trips = [(listener, out), (dialler, back), (listener, out)]
+    for receiver, wire in trips[: (0, 1, 3)[steps]]:
+        world.run(2.2)
+        receiver.data_received(wire.drain())
+    world.run((closed_within or 30) - world.time)
+    assert (back.close.called, far.opened) == ((True, []) if closed_within else (False, [listener]))
 
 
 def test_unfinished_messages_share_one_limit_and_the_oldest_holders_lose():

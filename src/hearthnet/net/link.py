@@ -142,6 +142,9 @@ class SecureLink:
             stream.close()
             return
         self._stream, self.address = stream, address
+        # The handshake takes as long again, which the rest of the wait would not cover.
+        if self._runtime.now() - self._began > SOONEST_CLOSE_SECONDS / 2:
+            self._wait_anew()
         static: X25519PublicKey | X25519PrivateKey
         if self.peer:
             static = X25519PublicKey.from_public_bytes(signing.exchange_key(self.peer))
@@ -184,6 +187,11 @@ class SecureLink:
         if self._stream:
             self._stream.abort()
         self.close()
+
+    def _wait_anew(self) -> None:
+        """Give the next step of opening a whole wait, or a link that is slow but works could never reopen."""
+        self.heard = True
+        self._watchdog.expect(self)
 
     def _note_held(self) -> None:
         self._holding = self.held >= NOTICEABLE_BYTES
@@ -236,6 +244,7 @@ class SecureLink:
             self._opened()
         else:
             self._on_record = self._on_hello
+            self._wait_anew()
 
     def _on_hello(self, record: bytes) -> None:
         if hello := self._read(record):

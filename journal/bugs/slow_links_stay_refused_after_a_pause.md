@@ -1,0 +1,22 @@
+# On slow links, queries stayed refused after a pause
+
+Status: fixed
+
+Script `slow_links_stay_refused_after_a_pause`. Found by an independent tester, a model.
+
+**How it showed.** With 2.2 s of delay each way between seven relays, three were paused for 30 s. Blocks then came every 22 to 30 s, and not every 9. All 75 queries of the next 150 s were refused.
+
+**Cause.** It was in the links, and not in consensus. Busy links to a paused relay are closed, and those never opened again. Each end had one wait of 5 to 6 s for the whole opening.
+A dialler needs two round trips, one for TCP and one for the handshake, which is 8.8 s here. Behind the script's proxy, which connects at once, it was the listener that gave up: the hello came after 6.6 s.
+Seats then heard three to five of their six peers, so many views failed. In simulation, where TCP takes its round trip, no block came at all.
+
+**Fix.** A listener's wait begins again when it has read the handshake. A dialler's does when it connects, if that took over 2.5 s. Quicker dials are timed as before. Consensus and leases are unchanged.
+
+**Wrong guess.** We first looked at views' timeouts in the [ledger's own simulation](slow_links_halt_the_ledger.md). It recovered in six seeds of six, since its links never close. A trace of real relays showed the missing heartbeats.
+
+**Tests.** `tests/gateway/test_slow_relays.py::test_service_returns_after_a_pause_on_slow_links`, `tests/net/test_link.py::test_a_slow_link_opens` and
+`tests/net/test_link.py::test_a_listener_waits_for_each_step_of_a_slow_handshake_and_no_longer`.
+
+**Cost.** A peer that stops halfway through opening a link can hold it for 12 s, not 6.
+
+**What is left.** On such links, service returns 30 to 40 s after the relays wake. A round trip of over 5 s can still outlast the wait. A few queries can fail soon after the delay sets in, which we did not trace.

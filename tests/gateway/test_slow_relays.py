@@ -1,0 +1,25 @@
+"""Relays that are far apart reopen the links that they lose."""
+
+from tests.gateway.rig import completed, request, town
+
+
+def test_service_returns_after_a_pause_on_slow_links():
+    network = town(hosts=6, relays=7)
+    world, relays = network.world, [network.machines[relay] for relay in network.relays]
+    world.delay = lambda sender, receiver: 2.2 if sender in relays and receiver in relays else 0.025
+
+    def keep_asking(seconds):
+        """Only links that are in use are closed for silence."""
+        for seed in range(seconds // 2):
+            network.ask(request(seed=seed))
+            world.run(2)
+
+    keep_asking(30)
+    for machine in relays[:3]:
+        machine.pause()
+    keep_asking(30)
+    for machine in relays[:3]:
+        machine.resume()
+    world.run(60)
+    for seed in range(5):
+        completed(network, network.ask(request(seed=seed)))

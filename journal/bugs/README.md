@@ -359,6 +359,7 @@ and is not part of the project. All testers were models.
 - [A gateway that slept called a right answer disproved](sleep_disproves_honest_answer.md)
 - [After a sleep, a suspension for silence reads as one for wrong answers](sleep_turns_silence_into_wrong_answers.md)
 - [Slow links between relays halted the ledger](slow_links_halt_the_ledger.md)
+- [On slow links, queries stayed refused after a pause](slow_links_stay_refused_after_a_pause.md)
 - [A relay that was slow to start answered the roll without its votes](slow_start_answers_the_roll_without_its_votes.md)
 - [Four small errors around schemas and prompts](small-errors-around-schemas.md)
 - [Small errors of the schema check](small-errors-of-the-schema-check.md)

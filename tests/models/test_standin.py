@@ -124,6 +124,28 @@ def test_a_schema_that_cannot_be_met_is_refused_by_name(schema):
     assert refusal.value.param == "response_format"
 
 
+@pytest.mark.parametrize(
+    ("quote", "refused"),
+    [
+        ("a <tool_call> and so on", range(2, 8)),
+        ("ab<tool_call>c</tool_call> and", range(2, 7)),
+        ("<b>c</b>", ()),
+    ],
+)
+def test_cut_json_that_0_3_0_took_for_half_a_call_is_refused(quote, refused):
+    history = (*ask().messages, Message("assistant", "", (ToolCall("tide", "{}"),)), Message("tool", "14:05"))
+    for limit in range(1, 10):
+        request = ask(schema=json.dumps({"const": quote}), max_tokens=limit)
+        assert say(request) == json.dumps(quote)[: 4 * limit]
+        with_tools = replace(request, messages=history, tools=(TIDE,))
+        if limit in refused:
+            with pytest.raises(RequestError) as refusal:
+                check_request(STANDIN, with_tools)
+            assert refusal.value.param == "max_tokens"
+        else:
+            assert say(with_tools) == say(request)
+
+
 def test_a_tool_is_called_and_its_result_answered():
     request = ask(tools=(TIDE,))
     [call] = ToolCallParser().feed(say(request))

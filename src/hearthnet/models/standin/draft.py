@@ -14,6 +14,7 @@ from hearthnet.models.standin.examples import check_fit, rehearse, structured
 from hearthnet.models.standin.sampler import NOISE_POSITIONS
 from hearthnet.models.standin.tokenizer import END, encode_prompt, encode_tokens, tokenize
 from hearthnet.models.standin.weights import CANDIDATES, LOGIT_ROWS, MODULUS, advance, weights_of
+from hearthnet.models.tool_calls import ToolCallParser
 
 # Tokens computed at a time: under a millisecond, and all of an ordinary answer.
 BATCH_TOKENS = 512
@@ -112,12 +113,25 @@ def _checked_draft(model: Model, request: Request, prompt: bytes) -> Draft:
     """An answer is the same in every release. So one that was wrong is refused, and never put right."""
     draft = Draft(model, request, advance(0, prompt))
     if script := draft.script:
-        written = script[: answer_limit(model, request, len(prompt) // TOKEN_BYTES) * TOKEN_BYTES]
+        room = answer_limit(model, request, len(prompt) // TOKEN_BYTES) * TOKEN_BYTES
+        written = script[:room]
         if any(stop.encode() in written for stop in request.stop):
             message = "A stop string is in the stand-in's JSON or call. Leave it out, or use a real model."
             raise RequestError(message, "stop")
+        # The end token needs room too.
+        if request.tools and len(script) > room - TOKEN_BYTES and _seems_half_a_call(written):
+            message = "The stand-in's JSON is cut after a call's tag. Raise max_tokens, or use a real model."
+            raise RequestError(message, "max_tokens")
         check_fit(request, script.decode())
     return draft
+
+
+def _seems_half_a_call(written: bytes) -> bool:
+    """Whether this is cut JSON whose end 0.3.0 left out, because it quotes a call's tag."""
+    if written.startswith(b"<"):
+        return False
+    parser, text = ToolCallParser(), written.decode(errors="replace")
+    return "".join(map(str, parser.feed(text))) + parser.flush(cut=True) != text
 
 
 def reference(model: Model, request: Request) -> Answer:

@@ -84,3 +84,27 @@ def test_a_wrong_token_that_breaks_the_grammar_is_rejected(driver, llama, engine
     break_at(12, step, monkeypatch)
     generation = written(driver, engine, asking(schema=request.schema), [*given, given[-2]]).generation
     assert (generation.rejected, generation.broken) == (forged, not forged)
+
+
+@pytest.mark.parametrize("pattern", [".{20,200}", ".{50,500}"])
+def test_jurors_pass_a_host_that_continued_a_pattern(driver, engine, pattern):
+    request, grades = asking(schema=story(pattern)), []
+    second = written(
+        driver, engine, request, written(driver, engine, asking(30, schema=request.schema)).tokens
+    )
+    assert len(second.tokens) > second.start == 30
+    engine.score(request, second.answer(), grades.append)
+    driver.run_until(lambda: grades)
+    assert grades == [Grade.PASS]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="jurors pass no token without the grammar")
+def test_a_loose_tool_is_called_though_its_schema_breaks(driver, engine, monkeypatch):
+    break_at(22, "restrict", monkeypatch)
+    tool = Tool("tell", "", story("^Once upon a time .*$"), strict=False)
+    request, grades = asking(30, tools=(tool,), must_call=True), []
+    host = written(driver, engine, request)
+    assert not host.generation.broken
+    engine.score(request, host.answer(), grades.append)
+    driver.run_until(lambda: grades)
+    assert grades == [Grade.PASS]

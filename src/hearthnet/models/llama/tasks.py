@@ -237,6 +237,9 @@ class Audit(Task):
     def _step(self, logits: Logits) -> None:
         try:
             if self.position < self._start:
+                # Each mask saves work for the next, and one that starts cold may be past llguidance's limits.
+                if self._grammar:
+                    self._grammar.restrict(logits)
                 self._advance()
             elif not self._weigh(logits):
                 self._conclude()

@@ -15,6 +15,7 @@ and is not part of the project. All testers were models.
 - [A batch that spends seconds between jobs is refused for good](batch_that_pauses_between_jobs_is_refused_for_good.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
+- [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [No host is admitted where the relays' operators run two hosts each](no_host_is_admitted_where_the_relays_operators_run_two_hosts_each.md)
 - [Once ten people run thirty relays, no new host is verified](no_new_host_is_admitted_once_ten_people_run_thirty_relays.md)
@@ -230,6 +231,7 @@ and is not part of the project. All testers were models.
 - [Joins that gave up too soon, or took too much](joins-that-gave-up-or-took-too-much.md)
 - [Jurors had little time for figures](jurors-had-little-time-for-figures.md)
 - [One founder's guests can keep the others' hosts from serving](jurors-without-a-vote-keep-hosts-from-serving.md)
+- [Jurors gave no grade to a host that continued a pattern](jurors_cannot_grade_a_continued_pattern.md)
 - [A join file that stayed in the command undid a recovery](kept_join_file_undoes_a_recovery.md)
 - [A relay could not be restored while the ledger waited for it](keys_cannot_be_restored_in_a_halt.md)
 - [A dead ledger process was never replaced if the launcher ignored SIGCHLD](killed_ledger_process_is_never_replaced.md)
@@ -369,6 +371,7 @@ and is not part of the project. All testers were models.
 - [A dead invitation reads as catching up](spent_invitation_reads_as_catching_up.md)
 - [Standbys barred their operators' hosts until a restart](standbys-barred-readers-until-a-restart.md)
 - [The stand-in's JSON broke strict schemas](standin_breaks_strict_schemas.md)
+- [The stand-in's cut JSON differed from 0.3.0's](standin_cut_json_differs_from_0_3_0.md)
 - [The stand-in refused answers that fitted](standin_refuses_answers_that_fitted.md)
 - [The stand-in refused to count a finished conversation](standin_refuses_to_count_a_finished_conversation.md)
 - [A starved gateway ended its queries late](starved_gateway_ends_late.md)

@@ -65,6 +65,7 @@ and is not part of the project. All testers were models.
 - [A short drop of the user's connection uses up a query's jurors](short_drop_of_the_users_connection_uses_up_a_querys_jurors.md)
 - [With short memory, each broken stream broke more](short_memory_breaks_streams_in_a_cascade.md)
 - [`recover sign` overlooked a verdict that its own node could prove](signing-overlooks-a-rolled-back-verdict.md)
+- [On slow links, queries stayed refused after a pause](slow_links_stay_refused_after_a_pause.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
@@ -361,7 +362,6 @@ and is not part of the project. All testers were models.
 - [A gateway that slept called a right answer disproved](sleep_disproves_honest_answer.md)
 - [After a sleep, a suspension for silence reads as one for wrong answers](sleep_turns_silence_into_wrong_answers.md)
 - [Slow links between relays halted the ledger](slow_links_halt_the_ledger.md)
-- [On slow links, queries stayed refused after a pause](slow_links_stay_refused_after_a_pause.md)
 - [A relay that was slow to start answered the roll without its votes](slow_start_answers_the_roll_without_its_votes.md)
 - [Four small errors around schemas and prompts](small-errors-around-schemas.md)
 - [Small errors of the schema check](small-errors-of-the-schema-check.md)

@@ -1,6 +1,6 @@
 # On slow links, queries stayed refused after a pause
 
-Status: fixed
+Status: partly fixed
 
 Script `slow_links_stay_refused_after_a_pause`. Found by an independent tester, a model.
 
@@ -19,4 +19,4 @@ Seats then heard three to five of their six peers, so many views failed. In simu
 
 **Cost.** A peer that stops halfway through opening a link can hold it for 12 s, not 6.
 
-**What is left.** On such links, service returns 30 to 40 s after the relays wake. A round trip of over 5 s can still outlast the wait. A few queries can fail soon after the delay sets in, which we did not trace.
+**What is left.** On such links, service returns 30 to 40 s after the relays wake, so the first test is expected to fail with 15 s. A round trip of over 5 s can still outlast the wait. A few queries can fail soon after the delay sets in, which we did not trace.

@@ -1,7 +1,7 @@
 # Comparing 0.4.0 with 0.3.0
 
-We ran the same comparison four times while 0.4.0 was being fixed, on one kind of machine and on seeds 801 to 803.
-[The manual](../docs/performance.md#040-beside-030) has the command and the last, of `a302dfe`. These are the first three.
+We ran the same comparison five times while 0.4.0 was being fixed, on one kind of machine and on seeds 801 to 803.
+[The manual](../docs/performance.md#040-beside-030) has the command and the last, of `2c199d5`. These are the first four.
 
 ## At `057ad84`
 
@@ -78,6 +78,54 @@ That run may overstate the cost. On the quiet machine, the earlier `057ad84` ref
 | Cache hits, % | 49, 46, 44 | 34 |
 | Audits' model time, s a query | 0.72, 0.73, 0.88 | 1.36 |
 
+## At `a302dfe`
+
+Four networks ran side by side, and no answer was wrong.
+
+**Other tenants took 46% of the machine during 0.3.0's first run,** whose figures are in brackets.
+They took 13% during 0.4.0's first run, and 2 to 6% during the others.
+
+| Hosts | Figure | 0.3.0 | `a302dfe` |
+|---|---|---|---|
+| Honest | Median | (3.08), 0.21, 0.24 | 0.54, 0.51, 0.47 |
+| | p99 | (13.3), 1.00, 1.03 | 2.81, 2.83, 2.48 |
+| | Refused or failed | (0), 0, 0 | 0, 0, 0 |
+| | Cache hits, % | (84), 84, 83 | 48, 47, 51 |
+| | Prefill, s a query | (0.35), 0.31, 0.31 | 0.64, 0.63, 0.60 |
+| | Overlay CPU, ms a query | (65), 48, 49 | 60, 57, 55 |
+| 15% liars | Median | (3.47), 0.21, 0.23 | 0.52, 0.46, 0.52 |
+| | p99 | (11.2), 1.34, 1.65 | 3.24, 3.01, 2.88 |
+| | Refused or failed | (0), 0, 0 | 0, 0, 0 |
+| | Cache hits, % | (86), 85, 86 | 54, 55, 56 |
+| | Prefill, s a query | (0.38), 0.33, 0.35 | 0.73, 0.69, 0.69 |
+| | Overlay CPU, ms a query | (70), 50, 50 | 63, 59, 58 |
+| | Upper bound on queries that colluders read, % | (25), 25, 23 | 31, 27, 28 |
+| 15% stallers | Median | (5.79), 0.26, 0.28 | 0.69, 0.67, 0.68 |
+| | p99 | (47.2), 1.88, 1.67 | 3.45, 3.87, 3.55 |
+| | Refused or failed | (23), 0, 0 | 0, 1 (`no_verified_host`), 0 |
+| | Cache hits, % | (80), 77, 78 | 42, 43, 43 |
+| | Prefill, s a query | (0.46), 0.37, 0.38 | 0.72, 0.71, 0.70 |
+| | Overlay CPU, ms a query | (84), 56, 57 | 71, 68, 67 |
+| | Upper bound on queries that colluders read, % | (33), 27, 30 | 38, 38, 40 |
+| | Upper bound on linked queries (`linked_share`), % | (11.5), 9.5, 10.6 | 13.4, 13.4, 13.9 |
+
+Cache hits are the share of prompt tokens, of which an infinite cache would hold 93%. Prefill, CPU and the colluders' shares include the warm-up.
+Some process waited for a core (49), 16 and 18% of the time in 0.3.0, and 22, 20 and 19% in 0.4.0.
+
+**With tools, 0.4.0 refuses 2 to 6% of queries, and the others wait for seconds.** With `--tools 0.2`, a fifth of conversations call tools, which needs
+[nearly all of the hosts' time](bugs/tool-calls-overload-the-peak.md). Every refused query was one without tools.
+
+| With tools | 0.3.0 | `a302dfe` |
+|---|---|---|
+| Refused as `overloaded`, % | (5.6), 0, 0 | 2.3, 6.2, 5.8 |
+| Refused or failed otherwise | (4), 0, 0 | 0, 0, 0 |
+| Median | (11.5), 0.80, 1.37 | 8.9, 5.4, 7.3 |
+| p99 | (None), 12.5, 15.8 | None, as over 1% were refused |
+| Median of queries with tools | (17.2), 2.9, 3.8 | 13.2, 9.4, 13.3 |
+| Their p99 | (63), 19, 25 | 84, 62, 68 |
+| Cache hits, % | (64), 48, 43 | 34, 26, 26 |
+| Audits' model time, s a query | (0.70), 0.69, 0.90 | 1.37, 1.33, 1.57 |
+
 ## What changed from `09fbc79` to `f304717`
 
 Among honest hosts, p99 fell from 2.9 to 2.6 s, within the earlier runs' range, and 0.3.0's rose from 0.9 to 1.0. Among liars the median
@@ -95,3 +143,8 @@ One query among stallers was refused as `no_verified_host`. We don't know why.
 
 **What went wrong.** During 0.3.0's first run the machine's 32 cores waited 3,327 s for the host's, in 225 s. Its times are at least seven times the usual without tools, and it refused queries.
 We report it and leave it out of the ratios, which it would turn in 0.4.0's favour. There was no time to repeat it. The other waits were 103 and 359 s for 0.3.0, and 982, 309 and 243 s for 0.4.0.
+
+## What changed from `a302dfe` to `2c199d5`
+
+Without tools, nothing that three runs can show. With tools the median wait fell from 7.3 to 4.4 s, and fewer were refused on each seed.
+The machine was quieter, so we can't say how much of that is the code's. Again one query among stallers was refused as `no_verified_host`, on another seed, and we did not trace it.

@@ -6,6 +6,8 @@ from math import inf
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.crypto.signing import SigningKey
+from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Options
 from hearthnet.lab.network import Network
 from hearthnet.models.request import Message
@@ -172,6 +174,20 @@ def test_a_tool_call_outlasts_its_last_carriers_short_limit(routes):
     refuse(network, [last], Fault.LIMITED, seconds=6)
     network.machines[other].crash()
     completed(network, reading)
+
+
+def test_a_true_limit_at_named_entries_is_waited_out():
+    network = Network(1, 6, 6, profile="mid", shared_operators=True).start()
+    (name,), machine = network.gateways, network.gateway.runtime
+    two = network.gateway.ledger.roster.relays()[:2]
+    machine.crash()
+    key, named = SigningKey(bytes(32)), [relay.address for relay in two]
+    network.gateways[name] = Gateway(machine, network.genesis, machine.store, key, entries=named)
+    network.world.run(10)
+    for seed in range(8):
+        refuse(network, [relay.id for relay in two], Fault.LIMITED, seconds=14)
+        completed(network, network.ask(request(seed=seed), Options(deadline=120)))
+        network.world.run(30)
 
 
 def test_a_last_carriers_limit_is_believed_if_other_queries_meet_it_elsewhere(routes):

@@ -77,7 +77,7 @@ class Entries:
         self._ledger = ledger
         self._health = health
         self._secret = secret
-        self._named = named
+        self.named = named
         self._in_use = in_use
         self.round_trips: dict[bytes, float] = {}
         self._ticket, self._ticket_ends = 0, -inf
@@ -118,10 +118,10 @@ class Entries:
     @property
     def trouble(self) -> str:
         """While no entry is linked: the cause, as a sentence for the user, if one is known."""
-        if not self._named or self.linked or self.relay_links.trouble:
+        if not self.named or self.linked or self.relay_links.trouble:
             return self.relay_links.trouble
         fault = "answers" if self.kept else "is on this node's roster"
-        remedy = "" if self._named.addresses else " If they are listed by now, --join with a fresh join file."
+        remedy = "" if self.named.addresses else " If they are listed by now, --join with a fresh join file."
         return f"None of the relays in the setting `entries` {fault}, and no other will be used.{remedy}"
 
     def worth_as_reader(self, operator: bytes) -> float:
@@ -211,8 +211,8 @@ class Entries:
         if self._linking_all:
             wanted |= {relay: nodes[relay].address for relay in self._candidates if relay in nodes}
         # Guard: test_named_entries_that_expired_are_used_again_once_they_are_back
-        if self._named and not working:
-            wanted = self._named.addresses | wanted
+        if self.named and not working:
+            wanted = self.named.addresses | wanted
         dialling = any(relay not in relay_links.open and relay not in relay_links.failing for relay in wanted)
         for relay, link in relay_links.open.items():
             if relay not in wanted and (dialling or self._in_use(link)):
@@ -255,11 +255,11 @@ class Entries:
         relays = self._ledger.roster.relays()
         self.small_network = len(relays) < SMALL_NETWORK
         # Guard: test_a_gateway_with_named_entries_contacts_no_other_relay
-        if self._named:
-            relays = self._named.among(relays)
+        if self.named:
+            relays = self.named.among(relays)
         by_operator: dict[bytes, bytes] = {}
         for relay in sorted(relays, key=lambda relay: self._rank(relay.id)):
-            if len(by_operator) < (KEPT if self._named else KEPT + STANDBYS):
+            if len(by_operator) < (KEPT if self.named else KEPT + STANDBYS):
                 by_operator.setdefault(relay.operator, relay.id)
         self._candidates = list(by_operator.values())
         own, standbys = self._candidates[:KEPT], self._candidates[KEPT:]

@@ -48,8 +48,13 @@ class Exposure:
 
     @property
     def hangs_on_one_entry(self) -> bool:
-        """Whether, in a small network, it may take only one linked entry of several, and no other refuses."""
+        """Whether, in a small network, it may take only one linked entry of several, and no other refuses.
+
+        Entries that the user named are believed. They are so few that a true limit would look the same.
+        """
         entries = self._entries
+        if entries.named:
+            return False
         linked = [entry for entry, _ in entries.usable()]
         ours = {entry.id for entry in linked if self.may_take(entry)}
         return entries.small_network and len(linked) > len(ours) == 1 and entries.refusals.keys() <= ours

@@ -45,6 +45,20 @@ def test_only_the_asker_itself_at_that_port_counts_as_reached(listening_as, reac
     assert inquire(listening_as)[0] == [Dialled("10.0.0.2", reached)]
 
 
+def test_a_dial_that_connects_late_and_meets_silence_is_reported():
+    world, replies = World(seed=1), []
+    asked, asker, silent = (world.machine(f"10.0.0.{number}") for number in (1, 2, 3))
+    world.delay = lambda *ends: 2.2 if silent in ends else 0.01
+    asked.listen("10.0.0.1:7700", ASKED, Listener(asked))
+    silent.listen("10.0.0.3:7701", ASKER, Listener(silent))
+    silent.pause()
+    dial = asked.dial
+    asked.dial = lambda _, *rest: dial("10.0.0.3:7701", *rest)
+    Inquiry(asker, "10.0.0.1:7700", ASKED.id, DialMe(ASKER.id, 7701), replies.append)
+    world.run(20)
+    assert replies == [Dialled("10.0.0.2", False)]
+
+
 def test_a_dial_goes_only_to_the_machine_that_asked_whichever_node_it_names():
     world, replies = World(seed=1), []
     asked, named, stranger = (world.machine(f"10.0.0.{number}") for number in (1, 2, 3))

@@ -19,13 +19,14 @@ from hearthnet.ledger.records import Genesis
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.mesh import Mesh
 from hearthnet.net.runtime import Link, PeerError, Runtime
+from hearthnet.net.watchdog import CLOSE_AT_SWEEP, SWEEP_SECONDS
 from hearthnet.net.wire import REACH, Codec, Id, Record
 
-# A dial is open for at most 6 s, so this bounds them at about twenty. Relays join far more rarely.
+# A dial is open for at most 12 s, so this bounds them at about thirty. Relays join far more rarely.
 DIALS_A_SECOND = 1.0
 DIAL_BURST = 16
-# Long enough for the other relay's dial to time out.
-PATIENCE_SECONDS = 9.0
+# Long enough for the other relay's dial to time out, though it connected only at the end of its first wait.
+PATIENCE_SECONDS = 2 * CLOSE_AT_SWEEP * SWEEP_SECONDS + 3.0
 # A genesis takes 300 bytes for each founder.
 GENESES_A_SECOND = 4.0
 _MAX_OBSTACLE = 400

@@ -204,6 +204,7 @@ and is not part of the project. All testers were models.
 - [A formula that loads an address was not held](formula_loads_an_address_unheld.md)
 - [A founder restored from its keys was refused](founder_restored_from_keys_is_refused.md)
 - [A founder restored from its keys started a second ledger](founder_restored_from_keys_starts_second_ledger.md)
+- [Founders of the other branch couldn't sign the way out](founders_of_the_other_branch_cannot_sign_the_way_out.md)
 - [Founders with old node keys found nothing](founders_with_old_keys_found_nothing.md)
 - [On a full disk a node could not restart](full_disk_stops_a_restart.md)
 - [A gateway said that it was ready with one relay](gateway_says_ready_with_one_relay_and_refuses_every_query.md)
@@ -361,6 +362,7 @@ and is not part of the project. All testers were models.
 - [Six named entries among ten people were refused every plain query](six_named_entries_among_ten_people_are_refused_every_plain_query.md)
 - [A gateway that slept called a right answer disproved](sleep_disproves_honest_answer.md)
 - [After a sleep, a suspension for silence reads as one for wrong answers](sleep_turns_silence_into_wrong_answers.md)
+- [A slow dial back hid that a relay can't be reached](slow_dial_back_hides_an_unreachable_relay.md)
 - [Slow links between relays halted the ledger](slow_links_halt_the_ledger.md)
 - [A relay that was slow to start answered the roll without its votes](slow_start_answers_the_roll_without_its_votes.md)
 - [Four small errors around schemas and prompts](small-errors-around-schemas.md)
@@ -395,6 +397,7 @@ and is not part of the project. All testers were models.
 - [The gateway changed the numbers in a signed call](tool_call_numbers_are_changed.md)
 - [Calls that shared an id had their results given to the wrong tool](tool_results_go_to_the_wrong_call.md)
 - [A tool without parameters was called with invented arguments](tool_without_parameters_gets_arguments.md)
+- [A true limit at named entries was called an outage](true_limit_is_called_an_outage_with_named_entries.md)
 - [Two branches met, and neither stopped](two_branches_meet_and_neither_stops.md)
 - [Two copies and four keys started a second ledger](two_copies_and_four_keys_start_a_second_ledger.md)
 - [Two who leave together stop the network](two_leaves_stop_the_network.md)

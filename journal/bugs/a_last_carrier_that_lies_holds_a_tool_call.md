@@ -13,7 +13,7 @@ One entry's refusal was then believed, and a query waits for room for half of it
 **Fix.** In a small network, if a prompt may take only one of the linked entries and no other refuses the gateway, that entry's `LIMITED` or `OVERLOADED` counts as a lost path (`Exposure.hangs_on_one_entry`).
 The query stands aside, and is refused as `no_relays` after about 10 s. The mean of 67 s fell to 1.7 s.
 
-**Cost.** A true limit at that one entry is waited out for only 10 s, unless other queries meet it at other entries.
+**Cost.** Named entries are [exempt](true_limit_is_called_an_outage_with_named_entries.md). Otherwise a true limit at that one entry is waited out for only 10 s, unless other queries meet it at other entries.
 
 **What is left.** The call is still lost. If its hearings had gone out, its case first waits 30 s for jurors, so it ends after 41 s.
 

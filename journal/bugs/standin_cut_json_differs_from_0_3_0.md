@@ -15,3 +15,5 @@ Found by an independent tester, a model, with the script `standin_cut_json_diffe
 **Cost.** That refusal. Real models keep the whole text.
 
 **Wrong guess.** `routing/prompt.py` still takes a quoted tag for a call. It only makes a digest, in the same way of an answer and of its copy in the next turn, so the two still match.
+
+A later tester, a model, found that JSON which is cut just after `<t`, as in `<table>`, is refused too (`standin_refuses_cut_html_for_a_call_tag`). 0.3.0 dropped those two characters, so the refusal stays. Its message no longer claims that there is a tag.

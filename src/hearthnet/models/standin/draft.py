@@ -120,7 +120,7 @@ def _checked_draft(model: Model, request: Request, prompt: bytes) -> Draft:
             raise RequestError(message, "stop")
         # The end token needs room too.
         if request.tools and len(script) > room - TOKEN_BYTES and _seems_half_a_call(written):
-            message = "The stand-in's JSON is cut after a call's tag. Raise max_tokens, or use a real model."
+            message = "The stand-in's JSON is cut where it looks like a call's tag. Raise max_tokens."
             raise RequestError(message, "max_tokens")
         check_fit(request, script.decode())
     return draft

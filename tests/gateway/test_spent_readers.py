@@ -200,6 +200,16 @@ def test_a_last_carriers_limit_is_believed_if_other_queries_meet_it_elsewhere(ro
     assert not reading.endings
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It ends as an outage.")
+def test_a_tool_call_outlasts_a_true_limit_at_every_entry_with_one_carrier_dead(routes):
+    network, reading, (_, other) = one_query_among_six(routes, tool_request())
+    refuse(network, network.relays, Fault.LIMITED, seconds=14)
+    network.machines[other].crash()
+    for seed in range(2, 6):
+        network.ask(request(seed=seed))
+    assert not lost_to("no_relays", network, reading)
+
+
 @pytest.mark.parametrize("fault", [False, pytest.param(True, marks=SPENT)])
 def test_a_tool_call_outlives_one_dead_and_one_refusing_carrier(routes, monkeypatch, fault):
     """One of the six people runs three hosts, so a second host could be checked without a third's juror."""

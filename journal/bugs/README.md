@@ -26,6 +26,7 @@ and is not part of the project. All testers were models.
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
 - [Once ten people run thirty relays, every tool call is refused](thirtieth_relay_of_ten_people_refuses_every_tool_call.md)
+- [A true limit at the entries is sometimes called an outage](true_limit_is_still_sometimes_no_relays.md)
 - [Workers that sleep and then take another job can be refused for good](workers-that-nap-are-refused-for-good.md)
 
 ## Partly fixed

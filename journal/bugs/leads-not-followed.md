@@ -24,7 +24,7 @@ Leads that proved to be bugs have their own pages.
 | Lab | Seed 711009 of `hearthnet lab run random` breaks two checks (seen, not traced). In calm, 9 of 333 queries miss their deadline and 4 are refused as `overloaded`. `d63faac` breaks that check too, with 16 of 337 missed, so it may be [slow jurors](a-tool-call-waits-out-its-deadline.md). And after 16 nodes are killed and return, a gateway serves again in 19.5 s, where `d63faac` takes 8.8 and passes, which [seems to be chance](large-runs-were-not-repeated.md#the-trace) |
 | Relays | On 480 hosts that crowd one machine, 9 to 23 of 48 relays logged that their disk takes no writes (seen). A write that a pause or a lack of CPU delays may be taken for a full disk |
 | Gateway | Just after a flood, a gateway on a crowded machine read one request 3.6 s late, past its deadline (seen). A turn that waits for its check of bans is not waited for at a stop |
-| Gateway | Among six people, with one carrier dead and all entries at their limit for 20 s, a tool call ended as `no_relays` after 23 s (seen in simulation) |
+| Gateway | Among six people, with a relay down and the entries at their limit, 3 of 209 plain streams ended as `answer_unchecked` after about 40 s (seen) |
 | Ledger | A relay that runs from a copy counts as having lost blocks, so a short link that stayed in its command may still choose its branch. `recover` prints nothing while it fetches hand-overs, and if that stalls it may ask again for an old forfeit |
 | Real models | On crowded cores, five honest hosts in a row were called late while continuing an answer under a pattern (seen) |
 | Founders | `expel` has no guard against halting the ledger. `invite` may pick a founder's later relay, which has no quota. A read-only `config.toml` stops a host that must save `model` |

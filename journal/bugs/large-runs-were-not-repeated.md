@@ -175,6 +175,17 @@ We take it that 0.3.0 escaped by using less CPU, but did not trace it.
 **Seed 711009** of `hearthnet lab run random` is another matter. Sixteen of 27 hosts are killed under a heavy load, and one gateway goes on shedding as `hosts_full` for 25 s after they return.
 Bisection ends at `f352de95`, where 8.9 s become 15.4. But that seems to be chance: on eight other seeds of the same scenario, its parent took 2.0 to 14.9 s, and it took 2.0 to 12.8.
 
-**Tests.** `tests/ledger/test_waking.py::test_seats_that_are_slow_to_get_over_a_pause_leave_gateways_5_s_of_the_15` is expected to fail, and shows the late return.
+## 480 hosts at `ed80740`
+
+We ran the same seeds once more beside 0.3.0, with the same traces. [Performance](../../docs/performance.md#an-outage-among-480-hosts) has the figures.
+**`service_returns` failed in all three runs, and `completions` in two.** No other check failed, and none in the two runs of 0.3.0 that gave a report.
+
+The median waking seat called the roll 4.0, 2.3 and 0.7 s after the relays' return, and voted 5 s later. Every `overloaded` was `processor_full`.
+Of the failures in calm, 6, 8 and 0 were `no_committee_majority`. Over the whole runs 8, 11 and 0 queries ended as `deadline_exceeded`, none of them late.
+The cores waited 69, 43 and 25 s for other tenants, and 132, 11 and 150 s in 0.3.0's runs. The sizes of 560 and 640 were not run again.
+
+## Tests
+
+`tests/ledger/test_waking.py::test_seats_that_are_slow_to_get_over_a_pause_leave_gateways_5_s_of_the_15` is expected to fail, and shows the late return.
 None can show the refusals. Simulated work costs no CPU, and where a test adds a cost, to refuse is right: `test_a_gateway_whose_processor_is_full_refuses_soon_and_says_why`.
 Seed 711009 has none, since it would pass or fail with unrelated changes. The runs on 61 and 168 machines have none either.

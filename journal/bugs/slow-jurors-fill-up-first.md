@@ -26,5 +26,7 @@ The longer waits save readings, since 25 audits of documents had cost 58. But th
 `test_a_juror_that_keeps_coming_and_going_does_not_stop_others_being_asked`. We didn't keep them. Asking fast jurors more often would give colluders the seats.
 [Giving a case its query's deadline](a-tool-call-waits-out-its-deadline.md) changes none of this seed's losses.
 
+Seed 731357 may be this too, and is not traced: in calm 18 of 171 queries don't complete, the first an agent's, as `overloaded`. `8b35f77` gives the same.
+
 **Tests.** `tests/gateway/test_open_overloads.py::test_tool_calls_can_use_nine_tenths_of_the_hosts_summed_speed` passes on equal hosts, and is expected to fail on the peak's mix, which completes 140 of 147.
 The median has `tests/audit/test_agents.py::test_a_few_slow_jurors_keep_no_held_answer_from_beginning`.

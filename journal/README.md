@@ -49,6 +49,8 @@ and a [glossary](../docs/glossary.md).
 | [Silent outages](silent-outages.md) | Hang up on a silent entry, leave one that meddles, and race no one while relays are behind |
 | [Waiting at the gateway](waiting-at-the-gateway.md) | A window and a fair queue, where waiting costs the network nothing |
 | [Three APIs](three-apis-one-rule.md) | Drop what can't shape an answer, and honour or refuse the rest |
+| [Pausing a host](pausing-a-host.md) | The order in which a host goes to rest, and how a page with no script may ask for it |
+| [The formats of 0.5](formats-of-0-5.md) | What changes on the wire and on disk, once, for all of that release's work |
 | [Other people's machines](other-peoples-machines.md) | Installing, volunteering and founding, as they are really done |
 | [A second look](a-second-look-at-the-front.md) | What using the API and the commands end to end found |
 | [What a request may cost](what-a-request-may-cost.md) | Measure before spelling out, rehearse schemas on a budget, and compile them in a helper |

@@ -34,7 +34,9 @@ class Person:
         return output
 
     def status(self):
-        return json.loads(fetch(f"http://{self.http}/status", 5))
+        return json.loads(
+            fetch(f"http://{self.http}/status", 5, self.environment.get("HEARTHNET_API_KEY", ""))
+        )
 
     @contextmanager
     def running(self, *words):

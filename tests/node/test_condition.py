@@ -216,12 +216,11 @@ def test_no_vote_is_advised_that_has_carried_and_can_do_no_more(folders, ledger)
     assert "shrink" not in problem.command and "invite" in problem.remedy
 
 
-@pytest.mark.real
 def test_a_host_saves_its_totals_as_it_begins_to_rest(monkeypatch):
     monkeypatch.setattr(host_service, "reason_to_rest", lambda *_: "It has used its data for today.")
-    host = MagicMock(_rest=None, _off=False)
-    host._plug.pull.side_effect = InterruptedError
-    host._host.streams = 0
+    host = MagicMock()
+    host.folder.paused = False
+    host._rests.follow.side_effect = InterruptedError
     with pytest.raises(InterruptedError):
-        asyncio.run(host_service.HostService._keep_hours(host))
+        host_service.HostService._look(host)
     assert host._totals.save.called

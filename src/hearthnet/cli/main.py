@@ -24,6 +24,8 @@ COMMANDS = {
     "relay": "carry sealed queries and keep the ledger",
     "status": "show what your nodes are doing",
     "doctor": "find what keeps a node from working",
+    "pause": "have a host finish its answers, free its memory and take no more",
+    "resume": "let a paused host serve again",
     "leave": "have a host or relay finish its work and come off the roster",
     "card": "make a host's or relay's keys, and print the public ones",
     "network": "create a network, let people join, invite members, change its models",

@@ -23,7 +23,10 @@ class Status(msgspec.Struct):
     release: str
     progress: str
     problems: list[Problem]
-    details: list[str]
+    ready: bool
+    details: list[str] = []
+    paused: bool = False
+    at_rest: bool = False
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -59,11 +62,11 @@ def _show(folder: Folder) -> bool:
     return not status.problems
 
 
-def read_status(folder: Folder) -> Status:
+def read_status(folder: Folder, details: bool = True) -> Status:
     url = f"http://{folder.config.http}"
     try:
         return msgspec.json.decode(
-            fetch(f"{url}/status?details", _SECONDS, folder.config.api_key), type=Status
+            fetch(f"{url}/status{'?details' * details}", _SECONDS, folder.config.api_key), type=Status
         )
     except msgspec.ValidationError as error:
         raise SetupError("it runs another release than this command; restart it") from error

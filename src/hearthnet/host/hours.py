@@ -12,8 +12,12 @@ from hearthnet.node.config import HostConfig, minutes_of
 
 class Rest(NamedTuple):
     reason: str
-    lifted_by: tuple[str, str]
-    """The option that takes the limit away."""
+    lifted_by: tuple[str, ...]
+    """The command that ends it."""
+    remedy: str = "It comes back by itself. To lift that limit for good, stop it, and start it with:"
+
+
+PAUSED = Rest("Paused.", ("resume",), "To serve again:")
 
 
 def reason_to_rest(config: HostConfig, now: time.struct_time, bytes_today: float) -> Rest | None:
@@ -21,10 +25,10 @@ def reason_to_rest(config: HostConfig, now: time.struct_time, bytes_today: float
     if config.hours:
         start, end = minutes_of(config.hours)
         if (now.tm_hour * 60 + now.tm_min - start) % 1440 >= ((end - start) % 1440 or 1440):
-            return Rest(f"Resting, since its hours are {config.hours}.", ("--hours", "00:00-24:00"))
+            return Rest(f"Resting, since its hours are {config.hours}.", ("host", "--hours", "00:00-24:00"))
     if 0 < config.daily_gb * 1e9 <= bytes_today:
         reason = f"Resting until midnight, since it has used its {config.daily_gb:g} GB for today."
-        return Rest(reason, ("--daily-gb", "0"))
+        return Rest(reason, ("host", "--daily-gb", "0"))
     return None
 
 

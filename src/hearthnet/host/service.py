@@ -8,9 +8,12 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+from aiohttp import web
+
 from hearthnet.audit.abstention import Abstention
 from hearthnet.host.core import Host
-from hearthnet.host.hours import Plug, Rest, reason_to_rest
+from hearthnet.host.hours import PAUSED, Plug, reason_to_rest
+from hearthnet.host.rests import Rests
 from hearthnet.host.totals import Totals
 from hearthnet.host.vigil import Vigil
 from hearthnet.ledger.jury import judged_models
@@ -25,6 +28,7 @@ from hearthnet.models.loader import Loader
 from hearthnet.models.settings import EngineSettings
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
+from hearthnet.node.access import OWNERS_BUTTON, error_reply
 from hearthnet.node.condition import Cause, Problem, command, retired
 from hearthnet.node.config import HostConfig
 from hearthnet.node.errors import SetupError
@@ -67,13 +71,9 @@ class HostService(ListedService):
     ) -> None:
         self._config = config
         self._model = model
-        self._rest: Rest | None = None
-        self._off = False
-        """Whether its links are cut: while it rests, and until its model is back in memory."""
         self._seconds_served = 0.0
         self._totals = Totals(folder.store_path.with_name("totals.json"))
-        self._plug = Plug(runtime)
-        self._vigil = Vigil(runtime, folder.genesis, store, folder.key)
+        plug = Plug(runtime)
         try:
             loader = Loader(runtime, model, engine_settings(config))
         except EngineError as error:
@@ -85,8 +85,10 @@ class HostService(ListedService):
             folder.key, folder.operator, model.name, loader.own.speed, folder.invitation
         )
         self._host = build(
-            self._plug, folder.genesis, store, folder.key, application, loader.own, self._engines.get
+            plug, folder.genesis, store, folder.key, application, loader.own, self._engines.get
         )
+        vigil = Vigil(runtime, folder.genesis, store, folder.key)
+        self._rests = Rests(self._host, self._engines, plug, vigil, config.drain_seconds, self._may_serve)
         self._host.ledger.watch(self._on_advance)
         Abstention(self._host.ledger, folder.key, self._engines.lacking)
         super().__init__(folder, self._host, self._host.keys.holds, self._host.presence)
@@ -112,6 +114,9 @@ class HostService(ListedService):
     def _model_replaced(self) -> bool:
         return self._host.ledger.roster.models.get(self._model.name, self._model) != self._model
 
+    def _may_serve(self) -> bool:
+        return not (self.stopping or self._model_replaced())
+
     async def attend(self) -> None:
         await asyncio.gather(self._keep_hours(), self._learn_of_bans())
 
@@ -125,26 +130,39 @@ class HostService(ListedService):
 
     async def _keep_hours(self) -> None:
         for look in itertools.count(1):
-            self._count()
-            rest = reason_to_rest(self._config, time.localtime(), self._totals.sums["bytes_today"])
-            off = bool(rest) or not self._engines.serving
-            if (rest, off) != (self._rest, self._off):
-                self._rest, self._off = rest, off
-                self._host.drain(off or self.stopping or self._model_replaced())
-                self.wait_anew()
-                self.report()
-                if off:
-                    self._totals.save()  # Or a host that is killed now would serve on past its limit.
-                    await wait_until(lambda: not self._host.streams, self._config.drain_seconds)
-                self._plug.pull(off)
-                self._vigil.keep(off)
-                self._engines.resting = bool(rest)
+            self._look()
             self._engines.update()
             if look % _LOOKS_A_SAVE == 0:
                 self._totals.save()
                 self._forget_retired_models()
             await asyncio.sleep(_LOOK_SECONDS)
             self._seconds_served += _LOOK_SECONDS * self._host.ready
+
+    def _look(self) -> None:
+        self._count()
+        rest = reason_to_rest(self._config, time.localtime(), self._totals.sums["bytes_today"])
+        if (rest := PAUSED if self.folder.paused else rest) != self._rests.reason:
+            self._totals.save()  # Or a host that is killed now would serve on past its limit.
+            self._rests.follow(rest)
+            self.wait_anew()
+            self.report()
+
+    def add_routes(self, app: web.Application) -> None:
+        super().add_routes(app)
+        app.router.add_post("/{switch:pause|resume}", self._switch, name=OWNERS_BUTTON)
+
+    def button(self) -> str:
+        return "resume" if self._rests.reason is PAUSED else "pause"
+
+    async def _switch(self, request: web.Request) -> web.Response:
+        try:
+            self.folder.set_paused(request.match_info["switch"] == "pause")
+        except SetupError as error:
+            return error_reply(500, "not_saved", str(error))
+        self._look()
+        if "text/html" in request.headers.get("Accept", ""):
+            raise web.HTTPSeeOther(".")
+        return web.json_response(self.status())
 
     def _forget_retired_models(self) -> None:
         ledger = self._host.ledger
@@ -173,6 +191,7 @@ class HostService(ListedService):
         self._totals.update(this_run, time.localtime())
 
     def close(self) -> None:
+        self._rests.close()
         self._count()
         self._totals.save()
         self._engines.close()
@@ -180,6 +199,7 @@ class HostService(ListedService):
     def status(self) -> dict[str, Any]:
         self._count()
         status = super().status() | {"queries": self._host.queries, "streams": self._host.streams}
+        status |= {"paused": self._rests.reason is PAUSED, "at_rest": self._engines.freed}
         if node := self._host.ledger.roster.nodes.get(self.id):
             status["standing"] = node.standing.name.lower()
             status["reputation"] = node.reputation / FULL_REPUTATION
@@ -194,10 +214,10 @@ class HostService(ListedService):
 
     def own_problems(self) -> Iterator[Problem]:
         yield from super().own_problems()
-        if rest := self._rest:
-            remedy = "It comes back by itself. To lift that limit for good, stop it, and start it with:"
-            yield Problem(Cause.RESTING, rest.reason, remedy, command(self.folder, "host", *rest.lifted_by))
-        elif self._off:
+        if rest := self._rests.reason:
+            text = rest.reason if self._rests.off else f"{rest.reason} It is finishing its work first."
+            yield Problem(Cause.RESTING, text, rest.remedy, command(self.folder, *rest.lifted_by))
+        elif self._rests.off:
             remedy = self._engines.own_trouble and f"{self._engines.own_trouble} It tries again by itself."
             yield Problem(Cause.MODEL_UNLOADED, f"Waiting for {self._model.name} to be loaded again.", remedy)
         for name, cause in self._engines.lacking().items():

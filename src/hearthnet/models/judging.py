@@ -56,6 +56,15 @@ class Engines:
         trouble = self._troubles.get(self._own.name)
         return trouble.text if trouble else ""
 
+    @property
+    def freed(self) -> bool:
+        """Whether it rests, and no model is in memory any more."""
+        return self.resting and not (self._loader.unloadable or self._others or self._own.name in self._busy)
+
+    def rest(self, resting: bool) -> None:
+        self.resting = resting
+        self.update()
+
     def get(self, model: Model) -> Engine | None:
         engine = self._loader.own if model.name == self._own.name else self._others.get(model.name)
         # The same weights with another context, features or tolerances would fail honest answers.

@@ -26,6 +26,8 @@ PUBLIC = "public"
 """The name of the route that needs no key: files that are the same on every node."""
 OWNERS_PAGE = "page"
 """The name of the route that a browser opens by itself, and so asks for the key as a password."""
+OWNERS_BUTTON = "button"
+"""The name of the route to which that page's form is sent."""
 
 PAGE_HEADERS = {
     "Content-Security-Policy": (
@@ -107,12 +109,12 @@ def _from_another_site(request: web.Request) -> bool:
 def _has_key(request: web.Request, api_key: str) -> bool:
     """Anthropic's clients send it as x-api-key, and the gateway's page sends it percent-encoded.
 
-    A browser repeats a password unasked, so one opens only the owner's page, which changes nothing.
+    A browser repeats a password unasked, so one opens only the owner's page and its button.
     """
     scheme, _, credentials = request.headers.get("Authorization", "").partition(" ")
     bearer = credentials if scheme.lower() == "bearer" else ""
     offers = [bearer, unquote(bearer), request.headers.get("x-api-key", "")]
-    if scheme.lower() == "basic" and request.match_info.route.name == OWNERS_PAGE:
+    if scheme.lower() == "basic" and request.match_info.route.name in (OWNERS_PAGE, OWNERS_BUTTON):
         with contextlib.suppress(ValueError):
             offers.append(base64.b64decode(credentials).decode().partition(":")[2])
     return any(

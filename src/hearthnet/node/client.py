@@ -15,9 +15,9 @@ def read_verdicts(base_url: str, timeout: float, after: int = 0) -> list[dict[st
     return found
 
 
-def fetch(url: str, timeout: float, api_key: str = "") -> bytes:
-    """The body of a GET. Raises OSError unless the reply is a 200."""
-    with request(url, timeout, api_key) as reply:
+def fetch(url: str, timeout: float, api_key: str = "", body: Any = None) -> bytes:
+    """The body of the reply to a `request`. Raises OSError unless the reply is a 200."""
+    with request(url, timeout, api_key, body) as reply:
         if reply.status != http.client.OK:
             raise OSError(f"HTTP {reply.status}")
         return reply.read()
@@ -35,7 +35,8 @@ def request(
     try:
         with closing(kind(parts.netloc, timeout=timeout)) as connection:
             path = url.partition(parts.netloc)[2]
-            connection.request("POST" if body else "GET", path, body and json.dumps(body), {**headers, **key})
+            method, data = ("GET", None) if body is None else ("POST", json.dumps(body))
+            connection.request(method, path, data, {**headers, **key})
             with connection.getresponse() as reply:
                 yield reply
     except http.client.HTTPException as error:

@@ -12,11 +12,13 @@
     lock           held while the node runs
     leave          asks the running node to come off the roster
     stay           what `leave` is renamed to if the network needs the node
+    paused         keeps a host from serving
     state/         all that the node has learned or promised, which it can do without
 
 `config.toml` is written last, so a folder that has it is whole.
 """
 
+import os
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from functools import cached_property
@@ -34,7 +36,7 @@ from hearthnet.net.sockets import split_address
 from hearthnet.node.config import Config, GatewayConfig, make_config
 from hearthnet.node.config_file import amend_config, read_settings, render_config
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import exists, read_bytes, read_json, read_key, read_text, write_file
+from hearthnet.node.files import exists, read_bytes, read_json, read_key, read_text, write_file, writing
 from hearthnet.node.lock import Lock
 
 GENESIS_VERSION = 1
@@ -91,6 +93,17 @@ class Folder:
         self.stay_path = path / "stay"
         self.lock = Lock(path)
         self._unsaved: dict[str, Any] = {}
+
+    @property
+    def paused(self) -> bool:
+        return os.path.lexists(self.path / "paused")
+
+    def set_paused(self, paused: bool) -> None:
+        with writing(path := self.path / "paused"):
+            if paused:
+                write_file(path, b"")
+            else:
+                path.unlink(missing_ok=True)
 
     @cached_property
     def config(self) -> Config:

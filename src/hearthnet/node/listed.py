@@ -123,6 +123,10 @@ class ListedService(Service):
     def add_routes(self, app: web.Application) -> None:
         app.router.add_get("/", self._get_page, name=OWNERS_PAGE)
 
+    def button(self) -> str:
+        """The path that the page's button posts to, if it has one."""
+        return ""
+
     def _look_for_copy(self, changes: Sequence[Change] | None) -> None:
         """Only the node's key can change its sealing key, so one that replaces ours is another process's.
 
@@ -144,4 +148,4 @@ class ListedService(Service):
     async def _get_page(self, request: web.Request) -> web.Response:
         await self.until_loaded()
         await self.fetch_verdicts()
-        return page.render(self)
+        return page.render(self, self.button())

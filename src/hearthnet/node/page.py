@@ -11,24 +11,29 @@ from hearthnet.node.service import Service
 
 _PAGE = """<!doctype html><html lang="en"><meta name="viewport" content="width=device-width">
 <meta http-equiv="refresh" content="10"><title>Hearthnet {role}</title><style>{style}</style>
-<h1>Your Hearthnet {role}</h1>{condition}{details}<p><small>{id}<br>in {network}</small>"""
+<h1>Your Hearthnet {role}</h1>{condition}{button}{details}<p><small>{id}<br>in {network}</small>"""
+_BUTTON = '<form method="post" action="{}"><button>{}</button></form>'
 _STYLE = """:root { color-scheme: light dark }
 body { max-width: 42rem; margin: 2rem auto; padding: 1rem; font: 16px/1.55 system-ui, sans-serif }
 section { margin: 1rem 0; padding: 0.1rem 1rem; border-left: 4px solid #2f9e68; background: #8881 }
 .stops { border-color: #d6453d } .warns { border-color: #d19a1f }
-h2 { font-size: 1.05rem } small, code { overflow-wrap: anywhere } code { user-select: all }"""
+h2 { font-size: 1.05rem } small, code { overflow-wrap: anywhere } code { user-select: all }
+button { font: inherit; padding: 0.4rem 1.2rem }"""
 _HEADERS = PAGE_HEADERS | {
-    "Content-Security-Policy": "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'"
+    "Content-Security-Policy": "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'",
+    # With no referrer a form's Origin is "null", which counts as another site.
+    "Referrer-Policy": "same-origin",
 }
 
 
-def render(service: Service) -> web.Response:
+def render(service: Service, button: str) -> web.Response:
     role = service.folder.config.role
     sections = [_section(problem, role) for problem in service.problems()]
     page = _PAGE.format(
         role=role,
         style=_STYLE,
         condition="".join(sections) or f"<section><h2>{service.ALL_WELL}</h2></section>",
+        button=button and _BUTTON.format(button, button.capitalize()),
         details="".join(f"<p>{escape(line)}" for line in service.details()),
         id=service.id.hex(),
         network=escape(network_name(service.folder.genesis)),

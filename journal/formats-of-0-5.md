@@ -1,0 +1,27 @@
+# The formats of 0.5
+
+**Problem.** Each change of a format costs every volunteer an upgrade on the same day, and the project a migration that it must keep for good. This release changes paths, the cache,
+juries, following and founders' votes. So their formats are agreed together, and get one set of numbers: link 5, store 7 and transcript rules 5.
+
+## Rules
+
+1. `Genesis`, `Parameters`, `Model` and `Verdict` never gain a field, since they are hashed into ids and chains. What founders can change is state, and not genesis.
+2. A record is an array, so one that is stored grows only at its end, by fields whose defaults mean what the last release did. A tag is never given another meaning.
+3. New rules of the ledger begin at the upgrade's block. Stored blocks keep their meaning, and nothing rewrites them.
+4. Messages that are never stored change freely. No code reads an older link.
+5. Only released formats must open. A store of an unreleased commit need not.
+
+## Who changes what
+
+| Work | On the wire | Stored |
+|---|---|---|
+| Witnesses, seats and young keys | The roll call, `Vouch`, a frame's mark | Trees, exemptions, ages and hand-overs |
+| The middle relay | A third box, and a cell for its hop | Nothing |
+| Listed texts | A request names its listed texts, and a drawn one carries its gateway's tag. Slots hand texts to each other | The bulletin's entries. Those of 0.4.0 lasted minutes, and are dropped at the upgrade. No text is stored |
+| Circles | A hearing goes to any juror of the model, and may come before the answer | Nothing. A circle is drawn from the gateway's secret |
+| The ledger's lane | A connection says first whether it is for the ledger | The same store, which the ledger's process now owns |
+| Following | Changes that hold only what changed | A sweep's place in the roster. Followers drop old admissions |
+| Invitation links and voted parameters | A link's key signs a card. Two more kinds of transaction, and one of decree | Spent and revoked links, and overrides, in the ledger's state |
+| Models | Nothing. A juror that lacks a file says so with `Abstain` | Settings, which an older file lacks, and the file `paused` |
+
+[The protocol](../docs/protocol.md) describes those that are built.

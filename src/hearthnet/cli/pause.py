@@ -1,0 +1,59 @@
+"""`hearthnet pause`: have a host finish its answers, free its memory and take no more."""
+
+import argparse
+import time
+from collections.abc import Iterator
+
+from hearthnet.cli import options
+from hearthnet.cli.status import Status, read_status
+from hearthnet.cli.terminal import printable
+from hearthnet.node.client import fetch
+from hearthnet.node.condition import command
+from hearthnet.node.errors import SetupError
+from hearthnet.node.folder import Folder
+
+_SECONDS = 15.0
+
+
+def register(parser: argparse.ArgumentParser) -> None:
+    options.add_any_dir(parser)
+
+
+def run(args: argparse.Namespace) -> int:
+    folder = host_folder(args)
+    way_back = f"To serve again: {command(folder, 'resume')}"
+    for status in switch(folder, paused=True):
+        if not status.paused:
+            raise SetupError("the host was resumed meanwhile")
+        if status.at_rest:
+            print(f"Its memory is free. {way_back}")
+            return 0
+    print(f"The host is not running, and will start paused. {way_back}")
+    return 0
+
+
+def host_folder(args: argparse.Namespace) -> Folder:
+    (folder,) = options.folders(args.dir, ("host",))
+    if (role := folder.config.role) != "host":
+        raise SetupError(f"only a host can be paused, and {folder.path} is a {role}'s folder")
+    return folder
+
+
+def switch(folder: Folder, paused: bool) -> Iterator[Status]:
+    """Pause or resume a host, and give its status for as long as it runs. What it says is printed."""
+    folder.set_paused(paused)
+    told = ""
+    while folder.lock.holder():
+        try:
+            if not told:
+                url = f"http://{folder.config.http}/{'pause' if paused else 'resume'}"
+                fetch(url, _SECONDS, folder.config.api_key, body={})
+            status = read_status(folder, details=False)
+        except OSError as error:
+            raise SetupError(
+                f"the host does not answer ({error}). It may still be starting, and will then do as you asked"
+            ) from error
+        if status.progress != told:
+            print(printable(told := status.progress), flush=True)
+        yield status
+        time.sleep(0.2)

@@ -1,0 +1,81 @@
+"""Takes a host off the network and out of memory, and brings it back, at no cost to anyone's answer.
+
+It declines new queries and finishes its own. It then leaves the roster, so that no one waits for it, and
+finishes the hearings that it has taken. Only then are its links cut, and its models freed.
+"""
+
+import asyncio
+from collections.abc import Callable
+from math import inf
+
+from hearthnet.host.core import Host
+from hearthnet.host.hours import Plug, Rest
+from hearthnet.host.vigil import Vigil
+from hearthnet.ledger.roster import offering
+from hearthnet.models.judging import Engines
+from hearthnet.node.listed import LEAVE_SECONDS, has_left
+from hearthnet.node.service import wait_until
+
+
+class Rests:
+    def __init__(
+        self,
+        host: Host,
+        engines: Engines,
+        plug: Plug,
+        vigil: Vigil,
+        drain_seconds: float,
+        may_serve: Callable[[], bool],
+    ) -> None:
+        self.reason: Rest | None = None
+        self.off = False
+        """Whether its links are cut: while it rests, and until its model is back in memory."""
+        self._host = host
+        self._engines = engines
+        self._plug = plug
+        self._vigil = vigil
+        self._drain_seconds = drain_seconds
+        self._may_serve = may_serve
+        self._turning: asyncio.Task[None] | None = None
+
+    def follow(self, reason: Rest | None) -> None:
+        """Rest while there is a reason. A turn that is under way is given up where it stands."""
+        before, self.reason = self.reason, reason
+        if bool(reason) != bool(before):
+            self.close()
+            self._turning = asyncio.create_task(self._go() if reason else self._return())
+
+    def close(self) -> None:
+        if self._turning:
+            self._turning.cancel()
+
+    async def _go(self) -> None:
+        host, ledger = self._host, self._host.ledger
+        host.drain()
+        await wait_until(lambda: not host.streams, self._drain_seconds)
+        # Guard: test_the_only_host_of_a_model_finishes_its_answers_however_long_they_take
+        if not self._has_deputy():
+            await wait_until(lambda: not host.streams, inf)  # Each has its query's deadline.
+        host.presence.leave()
+        await wait_until(lambda: has_left(ledger.roster, host.key.id) or not ledger.linked, LEAVE_SECONDS)
+        await wait_until(lambda: not host.doors.busy(), self._drain_seconds)
+        self._cut(True)
+        self._engines.rest(True)
+
+    async def _return(self) -> None:
+        self._engines.rest(False)
+        await wait_until(lambda: self._engines.serving, inf)
+        self._cut(False)
+        if self._may_serve():
+            self._host.presence.stay()
+            self._host.drain(False)
+
+    def _has_deputy(self) -> bool:
+        """Whether another host could continue this one's answers."""
+        own, model = self._host.key.id, self._host.engine.model.name
+        return any(n.id != own and n.model == model and offering(n) for n in self._host.ledger.roster.hosts())
+
+    def _cut(self, off: bool) -> None:
+        self.off = off
+        self._plug.pull(off)
+        self._vigil.keep(off)

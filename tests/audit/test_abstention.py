@@ -1,13 +1,17 @@
 """Jurors who can't judge a model say so, and are not counted on."""
 
+import pytest
+
 from hearthnet.audit.abstention import Abstention
 from hearthnet.gateway.outcome import Completion
 from hearthnet.lab.network import Network
 from hearthnet.ledger.jury import jury
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import missing, refusal
+from hearthnet.ledger.state.pools import ABSTAIN_GAP_MS
 from hearthnet.ledger.state.transactions import Abstain
 from hearthnet.models.standin import STANDIN
+from hearthnet.node.needs import census
 from tests.audit.support import question
 from tests.ledger.book_rig import MODEL, Rig, names
 
@@ -27,6 +31,18 @@ def test_a_model_is_refused_with_the_cause_until_its_jurors_have_the_weights():
     network.world.run(30)
     network.finish(reading := network.ask(question(2)))
     assert isinstance(reading.endings[0], Completion)
+
+
+@pytest.mark.parametrize("hosts", [5, 8, 20])
+def test_status_counts_down_the_jurors_that_a_model_lacks_as_they_get_its_weights(hosts):
+    rig, told = Rig(hosts=hosts), []
+    abstain(rig, *(f"h{n}" for n in range(hosts)))
+    rig.block(seconds=ABSTAIN_GAP_MS / 1000)
+    while refusal(rig.roster, MODEL.name):
+        [lack] = [lack for lack in census(rig.roster).lacks if "who can judge" in lack]
+        abstain(rig, f"h{hosts - 1 - len(told)}", models=())
+        told.append(int(lack.split()[0]))
+    assert len(told) > 2 and told == list(range(len(told), 0, -1))
 
 
 def test_jurors_short_of_a_veto_stop_nothing_and_change_no_jury_by_abstaining():

@@ -54,6 +54,7 @@ def engine_settings(config: HostConfig) -> EngineSettings:
         gpu_layers=config.gpu_layers,
         cache_tokens=config.cache_tokens,
         memory_gb=config.memory_gb,
+        disk_gb=config.disk_gb,
     )
 
 

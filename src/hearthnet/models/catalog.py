@@ -26,6 +26,8 @@ _CALIBRATED = [
     for path in sorted(Path(__file__).with_name("calibrated").glob("*.json"))
 ]
 BUILT_IN = {model.name: model for model in (standin.STANDIN, standin.STANDIN_SMALL, *_CALIBRATED)}
+# Those for which a gigabyte beside the weights is plenty.
+SMALL = {name for name in BUILT_IN if name.startswith(("standin", "smollm2"))}
 # Files that only a machine with such a GPU has.
 _GPU_SIGNS = {
     "/dev/nvidiactl": "CUDA",

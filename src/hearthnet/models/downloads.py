@@ -29,6 +29,13 @@ def note(digest: str, path: Path) -> None:
         listing.write(bytes(path.parent.resolve() / path.name) + b"\0")
 
 
+def bytes_kept(but: str) -> int:
+    """What the files take, other than those for the model with this digest."""
+    listings = (each for each in cache_folder().glob(f"models/*/{_FILES}") if each.parent != _record(but))
+    paths = {path.resolve() for listing in listings for path in _listed(listing)}
+    return sum(path.stat().st_size for path in paths if path.exists())
+
+
 def keep_only(network: bytes, digests: Collection[str]) -> None:
     """These are the network's models now. Delete the files of those that it had, unless another has them."""
     wanted, mark = set(map(_record, digests)), f"network-{network.hex()}"
@@ -39,11 +46,14 @@ def keep_only(network: bytes, digests: Collection[str]) -> None:
             elif (folder / mark).exists():
                 (folder / mark).unlink()
                 if not any(folder.glob("network-*")):
-                    names = (folder / _FILES).read_bytes().split(b"\0")[:-1]
-                    _delete({Path(os.fsdecode(name)) for name in names})
+                    _delete(_listed(folder / _FILES))
                     shutil.rmtree(folder)
     except (OSError, ImportError) as error:
         log.warning("The files of a retired model could not be deleted: %s", error)
+
+
+def _listed(listing: Path) -> set[Path]:
+    return {Path(os.fsdecode(name)) for name in listing.read_bytes().split(b"\0")[:-1]}
 
 
 def _delete(paths: set[Path]) -> None:

@@ -62,13 +62,16 @@ class Loader:
                 raise
 
     def open_other(self, model: Model) -> Prepared:
-        settings = replace(self._settings, streams=1, memory_gb=0)
-        if not Path(settings.weights).is_dir():
-            settings = replace(settings, weights="")
+        settings = replace(self._settings, streams=1, memory_gb=0, weights="")
         if model.engine == llama.ENGINE:
             with llama_extra():
-                from hearthnet.models.llama.memory import check_download
-            self._check_room(model, check_download(model, settings))
+                from hearthnet.models.llama import copies, files, memory
+            folder = self._settings.weights
+            if folder and (copy := copies.find_copy(model.digest, [Path(folder)])):
+                settings = replace(settings, weights=str(copy))
+            else:
+                self._check_room(model, memory.check_download(model, settings))
+                files.fetch_within(model, settings.disk_gb * 1e9, self.own.model)
         try:
             return prepare_engine(self._runtime, model, settings, partial(self._lend, model))
         except BaseException:

@@ -1,7 +1,9 @@
 """How an engine uses the machine."""
 
 import os
-from collections.abc import Callable
+import re
+import subprocess
+from collections.abc import Callable, Iterator
 from math import inf
 from pathlib import Path
 
@@ -10,6 +12,7 @@ import msgspec
 # More threads than this mostly wait for memory.
 _MAX_DEFAULT_THREADS = 8
 OWN_GROUP, GROUPS = Path("/proc/self/cgroup"), Path("/sys/fs/cgroup")
+MEMORY_INFO, VM_STAT = Path("/proc/meminfo"), Path("/usr/bin/vm_stat")
 
 Lend = Callable[[int, int], float]
 """Given the bytes of a model's weights and least pool, it makes room, and says what the pool may take."""
@@ -32,6 +35,8 @@ class EngineSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     """Tokens of cached prefixes. 0 picks a size that suits the model."""
     memory_gb: float = 0.0
     """The most memory beside the weights of the host's own model. 0 takes half of what is free."""
+    disk_gb: float = 20.0
+    """The most disk for models that the host fetches only to judge them."""
 
     @property
     def cap(self) -> float:
@@ -40,26 +45,55 @@ class EngineSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
 
     def thread_count(self) -> int:
         """By default half the cores: the others are mostly their hyperthreads, and the owner needs some."""
-        cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
         # Threads beyond a quota are all paused together, for most of each period.
-        quotas = [int(limit[0]) // int(limit[1]) for limit in _limits("cpu.max").values()]
-        return max(1, min([self.threads or min(_MAX_DEFAULT_THREADS, cores // 2), *quotas]))
+        return max(1, min([self.threads or min(_MAX_DEFAULT_THREADS, cores() // 2), *_quotas()]))
+
+
+def cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def free_bytes() -> int:
     """Main memory that this process could take, within the limits of its control groups."""
     total = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    free = [_figure(Path("/proc/meminfo"), "MemAvailable:") * 1024 or total // 2]
-    for group, limit in _limits("memory.max").items():
-        free.append(int(limit[0]) - _figure(group / "memory.stat", "anon"))
+    free = [_figure(MEMORY_INFO, "MemAvailable:") * 1024 or _free_on_macos() or total // 2]
+    for group in _groups("memory"):
+        for file, used in ("memory.max", "anon"), ("memory.limit_in_bytes", "total_rss"):
+            if limit := _limit(group / file):
+                free.append(limit[0] - _figure(group / "memory.stat", used))
     return min(free)
 
 
-def _limits(name: str) -> dict[Path, list[str]]:
-    """By each of this process's control groups that sets it, the words of a limit."""
-    own = next((Path(word[3:].lstrip("/")) for word in _words(OWN_GROUP) if word.startswith("0::")), Path())
-    limits = {GROUPS / group: _words(GROUPS / group / name) for group in (own, *own.parents)}
-    return {group: words for group, words in limits.items() if words and words[0] != "max"}
+def _free_on_macos() -> int:
+    """Inactive and speculative pages are given up when a program asks for memory."""
+    try:
+        text = subprocess.run([VM_STAT], capture_output=True, text=True).stdout
+    except OSError:
+        return 0
+    page = re.search(r"page size of (\d+)", text)
+    counts = re.findall(r"Pages (?:free|inactive|speculative): +(\d+)", text)
+    return int(page[1]) * sum(map(int, counts)) if page else 0
+
+
+def _quotas() -> Iterator[int]:
+    """In cores."""
+    for group in _groups("cpu"):
+        if limit := _limit(group / "cpu.max", group / "cpu.cfs_quota_us", group / "cpu.cfs_period_us"):
+            yield limit[0] // limit[1]
+
+
+def _groups(controller: str) -> Iterator[Path]:
+    """This process's control groups, and those around them. Version 1 has a tree for each controller."""
+    for controllers, path in re.findall(r"^\d+:([^:]*):/(.*)", "\n".join(_words(OWN_GROUP)), re.MULTILINE):
+        if not controllers or controller in controllers.split(","):
+            root = GROUPS / controller if controllers else GROUPS
+            yield from (root / group for group in (Path(path), *Path(path).parents))
+
+
+def _limit(*paths: Path) -> list[int]:
+    """The numbers in these files, or none if they begin with "max" or "-1"."""
+    words = [word for path in paths for word in _words(path)]
+    return list(map(int, words)) if words and words[0].isdigit() else []
 
 
 def _figure(path: Path, name: str) -> int:

@@ -108,7 +108,10 @@ class HostConfig(_Config, frozen=True, kw_only=True, tag="host"):
     http: Annotated[str, Meta(min_length=1), _HTTP] = "127.0.0.1:8471"
     model: Annotated[str, Meta(description="The model to serve. If empty, the network's only one.")] = ""
     weights: Annotated[
-        str, Meta(description="The model's GGUF file, or a folder that holds it. If empty, it is downloaded.")
+        str,
+        Meta(
+            description="The model's GGUF file, or a folder that holds it. If empty, it is found or fetched."
+        ),
     ] = ""
     max_streams: Annotated[int, Meta(ge=1, le=256, description="The most answers to make at once.")] = 16
     threads: Annotated[int, Meta(ge=0, le=1024, description="The most cores to use. 0 chooses.")] = 0
@@ -121,6 +124,10 @@ class HostConfig(_Config, frozen=True, kw_only=True, tag="host"):
             description="The most memory beside its own model's weights. 0 takes half of what is free.",
         ),
     ] = 0.0
+    disk_gb: Annotated[
+        float,
+        Meta(ge=0, le=1e6, description="The most disk for other models that it judges. 0 fetches none."),
+    ] = 20.0
     cache_tokens: Annotated[int, Meta(ge=0, description="Tokens of cached prefixes to keep. 0 chooses.")] = 0
     profile: Annotated[str, Meta(description="The hardware that the stand-in model imitates.")] = "mid"
     hours: Annotated[

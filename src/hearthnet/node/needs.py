@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthnet.ledger import seating
-from hearthnet.ledger.jury import jurors_needed
+from hearthnet.ledger.jury import jurors_needed, jury
 from hearthnet.ledger.records import Node, Role, Standing
 from hearthnet.ledger.refusals import hindrance, least_on_hand, least_present, refusal
 from hearthnet.ledger.roster import Roster, judging, offering
@@ -126,7 +126,7 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
     if len(members) < needed and len(refused) == len(roster.models):
         lacks.append(f"member hosts as jurors: it has {len(members)} of {needed} different operators")
     elif refused and not roster.closed:
-        lacks += [f"jurors who can judge {name}" for name in refused]
+        lacks += [_lack_of_jurors(roster, name, leaving) for name in refused]
         advice += refused.values()
     if unused := sum(offering(n) and n.model not in refused and _is_unused(roster, n) for n in present):
         advice.append(f"{unused} verified hosts get no queries, since too few of their own jurors can vote.")
@@ -139,6 +139,7 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
         advice += [
             f"Present jurors of {name}: {roster.on_hand.get(name, 0)}, "
             f"of {least_on_hand(roster, name)} needed."
+            + (f" {unfit} of them can't load it yet." if (unfit := roster.abstaining[name]) else "")
             for name in roster.models
         ]
         advice.append(
@@ -146,6 +147,19 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
             f"Under {least_present(roster)}, all queries are refused."
         )
     return Census(len(relays), serving, lacks, advice + notices, list(refused), len(relaying) < STURDY_RELAYS)
+
+
+def _lack_of_jurors(roster: Roster, model: str, leaving: frozenset[int]) -> str:
+    """How many more must be here with its weights for the best placed of its hosts, or a first, to serve."""
+    hosts = [n for n in roster.hosts() if n.model == model and offering(n) and n.number not in leaving]
+    hosts = hosts or [Node(b"", 0, Role.HOST, b"", member=False, model=model)]
+    juries = (jury(roster, roster.epoch.number, host, leaving) for host in hosts)
+    votes = min(drawn.suspending - len(drawn.voters(model)) for drawn in juries)
+    here = sum(
+        judging(roster.numbered.get(number)) for number in roster.pools.get(model, frozenset()) - leaving
+    )
+    count = max(1, votes, least_on_hand(roster, model) - here)
+    return f"{count} more {'juror' if count == 1 else 'jurors'} who can judge {model}"
 
 
 def _is_unused(roster: Roster, host: Node) -> bool:

@@ -4,6 +4,7 @@ import hashlib
 import json
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from huggingface_hub import constants
@@ -31,7 +32,9 @@ TOKENIZER = {
 HEADER = json.dumps({"model.norm.weight": {"dtype": "BF16", "shape": [2], "data_offsets": [0, 4]}}).encode()
 CONTENTS = [json.dumps(each).encode() for each in (CONFIG, TOKENIZER, {"chat_template": "x"})]
 CHECKPOINT = dict(
-    zip(convert.FILES, [*CONTENTS, len(HEADER).to_bytes(8, "little") + HEADER + bytes(4)], strict=True)
+    zip(
+        convert.file_names(1), [*CONTENTS, len(HEADER).to_bytes(8, "little") + HEADER + bytes(4)], strict=True
+    )
 )
 
 
@@ -41,11 +44,15 @@ class Hub:
     def __init__(self, folder):
         self.repository, self.fetched = folder / "models--owner--name", []
         self.snapshot = self.repository / "snapshots" / REVISION
+        self.files = dict(CHECKPOINT)
+
+    def describe(self, url):
+        return SimpleNamespace(size=len(self.files[url.rpartition("/")[2]]))
 
     def download(self, repository, name, revision, force_download=False):
-        content, link = CHECKPOINT[name], self.snapshot / name
+        content, link = self.files[name], self.snapshot / name
         assert force_download or not link.exists()
-        large = name.endswith(".safetensors")
+        large = name.endswith((".safetensors", ".gguf"))
         state = hashlib.sha256(content) if large else hashlib.sha1(b"blob %d\0%b" % (len(content), content))
         blob = self.repository / "blobs" / state.hexdigest()
         for path in blob, link:
@@ -63,6 +70,7 @@ def hub(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     monkeypatch.setattr(constants, "HF_HUB_CACHE", str(tmp_path / "hub"))
     monkeypatch.setattr(files.hub, "hf_hub_download", hub.download)
+    monkeypatch.setattr(files.hub, "get_hf_file_metadata", hub.describe)
     return hub
 
 

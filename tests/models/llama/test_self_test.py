@@ -1,6 +1,7 @@
 import os
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -87,6 +88,7 @@ def test_a_source_on_the_hub_is_pinned_to_its_revision_and_fetched_with_every_pa
         return f"/hub/snapshots/abc123/{name}"
 
     monkeypatch.setattr(files.hub, "hf_hub_download", download)
+    monkeypatch.setattr(files.hub, "get_hf_file_metadata", lambda url: SimpleNamespace(size=1))
     pinned = files.hub_source("hf:some/model/Q8/m-00001-of-00002.gguf")
     assert pinned == "hf:some/model@abc123/Q8/m-00001-of-00002.gguf"
     files.resolve(pinned)

@@ -21,7 +21,7 @@ from hearthnet.lab.listing import ListedNode
 from hearthnet.lab.sharing import LightStore, share_records
 from hearthnet.lab.witness import Notebook
 from hearthnet.models import standin
-from hearthnet.models.catalog import BUILT_IN
+from hearthnet.models.catalog import SMALL
 from hearthnet.models.settings import EngineSettings, free_bytes
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import SocketRuntime
@@ -65,7 +65,8 @@ def plan_config(plan: Plan, place: Place) -> Config:
             # Every local host runs a real model on the same cores and memory.
             share = EngineSettings().thread_count() * len(plan.machines) // plan.sizes["host"]
             memory = free_bytes() / 2e9 * len(plan.machines) / plan.sizes["host"]
-            memory = min(memory, 1.0 * len(plan.models)) if plan.model(place).name in BUILT_IN else memory
+            if all(model.name in SMALL for model in plan.models):
+                memory = min(memory, 1.0 * len(plan.models))
             settings |= {"threads": max(1, share), "max_streams": 4, "memory_gb": round(memory, 2)}
     return make_config(settings | plan.settings.get(place.role, {}), "--config")
 

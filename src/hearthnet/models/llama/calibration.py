@@ -14,10 +14,11 @@ from tqdm import tqdm
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.llama import ENGINE
+from hearthnet.models.llama.copies import file_digest
 from hearthnet.models.llama.driver import Driver
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.evidence import FINGERPRINT_BYTES, Evidence
-from hearthnet.models.llama.files import cache_folder, file_digest, hub_source, resolve
+from hearthnet.models.llama.files import cache_folder, hub_source, resolve
 from hearthnet.models.llama.form_finder import find_form
 from hearthnet.models.llama.native import Network, has_gpu, quantize
 from hearthnet.models.llama.self_test import SAMPLES, sample_request

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthnet.models.llama.files import shards
+from hearthnet.models.llama.copies import shards
 from hearthnet.models.llama.native import find_tensor, first_values
 
 # The first values of an embedding stand for it. This many fill whole blocks of any quantization.

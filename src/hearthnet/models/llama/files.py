@@ -1,34 +1,51 @@
 """Finds a model's weights on this machine or on the hub, and checks them against the ledger's digest."""
 
+import errno
 import hashlib
 import os
 import re
+import shutil
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
+from math import ceil
 from pathlib import Path
-from typing import cast
+from typing import NamedTuple, cast
 
 import huggingface_hub as hub
 from filelock import FileLock
-from tqdm import tqdm
 
 from hearthnet.ledger.records import Model
 from hearthnet.models import downloads
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama import convert
+from hearthnet.models.llama.copies import file_digest, find_copy, stamps, usual_folders
+from hearthnet.models.llama.copies import shards as shards
 
 Made = Callable[[Path], object]
 """Is told of each file that is new on this machine."""
 
 _HUB = "hf:"
-# Networks name the built-in models' sources without a revision. Their digests are of these.
-_REVISIONS = {
-    "HuggingFaceTB/SmolLM2-135M-Instruct": "12fd25f77366fa6b3b4b768ec3050bf629380bac",
-    "HuggingFaceTB/SmolLM2-360M-Instruct": "a10cc1512eabd3dde888204e902eca88bddb4951",
+# The built-in models' revisions, which networks may leave unnamed, numbers of tensor files, and families.
+_CHECKPOINTS = {
+    "HuggingFaceTB/SmolLM2-135M-Instruct": ("12fd25f77366fa6b3b4b768ec3050bf629380bac", 1, convert.SMOLLM),
+    "HuggingFaceTB/SmolLM2-360M-Instruct": ("a10cc1512eabd3dde888204e902eca88bddb4951", 1, convert.SMOLLM),
+    "ibm-granite/granite-3.3-2b-instruct": ("707f574c62054322f6b5b04b6d075f0a8f05e0f0", 2, convert.GRANITE),
 }
+_OTHER_CHECKPOINT = None, 1, convert.SMOLLM
 _SOURCE = re.compile(r"hf:([^/]+/[^/@]+)(?:@([^/]+))?(?:/(.+))?")
-_SHARD = re.compile(r"(.*)-(\d{5})-of-(\d{5})\.gguf")
+# Ends the name of a converted checkpoint, whatever its bits, since earlier releases left such files.
+_CONVERTED = "q8_0"
+# A download leaves this much of its disk free, since the node's own store may be on it.
+SPARE_DISK_BYTES = 10**9
+
+
+class Sizes(NamedTuple):
+    """In bytes."""
+
+    weights: int
+    to_fetch: int
+    to_convert: int
 
 
 def _unheeded(path: Path) -> None:
@@ -42,11 +59,11 @@ def checked_weights(model: Model, weights: str) -> Iterator[Path]:
     `weights` is a file or folder to look in, or empty for the hub.
     """
     for path in _candidates(model, weights):
-        before = _stamps(path)
+        before = stamps(path)
         if file_digest(path) == model.digest:
             yield path
             # Guard: test_weights_that_change_between_check_and_load_are_refused
-            if _stamps(path) != before:
+            if stamps(path) != before:
                 raise EngineError(f"{path} changed while it was being loaded. Start again.")
             return
     raise EngineError(
@@ -59,11 +76,14 @@ def _candidates(model: Model, weights: str) -> Iterator[Path]:
     """The last is asked for only if the others prove wrong. What was fetched or made is mended for it."""
     source, made = model.source, cast(Made, partial(downloads.note, model.digest))
     if weights:
-        place = Path(weights).expanduser()
-        if files := [file for file in sorted(place.glob("*.gguf")) if shards(file.name)[0] == file.name]:
-            yield from [file for file in files if _is_whole(file)] or files
+        source, made = str(place := Path(weights).expanduser()), _unheeded
+        if copy := find_copy(model.digest, [place]):
+            yield copy
+        if place.is_dir() and not convert.files(place)[0].exists():
             return
-        source, made = str(place), _unheeded
+    elif copy := _other_programs_copy(model):
+        yield copy
+        return
     elif not source.startswith(_HUB):
         raise EngineError(
             f"{model.name} has no source on the hub. Get its GGUF file, and set 'weights' to its folder."
@@ -73,6 +93,21 @@ def _candidates(model: Model, weights: str) -> Iterator[Path]:
     yield resolve(source, made, model.digest)
 
 
+def _other_programs_copy(model: Model) -> Path | None:
+    """None is looked for if the weights have been fetched."""
+
+    def size() -> int:
+        with suppress(EngineError):
+            return _sizes(model.source).weights
+        return 0
+
+    with suppress(EngineError), _asking_the_hub(model.source):
+        repository, revision, names = _parse(model.source)
+        if all(_kept(repository, name, revision) for name in names):
+            return None
+    return find_copy(model.digest, usual_folders(), size)
+
+
 def find_weights(model: Model, weights: str = "") -> Path:
     with checked_weights(model, weights) as path:
         return path
@@ -80,16 +115,54 @@ def find_weights(model: Model, weights: str = "") -> Path:
 
 def bytes_to_fetch(model: Model, weights: str) -> int:
     """About the size in memory of the weights that `checked_weights` would download, if any."""
-    if weights or not model.source.startswith(_HUB):
-        return 0
-    repository, revision, names = _parse(model.source)
-    with _asking_the_hub(model.source):
-        size = sum(
-            hub.get_hf_file_metadata(hub.hf_hub_url(repository, name, revision=revision)).size or 0
-            for name in names
-            if not _kept(repository, name, revision)
-        )
-    return size if names != convert.FILES else round(size * convert.SHRINKAGE)
+    sizes = _lacking(model, weights)
+    return sizes.weights if sizes.to_fetch else 0
+
+
+def fetch_within(model: Model, limit: float, own: Model) -> None:
+    """Get the weights, unless the files of all models but `own` would then take over `limit` bytes."""
+    if not any(_lacking(model)[1:]):
+        return
+    # One at a time, or each of two downloads could fit where both don't.
+    with FileLock(cache_folder() / "fetching.lock"):
+        more = sum(_lacking(model)[1:])
+        if more and (total := more + downloads.bytes_kept(but=own.digest)) > limit:
+            raise EngineError(
+                f"{model.name} takes {more / 1e9:.2f} GB of disk, which disk_gb doesn't allow. Raise it to "
+                f"{ceil(total / 1e8) / 10} at least, or set 'weights' to a folder with a copy."
+            )
+        find_weights(model)
+
+
+def _lacking(model: Model, weights: str = "") -> Sizes:
+    if weights or not model.source.startswith(_HUB) or _other_programs_copy(model):
+        return Sizes(0, 0, 0)
+    return _sizes(model.source)
+
+
+def _sizes(source: str) -> Sizes:
+    """The hub is asked only about files that aren't here."""
+    repository, revision, names = _parse(source)
+    with _asking_the_hub(source):
+        kept = {name: path for name in names if (path := _kept(repository, name, revision))}
+        urls = [hub.hf_hub_url(repository, name, revision=revision) for name in names if name not in kept]
+        missing = sum(hub.get_hf_file_metadata(url).size or 0 for url in urls)
+    size = missing + sum(path.stat().st_size for path in kept.values())
+    if not _is_checkpoint(names):
+        return Sizes(size, missing, 0)
+    size = round(size * _CHECKPOINTS.get(repository, _OTHER_CHECKPOINT)[2].shrinkage)
+    return Sizes(size, missing, size if urls or not _derived(list(kept.values()), _CONVERTED).exists() else 0)
+
+
+def _check_space(source: str) -> None:
+    more = sum(_sizes(source)[1:])
+    for folder in (Path(hub.constants.HF_HUB_CACHE), downloads.cache_folder()) if more else ():
+        free = shutil.disk_usage(next(filter(Path.exists, (folder, *folder.parents)))).free
+        if (short := more + SPARE_DISK_BYTES - free) > 0:
+            raise EngineError(
+                f"The disk of {folder} is too full for {source}. Free {ceil(short / 1e8) / 10} GB, or set "
+                "XDG_CACHE_HOME to a folder on another."
+            )
 
 
 def resolve(source: str, made: Made = _unheeded, digest: str = "") -> Path:
@@ -101,11 +174,9 @@ def resolve(source: str, made: Made = _unheeded, digest: str = "") -> Path:
         path = _download(source, made, bool(digest)) if source.startswith(_HUB) else Path(source).expanduser()
         if not path.is_dir():
             return path.with_name(shards(path.name)[0])
-        return derived_file(
-            [path / name for name in convert.FILES], "q8_0", partial(convert.convert, path), made, digest
-        )
+        return derived_file(convert.files(path), _CONVERTED, partial(convert.convert, path), made, digest)
     except OSError as error:
-        raise EngineError(f"No weights can be read from {source}: {error}") from error
+        raise EngineError(_disk_fault(error) or f"No weights can be read from {source}: {error}") from error
 
 
 def hub_source(source: str) -> str:
@@ -117,58 +188,23 @@ def hub_source(source: str) -> str:
     return f"{_HUB}{match[1]}@{revision}/{match[3] or ''}".rstrip("/")
 
 
-def shards(name: str) -> list[str]:
-    """The names of all the parts of a GGUF file, which is split if llama.cpp's naming says so."""
-    if not (match := _SHARD.fullmatch(name)) or not int(match[3]):
-        return [name]
-    return [f"{match[1]}-{number:05}-of-{match[3]}.gguf" for number in range(1, int(match[3]) + 1)]
-
-
-def file_digest(path: Path) -> str:
-    """The SHA-256 of all its parts, end to end."""
-    state, size = hashlib.sha256(), sum(size for size, _, _ in _stamps(path))
-    with tqdm(desc="Checking weights", total=size, unit="B", unit_scale=True, delay=1) as progress:
-        for name in shards(path.name):
-            with _reading(path.with_name(name)), path.with_name(name).open("rb") as file:
-                while chunk := file.read(1 << 20):
-                    state.update(chunk)
-                    progress.update(len(chunk))
-    return state.hexdigest()
-
-
-def _is_whole(path: Path) -> bool:
-    return all(path.with_name(name).exists() for name in shards(path.name))
-
-
-def _stamps(path: Path) -> list[tuple[int, int, int]]:
-    """What any write to one of its parts changes."""
-    stamps = []
-    for name in shards(path.name):
-        with _reading(path.with_name(name)):
-            status = path.with_name(name).stat()
-        stamps.append((status.st_size, status.st_ino, status.st_ctime_ns))
-    return stamps
-
-
-@contextmanager
-def _reading(path: Path) -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise EngineError(f"Can't read {path}: {error.strerror}. Check the 'weights' setting.") from error
-
-
 def _parse(source: str) -> tuple[str, str | None, tuple[str, ...]]:
     """A source's repository, revision and files."""
     if not (match := _SOURCE.fullmatch(source)):
         raise EngineError(f"{source} must look like hf:OWNER/REPO/FILE.gguf.")
     repository, revision, file = match.groups()
-    return repository, revision or _REVISIONS.get(repository), tuple(shards(file)) if file else convert.FILES
+    pinned, parts, _ = _CHECKPOINTS.get(repository, _OTHER_CHECKPOINT)
+    return repository, revision or pinned, tuple(shards(file)) if file else convert.file_names(parts)
+
+
+def _is_checkpoint(names: Sequence[str]) -> bool:
+    return len(names) > 1 and names[-1].endswith(".safetensors")
 
 
 def _download(source: str, made: Made = _unheeded, mend: bool = False) -> Path:
     """The hub's client shows progress and keeps each file. Once it is here, the hub is not asked again."""
     repository, revision, names = _parse(source)
+    _check_space(source)
     paths = []
     for name in names:
         with _asking_the_hub(source):
@@ -178,7 +214,7 @@ def _download(source: str, made: Made = _unheeded, mend: bool = False) -> Path:
             paths.append(kept or Path(hub.hf_hub_download(repository, name, revision=revision)))
         if not kept:
             made(paths[-1])
-    return paths[0].parent if names == convert.FILES else paths[0]
+    return paths[0].parent if _is_checkpoint(names) else paths[0]
 
 
 def _is_intact(kept: Path) -> bool:
@@ -205,9 +241,21 @@ def _asking_the_hub(source: str) -> Iterator[None]:
         yield
     except Exception as error:  # The client raises its own errors and those of two transports.
         raise EngineError(
-            f"Can't download {source} from the model hub ({type(error).__name__}). Check the name and the "
+            _disk_fault(error)
+            or f"Can't download {source} from the model hub ({type(error).__name__}). Check the name and the "
             "connection, or set 'weights' to a copy on this machine."
         ) from error
+
+
+def _disk_fault(error: Exception) -> str:
+    """The hub's errors are OSErrors too, and its native transport gives the system's only as text."""
+    for number in (errno.ENOSPC, errno.EDQUOT, errno.EROFS):
+        if getattr(error, "errno", None) == number or os.strerror(number) in str(error):
+            return (
+                f"The model's files can't be written to the disk: {os.strerror(number)}. Free some space, or "
+                "set XDG_CACHE_HOME to a folder on another."
+            )
+    return ""
 
 
 def cache_folder() -> Path:
@@ -224,13 +272,21 @@ def derived_file(
     digest: str = "",
 ) -> Path:
     """A file made from `sources` once, even by hosts that start together, or again if it lacks `digest`."""
-    stamps = [(str(source.resolve()), source.stat().st_mtime_ns) for source in sources]
-    target = cache_folder() / f"{hashlib.sha256(repr(stamps).encode()).hexdigest()[:16]}-{label}.gguf"
+    target = _derived(sources, label)
     with FileLock(target.with_suffix(".lock")):
         if not target.exists() or (digest and file_digest(target) != digest):
-            make(draft := target.with_suffix(".part"))
-            with draft.open("rb") as file:
-                os.fsync(file.fileno())
-            draft.replace(target)
+            draft = target.with_suffix(".part")
+            try:
+                make(draft)
+                with draft.open("rb") as file:
+                    os.fsync(file.fileno())
+                draft.replace(target)
+            finally:
+                draft.unlink(missing_ok=True)
             made(target)
     return target
+
+
+def _derived(sources: Sequence[Path], label: str) -> Path:
+    versions = [(str(source.resolve()), source.stat().st_mtime_ns) for source in sources]
+    return cache_folder() / f"{hashlib.sha256(repr(versions).encode()).hexdigest()[:16]}-{label}.gguf"

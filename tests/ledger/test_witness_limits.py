@@ -13,7 +13,7 @@ from tests.ledger.cluster_rig import restart
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
 from tests.ledger.test_one_ledger import drafted, show
-from tests.ledger.test_witnesses import Witnessed, certified, replace_the_committee, vouched
+from tests.ledger.test_witnesses import Witnessed, certified, replace_the_committee, vouched, with_a_verdict
 
 
 def limit(reason: str) -> pytest.MarkDecorator:
@@ -54,8 +54,8 @@ def is_stopped_by(rig: Witnessed, late: Node) -> bool:
 
 def admit(rig: Witnessed, node: Node) -> None:
     ledger, key, name = rig.relays[0].ledger, node.host_key, rig.genesis.network()
-    invitation = encode_transaction(name, rig.founders()[key.id[0] % 4], Invite(key.id))
-    application = replace(application_of(key, relay=False), invitation=invitation)
+    node.invitation = encode_transaction(name, rig.founders()[key.id[0] % 4], Invite(key.id))
+    application = replace(application_of(key, relay=False), invitation=node.invitation)
     ledger.submit(encode_transaction(name, key, Join(ledger.time, key.id, application)))
     given(rig.world.run_until(lambda: ledger.chain.book.has_member(key.id), 15))
 
@@ -87,9 +87,9 @@ def test_a_verdict_survives_that_three_fifths_have_seen_where_hosts_take_turns()
     assert not any(leased(roll_back(rig, old, others).run(30).relays))
 
 
-@pytest.mark.parametrize("again", [True, pytest.param(False, marks=limit("it looks like any stranger"))])
+@pytest.mark.parametrize("again", [True, False])
 def test_a_member_who_came_after_the_snapshots_stops_the_ledger(again):
-    """It does once its invitation is taken up `again`."""
+    """Whether or not its invitation is taken up `again`."""
     rig = network().start().run(12)
     old = rig.stop(rig.hosts).disks()
     make_a_verdict(rig, [late := newcomer(rig)])
@@ -170,7 +170,6 @@ def test_a_late_witness_stops_a_rollback_however_quick(outage):
     assert is_stopped_by(roll_back(rig.run(1), old, others, outage), late)
 
 
-@limit("seats insist on a halt for only four views, lest they wait for ever")
 def test_a_late_witness_stops_a_quick_rollback_whose_first_views_fail():
     rig = network().start().run(12)
     late, *others = rig.hosts
@@ -200,7 +199,6 @@ def test_a_late_witness_stops_a_rollback_while_ledger_time_is_ahead(set_back):
     assert is_stopped_by(roll_back(rig.run(5), old, others), late)
 
 
-@limit("once the clocks have passed the head's time, a halt ends at their date")
 def test_a_late_witness_stops_a_rollback_during_which_the_clocks_catch_up():
     """The snapshots are 89 s ahead, and are restored after about 100 s."""
     rig = network().start().run(12)
@@ -209,15 +207,14 @@ def test_a_late_witness_stops_a_rollback_during_which_the_clocks_catch_up():
     late, *others = rig.run(60).hosts
     old, head = rig.stop(others).disks(), rig.relays[0].ledger.head
     make_a_verdict(rig.run(60), [late])
-    roll_back(rig.run(5), old, others).run(15)
-    resumed = rig.relays[0].ledger.chain.archive.halts[-1]
-    given(resumed.height > head.height and head.ahead < resumed.date - head.date < 2 * head.ahead)
+    ledger = roll_back(rig.run(5), old, others).relays[0].ledger
+    given(rig.world.run_until(lambda: ledger.head.date - head.date > head.ahead, 15))
+    given(ledger.head.date - head.date < 2 * head.ahead)
     assert is_stopped_by(rig, late)
 
 
-@limit("the earlier restart's mark passes for this one's")
 def test_a_late_witness_stops_a_quick_rollback_to_the_end_of_a_restart():
-    """The snapshots hold a marked block that is notarized, and not yet committed."""
+    """The snapshots hold a restart's first block, notarized and not yet committed."""
     rig = network().start().run(12)
     late, *others = rig.hosts
     finalizing = set()
@@ -242,7 +239,7 @@ def test_old_keys_and_one_member_host_stop_no_ledger():
     founding, last = list(rig.relays), rig.relays[0].ledger.head
     heirs = replace_the_committee(rig.stop(rig.nodes).run(30).go(rig.nodes).run(60))
     given(all(leased(heirs)))
-    forged = certified(rig, replace(last, height=last.height + 2, time=last.time + 10_000), founding)
+    forged = certified(rig, with_a_verdict(last), founding)
     rig.deliver(rig.hosts[0], heirs[0], MESSAGES.encode(vouched(rig, rig.hosts[0].host_key, forged)))
     assert all(leased(rig.run(30).relays[4:]))
 
@@ -251,11 +248,10 @@ def test_old_keys_and_one_member_host_stop_no_ledger():
 def test_former_founders_and_one_member_host_stop_no_ledger():
     rig = network().run(30).start().run(12)
     first, signers = rig.relays[0], rig.founders()[: len(rig.founders()) // 2 + 1]
+    head = with_a_verdict(first.ledger.head)
     for heir in range(len(signers)):
         hand_over(rig, first, heir)
     given(2 * len(signers) < len(first.ledger.roster.founders.active))
-    resumed = first.ledger.chain.archive.halts[0]
-    head = replace(resumed, time=resumed.time - 5000)
     statement = digest(b"recovery", rig.genesis.network(), head.digest())
     forged = Branch(head, Charter(tuple((key.id, key.sign(statement)) for key in signers)))
     rig.run(60).deliver(rig.hosts[0], first, MESSAGES.encode(vouched(rig, rig.hosts[0].host_key, forged)))

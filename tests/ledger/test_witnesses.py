@@ -12,7 +12,7 @@ from hearthnet.lab.ledgersim.cluster import Node, key_of
 from hearthnet.lab.network import Network
 from hearthnet.ledger.consensus import replica
 from hearthnet.ledger.follow import disk, messages, witness
-from hearthnet.ledger.follow.blocks import Certificate, Kind
+from hearthnet.ledger.follow.blocks import Certificate, Head, Kind
 from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Branch, Certified, Heads
 from hearthnet.ledger.roster import serving
 from hearthnet.ledger.state import usual
@@ -296,6 +296,12 @@ def certified(rig: Rig, head, signers: list[Node]) -> Branch:
     return Branch(head, Certificate(0, Kind.FINALIZE, head.digest(), everyone, signature))
 
 
+def with_a_verdict(head: Head) -> Head:
+    """A later head, which claims a verdict that the ledger lacks."""
+    past = replace(head.next_past(), verdicts=head.past.verdicts + 1, chain=bytes(32))
+    return replace(head, height=head.height + 2, time=head.time + 10_000, successor=b"", past=past)
+
+
 def vouched(rig: Rig, key, block: Branch) -> Branch:
     subject = witness.receipt_subject(block.head)
     return replace(block, voucher=witness.vouch(key, rig.genesis.network(), subject))
@@ -348,38 +354,26 @@ def test_a_late_witness_stops_a_ledger_that_resumed_without_its_verdict(lost, si
     assert all(leased(rig.run(40).relays)) and all(leased(rig.run(60).relays))
 
 
-@pytest.mark.parametrize(
-    ("when", "voucher", "stops"),
-    [
-        ("halt", None, False),
-        ("halt", "stranger", False),
-        ("halt", "relay", False),
-        ("before", "host", False),
-        ("after", "host", False),
-        ("founding", None, False),
-        ("founding", "relay", False),
-        ("founding", "host", True),
-        pytest.param("halt", "host", True, id="it takes those keys, that halt and a member host"),
-    ],
-)
-def test_old_keys_stop_no_ledger(when, voucher, stops):
+@pytest.mark.parametrize("when", ["founding", "before", "halt", "after"])
+@pytest.mark.parametrize("voucher", [None, "stranger", "relay", pytest.param("host", id="but with a member")])
+def test_old_keys_stop_no_ledger(when, voucher):
     rig = Witnessed(4, snapshot_blocks=8, epoch_seconds=10).run(30).start().run(12)
     founding, last = list(rig.relays), rig.relays[0].ledger.head
     rig.stop(rig.nodes).run(30).go(rig.nodes).run(60)
     heirs = replace_the_committee(rig)
     seconds = {"founding": -20, "before": -3, "halt": 10, "after": 50}[when]
-    forged = certified(rig, replace(last, height=last.height + 2, time=last.time + 1000 * seconds), founding)
+    forged = certified(rig, replace(with_a_verdict(last), time=last.time + 1000 * seconds), founding)
     block = vouched(rig, key_of(voucher, 0), forged) if voucher else forged
     for node in heirs:
         rig.deliver(rig.hosts[0], node, MESSAGES.encode(block))
-    assert all(bool(node.ledger.forked_at()) is stops for node in heirs)
+    assert all(bool(node.ledger.forked_at()) is (voucher == "host") for node in heirs)
 
 
 def test_a_member_host_without_old_keys_stops_no_ledger():
     rig = Witnessed(4, snapshot_blocks=8).start().run(12)
     last = rig.relays[0].ledger.head
     rig.stop(rig.nodes).run(30).go(rig.nodes).run(60)
-    forged = certified(rig, replace(last, height=last.height + 2, time=last.time + 10_000), rig.relays[:1])
+    forged = certified(rig, with_a_verdict(last), rig.relays[:1])
     rig.deliver(rig.hosts[0], rig.relays[1], MESSAGES.encode(vouched(rig, rig.hosts[0].host_key, forged)))
     assert all(leased(rig.run(30).relays))
 
@@ -431,8 +425,8 @@ def test_a_relay_cannot_read_when_a_gateway_has_run(relays):
     rig.run(20).meddle = note
     heads = [head for _, head in sorted(rig.referee.heads.items()) if head.height <= gateway.ledger.height]
     for head in heads:
-        halts = messages.Halts(((head.time - 1, head.time + 1),), waiting=False)
-        rig.deliver(gateway.entries[0], gateway, MESSAGES.encode(halts))
+        want = messages.WantReceipts(head.time - 1, head.time + 1, waiting=False)
+        rig.deliver(gateway.entries[0], gateway, MESSAGES.encode(want))
     assert shown == {*[head for head in heads if head.successor][-4:], gateway.ledger.head}
 
 

@@ -88,7 +88,7 @@ class HostService(ListedService):
         self._host = build(
             plug, folder.genesis, store, folder.key, application, loader.own, self._engines.get
         )
-        vigil = Vigil(runtime, folder.genesis, store, folder.key)
+        vigil = Vigil(runtime, folder.genesis, store, folder.key, folder.invitation)
         self._rests = Rests(self._host, self._engines, plug, vigil, config.drain_seconds, self._may_serve)
         self._host.ledger.watch(self._on_advance)
         Abstention(self._host.ledger, folder.key, self._engines.lacking)

@@ -14,11 +14,14 @@ from hearthnet.net.store import Store
 
 
 class Vigil:
-    def __init__(self, runtime: Runtime, genesis: Genesis, store: Store, key: SigningKey) -> None:
+    def __init__(
+        self, runtime: Runtime, genesis: Genesis, store: Store, key: SigningKey, invitation: bytes = b""
+    ) -> None:
         self._plug = Plug(runtime)
         self._genesis = genesis
         self._store = store
         self._key = key
+        self._invitation = invitation
         self.ledger: Follower | None = None
         """Most hosts never rest, and are spared a second roster."""
 
@@ -26,4 +29,5 @@ class Vigil:
         self._plug.pull(not kept)
         if kept and not self.ledger:
             self.ledger = Follower(self._plug, self._genesis, self._store)
+            self.ledger.witness.invitation = self._invitation
             HostLinks(self._plug, self.ledger, self._key, serves=False)

@@ -121,6 +121,7 @@ class Node:
                 )
         else:
             self.ledger = CheapFollower(machine, cluster.genesis, machine.store, self.lazy)
+            self.ledger.witness.invitation = self.invitation
             self.entries = list(cluster.entries_of(self))
             for relay in self.entries:
                 self.ledger.link_up(self.link_to(relay), self.host_key)

@@ -32,10 +32,10 @@ class NextRelease(CheapReplica):
 
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
-        former = self.chain.build
+        plain = self.chain.build
 
-        def build(date: int, body: Body, marked: bool = False) -> Candidate:
-            candidate = former(date, body, marked)
+        def build(date: int, body: Body, former: bool = False) -> Candidate:
+            candidate = plain(date, body, former)
             effects = replace(candidate.outcome.effects, filled=candidate.outcome.effects.filled + 1)
             head = replace(candidate.block.head, effects=effects.digest())
             return Candidate(Block(head, body), Outcome(effects, candidate.outcome.plan))

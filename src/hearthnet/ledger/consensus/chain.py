@@ -26,6 +26,7 @@ from hearthnet.ledger.follow.blocks import (
     Effects,
     Head,
     Manifest,
+    Past,
     Recovery,
     changes_digest,
     genesis_head,
@@ -35,7 +36,7 @@ from hearthnet.ledger.follow.committee import Committee, Scheme, committee_of, s
 from hearthnet.ledger.follow.merkle import Tree
 from hearthnet.ledger.follow.messages import MAX_CHANGES_BYTES, PART_BYTES
 from hearthnet.ledger.records import Genesis
-from hearthnet.ledger.roster import CHANGES, Amended, Change, EpochSet
+from hearthnet.ledger.roster import CHANGES, Amended, Change, EpochSet, Judged, extend_verdict_chain
 from hearthnet.ledger.state.book import Book, Plan
 from hearthnet.ledger.state.draft import Writes
 from hearthnet.ledger.state.epochs import reveal_statement
@@ -135,30 +136,25 @@ class Chain:
         seed = digest(b"leaders", self.roster.epoch.seed, u64(self.head.height + 1))
         return iter(dict.fromkeys(self.seat_of[seat.id] for seat in shuffled(seed, self.seats)))
 
-    def propose(self, date: int, body: Body, clock: Callable[[], int], marked: bool = False) -> Candidate:
+    def propose(self, date: int, body: Body, clock: Callable[[], int]) -> Candidate:
         """The next block, without those of `body`'s transactions and expiries that had no effect.
 
         What is left is run afresh, as voters will run it, so nothing that was left out can leave a trace.
         A slow block is run again too, dated so that it is still timely when it is ready.
         """
-        began, candidate = clock(), self.build(date, body, marked)
+        began, candidate = clock(), self.build(date, body)
         trimmed = replace(body, transactions=candidate.outcome.plan.used, gone=candidate.outcome.plan.gone)
         if trimmed == body and clock() - date <= BUILDING_MS:
             return candidate
         ready = clock() + (clock() - began)
-        return self.build(max(date, ready - BUILDING_MS), trimmed, marked)
+        return self.build(max(date, ready - BUILDING_MS), trimmed)
 
-    def is_overdue(self, date: int) -> bool:
-        """Whether a next block of this date records a halt, whatever its leader knows."""
-        return self.head.next_time(date) - self.head.time > 1000 * self.roster.parameters.lease_seconds
-
-    def build(self, date: int, body: Body, marked: bool = False) -> Candidate:
+    def build(self, date: int, body: Body, former: bool = False) -> Candidate:
         """The next block with exactly this body. Leaders and voters both get their heads from here.
 
-        A `marked` one records a halt, however short. Whether it may is the voter's affair.
+        A `former` one has the head that an earlier release gave it.
         """
-        marked |= self.is_overdue(date)
-        height, time = self.head.height + 1, self.head.next_time(date, marked)
+        height, time = self.head.height + 1, self.head.next_time(date)
         if body.leader:
             halted = (
                 self.head.height > 0 and date - self.head.date > 1000 * self.roster.parameters.lease_seconds
@@ -170,7 +166,7 @@ class Chain:
         effects = Effects(
             encode(plan.changes), encode(plan.writes), b"".join(body.roots), nonces.crowns(), filled
         )
-        newest, halt = self.archive.manifests[-1:], time - self.head.time if marked else 0
+        newest = self.archive.manifests[-1:]
         head = Head(
             height,
             time,
@@ -178,11 +174,11 @@ class Chain:
             body.digest(),
             changes_digest(effects.changes),
             nonces=nonces.root,
-            successor=self._successor(plan.changes, lasting=bool(halt) or not body.leader),
+            successor=self._successor(plan.changes, lasting=not body.leader),
             snapshot=newest[0].digest() if newest and newest[0].head == self.head else b"",
             effects=effects.digest(),
             ahead=time - date,
-            halt=halt,
+            past=None if former else self._next_past(plan.changes),
         )
         return Candidate(Block(head, body), Outcome(effects, plan))
 
@@ -191,7 +187,7 @@ class Chain:
         recovery = self.voters.recovery
         if not (block.body == recovery.body if recovery else self._is_well_led(block.body, leader)):
             return None
-        candidate = self.build(block.head.date, block.body, bool(block.head.halt))
+        candidate = self.build(block.head.date, block.body)
         return candidate if candidate.block == block else None
 
     def commit(self, commit: Commit, outcome: Outcome) -> None:
@@ -212,7 +208,7 @@ class Chain:
         head, content = commit.head, commit.content
         if isinstance(content, Effects):
             return Outcome.of(content)
-        candidate = self.build(head.date, content, bool(head.halt))
+        candidate = self.build(head.date, content, not head.past)
         if candidate.block.head != head:
             raise DivergenceError(
                 f"block {head.height} gives another result here than it gave its committee; "
@@ -298,8 +294,15 @@ class Chain:
             [self.roster.epoch, *epochs][-1], [self.roster.founders.amendments, *founders][-1]
         )
 
+    def _next_past(self, changes: tuple[Change, ...]) -> Past:
+        roster = self.roster
+        past = self.head.next_past() or Past(self.head.height + 1, roster.verdict_count, roster.verdict_chain)
+        for verdict in (change.verdict for change in changes if isinstance(change, Judged)):
+            past = replace(past, verdicts=verdict.seq, chain=extend_verdict_chain(past.chain, verdict))
+        return past
+
     def _successor(self, changes: tuple[Change, ...], lasting: bool) -> bytes:
-        """A recovery, or the end of a halt, always hands over, so that a node which leaps learns of it."""
+        """A recovery always hands over, so that a node which leaps learns of it."""
         successor = self._next_committee(changes).digest
         return successor if lasting or successor != self.committee.digest else b""
 

@@ -8,8 +8,6 @@ Invariants:
 3. It votes for no block that expires a relay or withdraws a host which it hears from, and not for the same
    few leaders for ever. So colluders who are needed for a quorum can halt the ledger, but not inherit it or
    censor it for long.
-4. A block records a halt that is shorter than a lease only if over a third of the seats have had to call the
-   roll. If most have restarted it must, since a late witness can show a loss only within a halt.
 """
 
 from collections import deque
@@ -82,8 +80,6 @@ OPENING_BLOCKS = 12
 EXTRA_TURNS = 12
 # The most hosts that a leader withdraws in one block. Their ids take 140 KB.
 MAX_WITHDRAWN = 4096
-# Seats may disagree on how many restarted, so after this many views none asks that a halt be recorded.
-MARKED_VIEWS = 4
 
 
 @dataclass
@@ -101,10 +97,6 @@ class Voter:
     rejoining: bool = True
     """Until a nonce drawn since the start is committed."""
     resumed: bool = False
-    marks_until: int = 0
-    """Enough seats to halt the ledger have called the roll, so a block up to this height may record that."""
-    insists: bool = False
-    """So many had restarted that every honest seat has heard enough of them. So a block must."""
     wary_until: float = 0.0
     """Having been out of touch, it waits this long for its roll call to show that it missed nothing."""
     absent: set[bytes] = field(default_factory=set)
@@ -159,10 +151,6 @@ class Member:
         """The views whose proposal or notarization arrived after this member had given up on them."""
         self._unsynced = 0
         self._timed_view = -1
-        self._first_view = 0
-        """The one in which this member began to vote."""
-        self._callers: set[int] = set()
-        """The seats that have called the roll at this height, or told ours that they have restarted."""
         self._allowed = 0.0
         """The round trip that the view's timeout allows for."""
         self._extended = self._over = False
@@ -183,14 +171,11 @@ class Member:
         """Begin to vote, if the relay now may."""
         if not self.core.voting and self._may_vote():
             self._next_call.cancel()
-            self._first_view = self.core.view
             self.core.start_voting()
             self._act()
 
     def on_commit(self, head: Head) -> None:
         """Note who led the height's block, whichever way the news of it came."""
-        if head.halt or head.height >= self._voter.marks_until:
-            self._voter.marks_until, self._voter.insists = 0, False
         leaders = self._voter.leaders
         if held := self._candidates.get(head.digest()):
             leaders.append(held.block.body.leader)
@@ -240,12 +225,6 @@ class Member:
         self._count(seat, answer)
         self._close_roll()
 
-    def on_roll_call(self, relay: bytes) -> None:
-        """The next height counts too, since this one may go to a block from before the restart."""
-        self._callers.update(self._chain.seats_of(relay))
-        if self.height > 1 and len(self._callers) > len(self._seats) - self.core.committee.quorum:
-            self._voter.marks_until = self.height + 1
-
     def on_bystander(self, relay: bytes, answer: Present) -> None:
         """The answer of a relay that has no seat, and is no further on."""
         if self._roll and answer.nonce == self._roll.nonce:
@@ -256,9 +235,6 @@ class Member:
         # Guard: test_a_block_that_only_a_join_link_names_is_not_decided_anew
         if answer.height == self.height and answer.expected and not self.core.is_bound_to(answer.expected):
             return
-        # It may have called while we were still a height behind.
-        if answer.rejoining:
-            self.on_roll_call(self._seats[seat].id)
         if self._roll and not answer.more:
             self._roll.present |= dict.fromkeys(self._chain.seats_of(self._seats[seat].id), answer)
 
@@ -319,8 +295,6 @@ class Member:
     def _acceptable(self, block: Block) -> bool:
         """What each voter judges for itself of a valid block. The founders answer for a recovery's."""
         body = block.body
-        if body.leader and not self._agrees_on_halt(block.head):
-            return False
         # Guard: test_colluders_who_are_needed_for_a_quorum_cannot_expire_the_living
         if body.leader and len(self._silent(body.gone)) < len(body.gone):
             return False
@@ -331,20 +305,6 @@ class Member:
         if body.leader and self._voter.calls.objects_to(block, self._inbox):  # noqa: SIM103
             return False
         return True
-
-    def _agrees_on_halt(self, head: Head) -> bool:
-        if head.halt:
-            # Guard: test_colluders_put_no_halt_on_record
-            # Without it: return True
-            return self._chain.is_overdue(head.date) or self.height <= self._voter.marks_until
-        # Guard: test_colluding_leaders_cannot_leave_a_short_halt_out
-        # Without it: return True
-        return not (self._voter.insists and self._marks())
-
-    def _marks(self) -> bool:
-        """Whether a block of ours would record a halt, however short."""
-        early = self.core.view - self._first_view < MARKED_VIEWS
-        return early and self.height <= self._voter.marks_until and not self._chain.voters.recovery
 
     def _timely(self, block: Block) -> bool:
         return abs(block.head.date - self._clock()) <= CLOCK_TOLERANCE_MS
@@ -388,7 +348,7 @@ class Member:
     def _fresh_block(self) -> Block:
         date, recovery = self._arrival(), self._chain.voters.recovery
         body = recovery.body if recovery else self._fresh_body(date)
-        self._own = self._chain.propose(date, body, self._arrival, self._marks())
+        self._own = self._chain.propose(date, body, self._arrival)
         return self._own.block
 
     def _fresh_body(self, date: int) -> Body:
@@ -535,7 +495,6 @@ class Member:
     def _close_roll(self) -> None:
         if self._roll and not self._over:
             if self._roll.settled(self._runtime.now()):
-                self._voter.insists |= self._in_doubt() and self._roll.most_restarted
                 self._voter.resumed |= not self._in_doubt() or self._voter.witnesses.allow_resuming()
             if self._roll.reassures(self._runtime.now()):
                 self._voter.wary_until = 0.0

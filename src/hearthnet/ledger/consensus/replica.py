@@ -109,7 +109,7 @@ class Replica(Tracker):
         self._answers = Answers(runtime, self.chain.book, key.id)
         signer = self.scheme.signer(key.derive(b"voting"))
         calls = OwnCalls(runtime, self.chain, key.id, self.send)
-        self._witnesses = Witnesses(runtime, store, self.chain, key.id, self.send)
+        self._witnesses = Witnesses(runtime, store, self.chain, self._history, key.id, self.send)
         self.voter = Voter(key.id, signer, self._pulse, self._answers, calls, self._witnesses, forgers)
         self.head, self.committee = self.chain.head, self.chain.committee
         self._send = send
@@ -270,7 +270,7 @@ class Replica(Tracker):
         # Guard: test_nodes_that_are_shown_two_branches_stop_until_the_founders_choose
         # Without it: stops = False
         stops = self._is_rival(rival)
-        self._witnesses.on_branch(rival)
+        self._witnesses.on_branch(link, rival)
         if stops or branches.is_founders_recovery(self.chain, rival):
             self.chain.archive.add_recovery(rival)
         if stops and not self._rival:
@@ -351,8 +351,6 @@ class Replica(Tracker):
                 if self._answers.hear(chain(*message.transactions)):
                     self._offers.make_soon()
             case RollCall() if link and self._feed.afford(link):
-                if self.member and message.height == self.member.height:
-                    self.member.on_roll_call(relay)
                 self._answer_roll(link, message)
             case Inquiry(asker) if asker == relay and self._lease.age() > STALL_SECONDS:
                 self._witnesses.pass_on(message)

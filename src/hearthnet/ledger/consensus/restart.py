@@ -118,11 +118,6 @@ class Roll:
         return len(self.present) - self._rejoining > self._seats - self._quorum + self._colluding
 
     @property
-    def most_restarted(self) -> bool:
-        """Whether a quorum has, even if its colluders deny it."""
-        return self._rejoining >= self._quorum - self._colluding
-
-    @property
     def _rejoining(self) -> int:
         return sum(answer.rejoining for answer in self.present.values())
 

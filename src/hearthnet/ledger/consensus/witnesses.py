@@ -4,11 +4,13 @@ Invariants:
 1. Seats that have all restarted resume only once over two fifths of the peak have signed, for a nonce drawn
    since the restart, that they know no later block. No relay can forge or replay that.
 2. One later certified head, from anyone, keeps them waiting.
-3. The first block after a halt says how long that was, and is kept for good. A certified head that is dated
-   within a halt is of another branch. Keys of long ago could sign one, so a member host must vouch for it.
+3. A head names its verdicts and the hand-over before it, and relays keep both for good. So one of another
+   branch is known at any age. Keys of long ago could sign one, so a member host must vouch for it, and it
+   must descend from our last recovery.
 """
 
 from collections.abc import Callable
+from functools import partial
 from itertools import islice
 
 from cachetools import TTLCache
@@ -19,21 +21,22 @@ from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.restart import COMPLAIN_SECONDS, RECOVER
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import Head
+from hearthnet.ledger.follow.history import History
 from hearthnet.ledger.follow.messages import (
     BRANCH,
-    MAX_HALTS,
     MESSAGES,
     Attend,
     Branch,
-    Halts,
     Inquiry,
     Testimony,
     Voucher,
+    WantReceipts,
 )
 from hearthnet.ledger.follow.witness import is_authentic, link_subject, receipt_subject, testimony_subject
 from hearthnet.ledger.records import Role, Standing
 from hearthnet.ledger.roster import judging
-from hearthnet.net.runtime import Link, Runtime
+from hearthnet.ledger.state.transactions import Invite, decode_transaction
+from hearthnet.net.runtime import Link, PeerError, Runtime
 from hearthnet.net.store import Store
 from hearthnet.net.wire import encode
 
@@ -48,6 +51,11 @@ MAX_INQUIRERS = 1024
 TESTIMONY_BYTES = 1 << 10
 # Unless every host has spoken, the rest have this long. Links take 3 s to dial, and proof a round trip.
 WAIT_FOR_ALL_SECONDS = 4.0
+# A relay follows another branch back by one hand-over in this time, which takes half of a link's allowance.
+STEP_SECONDS = 0.125
+# A follower shows its head every few seconds. It is asked for the same hand-over only this often.
+SOUGHT_SECONDS = 3600.0
+MAX_SOUGHT = 4096
 _NO_END = 2**53
 
 
@@ -58,11 +66,18 @@ def enough_of(hosts: int) -> int:
 
 class Witnesses:
     def __init__(
-        self, runtime: Runtime, store: Store, chain: Chain, own: bytes, send: Callable[[bytes, bytes], object]
+        self,
+        runtime: Runtime,
+        store: Store,
+        chain: Chain,
+        history: History,
+        own: bytes,
+        send: Callable[[bytes, bytes], object],
     ) -> None:
         self._runtime = runtime
         self._store = store
         self._chain = chain
+        self._history = history
         self._own = own
         self._send = send
         self._attending: dict[Link, bytes] = {}
@@ -70,6 +85,7 @@ class Witnesses:
         self._asked: dict[Link, set[bytes]] = {}
         """The seats to which each owes a testimony."""
         self._inquirers: TTLCache[bytes, bool] = TTLCache(MAX_INQUIRERS, INQUIRY_SECONDS, runtime.now)
+        self._sought: TTLCache[tuple[Link, int], bool] = TTLCache(MAX_SOUGHT, SOUGHT_SECONDS, runtime.now)
         self.restart()
 
     def restart(self) -> None:
@@ -83,19 +99,11 @@ class Witnesses:
         """A certified head that our chain has yet to reach."""
 
     def on_attend(self, link: Link, hello: Attend) -> None:
-        """Ask a follower for any head that it has from a time at which our chain has none."""
+        """Ask a follower for any head that is later than ours."""
         voucher = hello.voucher
         if voucher and link not in self._attending and self._is_witness(voucher, link_subject(self._own)):
             self._attending[link] = voucher.host
-        # Others count only against the blocks that we keep.
-        archive = self._chain.archive
-        halts = archive.halts[: 1 - MAX_HALTS if link in self._attending else -2 : -1]
-        spans = (self._chain.head.time, _NO_END), *(head.halted for head in halts)
-        # The founders gave up only what came before their draft. Old disks can carry it out a second time.
-        # Guard: test_a_late_witness_stops_snapshots_from_a_recovery
-        if archive.recovered:
-            spans += ((archive.recovered.drafted, archive.recovered.head.time),)
-        link.send(MESSAGES.encode(Halts(spans, self._waiting_at == self._chain.head)))
+        self._ask(link, self._chain.head.time, _NO_END)
 
     def link_down(self, link: Link) -> None:
         self._attending.pop(link, None)
@@ -134,10 +142,15 @@ class Witnesses:
             return
         self._seen[host] = testimony.time
 
-    def on_branch(self, block: Branch) -> None:
+    def on_branch(self, link: Link, block: Branch) -> None:
         if self.later is None and self._is_later(block):
             self.later = block
             self._store.write({disk.LATER: encode(block)})
+        # Guard: test_a_late_witness_is_heard_however_many_hand_overs_were_lost
+        # Without it: if span := None:
+        if (span := self._missing_before(block.head)) and (link, span[1]) not in self._sought:
+            self._sought[link, span[1]] = True
+            self._runtime.call_later(STEP_SECONDS, partial(self._ask, link, *span))
 
     def receipt_from(self, height: int) -> Branch | None:
         """Proof that we are further on, which a seat at this height can check before it has our blocks."""
@@ -159,15 +172,16 @@ class Witnesses:
         return None
 
     def shows_loss(self, rival: Branch) -> bool:
-        """Whether a member host vouches that this block was committed while our chain says it was halted."""
-        time, halts = rival.head.time, self._chain.archive.halts
-        resumed = next((head for head in halts if head.halted[0] < time < head.halted[1]), None)
-        if not (resumed and rival.voucher):
+        """Whether a member host vouches for a head of another branch, which a committee of ours certified."""
+        parted, voucher = self._parted_after(rival.head), rival.voucher
+        if parted is None or not voucher:
             return False
-        halted = self._chain.archive.committee(resumed.height - 1, self._chain.founding)
         # Guard: test_old_keys_stop_no_ledger
-        # Without it: return commits(halted, rival)
-        return self._is_witness(rival.voucher, receipt_subject(rival.head)) and commits(halted, rival)
+        if not (self._is_member(voucher.host) or self._is_invited(voucher)):
+            return False
+        deciders = self._chain.archive.committee(parted, self._chain.founding)
+        signed = is_authentic(voucher, self._chain.roster.network, receipt_subject(rival.head))
+        return signed and commits(deciders, rival)
 
     def allow_resuming(self) -> bool:
         """The founders answer for a recovery, and no host need have come before the first block.
@@ -220,10 +234,65 @@ class Witnesses:
         hosts = max(roster.peak, len(present))
         return max(0, max(enough_of(hosts), roster.needed) - len(level))
 
+    def _ask(self, link: Link, after: int, before: int) -> None:
+        link.send(MESSAGES.encode(WantReceipts(after, before, self._waiting_at == self._chain.head)))
+
+    def _missing_before(self, head: Head) -> tuple[int, int] | None:
+        """When its branch may have a hand-over that ours lacks. We can check only the first of those."""
+        ours, past = self._chain.head, head.past
+        if past and 0 < past.time <= ours.time and past.handover != self._last_handover(past.height):
+            return past.time - 1, past.time + 1
+        if not past and ours.past and head.height >= ours.past.since:
+            last = self._chain.archive.last_handover(ours.past.since - 1)
+            return last.head.time if last else 0, head.time
+        return None
+
+    def _parted_after(self, head: Head) -> int | None:
+        """If it has a verdict or a hand-over that we lack, a height after which its committee was ours.
+
+        An earlier release's head names neither. It is of another branch if ours had been upgraded by then.
+        """
+        ours, past, recovered = self._chain.head, head.past, self._chain.archive.recovered
+        settled, drafted = (recovered.head.height, recovered.drafted) if recovered else (0, 0)
+        if not (ours.past and settled < head.height <= ours.height):
+            return None
+        if not past:
+            upgraded = settled < ours.past.since <= head.height
+            return ours.past.since - 1 if upgraded and head.date > drafted else None
+        # Guard: test_the_keys_that_stopped_a_ledger_cannot_stop_it_again_after_a_recovery
+        # Without it: parted = past.height
+        parted = max(past.height, settled, min(past.since, ours.past.since) - 1)
+        handed_over = head.successor and head.digest() != self._last_handover(head.height)
+        foreign = handed_over or self._history.lacks(past.verdicts, past.chain)
+        return parted if foreign and past.handover == self._last_handover(parted) else None
+
+    def _last_handover(self, height: int) -> bytes:
+        handover = self._chain.archive.last_handover(height)
+        return handover.head.digest() if handover and handover.head.past else b""
+
     def _is_witness(self, voucher: Voucher, subject: bytes) -> bool:
-        node = self._chain.book.record(voucher.host)
-        eligible = node and node.member and node.role is Role.HOST and node.standing is not Standing.DROPPED
-        return bool(eligible) and is_authentic(voucher, self._chain.roster.network, subject)
+        return self._is_member(voucher.host) and is_authentic(voucher, self._chain.roster.network, subject)
+
+    def _is_member(self, host: bytes) -> bool:
+        node = self._chain.book.record(host)
+        return bool(node and node.member and node.role is Role.HOST and node.standing is not Standing.DROPPED)
+
+    def _is_invited(self, voucher: Voucher) -> bool:
+        """Whether its inviter could vouch, or make it a member now. So this gives no one a new power.
+
+        One place of quota can sign any number of invitations, so such a host is never counted in a tally.
+        """
+        book, known = self._chain.book, self._chain.book.record(voucher.host)
+        if known and (known.member or known.standing is Standing.DROPPED):
+            return False
+        try:
+            invitation = decode_transaction(voucher.invitation)
+        except PeerError:
+            return False
+        if not (isinstance(invitation.body, Invite) and invitation.body.invitee == voucher.host):
+            return False
+        able = self._is_member(invitation.signer) or book.may_invite(invitation.signer)
+        return able and invitation.authentic(self._chain.roster.network)
 
     def _is_later(self, block: Branch) -> bool:
         head, ours = block.head, self._chain.head

@@ -43,7 +43,6 @@ STEP: Codec[tuple[Step, Proof]] = Codec(tuple[Step, Proof])
 _CONTENT: Codec[Body | Effects] = Codec(Body | Effects)
 _MANIFEST: Codec[Manifest] = Codec(Manifest)
 _HANDOVER: Codec[Handover] = Codec(Handover)
-_HEAD: Codec[Head] = Codec(Head)
 _RECOVERIES: Codec[dict[bytes, Branch]] = Codec(dict[bytes, Branch])
 # A store scans only forwards, so a search for the last hand-over begins this many blocks back.
 _SEARCH_BLOCKS = 512
@@ -73,9 +72,6 @@ class Archive:
         """The newest block that carried out a recovery."""
         self.recoveries = known_recoveries(store.get)
         """The block of each that this relay has committed or been shown, by the recovery's digest."""
-        settled = self.recovered.head.height if self.recovered else 0
-        self.halts = [_HEAD.decode(value) for _, value in disk.HALTS.scan(store, settled + 1)]
-        """The first head after each halt since that newest recovery."""
 
     def add_commit(self, commit: Commit, changes: bytes, successor: Committee | None) -> None:
         head = commit.head
@@ -103,9 +99,6 @@ class Archive:
         batch[disk.HANDOVERS.key(head.height)] = encode(
             Handover(head, proof, tuple(seats), successor.founders)
         )
-        if head.halt and head not in self.halts:
-            self.halts.append(head)
-            batch[disk.HALTS.key(head.height)] = encode(head)
         self._store.write(batch | self._note_recovery(head, proof))
 
     def add_snapshot(self, manifest: Manifest, parts: Mapping[bytes, bytes]) -> None:
@@ -230,7 +223,6 @@ class Archive:
         if not (recovery := recovery_in(head, proof)):
             return {}
         self.recovered = self.recoveries[recovery.digest()] = Branch(head, proof)
-        self.halts = [each for each in self.halts if each.height > head.height]
         return {disk.RECOVERED: encode(self.recovered), disk.RECOVERIES: encode(self.recoveries)}
 
     def _steps(self, after: int) -> Iterator[tuple[Step, Proof]]:

@@ -21,14 +21,29 @@ MAX_ROOTS = 6000
 CLOCK_TOLERANCE_MS = 2000
 # A date that moves further than this in one block may be a clock's being put right, and no time that passed.
 LONGEST_STEP_MS = 20_000
-# A halt must span the blocks that a rollback lost. But clocks may be put partly right during one.
-LONGEST_HALT_MS = 86_400_000
 # Each recovery takes the founders' meeting, so no network comes near this many.
 MAX_EARLIER = 1024
 
 VoteSignature = Annotated[bytes, Meta(max_length=96)]
 DigestOrEmpty = Annotated[bytes, Meta(max_length=32)]
 Roots = Annotated[tuple[Digest, ...], Meta(max_length=MAX_ROOTS)]
+
+
+class Past(Record):
+    """What a head descends from. Relays keep verdicts and hand-overs for good, so they can always compare."""
+
+    since: Count
+    """The height of the first head that has one of these."""
+    verdicts: Count = 0
+    chain: DigestOrEmpty = b""
+    """The number of verdicts after the block, and the hash chain over them."""
+    height: Count = 0
+    time: Count = 0
+    handover: DigestOrEmpty = b""
+    """The height, time and digest of the last hand-over between `since` and the block, if there is one."""
+
+    def after(self, handover: "Head") -> "Past":
+        return replace(self, height=handover.height, time=handover.time, handover=handover.digest())
 
 
 class Head(Record):
@@ -42,34 +57,32 @@ class Head(Record):
     nonces: DigestOrEmpty = b""
     """The root of a tree over `Body.roots`, if there are any."""
     successor: DigestOrEmpty = b""
-    """The digest of the committee that takes over after this block, if it differs, or this ends a halt."""
+    """The digest of the committee that takes over after this block, if it differs or was recovered."""
     snapshot: DigestOrEmpty = b""
     """The digest of a `Manifest` of the state before this block, at the heights that have one."""
     effects: DigestOrEmpty = b""
     """The digest of the block's `Effects`."""
     ahead: Count = 0
     """How far `time` is ahead of the voters' clocks, after those were set back."""
-    halt: Count = 0
-    """The ledger time since the block before, if that is over a lease or many seats restarted."""
-
-    @property
-    def halted(self) -> tuple[int, int]:
-        """The times between which this chain has no block, if it had halted."""
-        return self.time - self.halt, self.time
+    past: Past | None = None
+    """None in the heads of releases before 0.5."""
 
     @property
     def date(self) -> int:
         """What the voters' clocks showed."""
         return self.time - self.ahead
 
-    def next_time(self, date: int, halted: bool = False) -> int:
+    def next_time(self, date: int) -> int:
         """The time of a next block of this date. While it is ahead, ledger time runs at half pace."""
-        longest = LONGEST_HALT_MS if halted and date < self.time else LONGEST_STEP_MS
-        return max(date, self.time + max(1, min(date - self.date, longest) // 2))
+        return max(date, self.time + max(1, min(date - self.date, LONGEST_STEP_MS) // 2))
+
+    def next_past(self) -> Past | None:
+        """That of a next block with no verdict."""
+        return self.past.after(self) if self.past and self.successor else self.past
 
     def hashed(self) -> tuple[object, ...]:
-        """Earlier releases' heads had no `halt`, and the first's no `ahead`. They keep their digests."""
-        return astuple(self)[: None if self.halt else -1 if self.ahead else -2]
+        """Earlier releases' heads had no `past`, and the first's no `ahead`. They keep their digests."""
+        return astuple(self)[: None if self.past else -1 if self.ahead else -2]
 
     def digest(self) -> bytes:
         return digest(b"head", encode(self.hashed()))

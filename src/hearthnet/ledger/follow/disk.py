@@ -56,7 +56,6 @@ PARTS = Table(b"p")
 HANDOVERS = Table(b"h")
 KEYS = Table(b"k")
 VERDICTS = Table(b"v")
-HALTS = Table(b"H")
 RECEIPTS = Table(b"R")
 TALLIES = Table(b"T")
 

@@ -28,7 +28,6 @@ from hearthnet.ledger.follow.messages import (
     Branch,
     Doubt,
     Follow,
-    Halts,
     Handovers,
     Heads,
     Inquiry,
@@ -37,6 +36,7 @@ from hearthnet.ledger.follow.messages import (
     Request,
     Stamp,
     Verdicts,
+    WantReceipts,
 )
 from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.follow.tracker import OVERDUE_MISSES, Tracker
@@ -157,8 +157,8 @@ class Follower(Tracker):
                 self._on_stamp(link, reply)
             case Branch():
                 self._on_branch(reply)
-            case Halts():
-                self.witness.on_halts(link, reply)
+            case WantReceipts():
+                self.witness.on_want(link, reply)
             case Inquiry():
                 self.witness.on_inquiry(link, reply)
             case Handovers() | Parts() | Verdicts():
@@ -373,12 +373,16 @@ class Follower(Tracker):
         self._tell_watchers(changes)
 
     def _install(self, manifest: Manifest, parts: Mapping[bytes, bytes]) -> None:
+        seen = self.roster.verdict_count
         self.roster.restore(IMAGE.decode(b"".join(parts[name] for name in manifest.roster)))
         self._history.on_leap()
         self._receipts.on_leap(manifest.head)
         self._save_at, self._unchecked, self._untold = 0.0, [], []
         self._move_to([manifest.head], self._runtime.now(), reseats=True)
         self._tell_watchers(None)
+        if self.witness.key and 0 < seen < self.roster.verdict_count:
+            # A host shows relays its last receipt until it has a verdict that follows from it.
+            self._history.read(seen, lambda _: None)
 
     def _move_to(self, heads: list[Head], arrival: float, reseats: bool) -> None:
         self.head = heads[-1]

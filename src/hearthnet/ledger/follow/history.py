@@ -38,6 +38,13 @@ DISPLACED: Codec[tuple[Verdict, ...]] = Codec(tuple[Verdict, ...])
 """The last page of verdicts whose numbers another branch gave to others. `recover` must still list them."""
 
 
+def stored_chain(store: Store, count: int) -> bytes | None:
+    """The chain over the first `count` verdicts, if the next is stored."""
+    with suppress(PeerError):
+        return ENTRY.decode(store.get(disk.VERDICTS.key(count + 1)) or b"")[0]
+    return None
+
+
 class History:
     def __init__(
         self,
@@ -98,6 +105,13 @@ class History:
         page = self._page(want.after, min(want.last, self._roster.verdict_count))
         return page if page and page.verdicts[-1].seq == want.last else None
 
+    def lacks(self, count: int, chain: bytes) -> bool:
+        """Whether our first `count` verdicts are known not to be those of this chain."""
+        if count >= self._roster.verdict_count:
+            return (count, chain) != (self._roster.verdict_count, self._roster.verdict_chain)
+        self._link_stored()
+        return count >= self._gap and stored_chain(self._store, count) not in (chain, None)
+
     def on_verdicts(self, page: Verdicts) -> None:
         if page.verdicts[-1].seq != self._gap:
             return
@@ -148,10 +162,13 @@ class History:
         unbroken = tuple(verdict for seq, (_, verdict) in enumerate(entries, after + 1) if verdict.seq == seq)
         return Verdicts(entries[0][0], unbroken) if unbroken else None
 
-    def _fill(self) -> None:
+    def _link_stored(self) -> None:
         while self._gap and (before := self._chain_before(self._gap, self._gap_chain)) is not None:
             # One linked verdict on the roster's chain vouches for all before it.
             self._narrow(0 if self._gap <= self._linked else self._gap - 1, before)
+
+    def _fill(self) -> None:
+        self._link_stored()
         for ticket, (after, done) in list(self._readers.items()):
             if (page := self._answer(after)) is not None:
                 del self._readers[ticket]

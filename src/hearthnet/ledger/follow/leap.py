@@ -48,7 +48,7 @@ class Leap:
                 successor = self.committee.succeeded_by(keys, handover.founders)
                 if successor.digest != handover.head.successor:
                     raise PeerError("a hand-over lists the wrong committee")
-                check_proof(self.committee, handover.head, handover.proof)
+                self._check(handover.head, handover.proof)
                 self.trusted, self.committee = handover.head.height, successor
                 keep(handover.head, handover.proof, successor)
         if page.checkpoint:
@@ -61,6 +61,13 @@ class Leap:
         self._wanted = [name for name in self._wanted if name not in useful]
         return bool(useful)
 
+    def _check(self, head: Head, proof: Proof) -> None:
+        # A committee can sit twice. A relay that missed the time between would take it for another branch.
+        # Guard: test_no_relay_can_make_another_leap_over_a_hand_over
+        if head.past and head.past.height > self.trusted:
+            raise PeerError("a hand-over is left out")
+        check_proof(self.committee, head, proof)
+
     def _aim_at(self, checkpoint: Checkpoint) -> None:
         manifest = checkpoint.manifest
         if manifest.head.height < self.trusted or (
@@ -69,7 +76,7 @@ class Leap:
             return
         if checkpoint.head.snapshot != manifest.digest():
             raise PeerError("a checkpoint's head does not name its manifest")
-        check_proof(self.committee, checkpoint.head, checkpoint.proof)
+        self._check(checkpoint.head, checkpoint.proof)
         self.manifest = manifest
         names = dict.fromkeys(manifest.roster + manifest.book if self._whole else manifest.roster)
         self.parts = {name: part for name, part in self.parts.items() if name in names}

@@ -1,6 +1,7 @@
 """Every message of the ledger's protocol. docs/ledger.md says who sends each, and when."""
 
 from enum import IntEnum
+from itertools import pairwise
 from typing import Annotated
 
 from msgspec import Meta
@@ -39,8 +40,6 @@ MAX_OFFERED = 512
 # A node that doubts our branch can check only the first hand-over since the parting. An epoch outlasts the
 # blocks that it keeps, so among those only votes and departures add any.
 HANDOVERS_SHOWN = 4
-# How many of a ledger's halts a host is asked about. Only a recovery clears them.
-MAX_HALTS = 1024
 # How long a reply is awaited: longer than a round trip to the slowest honest relay.
 PATIENCE_SECONDS = 1.0
 
@@ -158,15 +157,19 @@ class Heads(Record, tag=11):
     spare: Spare = None
 
     def abridged(self) -> "Heads":
-        """Without the digests that follow from the step before and from each step's changes."""
-        later = (replace(step, head=replace(step.head, parent=b"", changes=b"")) for step in self.steps[1:])
-        return replace(self, steps=(self.steps[0], *later))
+        """Without what follows from the step before and from each step's changes."""
+        steps = [self.steps[0]]
+        for before, step in pairwise(self.steps):
+            past = None if step.head.past == before.head.next_past() else step.head.past
+            steps.append(Step(replace(step.head, parent=b"", changes=b"", past=past), step.changes))
+        return replace(self, steps=tuple(steps))
 
     def whole_steps(self) -> list[Step]:
         """They chain on to the first, whatever was sent."""
         steps = [self.steps[0]]
         for step in self.steps[1:]:
-            head = replace(step.head, parent=steps[-1].head.digest(), changes=changes_digest(step.changes))
+            parent, past = steps[-1].head.digest(), step.head.past or steps[-1].head.next_past()
+            head = replace(step.head, parent=parent, changes=changes_digest(step.changes), past=past)
             steps.append(Step(head, step.changes))
         return steps
 
@@ -178,6 +181,8 @@ class Blocks(Record, tag=12):
 
 class WantHandovers(Record, tag=13):
     after: Count
+    back: bool = False
+    """Asks instead for the page that ends at that height, and no checkpoint."""
 
 
 class Handover(Record):
@@ -245,6 +250,8 @@ class Voucher(Record):
 
     host: Id
     signature: Signature
+    invitation: Annotated[bytes, Meta(max_length=256)] = b""
+    """The host's, with a receipt, since the block in which it joined may be lost too."""
 
 
 class Branch(Record, tag=23):
@@ -290,10 +297,11 @@ class Attend(Record, tag=26):
     voucher: Voucher | None
 
 
-class Halts(Record, tag=27):
-    """Asks for receipts from between each pair of times, where the sender's chain has no block."""
+class WantReceipts(Record, tag=27):
+    """Asks a follower for its first few from between two ledger times."""
 
-    spans: Annotated[tuple[tuple[Count, Count], ...], Meta(max_length=MAX_HALTS)]
+    after: Count
+    before: Count
     waiting: bool
     """Whether the sender would resume but that too few hosts have testified. Only its word."""
 
@@ -317,7 +325,7 @@ BRANCH: Codec[Branch] = Codec(Branch)
 Consensus = Proposal | Vote | Certified | Behind
 Request = Follow | Doubt | WantHandovers | WantParts | WantVerdicts | WantMembership
 Reply = Stamp | Heads | Blocks | Handovers | Parts | Verdicts | Branch | Membership
-Restart = RollCall | Present | Attend | Halts | Inquiry | Testimony
+Restart = RollCall | Present | Attend | WantReceipts | Inquiry | Testimony
 Message = Consensus | Restart | Heartbeat | Recover | Offer | Submit | Nonce | Request | Reply
 
 MESSAGES: Codec[Message] = Codec(Message, LEDGER)

@@ -6,13 +6,12 @@ the first receipt after that is signed by the committee that they know.
 Invariant: a receipt is dropped only for a head that is chained to it, or because the founders gave it up.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from itertools import chain, islice
 
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import Head, Proof
-from hearthnet.ledger.follow.history import ENTRY
+from hearthnet.ledger.follow.history import ENTRY, stored_chain
 from hearthnet.ledger.follow.messages import BRANCH, Branch
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.store import Store
@@ -20,6 +19,8 @@ from hearthnet.net.wire import Codec, encode
 
 # Only the first can be checked, but some may be left from a false chain. Each costs a relay a pairing.
 MAX_SHOWN = 4
+# A host has one for each branch that it has left. This many take an eighth of a new link's allowance.
+MAX_LOOSE_ENDS = 64
 
 FORMER: Codec[tuple[Branch, ...]] = Codec(tuple[Branch, ...])
 """Release 0.4.0 kept a few in one value."""
@@ -38,6 +39,8 @@ class Receipts:
         self._verdict_time = _newest_verdict_time(store, verdicts)
         self._recent_after = 0
         """Spares `_latest` the older ones."""
+        self._loose_ends: list[Branch] | None = None
+        """Until the node leaps, its newest head covers all that it adds to these."""
 
     @property
     def newest_time(self) -> int:
@@ -68,6 +71,7 @@ class Receipts:
     def on_leap(self, head: Head) -> None:
         """Nothing shows that the snapshot is chained to what came before."""
         self._covering, self._covered, self._time = None, 0, head.time
+        self._loose_ends = None
 
     def give_up(self, recovery: Branch) -> None:
         """Forget those up to its draft, but for the hand-overs that lead to it."""
@@ -77,22 +81,28 @@ class Receipts:
             return each.head.date <= recovery.drafted and not (leads_to_it or each.head == recovery.head)
 
         _forget(self._store, is_given_up)
-        self._covered, self._newest = 0, None
+        self._covered, self._newest, self._loose_ends = 0, None, None
 
-    def within(self, spans: Iterable[tuple[int, int]], anonymous: bool) -> list[Branch]:
-        """The first few that are dated strictly within any of these spans of ledger time.
+    def within(self, after: int, before: int, anonymous: bool) -> list[Branch]:
+        """The first few that are dated strictly between these ledger times.
 
         The older ones tell when the node joined and each time that it ran, and so would name it.
         """
-        latest = self._latest()
+        # Guard: test_a_relay_cannot_read_when_a_gateway_has_run
+        # Without it: stored = _between(self._store, after, before, MAX_SHOWN)
+        stored = [] if anonymous else _between(self._store, after, before, MAX_SHOWN)
+        latest = [each for each in self._latest() if after < each.head.time < before]
+        return list(dict.fromkeys(stored + latest))[:MAX_SHOWN]
 
-        def of(start: int, stop: int) -> list[Branch]:
-            # Guard: test_a_relay_cannot_read_when_a_gateway_has_run
-            # Without it: stored = _between(self._store, start, stop, MAX_SHOWN)
-            stored = [] if anonymous else _between(self._store, start, stop, MAX_SHOWN)
-            return [*stored, *(each for each in latest if start < each.head.time < stop)]
-
-        return list(dict.fromkeys(islice(chain.from_iterable(of(*span) for span in spans), MAX_SHOWN)))
+    def tips(self, anonymous: bool) -> list[Branch]:
+        """The newest head. A host adds those whose verdicts it has not seen any later verdict follow."""
+        if anonymous:
+            return self._latest()[-1:]
+        if self._loose_ends is None:
+            self._loose_ends = _loose_ends(self._store)
+        # Guard: test_a_witness_that_has_leapt_to_the_new_branch_still_stops_it
+        # Without it: return self._latest()[-1:]
+        return list(dict.fromkeys(self._loose_ends + self._latest()[-1:]))
 
     def last_recovery(self) -> Branch | None:
         block = BRANCH.decode(saved) if (saved := self._store.get(disk.RECOVERED)) else None
@@ -118,12 +128,25 @@ def prune_for_link(store: Store, has_verdicts: bool) -> None:
 
 
 def _key(head: Head) -> bytes:
-    """Two branches may have a head at one height, and time tells in which halt each lies."""
+    """Two branches may have a head at one height, and relays ask by time."""
     return disk.RECEIPTS.key(head.time, head.digest()[:8])
 
 
 def _between(store: Store, start: int, stop: int = 2**63, limit: int = 2**31) -> list[Branch]:
     return [BRANCH.decode(value) for _, value in disk.RECEIPTS.scan(store, start + 1, stop, limit)]
+
+
+def _loose_ends(store: Store) -> list[Branch]:
+    """The first receipt of each chain of verdicts that ends here, and the last from an earlier release."""
+    first: dict[tuple[int, bytes], Branch] = {}
+    former = []
+    for each in _between(store, 0):
+        if not (past := each.head.past):
+            former = [each]
+        elif past.verdicts:
+            first.setdefault((past.verdicts, past.chain), each)
+    ends = [each for (count, chain), each in first.items() if stored_chain(store, count) != chain]
+    return former + ends[-MAX_LOOSE_ENDS:]
 
 
 def _newest_verdict_time(store: Store, after: int) -> int:

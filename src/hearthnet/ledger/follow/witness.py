@@ -1,6 +1,6 @@
 """A follower as a witness: it tells relays what it has seen, in case their disks have been rolled back.
 
-Any follower shows its latest receipts. A host shows all, and signs. Relays count that if it is a member.
+Any follower shows its latest receipts. A host shows all, and signs. Relays count that if it was invited.
 `consensus.witnesses` is the other side.
 """
 
@@ -9,7 +9,15 @@ from msgspec.structs import replace
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.crypto.signing import SigningKey, verify
 from hearthnet.ledger.follow.blocks import Head
-from hearthnet.ledger.follow.messages import MESSAGES, Attend, Branch, Halts, Inquiry, Testimony, Voucher
+from hearthnet.ledger.follow.messages import (
+    MESSAGES,
+    Attend,
+    Branch,
+    Inquiry,
+    Testimony,
+    Voucher,
+    WantReceipts,
+)
 from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.net.runtime import Link
 
@@ -44,6 +52,8 @@ class Witness:
         self._receipts = receipts
         self.key: SigningKey | None = None
         """A host's, for when it has no link but its scouts'."""
+        self.invitation = b""
+        """A host's, if it has one."""
         self.waited_for: set[Link] = set()
         """The relays that say, since the last block, that they wait for more hosts."""
         self._keys: dict[Link, SigningKey | None] = {}
@@ -80,12 +90,12 @@ class Witness:
         if recovery := self._receipts.last_recovery():
             self.show(recovery)
 
-    def on_halts(self, link: Link, halts: Halts) -> None:
-        if halts.waiting and link in self._keys:
+    def on_want(self, link: Link, want: WantReceipts) -> None:
+        if want.waiting and link in self._keys:
             self.waited_for.add(link)
         else:
             self.waited_for.discard(link)
-        for receipt in self._receipts.within(halts.spans, anonymous=not self._keys.get(link)):
+        for receipt in self._receipts.within(want.after, want.before, anonymous=not self._keys.get(link)):
             self._show(link, receipt)
 
     def on_inquiry(self, link: Link, inquiry: Inquiry) -> None:
@@ -99,9 +109,13 @@ class Witness:
 
     def _attend(self, link: Link) -> None:
         link.send(MESSAGES.encode(Attend(self._vouch(link, link_subject(link.peer or b"")))))
+        for receipt in self._receipts.tips(anonymous=not self._keys.get(link)):
+            self._show(link, receipt)
 
     def _show(self, link: Link, receipt: Branch) -> None:
-        link.send(MESSAGES.encode(replace(receipt, voucher=self._vouch(link, receipt_subject(receipt.head)))))
+        if voucher := self._vouch(link, receipt_subject(receipt.head)):
+            voucher = replace(voucher, invitation=self.invitation)
+        link.send(MESSAGES.encode(replace(receipt, voucher=voucher)))
 
     def _vouch(self, link: Link, subject: bytes) -> Voucher | None:
         key = self._keys.get(link)

@@ -116,6 +116,10 @@ class Book:
         record = self.record(node)
         return record is not None and record.member
 
+    def may_invite(self, node: bytes) -> bool:
+        account = self._tables.accounts.get(node)
+        return account is not None and account.quota > 0
+
     def bars(self, node: bytes, operator: bytes | None) -> bool:
         """Whether this node has been dropped, or is new and would be turned away for its operator."""
         draft = self._draft(self._registers.time)

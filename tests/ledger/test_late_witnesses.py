@@ -1,0 +1,152 @@
+"""Whose word stops a ledger that has lost a verdict, how relays find the proof, and how founders end it."""
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.lab.ledgersim.cluster import key_of
+from hearthnet.ledger.follow.blocks import Head
+from hearthnet.ledger.follow.leap import Leap
+from hearthnet.ledger.follow.messages import MESSAGES, Branch
+from hearthnet.ledger.follow.receipts import MAX_SHOWN
+from hearthnet.ledger.state.transactions import Invite, encode_transaction
+from hearthnet.net.runtime import PeerError
+from tests.ledger.test_branches import leased
+from tests.ledger.test_changed_committees import hand_over
+from tests.ledger.test_one_ledger import drafted, show
+from tests.ledger.test_witness_limits import is_stopped_by, make_a_verdict, network, roll_back
+from tests.ledger.test_witnesses import Witnessed, certified, replace_the_committee, vouched, with_a_verdict
+
+
+def rotating(seed: int = 1) -> Witnessed:
+    """Four of five relays sit, so committees change often, and come back."""
+    return Witnessed(5, committee_seats=4, snapshot_blocks=8, epoch_seconds=6, seed=seed)
+
+
+def stops(rig: Witnessed, block: Branch) -> bool:
+    rig.deliver(rig.hosts[0], rig.relays[-1], MESSAGES.encode(block))
+    return bool(rig.relays[-1].ledger.forked_at())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_late_witness_is_heard_however_many_hand_overs_were_lost(seed):
+    rig = rotating(seed)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    late, *others = rig.start().run(12).hosts
+    old, ledger = rig.stop(others).disks(), rig.relays[0].ledger
+    height = ledger.height
+    make_a_verdict(rig.run(120), [late])
+    assert len(ledger.chain.archive.next_handovers(height, ledger.height)) > 2 * MAX_SHOWN
+    assert is_stopped_by(roll_back(rig.run(1), old, others, 0), late)
+
+
+@pytest.mark.parametrize("since", [0, 1, 2])
+def test_a_witness_that_has_leapt_to_the_new_branch_still_stops_it(since):
+    """Its first relays hide what it shows them. The new branch has made so many verdicts `since`."""
+    rig = network().start().run(12)
+    *others, late = rig.hosts
+    old = rig.stop(others).disks()
+    make_a_verdict(rig, [late])
+    roll_back(rig.run(1), old, others).run(30)
+    for _ in range(since):
+        rig.run(10).accuse(rig.relays[0])
+    rig.run(90).meddle = lambda sender, receiver, message: None if isinstance(message, Branch) else message
+    assert all(leased(rig.go([late]).run(30).nodes)) and late.ledger.roster.verdict_count == since
+    rig.meddle = lambda sender, receiver, message: message
+    assert not any(leased(rig.stop([late]).go([late]).run(30).relays))
+    assert all(node.ledger.forked_at() for node in rig.stop(rig.nodes).go(rig.relays).relays)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_no_true_head_stops_a_relay_whoever_vouches_for_it(seed):
+    """Nor one that joins by a snapshot, at any moment of its catching up."""
+    rig, blocks = rotating(seed).start(), []
+    ledger = rig.relays[0].ledger
+    ledger.watch(lambda _: blocks.append(Branch(ledger.head, ledger.chain.archive.proof(ledger.height))))
+    for _ in range(3):
+        rig.run(20).convict()
+    newcomer = rig.run(40).invite_relay()
+    member = next(node for node in rig.hosts if not ledger.chain.book.bars(node.host_key.id, None))
+    shown = [vouched(rig, member.host_key, block) for block in blocks]
+    newcomer.start()
+
+    def is_fooled() -> bool:
+        return any(map(newcomer.ledger.voter.witnesses.shows_loss, shown))
+
+    assert not rig.world.run_until(is_fooled, 6) and rig.lists_all_verdicts(newcomer)
+    assert {block.head.past.verdicts for block in shown} == {0, 1, 2, 3}
+    assert not any(stops(rig, block) for block in shown)
+
+
+def test_no_relay_can_make_another_leap_over_a_hand_over():
+    chain = rotating().start().run(120).relays[0].ledger.chain
+    handovers = chain.archive.next_handovers(0, chain.head.height)
+    seated = [each.head.successor for each in handovers]
+    again = next(at for at, committee in enumerate(seated) if committee in seated[:at])
+    page = chain.archive.page(0, handovers[: seated.index(seated[again]) + 1] + handovers[again + 1 :])
+    with pytest.raises(PeerError, match="left out"):
+        Leap(0, chain.founding, whole=True).on_handovers(page, lambda *_: None)
+
+
+def test_the_keys_that_stopped_a_ledger_cannot_stop_it_again_after_a_recovery():
+    rig = network().start().run(12)
+    founding, first = list(rig.relays), rig.relays[0].ledger.head
+    rig.relays = replace_the_committee(rig)
+
+    def forged(head: Head) -> Branch:
+        return vouched(rig, rig.hosts[0].host_key, certified(rig, with_a_verdict(head), founding))
+
+    assert stops(rig, forged(first)) and not any(leased(rig.run(30).relays))
+    show(rig, drafted(rig, []))
+    now = rig.run(40).relays[0].ledger.head
+    rig.run(60)
+    for head in (first, now, replace(now, past=first.past)):
+        assert not stops(rig, forged(head))
+    assert all(leased(rig.run(10).relays))
+
+
+@pytest.mark.parametrize(
+    ("inviter", "invitee", "network_name", "counts"),
+    [
+        ("host", "guest", None, True),
+        ("relay", "guest", None, True),
+        ("relay with no quota", "guest", None, False),
+        ("stranger", "guest", None, False),
+        ("host", "another guest", None, False),
+        ("host", "guest", bytes(32), False),
+    ],
+)
+def test_a_stranger_vouches_only_with_an_invitation_that_is_good(inviter, invitee, network_name, counts):
+    rig = network().start().run(12)
+    founding, last = list(rig.relays), rig.relays[0].ledger.head
+    poor = rig.invite_relay()
+    assert all(leased(rig.go([poor]).run(60).relays))
+    key = poor.key if "quota" in inviter else key_of(inviter, 0)
+    invitation = encode_transaction(network_name or rig.genesis.network(), key, Invite(key_of(invitee, 0).id))
+    block = vouched(rig, key_of("guest", 0), certified(rig, with_a_verdict(last), founding))
+    assert stops(rig, replace(block, voucher=replace(block.voucher, invitation=invitation))) is counts
+
+
+@pytest.mark.parametrize(("lost", "handovers"), [(True, 0), (True, 2), (False, 2)])
+def test_a_receipt_from_an_earlier_release_stops_a_ledger_that_was_upgraded_without_it(lost, handovers):
+    rig = network().start()
+    for node in rig.relays:
+        chain = node.ledger.chain
+        chain.build = lambda date, body, _=True, build=chain.build: build(date, body, former=True)
+    late, *others = rig.run(12).hosts
+    old = rig.stop(others).disks()
+    for heir in range(handovers):
+        hand_over(rig.run(4), rig.relays[0], heir)
+    make_a_verdict(rig.run(4), [late])
+    assert not late.ledger.head.past
+    roll_back(rig.run(5), old if lost else rig.disks(), others).run(120)
+    assert all(leased(rig.relays)) and rig.relays[0].ledger.head.past.since > 1
+    assert leased(rig.go([late]).run(30).relays) == [not lost] * 4
+
+
+@pytest.mark.parametrize("running", [0, 2, 4])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_short_power_cut_ends_soon_and_stops_nothing(running, seed):
+    rig = Witnessed(7, seed=seed).start().run(12 + 0.7 * seed)
+    cut = [node for node in rig.nodes if node not in rig.relays[:running]]
+    assert rig.stop(cut).run(1).go(cut).serves_within(9, rig.relays)
+    assert all(leased(rig.run(30).relays))

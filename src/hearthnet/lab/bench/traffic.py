@@ -7,7 +7,7 @@ import heapq
 from bisect import bisect
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
-from itertools import accumulate, count
+from itertools import accumulate, count, islice
 from math import ceil, inf, log
 from random import Random
 
@@ -91,6 +91,10 @@ class Traffic:
             streams.append(self._heavy())
         return heapq.merge(*streams, key=lambda turn: turn.at)
 
+    def past(self, age: float, shard: Shard) -> Iterator[Turn]:
+        """The first turns of so many seconds before, with the same users and prefixes."""
+        return _Conversations(replace(self, seconds=age, warmup=0), shard, "past ").openings()
+
     def _arrivals(self, random: Random, rate: float) -> Iterator[tuple[int, float]]:
         at = self.warmup
         for number in count():
@@ -151,8 +155,9 @@ def _zipf(size: int, skew: float) -> list[float]:
 class _Conversations:
     """Conversations begin before time zero too, so that the rate is steady once the warm-up's ramp ends."""
 
-    def __init__(self, traffic: Traffic, shard: Shard) -> None:
+    def __init__(self, traffic: Traffic, shard: Shard, era: str = "") -> None:
         self._traffic = traffic
+        self._era = era
         self._shape = shape = traffic.shape
         self._shard = shard
         random = Random(f"conversations {traffic.seed}")
@@ -165,11 +170,14 @@ class _Conversations:
         self._sizes = [min(round(size / mean * shape.prefix), MAX_PART_TOKENS) for size in sizes]
         self._end = traffic.warmup + traffic.seconds
 
+    def openings(self) -> Iterator[Turn]:
+        for start, user, number, prefix in self._all_starts():
+            if start >= 0:
+                yield from islice(self._conversation(number, start, user, prefix), 1)
+
     def turns(self) -> Iterator[Turn]:
-        users = (user for user in range(self._traffic.users) if self._shard.holds(f"u{user}"))
-        starts = sorted(start for user in users for start in self._starts(user))
         due: list[tuple[float, int, Turn, Iterator[Turn]]] = []
-        for order, (start, user, number, prefix) in enumerate([*starts, (inf, 0, 0, 0)]):
+        for order, (start, user, number, prefix) in enumerate([*self._all_starts(), (inf, 0, 0, 0)]):
             while due and due[0][0] <= start:
                 _, earlier, turn, rest = heapq.heappop(due)
                 yield turn
@@ -179,12 +187,16 @@ class _Conversations:
             if first := next(rest, None):
                 heapq.heappush(due, (first.at, order, first, rest))
 
+    def _all_starts(self) -> list[tuple[float, int, int, int]]:
+        users = (user for user in range(self._traffic.users) if self._shard.holds(f"u{user}"))
+        return sorted(start for user in users for start in self._starts(user))
+
     def _starts(self, user: int) -> Iterator[tuple[float, int, int, int]]:
         """The start, user, number and prefix of each of a user's conversations.
 
         They are drawn at the highest rate that the user can reach, and thinned to the rate of the moment.
         """
-        random, shape = Random(f"user {self._traffic.seed} {user}"), self._shape
+        random, shape = Random(f"{self._era}user {self._traffic.seed} {user}"), self._shape
         share = (user // self._alike + 1) ** -USER_SKEW / self._user_weights
         usual = share * self._traffic.rate / shape.turns / (1 + self._mean_extra())
         most = BURST_FACTOR if user < BURST_RANKS else 1 + (BURST_FACTOR - 1) / self._prefixes[-1]
@@ -209,7 +221,7 @@ class _Conversations:
 
     def _conversation(self, number: int, at: float, user: int, prefix: int) -> Iterator[Turn]:
         traffic, shape = self._traffic, self._shape
-        name = f"c{traffic.seed}.{user}.{number}"
+        name = f"{self._era}c{traffic.seed}.{user}.{number}"
         random = Random(name)
         tools = Random(f"tools {name}").random() < traffic.tools
         joins = random.uniform(0, traffic.warmup / 2)

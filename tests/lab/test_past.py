@@ -1,0 +1,32 @@
+"""The history that `--age` gives a network."""
+
+from collections import Counter
+
+from hearthnet.lab.bench import past
+from hearthnet.lab.bench.traffic import SHAPES, Traffic
+from hearthnet.lab.bench.workload import Said, Shard, Turn
+
+
+def test_the_past_has_the_present_s_prefixes_at_its_rate_and_none_of_its_conversations():
+    traffic = Traffic(SHAPES["peak"], hosts=10, seconds=600, warmup=0, seed=3)
+    earlier = list(traffic.past(600, Shard()))
+    later = [turn for turn in traffic.turns(Shard()) if turn.shared]
+    prefixes = [Counter(turn.messages[0].content.split()[0] for turn in turns) for turns in (earlier, later)]
+    assert prefixes[0].keys() == prefixes[1].keys()
+    assert 0.85 < len(earlier) / (600 * traffic.rate / traffic.shape.turns) < 1.15
+    assert not {turn.messages for turn in earlier} & {turn.messages for turn in later}
+    assert [turn.at for turn in earlier] == sorted(turn.at for turn in earlier)
+
+
+def test_a_workload_is_cut_at_its_age_and_no_conversation_loses_its_beginning():
+    times = {"a": (1, 5, 12, 20), "b": (2,), "c": (10,)}
+    turns = [
+        Turn(at=at, user="u", conversation=name, messages=(Said("user", f"{name}{at}"),), last=at == ats[-1])
+        for name, ats in times.items()
+        for at in ats
+    ]
+    turns.sort(key=lambda turn: turn.at)
+    assert [(turn.at, turn.max_tokens) for turn in past.before(10, turns)] == [(1, 1), (2, 1)]
+    rest = [(turn.at, [said.content for said in turn.messages[::2]]) for turn in past.after(10, turns)]
+    assert rest == [(0, ["c10"]), (2, ["a1", "a5", "a12"]), (10, ["a20"])]
+    assert list(past.after(0, turns)) == turns

@@ -121,18 +121,17 @@ def test_a_silent_kept_juror_is_waited_for_once():
     assert took[0] > 4 and max(took[1:]) < 1.5
 
 
-def test_jurors_are_kept_only_for_one_conversation_and_epoch():
+def test_jurors_are_kept_only_for_one_conversation():
     planner = Planner(World(1).machine("gateway"))
-    first = planner.held(step(0), CONVERSATION, 1)
-    assert planner.held(step(1), CONVERSATION, 1).seed == first.seed
+    first = planner.held(step(0), CONVERSATION)
+    assert planner.held(step(1), CONVERSATION).seed == first.seed
     others = [
-        planner.held(step(1), Placement(salt=b"another"), 1),
-        planner.held(step(1), CONVERSATION, 2),
-        Planner(World(2).machine("gateway")).held(step(1), CONVERSATION, 1),
+        planner.held(step(1), Placement(salt=b"another")),
+        Planner(World(2).machine("gateway")).held(step(1), CONVERSATION),
     ]
     assert first.seed not in {other.seed for other in others}
     assert first.lead == 6
-    single = planner.held(replace(step(0), tools=()), CONVERSATION, 1)
+    single = planner.held(replace(step(0), tools=()), CONVERSATION)
     assert (single.lead, single.placement.salt) == (HELD_LEAD, b"")
 
 
@@ -140,7 +139,7 @@ def test_fresh_jurors_read_about_as_much_as_is_new_however_long_the_conversation
     planner = Planner(World(1).machine("gateway"))
     for context, share in ((400, 0.1), (8000, 0.05), (100_000, 0.02)):
         request = step(1, context, new=400)
-        fresh = sum(bool(planner.held(request, CONVERSATION, 1).fresh) for _ in range(3000))
+        fresh = sum(bool(planner.held(request, CONVERSATION).fresh) for _ in range(3000))
         assert 0.7 * share < fresh / 3000 < 1.3 * share
 
 

@@ -314,16 +314,6 @@ def test_a_juror_hears_a_host_only_under_that_hosts_own_model(other):
     assert town.honest_unharmed()
 
 
-def test_a_juror_scores_nothing_for_a_jury_that_it_is_not_on():
-    town = Town(hosts=6, jury_size=4)
-    transcript = town.signed_answer(town.honest[0], question(1))
-    agitator = Agitator(town.gateway.client)
-    for other in town.honest:
-        agitator.tell_jury(other, Hearing(transcript, town.gateway.ledger.roster.epoch.number, bytes(32)))
-    town.world.run(10)
-    assert town.total("audit_scorings") == 4
-
-
 @pytest.mark.parametrize(("passes", "submitted"), [(26, 0), (27, 1)])
 def test_a_clerk_forwards_a_disagreement_once_and_only_if_it_contradicts_a_juror(passes, submitted):
     town = Town(hosts=46)

@@ -3,19 +3,17 @@
 from collections import Counter
 from fractions import Fraction
 from functools import cache
-from math import comb, cos, pi
+from math import cos, pi
 
-from hearthnet.audit.escalation import JurorState, Result, stage
-from hearthnet.ledger.jury import pass_mark
+from hearthnet.audit.escalation import JurorState, Result, reading, stage
+from hearthnet.ledger.jury import bench, most_readers, pass_mark
 from hearthnet.ledger.refusals import hindrance, lack_of_readers
 from hearthnet.ledger.roster import judging
-from hearthnet.ledger.thresholds import HELD_LEAD, Mark, Thresholds
+from hearthnet.ledger.thresholds import HELD_LEAD, Mark
 from tests.ledger.book_rig import Rig, names
 from tests.ledger.test_hindrance import bring_in
 
 FOUNDERS = tuple(names("r", 6))
-# The ledger's thresholds matter only to a case with a fail.
-_UNDISPUTED = Thresholds(quorum=0, suspending=0, bar=0, majority=0, step=0, floor=0)
 
 
 class Day:
@@ -60,12 +58,18 @@ class Day:
         self.asleep = asleep
 
 
+def bench_of(rig, host):
+    return bench(rig.follower, rig.roster.epoch.number, rig.node(host))
+
+
 def readers_of(rig, host, barred=()):
-    return [juror for juror in rig.jury(host).jurors if rig.name_of[juror.id] not in barred]
+    return [juror for juror in bench_of(rig, host).jurors if rig.name_of[juror.id] not in barred]
 
 
 def mark_for(rig, host, readers, lead=HELD_LEAD):
-    return pass_mark(rig.follower, rig.roster.epoch.number, rig.node(host), rig.jury(host), readers, lead)
+    return pass_mark(
+        rig.follower, rig.roster.epoch.number, rig.node(host), bench_of(rig, host), readers, lead
+    )
 
 
 def releases(rig, host, barred=()):
@@ -83,21 +87,15 @@ def pool_of(rig, host):
 
 
 def forgery_odds(rig, host, colluders, lead=HELD_LEAD, barred=0):
-    """The exact chance, over its jury's draw and order, that the real pass rule releases a forgery of `host`.
+    """The exact chance, over the gateway's secret, that the real pass rule releases a forgery of `host`.
 
     The counts are this test's own. Every colluder passes it, no honest juror is heard, and so many honest
     ones are `barred` from reading.
     """
-    jurors, pool = rig.jury(host).jurors, pool_of(rig, host)
-    mark, theirs = mark_for(rig, host, jurors[barred:], lead), len(pool.intersection(colluders))
-    if not barred:
-        return _odds(len(pool), theirs, len(jurors), mark.lead, mark.passes)
-    seats, readers = len(jurors), len(jurors) - barred
-    return sum(
-        Fraction(comb(theirs, n) * comb(len(pool) - theirs, seats - n), comb(len(pool), seats))
-        * _odds(readers, min(n, readers), readers, mark.lead, mark.passes)
-        for n in range(seats + 1)
-    )
+    pool = pool_of(rig, host)
+    readers = readers_of(rig, host, sorted(pool.difference(colluders))[:barred])
+    mark, seats = mark_for(rig, host, readers, lead), min(len(readers), most_readers(rig.roster))
+    return _odds(len(pool) - barred, len(pool.intersection(colluders)), seats, mark.lead, mark.passes)
 
 
 @cache
@@ -118,14 +116,20 @@ def _odds(members, colluders, seats, lead, passes):
 
 
 def _passed(states, lead, passes):
-    return stage(states, _UNDISPUTED, Mark(lead, passes)).result is Result.PASSED
+    return reading(states, Mark(lead, passes)).result is Result.PASSED
 
 
 def forges(rig, host, colluders, lot, barred=()):
-    """Whether one forgery passes the host's real jury in an order drawn by `lot`, if only colluders speak."""
+    """Whether one forgery passes the host's bench in an order drawn by `lot`, if only colluders speak."""
     readers = readers_of(rig, host, barred)
     lot.shuffle(readers)
     states = [
         JurorState.PASS if rig.name_of[each.id] in colluders else JurorState.MISSING for each in readers
     ]
-    return stage(states, rig.jury(host), mark_for(rig, host, readers)).result is Result.PASSED
+    return outcome(rig, host, readers, states) is Result.PASSED
+
+
+def outcome(rig, host, readers, states):
+    drawn, mark = bench_of(rig, host), mark_for(rig, host, readers)
+    states = states[: most_readers(rig.roster)]
+    return (stage(states, drawn, mark) if drawn.convicts else reading(states, mark)).result

@@ -7,14 +7,24 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.audit.escalation import JurorState, Result, stage
+from hearthnet.audit.escalation import JurorState, Result
 from hearthnet.ledger.odds import Draw, most_by_lot
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import hindrance, lack_of_readers, refusal
 from hearthnet.ledger.state.transactions import AddModel, Opinion
 from hearthnet.ledger.thresholds import HELD_LEAD
 from tests.ledger.book_rig import MODEL, Rig, names
-from tests.ledger.day import FOUNDERS, Day, forgery_odds, forges, mark_for, pool_of, readers_of, releases
+from tests.ledger.day import (
+    FOUNDERS,
+    Day,
+    forgery_odds,
+    forges,
+    mark_for,
+    outcome,
+    pool_of,
+    readers_of,
+    releases,
+)
 from tests.ledger.test_founders import with_one_founders_guests
 from tests.ledger.test_hindrance import bring_in, night
 from tests.ledger.test_readers import club
@@ -26,7 +36,7 @@ def result(rig, host, passing, barred=(), others=JurorState.FAIL):
     """What a gateway makes of a held answer if `passing` come first in its order, and all readers reply."""
     readers = sorted(readers_of(rig, host, barred), key=lambda each: rig.name_of[each.id] not in passing)
     states = [JurorState.PASS if rig.name_of[each.id] in passing else others for each in readers]
-    return stage(states, rig.jury(host), mark_for(rig, host, readers)).result
+    return outcome(rig, host, readers, states)
 
 
 def test_the_odds_are_those_of_counting_every_order():
@@ -66,7 +76,7 @@ def test_forged_calls_pass_at_most_1_in_25_000_at_every_hour(members, trough):
 def test_held_answers_are_released_at_night_and_forgeries_are_not(peak, present):
     (rig, colluders, honest), lot = night(peak, present), Random(peak + present)
     assert all(releases(rig, name) for name in (*colluders, *honest))
-    assert result(rig, honest[0], passing=rig.jurors(honest[0])) is Result.PASSED
+    assert result(rig, honest[0], passing=honest) is Result.PASSED
     assert forgery_odds(rig, colluders[0], colluders) <= TARGET
     # At those odds, three of under a thousand pass once in 100,000 samples.
     assert sum(forges(rig, host, colluders, lot) for host in colluders for _ in range(30)) < 3
@@ -76,7 +86,7 @@ def test_held_answers_are_released_at_night_and_forgeries_are_not(peak, present)
 def test_a_check_with_a_lead_of_two_keeps_its_odds_at_night(present, readers):
     rig, colluders, _ = night(200, present)
     assert forgery_odds(rig, colluders[0], colluders, lead=2) <= Fraction(1, 24)
-    assert mark_for(rig, colluders[0], rig.jury(colluders[0]).jurors, lead=2).least == readers
+    assert mark_for(rig, colluders[0], readers_of(rig, colluders[0]), lead=2).least == readers
 
 
 def test_a_stranger_who_forges_has_every_colluder_for_a_juror_and_gains_nothing():
@@ -96,7 +106,7 @@ def test_colluders_gain_nothing_by_having_honest_jurors_barred():
 
 
 @pytest.mark.parametrize(("peak", "present", "barred"), [(200, 86, 6), (400, 160, 15)])
-def test_nor_do_they_in_a_jury_that_is_drawn_by_lot(peak, present, barred):
+def test_nor_do_they_in_a_large_network(peak, present, barred):
     rig, colluders, _ = night(peak, present)
     assert forgery_odds(rig, colluders[0], colluders, barred=barred) <= TARGET
 
@@ -135,24 +145,20 @@ def test_colluders_who_join_a_growing_network_pass_no_more_forgeries_and_condemn
     assert releases(rig, "h0") and forgery_odds(rig, "h0", colluders) <= TARGET
 
 
-def test_by_day_six_jurors_read_a_held_answer():
+def test_by_day_six_jurors_read_a_held_answer_and_only_their_lead_releases_it():
     rig, *_ = night(200, 200)
-    mark = mark_for(rig, "h0", rig.jury("h0").jurors)
-    assert (mark.lead, mark.passes) == (HELD_LEAD, 20)
+    readers = readers_of(rig, "h0")
+    assert mark_for(rig, "h0", readers).lead == HELD_LEAD
+    states = [JurorState.MISSING] * 43 + [JurorState.PASS] * (len(readers) - 43)
+    assert outcome(rig, "h0", readers, states) is not Result.PASSED
 
 
-def test_by_day_a_cheat_waits_in_vain_for_a_jury_that_passes_whatever_it_forges():
-    rig, *_ = night(400, 400)
-    mark = mark_for(rig, "h0", rig.jury("h0").jurors)
-    assert Draw(399, 59, 45).at_least(mark.passes) < Fraction(1, 10**8)
-    assert result(rig, "h0", passing=rig.jurors("h0")[:23], others=JurorState.MISSING) is Result.PASSED
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Honest jurors couldn't reach such a number")
-def test_nor_does_a_cheat_find_such_a_jury_at_night():
-    rig, colluders, _ = night(200, 86)
-    mark = mark_for(rig, colluders[0], rig.jury(colluders[0]).jurors)
-    assert Draw(85, 29, 45).at_least(mark.passes) < Fraction(1, 10**8)
+@pytest.mark.parametrize(("peak", "present"), [(400, 400), (400, 160), (200, 86), (200, 76)])
+def test_a_cheat_gains_nothing_by_waiting_for_a_jury_of_its_friends(peak, present):
+    rig, colluders, _ = night(peak, present)
+    friends = [*rig.jurors("h0"), *sorted(pool_of(rig, "h0") - set(rig.jurors("h0")))][: len(colluders) - 1]
+    assert releases(rig, "h0") and forgery_odds(rig, "h0", friends) <= TARGET
+    assert sum(forges(rig, "h0", friends, Random(lot)) for lot in range(300)) < 2
 
 
 def test_held_answers_are_refused_where_no_threshold_is_safe_and_plain_ones_go_on():

@@ -14,7 +14,7 @@ from hearthnet.audit.lottery import Lottery
 from hearthnet.audit.messages import PETITIONS, Complaint, Hearing
 from hearthnet.audit.plan import DRAWN_LEAD, Plan, Planner
 from hearthnet.audit.probation import Probation, Probations
-from hearthnet.ledger.jury import MEMBER_RATE, jury, pass_mark, readers_can_suspend, votes
+from hearthnet.ledger.jury import MEMBER_RATE, bench, jury, pass_mark, readers_can_suspend, votes
 from hearthnet.ledger.records import Age, Node
 from hearthnet.ledger.refusals import lack_of_readers
 from hearthnet.ledger.roster import Change, serving
@@ -191,11 +191,11 @@ class Auditor:
         foreseen: bool = False,
     ) -> Callable[[], object]:
         """Check an answer that a user waits for. Returns a function that cancels the check."""
-        roster, terms = self._ledger.roster, transcript.terms
+        terms = transcript.terms
         if lead < HELD_LEAD:
             plan = self._planner.checked(lead)
         else:
-            plan = self._planner.held(terms.request, placement, roster.epoch.number)
+            plan = self._planner.held(terms.request, placement)
         # Hearings go ahead of prompts so that hosts begin only what can be checked. But a long answer's
         # come minutes after it began, and a heavy user's would then keep every host from light users.
         spare = placement.spare and len(transcript.answer.tokens) > estimate_tokens(terms.request)
@@ -259,6 +259,7 @@ class Auditor:
 
     def _on_step(self, case: Case) -> None:
         result = case.reply
+        self._refer(case)
         if (case.closed or case.stalled) and not case.withdrawn:
             self._judge_host(case)
         if case.closed:
@@ -270,6 +271,15 @@ class Auditor:
             self._release(case)
             if decided:
                 decided(result)
+
+    def _refer(self, case: Case) -> None:
+        """Only its jury can convict a host for what readers find, or age its key by what they pass."""
+        if case.convicts or case.referred or not (host := self._ledger.roster.nodes.get(case.host)):
+            return
+        # Guard: test_a_forgery_that_readers_fail_is_convicted_by_its_hosts_jury
+        if case.doubted or (young(host) and case.result is Result.PASSED):
+            case.referred = True
+            self._open(case.transcript, case.exposure, self._planner.referred(case.doubted), lambda _: None)
 
     def _judge_host(self, case: Case) -> None:
         cases, result = self._cases[case.host], case.result
@@ -300,7 +310,7 @@ class Auditor:
         roster = self._ledger.roster
         if not (host := roster.nodes.get(case.host)):
             return False
-        drawn = jury(roster, roster.epoch.number, host)
+        drawn = (jury if case.convicts else bench)(roster, roster.epoch.number, host)
         readers = list(filter(case.exposure.may_read, drawn.jurors))
         heard = (case.summonses[each.id] for each in readers if each.id in case.summonses)
         passes = sum(summons.state is JurorState.PASS for summons in heard)
@@ -328,10 +338,10 @@ class Auditor:
                 self._laggards[juror] = True
 
     def _keep_for_next_jury(self, case: Case) -> None:
+        failed = case.disputed or case.stage.accused
         # Guard: test_a_case_that_colluders_veto_is_filed_again_until_it_convicts
-        if (case.disputed or case.stalled) and case.result is not Result.PASSED:
-            filings = case.plan.filings
-            self._docket.add(Filing(case.transcript, case.exposure, case.epoch, filings, case.disputed))
+        if (failed or case.stalled) and case.result is not Result.PASSED:
+            self._docket.add(Filing(case.transcript, case.exposure, case.epoch, case.plan.filings, failed))
 
     def _publish_blunder(self, case: Case) -> None:
         """A few doubts end a case. If most are blunders, the other jurors must hear it for a verdict."""
@@ -341,7 +351,7 @@ class Auditor:
         )
         host = self._ledger.roster.nodes.get(case.host)
         # Guard: test_one_blunder_on_a_users_request_suspends_it
-        if host and 2 * blunders > len(said) >= DOUBTS_LEAD:
+        if host and case.convicts and 2 * blunders > len(said) >= DOUBTS_LEAD:
             payload = PETITIONS.encode(Hearing(case.transcript, case.epoch, self._runtime.random(32)))
             wait = BLUNDER_WAITS * case.patience
             for juror in (each for each in self._readers(host, case.exposure) if each.id not in said):

@@ -1,6 +1,7 @@
-"""One transcript on its way through a jury, as the gateway that drew it sees it.
+"""One transcript on its way through its jurors, as the gateway that drew it sees it.
 
-- The jury is that of the epoch in which the case opens, so an answer of any age can be heard.
+- They are the host's jury, or its whole bench if a user waits for the answer.
+- They are those of the epoch in which the case opens, so an answer of any age can be heard.
 - A juror counts only while it has its seat.
 - Silence and refusals decide nothing. A case that jurors leave alone is stalled, and ends undecided. Only one
   with a fail goes on then, until it is decided or the epoch changes. The `Docket` has it filed again.
@@ -8,16 +9,17 @@
 """
 
 from collections.abc import Callable
+from functools import cache
 from math import inf
 from statistics import median_high, median_low
 
-from hearthnet.audit.escalation import JurorState, Result, Stage, contradicts, stage
+from hearthnet.audit.escalation import JurorState, Result, Stage, contradicts, reading, stage
 from hearthnet.audit.messages import PETITIONS, Disagreement, Hearing, case_digest, opinion_on
 from hearthnet.audit.plan import Plan
 from hearthnet.audit.scoring import bytes_to_keep, tokens_to_score
 from hearthnet.audit.summons import Summons
 from hearthnet.crypto.hashing import digest
-from hearthnet.ledger.jury import Jury, in_session, jury, pass_mark
+from hearthnet.ledger.jury import Jury, bench, in_session, jury, most_readers, pass_mark
 from hearthnet.ledger.records import Node, Standing
 from hearthnet.ledger.state.transactions import MAX_SIDES, Opinion, Transaction
 from hearthnet.ledger.thresholds import HELD_LEAD
@@ -84,7 +86,15 @@ class Case:
         """Whether it was closed only because its user left, before anything spoke against the host."""
         self.may_lift = plan.held
         """Whether its pass may end the host's probation. Not if it is older than that."""
+        self.convicts = True
+        """Whether its jurors were the host's jury, at the last step."""
+        self.referred = False
+        """Whether the jury has been given a case of its own."""
         self.plan = plan
+        # Guard: test_a_jury_full_of_colluders_passes_no_forgery
+        # Without it: self._body = jury
+        self._body = bench if plan.held else jury
+        self._rank = cache(plan.rank)
         self._client = client
         self._counts_on = counts_on
         self._changed = changed
@@ -102,7 +112,7 @@ class Case:
         self._digest = case_digest(self._salt, self.statement)
         self._accusation: Transaction | None = None
         host = roster.nodes.get(self.host)
-        jurors = jury(roster, self.epoch, host).jurors if host else ()
+        jurors = self._body(roster, self.epoch, host).jurors if host else ()
         # Only those barred by now are passed over. Colluding relays could have others barred, by failing.
         self._barred = {juror.id for juror in jurors if not exposure.may_read(juror)}
         self._fresh = b""
@@ -111,7 +121,7 @@ class Case:
         self._states: list[JurorState] = []
         """Of those who may read it, at the last step."""
         # Ties go by a lot apart from the order's, or those asked first would not be equally likely.
-        allowed = [juror for juror in jurors if juror.id not in self._barred]
+        allowed = [juror for juror in jurors if plan.asked_last and juror.id not in self._barred]
         by_speed = sorted(allowed, key=lambda juror: (juror.speed, digest(b"spared", plan.seed, juror.id)))
         self._asked_last = {juror.id for juror in by_speed[: int(plan.asked_last * len(by_speed))]}
         order = self._in_order(jurors)
@@ -195,14 +205,15 @@ class Case:
             self._adjourned = REOPENING_SECONDS  # Whoever is left is no jury.
         if self._adjourned > 0:
             return
-        its_jury = jury(roster, self.epoch, host)
+        its_jury = self._body(roster, self.epoch, host)
         order = self._in_order(its_jury.jurors)
-        self._in_pace = self._keeping_pace()
-        states = self._states = [self._state_of(juror) for juror in order]
-        fails = self._findings(its_jury, JurorState.FAIL)
-        self._accusation = fails[0] if fails else None
         mark = pass_mark(roster, self.epoch, host, its_jury, order, self.plan.lead)
-        now = stage(states, its_jury, mark)
+        del order[most_readers(roster) :]
+        self.convicts, self._in_pace = its_jury.convicts, self._keeping_pace()
+        states = self._states = [self._state_of(juror) for juror in order]
+        fails = self._findings(its_jury, JurorState.FAIL) if self.convicts else []
+        self._accusation = fails[0] if fails else None
+        now = stage(states, its_jury, mark) if self.convicts else reading(states, mark)
         if host.standing is Standing.DROPPED and now.width:
             now = Stage(0, Result.FAILED if now.accused else now.result or Result.UNDECIDED)
         # Jurors who come earlier in the order may have returned, and then an upload can be saved.
@@ -225,7 +236,7 @@ class Case:
         if any(self.summonses[juror.id].state is JurorState.MISSING for juror in unasked):
             self.advance()
             return
-        if not now.width:
+        if fails and not now.width:
             self._report_disagreement(its_jury)
         self._enter(now)
 
@@ -307,16 +318,13 @@ class Case:
         them slower. An outage allows none, or its end would send the transcript to half of the jury.
         """
         rounds = round((self._client.runtime.clock.running() - self._waiting_since) / self.patience)
-        findings = states.count(JurorState.PASS) + states.count(JurorState.DOUBT)
+        findings = sum(map(states.count, (JurorState.PASS, JurorState.DOUBT, JurorState.FAIL)))
         unanswered = states.count(JurorState.AWAITED) + states.count(JurorState.MISSING)
         return max(0, lead + 2 * findings + rounds - unanswered)
 
     def _in_order(self, jurors: tuple[Node, ...]) -> list[Node]:
-        """Each juror has a rank of its own, so one that loses its seat moves no other."""
-
         def rank(juror: Node) -> tuple[bool, bool, bytes]:
-            lot = digest(b"juror order", self.plan.seed, juror.id)
-            return juror.id != self._fresh, juror.id in self._asked_last, lot
+            return juror.id != self._fresh, juror.id in self._asked_last, self._rank(juror.id)
 
         return sorted((juror for juror in jurors if juror.id not in self._barred), key=rank)
 

@@ -5,9 +5,12 @@ everyone else by the lead of its `Mark`, or reach the mark's number. The silent 
 everyone else, so only the order decides whether colluders can pass a wrong answer, whoever is slow and
 however long it takes. `ledger/thresholds.py` sets the mark by those odds.
 
-A fail makes the case disputed. That pauses the host and brings in a panel. If three of the panel fail the
-answer, the whole jury is asked. If three pass it, just enough others are asked to contradict the accuser on
-the ledger, so that it can't do the same again. A disputed answer needs the mark's number, either way.
+Readers who are not the host's jury only release an answer or withhold it, and either takes the mark. So a
+liar among them weighs no more than if it were silent.
+
+In a jury, a fail makes the case disputed. That pauses the host and brings in a panel. If three of the panel
+fail the answer, the whole jury is asked. If three pass it, just enough others are asked to contradict the
+accuser on the ledger, so that it can't do the same again. A disputed answer needs the mark's number.
 """
 
 from collections import Counter
@@ -43,6 +46,7 @@ class JurorState(Enum):
 
 _EXPECTED = frozenset({JurorState.UNASKED, JurorState.AWAITED})
 _FINDINGS = frozenset({JurorState.PASS, JurorState.FAIL, JurorState.DOUBT})
+_AGAINST = _FINDINGS - {JurorState.PASS}
 _MAY_PASS = _EXPECTED | {JurorState.PASS}
 
 
@@ -74,6 +78,19 @@ def stage(states: Sequence[JurorState], jury: Thresholds, mark: Mark) -> Stage:
     width = _needed(states, _MAY_PASS, mark) or len(states)
     possible = _needed(states, _MAY_PASS | {JurorState.MISSING}, mark)
     return Stage(width, None if possible else Result.UNDECIDED)
+
+
+def reading(states: Sequence[JurorState], mark: Mark) -> Stage:
+    """As `stage`, for readers who can't convict."""
+    if _needed(states, {JurorState.PASS}, mark):
+        return Stage(0, Result.PASSED, cleared=True)
+    fails = states.count(JurorState.FAIL)
+    accused = fails >= PANEL_MAJORITY and 2 * fails > sum(state in _FINDINGS for state in states)
+    if _needed(states, _AGAINST, mark) or _FINDINGS.issuperset(states):
+        return Stage(0, Result.FAILED if accused else Result.UNDECIDED, accused)
+    widths = (_needed(states, side, mark) or len(states) for side in (_MAY_PASS, _EXPECTED | _AGAINST))
+    possible = _needed(states, _MAY_PASS | {JurorState.MISSING}, mark)
+    return Stage(min(widths), None if possible or accused else Result.UNDECIDED, accused)
 
 
 def _disputed(

@@ -1,6 +1,7 @@
 """The host's side of audits: it rescores other hosts' answers, and probes those that stall.
 
-- It works only on hosts whose jury it is on, and only on transcripts that they signed for their own model.
+- It reads only hosts of a model that it judges, and only transcripts that they signed for their own model.
+- It files findings and sends probes only for hosts whose jury it is on. All others share a few lanes.
 - It keeps a hash of what it reads, and text and cache if a hearing asks for that, in memory alone.
 """
 
@@ -32,11 +33,12 @@ from hearthnet.audit.prompts import challenge_terms
 from hearthnet.audit.scoring import Cancel, Graded, Job, Scoring, nothing
 from hearthnet.audit.vouching import Vouching
 from hearthnet.crypto import signing
+from hearthnet.crypto.hashing import digest
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.ledger.jury import Jury, admission_case, jury
+from hearthnet.ledger.jury import Jury, admission_case, judged_models, jury
 from hearthnet.ledger.records import Model, Node, Role, Standing
 from hearthnet.ledger.roster import Change, Watched, on_trial
-from hearthnet.ledger.state.transactions import Finding, Opinion
+from hearthnet.ledger.state.transactions import Finding, Opinion, Transaction
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import Engine, Grade
 from hearthnet.net.bucket import Bucket
@@ -70,6 +72,9 @@ _HEARING = {
 _CHALLENGE = _HEARING | {Grade.PASS: Opinion.ADMIT, Grade.SLIP: Opinion.FAIL, Grade.GROSS_SLIP: Opinion.FAIL}
 # The one lane of all uninvited hosts that are not yet verified, since identities are free.
 _UNINVITED_LANE = b"uninvited"
+# The lanes for members whose jury it is not on, and as many for the uninvited. A secret of its own assigns
+# them, so a host's flood meets each other host's hearings at one juror in so many.
+READING_LANES = 32
 
 
 class Juror:
@@ -87,7 +92,8 @@ class Juror:
         self._runtime = runtime
         self._ledger = ledger
         self._client = client
-        self._id = key.id
+        self._key = key
+        self._secret = runtime.random(32)
         self._engine_for = engine_for
         self._clerk = Clerk(runtime, ledger, key, store)
         self.vouching = Vouching(runtime, ledger, key)
@@ -130,28 +136,33 @@ class Juror:
 
     def _hear(self, hearing: Hearing, reply: Reply) -> Cancel:
         transcript, epoch, accusation = hearing.transcript, hearing.epoch, hearing.accusation
-        if not (seat := self._seat(epoch, transcript.terms.host)):
+        if not (seat := self._seat(epoch, transcript.terms.host, or_bench=True)):
             return self._decline(reply)
         host, its_jury = seat
+        on_jury = its_jury.includes(self._key.id)
         statement = self._authenticate(transcript)
         self._histories.note(transcript.terms, hearing.placement.salt, transcript.answer.tokens)
         case = case_digest(hearing.salt, statement)
         lane = _UNINVITED_LANE if host.standing is Standing.PENDING and not host.member else host.id
-        if (
+        # Guard: test_hosts_whose_jury_a_juror_is_not_on_share_a_few_lanes
+        if not on_jury:
+            share = digest(b"reading lane", self._secret, host.operator)[0] % READING_LANES
+            lane = b"reading" + bytes((host.member, share))
+        elif (
             accusation
             and its_jury.includes(accusation.signer)
             and opinion_on(self._ledger.roster.network, accusation, epoch, host.id, case) is Opinion.FAIL
         ):
             lane = b"accuser" + accusation.signer
-        job = Job(transcript, statement, lane, hearing.held, hearing.placement)
+        job = Job(transcript, statement, lane, hearing.held, hearing.placement, on_jury)
 
         def find(grade: Grade | None) -> None:
-            if grade is Grade.PASS:
+            if grade is Grade.PASS and on_jury:
                 self.vouching.passed(epoch, host, transcript)
             if grade is None and self._scoring.is_full(job):
                 self._decline(reply, FULL)
             else:
-                self._find(epoch, host.id, case, _HEARING, reply, grade)
+                self._find(epoch, host.id, case, _HEARING, reply, grade, on_jury)
 
         return self._grade(job, find)
 
@@ -178,7 +189,7 @@ class Juror:
         self._grade(Job(transcript, statement, lane, from_ledger=member), find)
         return nothing
 
-    def _seat(self, epoch: int, host_id: bytes) -> tuple[Node, Jury] | None:
+    def _seat(self, epoch: int, host_id: bytes, or_bench: bool = False) -> tuple[Node, Jury] | None:
         """The host and its jury, if this juror is on it and the host can still be judged."""
         roster = self._ledger.roster
         host = roster.nodes.get(host_id)
@@ -188,10 +199,13 @@ class Juror:
         if host.role is not Role.HOST or host.standing is Standing.DROPPED:
             return None
         its_jury = jury(roster, epoch, host)
-        # Guard: test_a_juror_scores_nothing_for_a_jury_that_it_is_not_on
-        if not its_jury.includes(self._id):
+        if its_jury.includes(self._key.id):
+            return host, its_jury
+        me = roster.nodes.get(self._key.id)
+        # Guard: test_a_juror_reads_no_host_of_a_model_that_it_does_not_judge
+        if not (or_bench and me and host.model in judged_models(roster, epoch, me)):
             return None
-        return host, its_jury
+        return None if host.standing is Standing.PENDING else (host, its_jury)
 
     def _authenticate(self, transcript: Transcript) -> bytes:
         statement = transcript.statement(self._ledger.roster.network)
@@ -221,15 +235,18 @@ class Juror:
         opinions: dict[Grade, Opinion],
         reply: Reply,
         grade: Grade | None,
+        on_jury: bool = True,
     ) -> None:
         if grade is None:
             self._decline(reply)
             return
         # Guard: test_a_host_that_drifts_for_users_is_suspended_though_it_spares_probes
-        if grade is Grade.DRIFT:
+        if grade is Grade.DRIFT and on_jury:
             self._report(epoch, host, Opinion.PROBE_DOUBT)
         self.counters[_counter(opinions[grade])] += 1
-        reply(REPLIES.encode(SignedFinding(self._clerk.file(Finding(epoch, host, case, opinions[grade])))))
+        finding, network = Finding(epoch, host, case, opinions[grade]), self._ledger.roster.network
+        signed = self._clerk.file(finding) if on_jury else Transaction.signed(network, self._key, finding)
+        reply(REPLIES.encode(SignedFinding(signed)))
 
     def _decline(self, reply: Reply, why: bytes = NO_FINDING) -> Cancel:
         self.counters["audit_declined"] += 1

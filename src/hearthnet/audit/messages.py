@@ -17,7 +17,7 @@ class Hearing(Record, tag=1):
 
     transcript: Transcript
     epoch: Count
-    """Whose jury is to hear it."""
+    """Whose jurors are to hear it."""
     salt: Id
     accusation: Transaction | None = None
     """Another juror's fail in this case. It lets the hearing past a flood of the accused host's own."""

@@ -1,13 +1,14 @@
 """Which jurors hear an answer, and by how many its passes must outnumber the other jurors asked.
 
-A conversation that is likely to go on keeps its order of jurors until the epoch changes, also at a new host.
-They cache it, so a step costs what is new in it. The price is that a host whose kept jurors all collude is
-safe at every step. So some steps also wait for a juror that the host can't know of.
+A conversation that is likely to go on keeps one order of readers, whoever writes and whatever the epoch. They
+cache it, so a step costs what is new in it, and colluders get one draw for all its steps. The price is that
+they can tell when they have won it. So some steps also wait for a reader that the host can't know of.
 """
 
 from dataclasses import dataclass
 
-from hearthnet.crypto.hashing import digest, u64
+from hearthnet.audit.escalation import PANEL_MAJORITY
+from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.models.placement import UNPLACED, Placement
 from hearthnet.models.request import Request
@@ -37,7 +38,7 @@ class Plan:
     asked_last: float = 0.0
     """The share of the jurors, slowest first, that go to the end of the order."""
     held: bool = True
-    """Whether a user waits for the result."""
+    """Whether a user waits for the result. Then the whole bench is put in order, and not only the jury."""
     shown: bool = False
     """Whether the user has seen some of a held answer, which then can't start over."""
     foreseen: bool = False
@@ -45,7 +46,11 @@ class Plan:
     spare: bool = False
     """Whether it is a long answer beyond its gateway's fair share, whose hearings go ahead of no prompt."""
     filings: int = 1
-    """How many epochs' juries have been given the answer, with this one."""
+    """How many cases the answer has had, with this one."""
+
+    def rank(self, juror: bytes) -> bytes:
+        """Each juror has a rank of its own, so one that comes or goes moves no other."""
+        return digest(b"juror order", self.seed, juror)
 
 
 class Planner:
@@ -66,13 +71,19 @@ class Planner:
         """For a case from the docket. With a smaller lead, a colluder who is asked first would end it."""
         return Plan(self._runtime.random(32), HELD_LEAD, held=False, filings=filings)
 
-    def held(self, request: Request, placement: Placement, epoch: int) -> Plan:
+    def referred(self, doubted: bool) -> Plan:
+        """For the jury of a host whose answer others have read."""
+        return Plan(
+            self._runtime.random(32), PANEL_MAJORITY if doubted else DRAWN_LEAD, held=False, filings=2
+        )
+
+    def held(self, request: Request, placement: Placement) -> Plan:
         """The salt of `placement` names the conversation."""
         lot = self._runtime.random(32)
         turns = [place for place, message in enumerate(request.messages) if message.role == "assistant"]
         if not placement.salt or not (turns or request.tools):
             return Plan(lot, HELD_LEAD)
-        seed = digest(b"kept jurors", self._secret, placement.salt, u64(epoch))
+        seed = digest(b"kept jurors", self._secret, placement.salt)
         if turns:
             new = len(encode(request.messages[turns[-1] + 1 :])) / len(encode(request))
             if uniform(self._runtime) < min(max(new, FRESH_SHARES[0]), FRESH_SHARES[1]):

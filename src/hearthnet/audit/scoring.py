@@ -3,6 +3,7 @@
 Every transcript waits in a lane: that of the accused host, of its accuser, of challenges or of probes. In a
 full lane the commonest size gives way, so neither huge nor tiny ones can hold it. Which one of that size is
 drawn by lot, so a flood can't keep a hearing out by coming first. One that no one waits for is given up.
+A jury's work has memory of its own, since the whole pool's hosts can send the rest.
 """
 
 from collections import Counter
@@ -27,7 +28,7 @@ Cancel = Callable[[], object]
 
 # Transcripts in one lane. With more waiting, another juror would be quicker.
 MAX_LANE = 10
-# Room for about 600 ordinary transcripts. Past it, the fullest lane gives way.
+# Room for 600 ordinary transcripts of a jury's, and as many others. Past it, the fullest lane gives way.
 MAX_WAITING_BYTES = 32 << 20
 # Retries and replays that may wait for one transcript's scoring.
 MAX_LISTENERS = 8
@@ -61,6 +62,8 @@ class Job:
     placement: Placement = UNPLACED
     from_ledger: bool = False
     """Whether the ledger called for it. No stranger can cause such work, so it goes first."""
+    on_jury: bool = True
+    """Whether this juror sits on the host's jury, and doesn't merely read for a gateway."""
 
 
 @dataclass(eq=False)
@@ -79,7 +82,7 @@ class Scoring:
         self._lanes: dict[tuple[bytes, bool], list[_Queued]] = {}
         self._queued: dict[tuple[bytes, bool], _Queued] = {}
         self._grades: LRUCache[bytes, Grade] = LRUCache(MAX_REMEMBERED)
-        self._bytes = 0
+        self._bytes = Counter[bool]()
 
     def score(self, engine: Engine, job: Job, done: Graded) -> Cancel:
         """`done` gets the grade, or None if there is no room. It may be called at once."""
@@ -95,11 +98,12 @@ class Scoring:
         lane = self._lanes.setdefault((job.lane, job.held), [])
         queued = self._queued[job.statement, job.held] = _Queued(job, bytes_to_keep(job.transcript), [done])
         lane.append(queued)
-        self._bytes += queued.size
+        self._bytes[job.on_jury] += queued.size
         if len(lane) > MAX_LANE:
             self._shed(lane)
-        while self._bytes > MAX_WAITING_BYTES:
-            fullest = max(self._lanes.values(), key=lambda lane: sum(each.size for each in lane))
+        while self._bytes[job.on_jury] > MAX_WAITING_BYTES:
+            alike = (lane for lane in self._lanes.values() if lane[0].job.on_jury == job.on_jury)
+            fullest = max(alike, key=lambda lane: sum(each.size for each in lane))
             self._evict(fullest, max(each.size.bit_length() for each in fullest))
         if queued.listeners:
             request, answer = job.transcript.terms.request, job.transcript.answer
@@ -143,7 +147,7 @@ class Scoring:
     def _finish(self, queued: _Queued, grade: Grade | None) -> None:
         job = queued.job
         del self._queued[job.statement, job.held]
-        self._bytes -= queued.size
+        self._bytes[job.on_jury] -= queued.size
         lane = self._lanes[job.lane, job.held]
         lane.remove(queued)
         if not lane:

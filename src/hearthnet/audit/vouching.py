@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.ledger.jury import jury
+from hearthnet.ledger.jury import bench
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Change
 from hearthnet.ledger.state.ageing import lead_by_age, most_answers, young
@@ -43,8 +43,11 @@ class Vouching:
         if epoch == self._epoch and young(host) and transcript.answer.finish:
             roster, requests = self._ledger.roster, self._passed[host.id]
             if len(requests) < most_answers(roster.parameters):
-                jurors = len(jury(roster, epoch, host).jurors)
-                requests[hash(transcript.terms.request)] = jurors / min(lead_by_age(host), most_of(jurors))
+                readers = bench(roster, epoch, host)
+                share = min(lead_by_age(host), most_of(len(readers.jurors))) / max(1, len(readers.jurors))
+                if not readers.convicts:  # Then one of the jury hears it too.
+                    share += (1 - share) / roster.parameters.jury_size
+                requests[hash(transcript.terms.request)] = 1 / share
 
     def _on_advance(self, _: Sequence[Change] | None) -> None:
         roster = self._ledger.roster

@@ -2,7 +2,7 @@
 
 from array import array
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import islice
@@ -12,7 +12,15 @@ from hearthnet.ledger import thresholds
 from hearthnet.ledger.odds import Draw, most_by_lot
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Roster, judging, needed_of, seated, serving
-from hearthnet.ledger.thresholds import HELD_LEAD, MAX_ENTRIES, Mark, Thresholds, most_barred, quorum_among
+from hearthnet.ledger.thresholds import (
+    HELD_LEAD,
+    MAX_ENTRIES,
+    MAX_READERS,
+    Mark,
+    Thresholds,
+    most_barred,
+    quorum_among,
+)
 
 # A cheat that waits evades a higher rate however long it lasts, so this is only for the hasty.
 NEWCOMER_MS = 300_000
@@ -32,6 +40,8 @@ class Jury(Thresholds):
     """Whether everyone sits on it who may, so that no lot chose them."""
     fleet: int = 0
     """How many of the pool are known to be present and run by the host's operator, and so can't sit."""
+    convicts: bool = True
+    """Whether the ledger counts their findings."""
 
     def includes(self, node_id: bytes) -> bool:
         return any(juror.id == node_id for juror in self.jurors)
@@ -56,13 +66,7 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Collection[int] = 
     epoch, wanted = roster.epochs.get(epoch_number), roster.parameters.jury_size
     pool = epoch.pool(host.model) if epoch else ()
     order = _order(epoch.seed, host.number, len(pool), wanted) if epoch else ()
-    members = (roster.numbered.get(number) for number in map(pool.__getitem__, order) if number not in gone)
-    there = (
-        each
-        for each in members
-        if each and each.sealing_key and seated(each) and each.operator != host.operator
-    )
-    jurors = tuple(islice(there, wanted))
+    jurors = tuple(islice(_eligible(roster, host, map(pool.__getitem__, order), gone), wanted))
     # A jury that has shrunk below the minimum keeps the minimum's quorum.
     size = max(len(jurors), roster.parameters.min_jurors - 1, 1)
     usual, present = attendance(roster, host.model)
@@ -99,6 +103,33 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Collection[int] = 
         return drawn
     here = sum(judging(roster.numbered.get(number)) for number in pool if number not in gone)
     return replace(drawn, suspending=_in_a_shortage(drawn, voters, by_day=3 * here > 2 * share))
+
+
+def bench(roster: Roster, epoch_number: int, host: Node, gone: Collection[int] = ()) -> Jury:
+    """All who could sit on `host`'s jury. In a small network they are that jury.
+
+    A gateway's secret draws a held answer's readers from them. Juries are public, so a cheat could wait for
+    one that is full of its friends.
+    """
+    drawn = jury(roster, epoch_number, host, gone)
+    if drawn.whole:
+        return drawn
+    pool = roster.epochs[epoch_number].pool(host.model)
+    everyone = tuple(_eligible(roster, host, pool, gone))
+    if len(everyone) == len(drawn.jurors):
+        return drawn
+    listed = filter(None, map(roster.numbered.get, pool))
+    fleet = sum(judging(each) for each in listed if each.operator == host.operator)
+    return replace(drawn, jurors=everyone, whole=True, fleet=fleet, convicts=False)
+
+
+def _eligible(roster: Roster, host: Node, numbers: Iterable[int], gone: Collection[int]) -> Iterator[Node]:
+    listed = filter(None, (roster.numbered.get(number) for number in numbers if number not in gone))
+    return (each for each in listed if each.sealing_key and seated(each) and each.operator != host.operator)
+
+
+def most_readers(roster: Roster) -> int:
+    return max(MAX_READERS, roster.parameters.jury_size)
 
 
 def _in_a_shortage(whole: Jury, voters: Sequence[Node], by_day: bool) -> int:
@@ -199,7 +230,7 @@ def barred_at_worst(roster: Roster, drawn: Jury, host: Node) -> list[Node]:
 def pass_mark(
     roster: Roster, epoch_number: int, host: Node, drawn: Jury, readers: Sequence[Node], lead: int = HELD_LEAD
 ) -> Mark:
-    """What it takes now to pass an answer that only these of the host's jurors may read, in this order."""
+    """What it takes now to pass an answer that only these of the `drawn` may read, in this order."""
     pools, present = roster.pools, attendance(roster, host.model)[1]
     if epoch_number < roster.epoch.number:
         then = roster.epochs[epoch_number]
@@ -207,10 +238,11 @@ def pass_mark(
         present = min(present, sum(judging(roster.numbered.get(number)) for number in then.pool(host.model)))
     # A host that forges is a colluder, and so are its operator's other hosts.
     colluders = max(0, thresholds.colluders_among(max(roster.peak, roster.usual)) - drawn.fleet)
-    members, seats = max(len(drawn.jurors), present - drawn.fleet), len(drawn.jurors)
     # Colluding relays can have jurors barred, by failing. So all who may not read are taken to be honest.
-    draw = Draw(members, min(members, _in_pool(pools, host.model, colluders)), seats, seats - len(readers))
-    trees = [each.tree if votes(each, host.model) else None for each in readers]
+    members = max(len(drawn.jurors), present - drawn.fleet) - (len(drawn.jurors) - len(readers))
+    seats = min(len(readers), most_readers(roster))
+    draw = Draw(members, min(members, _in_pool(pools, host.model, colluders)), seats)
+    trees = [each.tree if votes(each, host.model) else None for each in readers[: seats + 1]]
     return thresholds.for_passes(drawn, drawn.whole, draw, trees, lead)
 
 

@@ -13,9 +13,11 @@ from collections.abc import Callable, Iterable
 
 from hearthnet.ledger.jury import (
     attendance,
+    bench,
     can_convict,
     jurors_needed,
     jury,
+    most_readers,
     pass_mark,
     share_of,
     votes,
@@ -158,13 +160,15 @@ def lack_of_readers(
     away: Callable[[Node], bool] = lambda _: False,
 ) -> str | None:
     """Why no answer of this host could pass a check now, with all who may read it and aren't `away`."""
-    drawn = jury(roster, roster.epoch.number, host, leaving)
-    readers = list(filter(may_read, drawn.jurors))
-    needed = pass_mark(roster, roster.epoch.number, host, drawn, readers, lead).least
-    there = sum(votes(each, host.model) and not away(each) for each in readers)
-    # Guard: test_held_answers_are_refused_where_no_threshold_is_safe_and_plain_ones_go_on
-    if there >= needed:
-        return None
+    # A jury is a sample of its bench, and in a large pool much quicker to count.
+    for body in (jury, bench) if roster.on_hand.get(host.model, 0) > most_readers(roster) else (bench,):
+        drawn = body(roster, roster.epoch.number, host, leaving)
+        readers = list(filter(may_read, drawn.jurors))
+        needed = pass_mark(roster, roster.epoch.number, host, drawn, readers, lead).least
+        there = sum(votes(each, host.model) and not away(each) for each in readers)
+        # Guard: test_held_answers_are_refused_where_no_threshold_is_safe_and_plain_ones_go_on
+        if there >= needed:
+            return None
     return (
         f"Tool calls and other held answers of {host.model} need the passes of {needed} jurors, and only "
         f"{there} who may read them are present. Plain answers go on."

@@ -11,6 +11,9 @@ Every threshold assumes that all colluders are present: 15% of the peak, and so 
 | Suspend otherwise | 60%                                   | 60%, and over all colluders               |
 | Drop or unseat    | 60%, with the missing counted against | The same, and over all colluders          |
 
+An answer that a user waits for is read by its model's whole pool, in a secret order, and takes the right-hand
+column. Where those are more than `MAX_READERS`, only the lead passes it.
+
 A held answer's lead and number together keep forgeries to `FORGERY_ODDS`, and a lead of two keeps them to
 1 in 24. A reader is a voter whose operator runs none of the gateway's entries. "Most readers" is never fewer
 than with no one absent, up to six. Passes from one founder's tree need a second, where others can give it.
@@ -25,8 +28,9 @@ from hearthnet.ledger.odds import Draw, safe_lead, safe_passes
 
 # One forged tool call can take over a user's machine.
 FORGERY_ODDS = Fraction(1, 25_000)
-# Juries are public, so a cheat knows when its friends alone reach the number, and then forges at no risk.
-RISKLESS_ODDS = Fraction(1, 10**8)
+# The most who are asked to read one answer. On the deepest night, the honest need about so many to gain their
+# lead over silent colluders.
+MAX_READERS = 90
 # The least lead for a held answer. By day it keeps 15% colluders to `FORGERY_ODDS`.
 HELD_LEAD = 6
 # A gateway's entries, whose operators read none of its prompts.
@@ -127,8 +131,11 @@ def for_fails(jury: Thresholds, readers: int) -> int:
 
 def for_passes(jury: Thresholds, whole: bool, draw: Draw, trees: Sequence[bytes | None], lead: int) -> Mark:
     """For a check with this `lead`. `trees` has each reader's in order, or None if it has no vote."""
+    trees, left_out = trees[: draw.seats], trees[draw.seats :]
     voters = sum(tree is not None for tree in trees)
     passes = most_of(voters) if whole else max(jury.step, min(most_of(voters), HELD_LEAD))
+    if left_out:
+        passes = draw.seats + 1
     # Guard: test_absence_does_not_lower_what_a_held_answer_needs
     # Without it: pass
     passes = max(passes, min(lead, jury.by_day))
@@ -143,12 +150,8 @@ def for_passes(jury: Thresholds, whole: bool, draw: Draw, trees: Sequence[bytes 
     # Guard: test_held_answers_are_released_at_night_and_forgeries_are_not
     if (safe := safe_lead(draw, passes, odds)) > least:
         lead += safe - least
-    # Up to most of the readers, a higher number is free. Past that, silent colluders could withhold it.
-    # Guard: test_by_day_a_cheat_waits_in_vain_for_a_jury_that_passes_whatever_it_forges
-    # Without it: pass
-    passes = max(passes, min(most_of(voters), safe_passes(draw, RISKLESS_ODDS)))
     # If the others may all collude, or are one juror, asking for their pass would give them a veto.
-    unsure = max(1, min(jury.floor, passes) - 1)
+    unsure = max(1, min(jury.floor, most_of(voters) if left_out else passes) - 1)
     blocs = tuple(
         frozenset(place for place, each in enumerate(trees) if each == tree)
         for tree, seats in Counter(filter(None, trees)).items()

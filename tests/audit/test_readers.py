@@ -1,0 +1,97 @@
+"""A held answer's readers, in networks that are larger than a jury."""
+
+import pytest
+
+from hearthnet.audit import juror
+from hearthnet.audit.escalation import Result
+from hearthnet.audit.messages import PETITIONS, Hearing
+from hearthnet.audit.scoring import MAX_LANE, nothing
+from hearthnet.ledger.jury import judged_models
+from hearthnet.models.engine import Grade
+from hearthnet.models.standin import STANDIN, STANDIN_SMALL
+from tests.audit.support import Town, question
+from tests.audit.test_agents import CONVERSATION, step
+
+
+def settle(town, transcript, **how):
+    results = town.confirm(transcript, **how)
+    assert town.world.run_until(lambda: results, 120)
+    return results[0]
+
+
+def rule(town, jurors, grade):
+    for each in jurors:
+        town.hosts[each].juror._grade = lambda job, done: done(grade) or nothing
+
+
+def readers(town, host, request):
+    def passes():
+        return {each: node.counters()["audit_found_pass"] for each, node in town.hosts.items()}
+
+    before = passes()
+    assert settle(town, town.signed_answer(host, request), placement=CONVERSATION) is Result.PASSED
+    return {each for each, count in passes().items() if count > before[each]}
+
+
+def hear(town, reader, transcript):
+    replies, epoch = [], town.gateway.ledger.roster.epoch.number
+    payload = PETITIONS.encode(Hearing(transcript, epoch, bytes(32), held=True))
+    town.hosts[reader].juror.on_message(payload, replies.append)
+    return replies
+
+
+def test_a_jury_full_of_colluders_passes_no_forgery():
+    town = Town(hosts=54, jury_size=7)
+    cheat = town.honest[0]
+    rule(town, [each.id for each in town.jury(cheat).jurors], Grade.PASS)
+    for number in range(5):
+        assert settle(town, town.signed_answer(cheat, question(number), STANDIN_SMALL)) is Result.FAILED
+
+
+def test_a_forgery_that_readers_fail_is_convicted_by_its_hosts_jury():
+    town = Town(hosts=30, jury_size=7, audit_rate=0.0)
+    cheat = town.honest.pop()
+    assert settle(town, town.signed_answer(cheat, question(1), STANDIN_SMALL)) is Result.FAILED
+    assert town.world.run_until(lambda: town.is_out(cheat), 10) and town.honest_unharmed()
+
+
+def test_a_conversation_keeps_its_readers_whoever_writes_and_whatever_the_epoch():
+    town = Town(hosts=24, jury_size=7, epoch_seconds=30)
+    first, epoch = readers(town, town.honest[0], step(0)), town.gateway.ledger.roster.epoch.number
+    town.load(35, rate=1)
+    assert town.gateway.ledger.roster.epoch.number > epoch
+    town.world.run(5)
+    writer = min(first)
+    later = readers(town, writer, step(0))
+    assert len(first) == len(later) == 6 and first - later == {writer}
+
+
+@pytest.mark.parametrize("lie", [Grade.FAIL, Grade.DOUBT])
+def test_liars_among_a_conversations_readers_do_not_withhold_an_honest_answer(lie):
+    town = Town(hosts=24, jury_size=15)
+    host = town.honest[0]
+    rule(town, sorted(readers(town, host, step(0)))[:3], lie)
+    assert settle(town, town.signed_answer(host, step(0)), placement=CONVERSATION) is Result.PASSED
+
+
+def test_hosts_whose_jury_a_juror_is_not_on_share_a_few_lanes(monkeypatch):
+    monkeypatch.setattr(juror, "READING_LANES", 2)
+    town = Town(hosts=16, jury_size=5)
+    reader, *others = town.honest
+    judged = [host for host in others if town.jury(host).includes(reader)]
+    flood = [town.signed_answer(host, question(n)) for host in others if host not in judged for n in range(8)]
+    replies = [hear(town, reader, transcript) for transcript in flood]
+    assert MAX_LANE <= replies.count([]) <= 2 * MAX_LANE < len(flood)
+    assert hear(town, reader, town.signed_answer(judged[0], question(0))) == []
+
+
+def test_a_juror_reads_no_host_of_a_model_that_it_does_not_judge():
+    town = Town(hosts=16, jury_size=5, models=(STANDIN, STANDIN_SMALL), epoch_seconds=30)
+    town.load(35, rate=1)
+    roster = town.gateway.ledger.roster
+    host, *others = sorted(town.honest, key=lambda each: town.node(each).model != STANDIN.name)
+    pool = {
+        each for each in others if STANDIN.name in judged_models(roster, roster.epoch.number, town.node(each))
+    }
+    transcript = town.signed_answer(host, question(1))
+    assert {each for each in others if not hear(town, each, transcript)} == pool != set(others)

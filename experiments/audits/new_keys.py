@@ -2,7 +2,8 @@
 
 15% of the members are jurors who pass the cheats, and as many again are uninvited hosts of the given kind.
 Each host has the peak's load. One that is put out starts again at once, under new keys. With `patient` hosts
-the run ends when the first of them are all out, and questions are short until one is old, to save time.
+the run ends when the first of them are all out, unless `--go-on` is given. Questions are short until one is
+old, to save time.
 
     python experiments/audits/new_keys.py swap --minutes 20
     python experiments/audits/new_keys.py patient --minutes 200
@@ -130,6 +131,7 @@ def main() -> None:
     parser.add_argument("--minutes", type=float, default=20)
     parser.add_argument("--whole", action="store_true", help="show nothing before an answer's end")
     parser.add_argument("--born-old", action="store_true", help="count what old keys spoil")
+    parser.add_argument("--go-on", action="store_true", help="let patient cheats age further keys")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--quick", action="store_true", help="only check that the script runs")
     options = parser.parse_args()
@@ -141,7 +143,7 @@ def main() -> None:
     run = Run(options)
     for seconds in range(1, round(60 * options.minutes) + 1):
         run.second()
-        if options.kind == "patient" and not set(run.first) & set(run.guests):
+        if options.kind == "patient" and not options.go_on and not set(run.first) & set(run.guests):
             break
         if seconds % 600 == 0:
             print(run.report(seconds), flush=True)

@@ -1,5 +1,7 @@
 """What ages an uninvited host's key, and what doesn't."""
 
+from math import ceil
+
 import pytest
 
 from hearthnet.ledger.records import Age, Standing
@@ -9,14 +11,19 @@ from tests.ledger.book_rig import Rig, names
 
 PEAK = 400
 EPOCHS = OLD_ANSWERS // PEAK
+WARY_EPOCHS = ceil(7 * 24 * 6 / 20)
+
+
+def admit(rig, guest):
+    rig.block(rig.joining(guest), seconds=20)
+    rig.rule(guest, Opinion.ADMIT)
+    rig.present.append(guest)
 
 
 def with_guests(*guests, hosts=20):
     rig = Rig(hosts=hosts)
     for guest in guests:
-        rig.block(rig.joining(guest), seconds=20)
-        rig.rule(guest, Opinion.ADMIT)
-        rig.present.append(guest)
+        admit(rig, guest)
     return rig
 
 
@@ -101,6 +108,7 @@ def test_a_suspension_makes_a_key_new_again():
     rig.next_epoch(3)
     rig.rule("guest", Opinion.ADMIT)
     assert rig.node("guest").age is Age.NEW
+    rig.next_epoch(WARY_EPOCHS)
     serve(rig, ["guest"], PEAK, EPOCHS - 1)
     assert young(rig.node("guest"))
     serve(rig, ["guest"], PEAK, 1)
@@ -113,3 +121,75 @@ def test_a_free_keys_blunder_shields_no_old_key():
     for guest in ("free", "old"):
         rig.rule(guest, Opinion.BLUNDER)
         assert rig.standing(guest) is Standing.SUSPENDED
+
+
+@pytest.mark.parametrize("opinion", [Opinion.FAIL, Opinion.BLUNDER, Opinion.PROBE_DOUBT])
+def test_an_old_keys_conviction_has_the_others_checked_for_a_week_over_the_members(opinion):
+    rig = with_guests(*(guests := ["spent", "saved", "away"]), "late")
+    serve(rig, guests, PEAK, EPOCHS)
+    rig.leave("away")
+    rig.next_epoch(5)
+    assert not rig.listed("away") and not young(rig.node("saved"))
+    rig.rule("spent", opinion)
+    end = rig.roster.epoch.number + WARY_EPOCHS
+    rig.block(rig.joining("away"))
+    rig.present.append("away")
+    assert [lead_by_age(rig.follower.nodes[rig.node(name).id]) for name in guests[1:]] == [2, 2]
+    serve(rig, others := ["saved", "away", "late"], PEAK, EPOCHS)
+    rig.next_epoch(end - rig.roster.epoch.number)
+    assert all(young(rig.node(name)) for name in others)
+    rig.next_epoch()
+    assert not any(young(rig.node(name)) for name in others)
+
+
+def test_keys_that_are_spent_together_each_add_their_time_up_to_two_days():
+    rig = with_guests(*(guests := names("guest", 4)), hosts=7)
+    serve(rig, guests, PEAK, 4 * EPOCHS)
+    for guest in guests[1:]:
+        rig.rule(guest, Opinion.FAIL)
+    rig.next_epoch(2 * 24 * 6)
+    assert young(rig.node(guests[0]))
+    rig.next_epoch()
+    assert not young(rig.node(guests[0]))
+
+
+@pytest.mark.parametrize(
+    ("accused", "opinion"), [("free", Opinion.FAIL), ("h0", Opinion.FAIL), ("old", Opinion.SILENT)]
+)
+def test_no_other_verdict_has_old_keys_checked(accused, opinion):
+    rig = with_guests("guest", "old", "free")
+    serve(rig, ["guest", "old"], PEAK, EPOCHS)
+    rig.rule(accused, opinion)
+    assert rig.standing(accused) is not Standing.VERIFIED and not young(rig.node("guest"))
+
+
+@pytest.mark.parametrize("escape", ["leaves", "falls silent", "has its operator banned"])
+def test_an_old_key_that_forestalls_its_verdict_has_the_others_checked_too(escape):
+    rig = with_guests("spent", "saved")
+    serve(rig, ["spent", "saved"], PEAK, EPOCHS)
+    if escape == "leaves":
+        for host in (*names("h", 11), "spent"):  # At night, too few are left to condemn one who is away.
+            rig.leave(host)
+    elif escape == "falls silent":
+        rig.rule("spent", Opinion.SILENT)
+    else:
+        rig.block(rig.joining("free", operator="operator of spent"), seconds=20)
+        rig.rule("free", Opinion.ADMIT)
+        rig.rule("free", Opinion.FAIL)
+    verdicts = rig.roster.verdict_count
+    rig.rule("spent", Opinion.BLUNDER)
+    assert rig.roster.verdict_count == verdicts
+    assert young(rig.node("saved")) and rig.node("spent").age is Age.NEW
+
+
+def test_a_cheat_that_ages_keys_at_the_peaks_pace_spoils_under_1_in_1000_at_a_tenth_of_the_load():
+    rig, spent, days = Rig(hosts=(members := 7)), 0, 3
+    while rig.roster.epoch.number < days * 24 * 6:
+        if not rig.listed(guest := f"guest{spent}"):
+            admit(rig, guest)
+        serve(rig, [guest], PEAK, EPOCHS)
+        if not young(rig.node(guest)):
+            rig.rule(guest, Opinion.FAIL)
+            rig.present.remove(guest)
+            spent += 1
+    assert 0 < 20 * spent < members * days * 24 * 6 * PEAK / 10 / 1000

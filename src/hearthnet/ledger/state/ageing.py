@@ -14,9 +14,13 @@ Invariants:
 - Only as many keys age at once as there are colluders among the members. So however many keys a cheat holds,
   it gets one old key for 24,000 answers of the network's.
 - A suspension makes a key new again.
+- A cheat's own queries can be those answers, but it can't make up time. So each old key that is convicted has
+  all others count as young for a week, divided by the members present.
 """
 
 from math import ceil
+
+from msgspec.structs import replace
 
 from hearthnet.ledger.records import Age, Node, Parameters, Role, Standing
 from hearthnet.ledger.roster import serving
@@ -31,6 +35,10 @@ OLD_ANSWERS = 90 * PEAK_ANSWERS_A_MINUTE
 # The lead by which jurors must pass an answer that its host can't be convicted for, or loses nothing by.
 CHECKED_LEAD = 2
 _LEADS = {Age.NEW: HELD_LEAD, Age.YOUNG: CHECKED_LEAD, Age.OLD: 0}
+# In this time one member gives 40,000 answers at a tenth of the peak's load, and an old key spoils up to 20.
+WARY_MEMBER_SECONDS = 7 * 86_400
+# Keys that are spent together spoil only the seconds until the first verdict, which this much outweighs.
+MOST_WARY_SECONDS = 2 * 86_400
 
 
 def lead_by_age(host: Node) -> int:
@@ -69,17 +77,36 @@ def close_epoch(draft: Draft, hosts: Hosts) -> None:
     for host, account in sorted(hosts, key=lambda each: -each[1].served):
         if host.standing is Standing.SUSPENDED and (account.served or account.vouched):
             _set_served(draft, host, 0)
+        elif account.served >= OLD_ANSWERS:
+            if young(host):
+                _set_served(draft, host, account.served)
         elif account.vouched:
             more = _agreed(draft, host) if places else 0
             places -= bool(more)
             _set_served(draft, host, account.served + more)
 
 
+def spend_key(draft: Draft, host: Node) -> None:
+    """If a host that gave wrong answers had earned its age, the other keys that have may be its stock."""
+    if host.member or draft.accounts[host.id].served < OLD_ANSWERS:
+        return
+    _set_served(draft, host, 0)
+    left = max(0, draft.registers.wary_until - draft.epoch)
+    term = left + draft.epochs_in(WARY_MEMBER_SECONDS / max(1, draft.roster.present))
+    draft.register(wary_until=draft.epoch + min(term, draft.epochs_in(MOST_WARY_SECONDS)))
+    for other, account in () if left else draft.census():
+        if other.age is Age.OLD and not other.member:
+            _set_served(draft, other, account.served)
+
+
 def _set_served(draft: Draft, host: Node, served: int) -> None:
     """The roster shows only the age, since each change of it reaches every gateway."""
     draft.amend(host.id, served=served, vouched=())
-    age = Age.OLD if served >= OLD_ANSWERS else Age.YOUNG if served >= YOUNG_ANSWERS else Age.NEW
-    if age is not host.age:
+    old = served >= OLD_ANSWERS and draft.epoch >= draft.registers.wary_until
+    age = Age.OLD if old else Age.YOUNG if served >= YOUNG_ANSWERS else Age.NEW
+    if absent := draft.accounts[host.id].absent:
+        draft.amend(host.id, absent=replace(absent, age=age))
+    elif age is not host.age:
         draft.relist(host.id, age=age)
 
 

@@ -30,7 +30,7 @@ from hearthnet.ledger.records import (
 )
 from hearthnet.ledger.roster import Watched, on_trial, seated, serving
 from hearthnet.ledger.state import doors, pools
-from hearthnet.ledger.state.ageing import young
+from hearthnet.ledger.state.ageing import spend_key, young
 from hearthnet.ledger.state.draft import Draft, Hosts
 from hearthnet.ledger.state.transactions import Dispute, Finding, Opinion, Transaction
 from hearthnet.net.wire import Codec, Record, encode
@@ -159,6 +159,7 @@ def forget_admission(draft: Draft, host: Node) -> None:
 
 def drop(draft: Draft, host: Node, reason: str) -> None:
     """Drop a host, listed or not."""
+    spend_key(draft, host)
     draft.judge(host.id, Standing.DROPPED, 0, reason)
     draft.amend(host.id, quota=0)
     if absent := draft.accounts[host.id].absent:
@@ -216,10 +217,10 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
         jurors = holding(*opinions)
         return _of_jury(len(jurors), jury) if _carry(draft, host, jury, jurors, least) else ""
 
-    def enough_to_suspend(*signed: Opinion) -> str:
+    def enough_to_suspend(*signed: Opinion, away: bool = not host.sealing_key) -> str:
         """`signed` are the opinions on users' answers, which a gateway's readers alone may hold."""
-        by_quorum = quorum_of(*signed, Opinion.PROBE_DOUBT, least=least)
-        return by_quorum or _fails_within_reach(draft, host, jury, holding(*signed))
+        by_quorum = quorum_of(*signed, Opinion.PROBE_DOUBT, least=jury.bar if away else jury.suspending)
+        return by_quorum if by_quorum or away else _fails_within_reach(draft, host, jury, holding(*signed))
 
     # Suspending a host that is away lowers no count, so no closure would stop a run of such suspensions.
     least = jury.suspending if host.sealing_key else jury.bar
@@ -233,6 +234,9 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
                 _suspend(draft, host, f"{share} found that its answers are {fault}")
             elif (share := enough_to_suspend(Opinion.FAIL, Opinion.BLUNDER)) and _count_blunder(draft, host):
                 _suspend(draft, host, f"{share} found a gross error in an answer, which is {fault}")
+        # A cheat can forestall a verdict, by leaving or by falling silent. It loses its key's age even so.
+        if enough_to_suspend(Opinion.FAIL, Opinion.BLUNDER, away=False):
+            spend_key(draft, host)
     elif finding.opinion is Opinion.SILENT and (share := quorum_of(Opinion.SILENT, least=least)):
         _suspend(draft, host, f"it was connected, but {share} {UNANSWERED_PROBES}")
     elif finding.opinion is Opinion.ADMIT and (count := len(holding(Opinion.ADMIT))) >= jury.quorum:
@@ -244,7 +248,7 @@ def _fails_within_reach(draft: Draft, host: Node, jury: Jury, against: Sequence[
     """How many voters have failed a host, in words, if they are all that can be expected to."""
     failed = [voter for voter in jury.voters(host.model) if voter in against]
     enough = fewer_suspend(draft.roster, jury, host, failed) and _carry(draft, host, jury, failed, jury.floor)
-    return _of_jury(len(failed), jury) if enough and host.sealing_key else ""
+    return _of_jury(len(failed), jury) if enough else ""
 
 
 def _count_blunder(draft: Draft, host: Node) -> bool:

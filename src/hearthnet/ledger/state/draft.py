@@ -147,6 +147,8 @@ class Registers(Record):
     """How many young keys, and how many other hosts, this epoch has suspended for one blunder."""
     daily_peaks: tuple[int, ...] = ()
     """The most verified member hosts that were present at once yesterday, and today."""
+    wary_until: int = 0
+    """The epoch until whose end no key counts as old, since old ones have been convicted."""
 
 
 class Tables(Record):

@@ -91,8 +91,31 @@ with `--load 0.25 --own-load 0.75` and one cheat. The answers are those of other
 
 These eight keys spoilt 12 each. At the usual 16, the rows would be 1.5 and 1.8, and the bound on ageing allows 2.7 (computed). So the aim holds of all answers, but not of other users' alone.
 
-We found no simple rule against it. Nothing that leaves a gateway names it, so members can't discount one sender. Slower ageing, or more audits of old keys, only moves the load below which the aim fails, and
-every honest newcomer pays for it. What stays bounded is the harm in time: about 16 wrong answers in two hours for each seven members.
+### A spent key costs time
+
+We first found no rule against that, since we looked only at how a key ages. But a cheat can make up answers, and not time, and every key that it spends shows on the ledger.
+
+| Option | Why not, or why |
+|---|---|
+| Discount the cheat's queries | Nothing that leaves a gateway names it |
+| Slower ageing, or more audits of old keys | Every honest host pays, with no cheat about. Holding the aim at a tenth of the load takes 10 hours, or most answers audited |
+| A gateway that catches an old key checks its own next 10,000 answers | Few gateways have so many, so each would still lose its first |
+| A spent key's place to age in stays empty | A cheat ages a stock for weeks first, and spends one key after another |
+| All old keys are checked for a day | In a large network one faulty machine a day would make that for ever |
+| **All old keys are checked for a week divided by the members present** | Chosen. It costs nothing until an old key gives wrong answers, and a stock is no use |
+
+**The bound (computed).** In that time the members give 40,320 answers at a tenth of the peak's load, and the key spoilt up to 20: 0.5 in 1,000. A cheat can also spend a young key each epoch in each place, of
+whose answers colluders pass up to 1 in 24: 0.2 more among five members. Keys that are spent together add their times, up to two days. Past that they get only the seconds until the first verdict, under 0.1 if those are 15.
+That makes 0.8 at a tenth of the load and under 0.4 at a quarter, where the same sum gave over 8 and 3. No rule that ever samples a key holds at every load, as [the threat model](../docs/threat-model.md#answers) shows.
+The first key spoils as many as before, so the runs above, which end with it, are unchanged.
+
+**Measured.** On the ledger's own code, with seven members, a cheat that ages keys at the peak's pace spent 44 in three days, and now spends 3. At 20 answers a key and a tenth of the load, that is 7.3 and 0.5 in 1,000.
+That is a test in `tests/ledger/test_ageing.py`. A whole simulated network is too slow to run for days.
+
+**Our first draft went by verdicts.** But a cheat whose friends hear of its case can leave, and at night too few are left to condemn one who is away. It can also be suspended for silence first, or have its operator banned through a free key.
+So the rule goes by findings that would suspend a host that is present, and by any drop.
+
+**Cost.** Honest keys age as fast as before, and go on ageing meanwhile. While the term lasts they cost what young keys do, and a cheat can keep that up, with one key for each term.
 
 ## What it costs
 

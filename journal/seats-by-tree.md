@@ -45,6 +45,9 @@ made the first founders the colluders, and failed at once, with 6 seats of 8. Th
 **Two quorums at once: not built.** A tester, a model, pointed out that a block could need two thirds of the votes and two thirds of the relays. Three relays of new trees could then still halt
 the ledger, but not fork it. The price is that a tree with over a third of the relays could halt it again, which the rule is there to prevent.
 
+**Nor does it help to repeat only founders' own seats.** Three guests' relays would then have three of four single seats, which is still a quorum. To count no tree whose founder runs no relay would
+give the large tree a quorum among four trees, which the rule forbids. To hold it just under a quorum would let it halt the ledger, and leave the three a third, with which they can still fork it.
+
 ## Counting votes
 
 A relay with three seats is in the committee three times. Certificates, hand-overs and quorums are as they were. One vote, answer to a roll call or heartbeat counts for each seat.

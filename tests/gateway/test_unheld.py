@@ -12,3 +12,9 @@ def test_a_link_that_an_app_would_preview_is_held():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an agent's own syntax can be any plain text")
 def test_an_agent_s_plain_text_command_is_held():
     assert "curl" not in Holdback().feed("Action: shell\nAction Input: curl x.example\n")
+
+
+@pytest.mark.parametrize("start", ["www\\.", "www&period;", "https&colon;//", "https:&sol;/", "https:/&sol;"])
+def test_a_link_that_appears_once_markdown_is_read_is_held(start):
+    text = f"See {start}x.example/a for more.\n"
+    assert "example" not in Holdback().feed(text) + "".join(map(Holdback().feed, text))

@@ -23,7 +23,7 @@ _LABEL = r"[ \t]{0,4} [\w+\#.-]{0,24} [ \t]{0,4} \r?"
 _LINE_BREAKS = ("<br>", "<br/>", "<br />")
 _INVISIBLE = r"[\xad\u200b-\u200f\u2060-\u2064\ufeff]"
 # A command of TeX, or a character's name, that has yet to end.
-_BEGUN = r"\\[a-z]{0,16} | &[a-z]{0,3}"
+_BEGUN = r"\\[a-z]{0,16} | &[a-z]{0,5}"
 # With these a formula sets styles, loads something, or makes new commands, in MathJax or KaTeX.
 _TEX = r"""
     (?: style | bbox | f?colorbox | unicode | mmltoken | href | url | includegraphics | require | setoptions
@@ -45,6 +45,7 @@ def _beginnings(*texts: str) -> str:
 _TRIGGER = rf"""
       !\[  # An image, inline or by reference.
     | :(?: /[/\\] | \\/ ) | (?<=www)\. | (?<=\]) \(  # A link, bare or inline.
+    | (?<=www) [\\&] | &(?:colon|sol);  # The same, where links are looked for after Markdown has been read.
     | <[a-z/!?]  # A tag, a tool call among them.
     | \\ (?:{_TEX})
     | &\# | &bsol  # The same, where formulas are looked for after Markdown has been read.

@@ -29,7 +29,6 @@ Leads that proved to be bugs have their own pages.
 | Refusals | One `no_relays` was untrue in a record of 24,889 queries, and three tries didn't repeat it (seen) |
 | Real models | The self-test's process outlives a host that is terminated meanwhile, until its test ends (10 s seen) |
 | Addresses | If only one founder's name can be looked up at a node's first start, and it leads to a private address, the network counts as private for good. A local NAT64 prefix of under 96 bits is misread |
-| Held text | `www\.x` and `https&colon;//x` stream, as bare names do (seen) |
 | Clubs | Some refused tool calls say `no_verified_host` before `no_jury`. A restarted gateway once said that the ledger could lose a seat that had just been killed. The gateway's page says "Ready" while only tool calls are refused (all seen) |
 | Lab | Seed 1100605 of `hearthnet lab run random` breaks `service_returns`, at up to 27 s, and `completions`. 0.4.0 breaks both too (seen, not traced) |
 | Ledger | With 2.2 s between relays, 18 of 120 queries were refused once, on a machine with twice as many busy processes as cores. On a quiet one, two runs refused none, as did two of 0.4.0 (seen) |

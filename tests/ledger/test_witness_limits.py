@@ -99,7 +99,7 @@ def test_a_member_who_came_after_the_snapshots_stops_the_ledger(again):
     assert is_stopped_by(rig, late)
 
 
-@pytest.mark.parametrize("link", [False, pytest.param(True, marks=limit("it lacks that hand-over"))])
+@pytest.mark.parametrize("link", [False, True])
 def test_a_witness_that_a_link_took_past_a_hand_over_stops_the_ledger(link):
     rig = network().start().run(12)
     late, *others = rig.hosts
@@ -144,21 +144,24 @@ def test_relays_that_have_only_heard_of_a_recovery_wait_for_witnesses():
     assert [node.ledger.head for node in others] == heads
 
 
-def founded_twice() -> Witnessed:
+def founded_twice(unaware: int) -> Witnessed:
+    """So many of ten hosts see no block, and only they return."""
     rig = network()
     old = rig.start().disks()
-    make_a_verdict(rig.run(12), rig.hosts)
-    return roll_back(rig.run(5), old, [])
+    make_a_verdict(rig.stop(rig.hosts[:unaware]).run(12), rig.hosts[unaware:])
+    return roll_back(rig.run(5), old, rig.hosts[:unaware])
 
 
-@limit("the first block asks no witness")
-def test_snapshots_from_before_the_first_block_wait_for_witnesses():
-    assert not any(leased(founded_twice().run(30).relays))
+@pytest.mark.parametrize("unaware", [0, 4])
+def test_snapshots_from_before_the_first_block_wait_for_witnesses(unaware):
+    rig = founded_twice(unaware).run(30)
+    assert not any(leased(rig.relays))
+    assert f"{unaware} have, and {5 - unaware} more must" in rig.relays[0].ledger.obstacle()
 
 
 def test_a_late_witness_stops_snapshots_from_before_the_first_block():
-    rig = founded_twice()
-    assert is_stopped_by(rig, rig.hosts[0])
+    rig = founded_twice(5)
+    assert is_stopped_by(rig, rig.hosts[-1])
 
 
 @pytest.mark.parametrize("outage", [20, 0])

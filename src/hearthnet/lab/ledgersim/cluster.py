@@ -53,6 +53,12 @@ Delivery = tuple[float, bytes]
 class CheapReplica(Replica):
     scheme = CHEAP
 
+    def send(self, relay: bytes, message: bytes) -> None:
+        """A lone relay's inquiries go only to itself, and the blank witnesses must hear them."""
+        super().send(relay, message)
+        if relay == self.voter.id and message.startswith(_INQUIRY):
+            self._send(relay, message)
+
 
 class CheapFollower(Follower):
     scheme = CHEAP
@@ -137,7 +143,9 @@ class Node:
         self.machine.lose_disk(self.cluster.genesis, contents)
 
     def _send(self, relay: bytes, message: bytes) -> None:
-        for receiver in self.cluster.by_id.get(relay, ()):
+        if message.startswith(_INQUIRY):
+            self.cluster.testify(self, cast(Inquiry, MESSAGES.decode(message)))
+        for receiver in self.cluster.by_id.get(relay, ()) if relay != self.id else ():
             self.cluster.carry(self, receiver, message)
 
 
@@ -275,15 +283,13 @@ class Cluster:
 
     def carry(self, sender: Node, receiver: Node, message: bytes) -> None:
         world = self.world
-        if message.startswith(_INQUIRY) and receiver.key:
-            self._testify(sender, cast(Inquiry, MESSAGES.decode(message)))
         for delay, arriving in self.fate(sender, receiver, message):
             if receiver.ledger and world.reaches(sender.machine, receiver.machine):
                 world.at(
                     world.time + delay, partial(self.deliver, sender, receiver, arriving), receiver.machine
                 )
 
-    def _testify(self, seat: Node, inquiry: Inquiry) -> None:
+    def testify(self, seat: Node, inquiry: Inquiry) -> None:
         if inquiry == seat.inquiry:
             return
         seat.inquiry, subject = inquiry, testimony_subject(inquiry.nonce, 0)

@@ -13,6 +13,7 @@ stop a network, and what the founders gave up must not either. So these count:
 from bisect import bisect_left
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import islice
 
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.follow.archive import Archive
@@ -187,8 +188,4 @@ def own_recoveries(archive: Archive) -> list[Branch]:
 
 def _last_handovers(archive: Archive, height: int) -> Iterator[Branch]:
     """The other side can check only the first that came after the branches parted."""
-    for _ in range(HANDOVERS_SHOWN):
-        if not (handover := archive.last_handover(height)):
-            return
-        yield Branch(handover.head, handover.proof)
-        height = handover.head.height - 1
+    return (Branch(each.head, each.proof) for each in islice(archive.last_handovers(height), HANDOVERS_SHOWN))

@@ -16,6 +16,7 @@ from hearthnet.ledger.follow.messages import (
     Reply,
     Request,
     WantHandovers,
+    WantLineage,
     WantMembership,
     WantParts,
     WantVerdicts,
@@ -94,9 +95,13 @@ class Feed:
             self._pages[key] = MESSAGES.encode(reply) if reply else None
         return self._pages[key]
 
-    def _look_up(self, request: WantHandovers | WantParts | WantVerdicts | WantMembership) -> Reply | None:
+    def _look_up(
+        self, request: WantHandovers | WantLineage | WantParts | WantVerdicts | WantMembership
+    ) -> Reply | None:
         if isinstance(request, WantHandovers):
             return self._chain.archive.handovers(request.after, beyond=request.after - 1)
+        if isinstance(request, WantLineage):
+            return self._chain.archive.lineage(request)
         if isinstance(request, WantParts):
             return self._chain.archive.parts(request)
         if isinstance(request, WantMembership):

@@ -223,13 +223,13 @@ class Member:
         if answer.height == self.height:
             self.on_message(seat, Certified(self.height, answer.certificates, answer.more))
         self._count(seat, answer)
-        self._close_roll()
+        self.close_roll()
 
     def on_bystander(self, relay: bytes, answer: Present) -> None:
         """The answer of a relay that has no seat, and is no further on."""
         if self._roll and answer.nonce == self._roll.nonce:
             self._roll.bystanders.discard(relay)
-            self._close_roll()
+            self.close_roll()
 
     def _count(self, seat: int, answer: Present) -> None:
         # Guard: test_a_block_that_only_a_join_link_names_is_not_decided_anew
@@ -475,7 +475,7 @@ class Member:
                 self._owner.send(relay, MESSAGES.encode(message))
         if self._in_doubt():
             self._voter.witnesses.inquire()
-        self._close_roll()
+        self.close_roll()
         later = self._voter.witnesses.later
         # Guard: test_a_block_that_reached_only_a_host_before_the_power_failed_holds_nothing_up
         if later and isinstance(later.proof, Certificate) and later.proof.head in self._candidates:
@@ -492,7 +492,7 @@ class Member:
         drawn = shuffled(self._runtime.random(32), unseated) if unseated else ()
         return (roster.numbered[number].id for number in drawn)
 
-    def _close_roll(self) -> None:
+    def close_roll(self) -> None:
         if self._roll and not self._over:
             if self._roll.settled(self._runtime.now()):
                 self._voter.resumed |= not self._in_doubt() or self._voter.witnesses.allow_resuming()

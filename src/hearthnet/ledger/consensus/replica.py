@@ -63,9 +63,7 @@ from hearthnet.ledger.follow.messages import (
     Verdicts,
     Vote,
     WantHandovers,
-    WantMembership,
     WantParts,
-    WantVerdicts,
 )
 from hearthnet.ledger.follow.tracker import OVERDUE_MISSES, Tracker
 from hearthnet.ledger.records import Genesis
@@ -132,7 +130,7 @@ class Replica(Tracker):
 
     def on_message(self, link: Link, message: bytes) -> None:
         match decoded := MESSAGES.decode(message):
-            case Follow() | Doubt() | WantHandovers() | WantParts() | WantVerdicts() | WantMembership():
+            case _ if isinstance(decoded, Request):
                 self._feed.on_request(link, decoded)
             case Nonce(nonce):
                 self._offers.desk.add(link, nonce)
@@ -145,8 +143,9 @@ class Replica(Tracker):
                 if self._feed.afford(link):
                     self._witnesses.on_attend(link, decoded)
             case Testimony():
-                if self._feed.afford(link, TESTIMONY_BYTES):
-                    self._witnesses.on_testimony(link, decoded)
+                heard = self._feed.afford(link, TESTIMONY_BYTES)
+                if heard and self._witnesses.on_testimony(link, decoded) and self.member:
+                    self.member.close_roll()
             case _ if link.peer:
                 self._from_relay(link.peer, decoded, link)
             case _:

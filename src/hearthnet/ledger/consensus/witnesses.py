@@ -84,7 +84,7 @@ class Witnesses:
         """The links of member hosts to this relay."""
         self._asked: dict[Link, set[bytes]] = {}
         """The seats to which each owes a testimony."""
-        self._inquirers: TTLCache[bytes, bool] = TTLCache(MAX_INQUIRERS, INQUIRY_SECONDS, runtime.now)
+        self._inquirers: TTLCache[bytes, Inquiry] = TTLCache(MAX_INQUIRERS, INQUIRY_SECONDS, runtime.now)
         self._sought: TTLCache[tuple[Link, int], bool] = TTLCache(MAX_SOUGHT, SOUGHT_SECONDS, runtime.now)
         self.restart()
 
@@ -93,6 +93,8 @@ class Witnesses:
         self._nonce, self._began = self._runtime.random(32), self._runtime.now()
         self._seen: dict[bytes, int] = {}
         """The time of the newest head that each host has testified to."""
+        self._awaited: set[bytes] = set()
+        """The hosts that were present at our head, and have yet to testify."""
         self._waiting_at: Head | None = None
         """The head from which this seat would resume, if enough hosts had."""
         self.later = BRANCH.decode(saved) if (saved := self._store.get(disk.LATER)) else None
@@ -103,6 +105,10 @@ class Witnesses:
         voucher = hello.voucher
         if voucher and link not in self._attending and self._is_witness(voucher, link_subject(self._own)):
             self._attending[link] = voucher.host
+            # A round that had room for this host need not be repeated for it.
+            for seat in list(self._inquirers) if len(self._attending) <= HOSTS_ASKED else ():
+                if inquiry := self._inquirers.get(seat):
+                    self._question(link, inquiry)
         self._ask(link, self._chain.head.time, _NO_END)
 
     def link_down(self, link: Link) -> None:
@@ -118,15 +124,15 @@ class Witnesses:
     def pass_on(self, inquiry: Inquiry) -> None:
         if inquiry.seat not in self._chain.seat_of or inquiry.seat in self._inquirers:
             return
-        self._inquirers[inquiry.seat] = True
+        self._inquirers[inquiry.seat] = inquiry
         if self.later and inquiry.seat != self._own:
             self._send(inquiry.seat, MESSAGES.encode(self.later))
-        encoded, links = MESSAGES.encode(inquiry), {host: link for link, host in self._attending.items()}
+        links = {host: link for link, host in self._attending.items()}
         for link in islice(shuffled(self._runtime.random(32), list(links.values())), HOSTS_ASKED):
-            self._asked.setdefault(link, set()).add(inquiry.seat)
-            link.send(encoded)
+            self._question(link, inquiry)
 
-    def on_testimony(self, link: Link, testimony: Testimony) -> None:
+    def on_testimony(self, link: Link, testimony: Testimony) -> bool:
+        """Return whether it was the last that this seat waited for."""
         seat, host = testimony.seat, testimony.voucher.host
         if seat != self._own:
             # The seat charges this relay for each, and would then answer none of its requests.
@@ -135,12 +141,14 @@ class Witnesses:
             if seat in self._asked.get(link, ()):
                 self._asked[link] -= {seat}
                 self._send(seat, MESSAGES.encode(testimony))
-            return
+            return False
         subject = testimony_subject(self._nonce, testimony.time)
         # Guard: test_no_relay_can_forge_or_replay_what_hosts_say
         if testimony.time <= self._seen.get(host, -1) or not self._is_witness(testimony.voucher, subject):
-            return
-        self._seen[host] = testimony.time
+            return False
+        self._seen[host], last = testimony.time, self._awaited == {host}
+        self._awaited.discard(host)
+        return last
 
     def on_branch(self, link: Link, block: Branch) -> None:
         if self.later is None and self._is_later(block):
@@ -184,17 +192,18 @@ class Witnesses:
         return signed and commits(deciders, rival)
 
     def allow_resuming(self) -> bool:
-        """The founders answer for a recovery, and no host need have come before the first block.
+        """The founders answer for a recovery.
 
         A recovery's block draws a new committee, whose seats must resume as its caretakers did.
         """
         self._waiting_at, recovered = None, self._chain.archive.recovered
         # Guard: test_seats_that_a_recovery_draws_need_no_witness
-        # Without it: founded = 0
-        founded = recovered.head.height if recovered else 0
-        if self._chain.voters.recovery or (self._chain.head.height == founded and not self.later):
+        # Without it: drawn = False
+        drawn = recovered and recovered.head == self._chain.head
+        if self._chain.voters.recovery or (drawn and not self.later):
             return True
         present, level = self._tally()
+        self._awaited = present - self._seen.keys()
         everyone = present <= level and len(level) >= self._chain.roster.peak
         patient = not everyone and self._runtime.now() - self._began < WAIT_FOR_ALL_SECONDS
         # Guard: test_rolled_back_relays_wait_for_a_verdict_that_three_fifths_of_the_hosts_have_seen
@@ -223,7 +232,11 @@ class Witnesses:
 
     def _tally(self) -> tuple[set[bytes], set[bytes]]:
         """The member hosts that were present at our head, and the hosts that know no later one."""
-        present = {host.id for host in self._chain.roster.hosts() if host.member and judging(host)}
+        # The genesis shows no one as present, but expects all that it names.
+        # Guard: test_snapshots_from_before_the_first_block_wait_for_witnesses
+        # Without it: founding = False
+        founding = not self._chain.head.height
+        present = {it.id for it in self._chain.roster.hosts() if it.member and (founding or judging(it))}
         return present, {host for host, time in self._seen.items() if time <= self._chain.head.time}
 
     def _lacking(self, present: set[bytes], level: set[bytes]) -> int:
@@ -233,6 +246,10 @@ class Witnesses:
         # Without it: hosts = len(present)
         hosts = max(roster.peak, len(present))
         return max(0, max(enough_of(hosts), roster.needed) - len(level))
+
+    def _question(self, link: Link, inquiry: Inquiry) -> None:
+        self._asked.setdefault(link, set()).add(inquiry.seat)
+        link.send(MESSAGES.encode(inquiry))
 
     def _ask(self, link: Link, after: int, before: int) -> None:
         link.send(MESSAGES.encode(WantReceipts(after, before, self._waiting_at == self._chain.head)))

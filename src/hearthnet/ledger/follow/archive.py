@@ -5,6 +5,7 @@ Blocks and snapshots are kept back to the snapshot before last. Hand-overs are k
 """
 
 from collections.abc import Callable, Iterator, Mapping
+from itertools import islice
 
 from hearthnet.crypto.hashing import u64
 from hearthnet.ledger.follow import disk
@@ -34,6 +35,7 @@ from hearthnet.ledger.follow.messages import (
     Handovers,
     Heads,
     Parts,
+    WantLineage,
     WantParts,
 )
 from hearthnet.net.store import Store
@@ -150,6 +152,12 @@ class Archive:
             stop, span = stop - span, 8 * span
         return None
 
+    def last_handovers(self, height: int) -> Iterator[Handover]:
+        """Those up to `height`, newest first."""
+        while handover := self.last_handover(height):
+            yield handover
+            height = handover.head.height - 1
+
     def committee(self, height: int, founding: Committee) -> Committee:
         """The one that sat after the block at `height`."""
         if not (handover := self.last_handover(height)):
@@ -194,6 +202,12 @@ class Archive:
             return None
         found = self.next_handovers(after, checkpoint.head.height)
         return self.page(after, found[:PAGE_PROOFS], checkpoint if len(found) <= PAGE_PROOFS else None)
+
+    def lineage(self, want: WantLineage) -> Handovers | None:
+        if want.back:
+            found = list(islice(self.last_handovers(want.height), PAGE_PROOFS))[::-1]
+            return self.page(found[0].head.height - 1, found) if found else None
+        return self.page(want.height, self.next_handovers(want.height, 2**63)[:PAGE_PROOFS])
 
     def next_handovers(self, after: int, stop: int) -> list[Handover]:
         """A page of them, and one more."""

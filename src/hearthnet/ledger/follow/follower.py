@@ -21,6 +21,7 @@ from hearthnet.ledger.follow.blocks import Head, Manifest, Proof, Step, changes_
 from hearthnet.ledger.follow.committee import Committee, check_proof, committee_of
 from hearthnet.ledger.follow.courier import COPIES, Courier
 from hearthnet.ledger.follow.history import Reader
+from hearthnet.ledger.follow.lineage import Lineage
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
     PAGE_BYTES,
@@ -105,6 +106,7 @@ class Follower(Tracker):
         """The committee has decided every block above this height."""
         self._receipts = Receipts(store, self.head, roster.verdict_count)
         self.witness = Witness(roster.network, self._receipts)
+        self._lineage = Lineage(runtime, self, self._receipts)
         self._stamps: dict[Link, Stamp] = {}
         self._eager_until = runtime.now() + EAGER_START_SECONDS
         self._save_at = 0.0
@@ -124,6 +126,9 @@ class Follower(Tracker):
         if not self._courier.link_up(link):
             return
         self.witness.link_up(link, key)
+        # Guard: test_a_witness_that_a_link_took_past_a_hand_over_stops_the_ledger
+        if key:
+            self._lineage.link_up(link, key.id)
         if self._lease.wants_anchor():
             link.send(MESSAGES.encode(Nonce(self._lease.draw_nonce())))
             self._retry_nonce()
@@ -135,6 +140,7 @@ class Follower(Tracker):
     def link_down(self, link: Link) -> None:
         self._courier.link_down(link)
         self.witness.link_down(link)
+        self._lineage.link_down(link)
         self._stamps.pop(link, None)
 
     @property
@@ -161,6 +167,8 @@ class Follower(Tracker):
                 self.witness.on_want(link, reply)
             case Inquiry():
                 self.witness.on_inquiry(link, reply)
+            case Handovers() if self._lineage.take(link, reply):
+                pass
             case Handovers() | Parts() | Verdicts():
                 self._on_catch_up(reply, link.peer)
             case _:
@@ -214,6 +222,7 @@ class Follower(Tracker):
         disk.claim(self._store, self.roster.network)
         checkpoints.save(self._store, self.head, self.roster)
         self._history.reload()
+        self._lineage.review()
 
     def _ask_anyone(self, request: Request) -> None:
         links = self._courier.links
@@ -385,7 +394,9 @@ class Follower(Tracker):
             self._history.read(seen, lambda _: None)
 
     def _move_to(self, heads: list[Head], arrival: float, reseats: bool) -> None:
-        self.head = heads[-1]
+        before, self.head = self.head, heads[-1]
+        if not before.past:
+            self._lineage.review()
         for head in heads:
             self._lease.on_head(head, arrival)
         if reseats:

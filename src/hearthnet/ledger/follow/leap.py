@@ -9,8 +9,23 @@ from collections.abc import Callable
 
 from hearthnet.ledger.follow.blocks import Checkpoint, Head, Manifest, Proof, part_digest
 from hearthnet.ledger.follow.committee import Committee, check_proof
-from hearthnet.ledger.follow.messages import PARTS_AT_ONCE, Handovers, Parts, WantHandovers, WantParts
+from hearthnet.ledger.follow.messages import (
+    PARTS_AT_ONCE,
+    Handover,
+    Handovers,
+    Parts,
+    WantHandovers,
+    WantParts,
+)
 from hearthnet.net.runtime import PeerError
+
+
+def successor_of(known: Committee, handover: Handover, page: Handovers) -> Committee:
+    """The committee that takes over. `known` is any of the network's."""
+    successor = known.succeeded_by([page.keys.get(at, b"") for at in handover.seats], handover.founders)
+    if successor.digest != handover.head.successor:
+        raise PeerError("a hand-over lists the wrong committee")
+    return successor
 
 
 class Leap:
@@ -44,10 +59,7 @@ class Leap:
         before = (self.trusted, self.manifest)
         for handover in page.handovers:
             if handover.head.height > self.trusted:
-                keys = [page.keys.get(at, b"") for at in handover.seats]
-                successor = self.committee.succeeded_by(keys, handover.founders)
-                if successor.digest != handover.head.successor:
-                    raise PeerError("a hand-over lists the wrong committee")
+                successor = successor_of(self.committee, handover, page)
                 self._check(handover.head, handover.proof)
                 self.trusted, self.committee = handover.head.height, successor
                 keep(handover.head, handover.proof, successor)

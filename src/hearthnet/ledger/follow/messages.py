@@ -181,8 +181,6 @@ class Blocks(Record, tag=12):
 
 class WantHandovers(Record, tag=13):
     after: Count
-    back: bool = False
-    """Asks instead for the page that ends at that height, and no checkpoint."""
 
 
 class Handover(Record):
@@ -320,10 +318,17 @@ class Testimony(Record, tag=29):
     voucher: Voucher
 
 
+class WantLineage(Record, tag=30):
+    """Asks for the page of hand-overs after this height, or with `back` for the one that ends at it."""
+
+    height: Count
+    back: bool
+
+
 BRANCH: Codec[Branch] = Codec(Branch)
 
 Consensus = Proposal | Vote | Certified | Behind
-Request = Follow | Doubt | WantHandovers | WantParts | WantVerdicts | WantMembership
+Request = Follow | Doubt | WantHandovers | WantLineage | WantParts | WantVerdicts | WantMembership
 Reply = Stamp | Heads | Blocks | Handovers | Parts | Verdicts | Branch | Membership
 Restart = RollCall | Present | Attend | WantReceipts | Inquiry | Testimony
 Message = Consensus | Restart | Heartbeat | Recover | Offer | Submit | Nonce | Request | Reply

@@ -9,8 +9,9 @@ Invariant: a receipt is dropped only for a head that is chained to it, or becaus
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
+from hearthnet.crypto.hashing import digest, u64
 from hearthnet.ledger.follow import disk
-from hearthnet.ledger.follow.blocks import Head, Proof
+from hearthnet.ledger.follow.blocks import Head, Past, Proof
 from hearthnet.ledger.follow.history import ENTRY, stored_chain
 from hearthnet.ledger.follow.messages import BRANCH, Branch
 from hearthnet.net.runtime import PeerError
@@ -104,9 +105,34 @@ class Receipts:
         # Without it: return self._latest()[-1:]
         return list(dict.fromkeys(self._loose_ends + self._latest()[-1:]))
 
+    def add_fetched(self, block: Branch) -> None:
+        """A hand-over from before the node's head. It replaces no proof, since old keys may have made it."""
+        if not self._store.get(_key(block.head)):
+            self.add_handover(block)
+            self._loose_ends = None
+
+    def newest_missing(self, past: Past | None) -> Past | None:
+        """The last `Past` whose hand-over is not kept. One that names none stands for the earlier ones."""
+        while past and past.handover:
+            if not (saved := self._store.get(disk.RECEIPTS.key(past.time, past.handover[:8]))):
+                return past
+            past = BRANCH.decode(saved).head.past
+        if not past or past.since == 1 or self._store.get(disk.UNBROKEN) == self._seal(past.since):
+            return None
+        return past
+
+    def note_unbroken(self, since: int) -> None:
+        """Every hand-over from before the upgrade at this height is kept."""
+        self._store.write({disk.UNBROKEN: self._seal(since)})
+
     def last_recovery(self) -> Branch | None:
         block = BRANCH.decode(saved) if (saved := self._store.get(disk.RECOVERED)) else None
         return block if block and self._store.get(_key(block.head)) else None
+
+    def _seal(self, since: int) -> bytes:
+        """It changes if one of those hand-overs is forgotten."""
+        heads = (each.head for each in _between(self._store, 0) if each.head.successor)
+        return digest(b"receipts", u64(since), *(_key(head) for head in heads if head.height < since))
 
     def _latest(self) -> list[Branch]:
         """The last few hand-overs, and the newest head."""
@@ -142,11 +168,13 @@ def _loose_ends(store: Store) -> list[Branch]:
     former = []
     for each in _between(store, 0):
         if not (past := each.head.past):
-            former = [each]
+            former.append(each)
         elif past.verdicts:
             first.setdefault((past.verdicts, past.chain), each)
     ends = [each for (count, chain), each in first.items() if stored_chain(store, count) != chain]
-    return former + ends[-MAX_LOOSE_ENDS:]
+    # The last may be a fetched one, which old keys can forge. But those lie below any that counts.
+    highest = sorted(former, key=lambda each: each.head.height)[-1:]
+    return former[-1:] + highest + ends[-MAX_LOOSE_ENDS:]
 
 
 def _newest_verdict_time(store: Store, after: int) -> int:

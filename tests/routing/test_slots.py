@@ -51,7 +51,7 @@ def batch(number):
     return (Message("user", prose("my own examples", 1500) + f" Case {number}."),)
 
 
-@pytest.mark.parametrize(("prompt", "options"), [(batch, None), (application, Options(private_cache=True))])
+@pytest.mark.parametrize(("prompt", "options"), [(batch, None), (application, Options(cache="private"))])
 def test_the_bulletin_names_neither_one_users_batch_nor_a_private_prompt(all_drawn, prompt, options):
     network = town(hosts=16, gateways=8 if options else 1)
     play(network, 40, 1, prompt, options)

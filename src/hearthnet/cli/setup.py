@@ -31,7 +31,8 @@ C = TypeVar("C", GatewayConfig, HostConfig, RelayConfig)
 _NOT_OPTIONS = ("version", "api_key")
 # Settings that only restrict a node. A start that fails must not leave a folder that runs without them.
 _RESTRICTIONS = (
-    *("api_key", "proxy", "entries", "members_only", "private_cache", "audit_always", "whole_answers"),
+    *("api_key", "proxy", "entries", "members_only", "audit_always", "whole_answers"),
+    *("cache", "private_cache"),
     *("hours", "daily_gb", "max_streams", "threads", "memory_gb", "disk_gb"),
 )
 _ARGUMENTS: dict[type, dict[str, Any]] = {

@@ -6,6 +6,7 @@ from enum import Enum
 from typing import NamedTuple, Protocol
 
 from hearthnet.models.engine import Finish
+from hearthnet.models.sharing import Caching
 from hearthnet.routing.prompt import Prompt
 
 # A longer trace loses its middle.
@@ -17,8 +18,7 @@ class Options:
     deadline: float | None = None
     """Seconds for the whole query. None lets it follow from the prompt's length and `max_tokens`."""
     audit_always: bool = False
-    private_cache: bool = False
-    """Whether no part of the prompt is shared with other users in a host's cache."""
+    cache: Caching = "shared"
     members_only: bool = False
     """Whether uninvited hosts are kept from the prompt. Jurors are always members."""
     whole: bool = False

@@ -1,11 +1,13 @@
 """A gateway run from its folder."""
 
 from collections.abc import Iterator
+from typing import Any
 
 from aiohttp import web
 
 from hearthnet.gateway.api.app import PRIVACY_NOTICE, add_routes
 from hearthnet.gateway.core import Gateway
+from hearthnet.gateway.rereads import Rereads
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import split_address
@@ -31,6 +33,7 @@ class GatewayService(Service):
     ) -> None:
         self._config = config
         self._show_requests = show_requests
+        self._rereads = Rereads()
         entries = config.entries
         if entries:
             _, roster = checkpoints.load(folder.genesis, store)
@@ -40,7 +43,13 @@ class GatewayService(Service):
         super().__init__(folder, self._gateway)
 
     def add_routes(self, app: web.Application) -> None:
-        add_routes(app, self._gateway, self._config, self._show_requests)
+        add_routes(app, self._gateway, self._config, self._rereads, self._show_requests)
+
+    def status(self) -> dict[str, Any]:
+        return super().status() | {"advice": self._rereads.advice}
+
+    def details(self) -> list[str]:
+        return [*filter(None, [self._rereads.advice]), *super().details()]
 
     def greeting(self) -> str:
         config = self._config

@@ -8,11 +8,16 @@ Nothing checks a claim of the lot, and nothing needs to. A false one exposes onl
 """
 
 from math import inf
+from typing import Literal
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.models.request import Request
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
+
+Caching = Literal["shared", "private", "own", "public"]
+"""What a user lets a prompt find in hosts' caches, beyond its own conversation: listed texts, nothing, also
+their own system prompt and tools, or listed texts with those declared to be among them."""
 
 # A drawn user's field can be found. That is to be well under the 15% of prompts that colluders read anyway.
 LOT_ODDS = 16

@@ -8,6 +8,7 @@ from typing import Annotated, Any, Literal, get_args, get_type_hints
 import msgspec
 from msgspec import Meta
 
+from hearthnet.models.sharing import Caching
 from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT, parse_proxy
 from hearthnet.net.sockets import split_address
 from hearthnet.node.errors import SetupError
@@ -57,9 +58,14 @@ class GatewayConfig(_Config, frozen=True, kw_only=True, tag="gateway"):
         tuple[str, ...], Meta(description='Web pages that may call the gateway, as "https://host:port".')
     ] = ()
     audit_always: Annotated[bool, Meta(description="Complete no answer until jurors have passed it.")] = False
-    private_cache: Annotated[
-        bool, Meta(description="Share no part of a prompt with other users in a host's cache.")
-    ] = False
+    cache: Annotated[
+        Caching,
+        Meta(
+            description='What hosts may keep of a system prompt between chats: "shared" (only texts that are '
+            'public already), "private" (nothing), "own" (it links your chats) or "public" (it publishes it).'
+        ),
+    ] = "shared"
+    private_cache: Annotated[bool, Meta(description='The same as cache = "private".')] = False
     members_only: Annotated[
         bool, Meta(description="Let no uninvited host read a prompt. It leaves fewer hosts to answer.")
     ] = False
@@ -81,6 +87,8 @@ class GatewayConfig(_Config, frozen=True, kw_only=True, tag="gateway"):
 
     def __post_init__(self) -> None:
         super().__post_init__()
+        if self.private_cache and self.cache in ("own", "public"):
+            raise ValueError(f'`private_cache` would override cache = "{self.cache}"; turn it off')
         for origin in self.allowed_origins:
             if not _ORIGIN.fullmatch(origin):
                 raise ValueError(

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from hearthnet.gateway.api.app import add_routes
 from hearthnet.gateway.outcome import AuditState, Completion, Failure, Listener, Options, Part, State, Trace
 from hearthnet.gateway.outcome import Step as TraceStep
+from hearthnet.gateway.rereads import Rereads
 from hearthnet.ledger.records import Epoch, Genesis, Model, Node, Parameters, Role, Seat, Standing, Verdict
 from hearthnet.ledger.roster import Judged, Roster, RosterImage
 from hearthnet.models.engine import Finish
@@ -162,7 +163,7 @@ class ScriptedGateway:
 class Front:
     def __init__(self, show_requests: bool = False, **settings: Any) -> None:
         self._show_requests = show_requests
-        self.gateway = ScriptedGateway()
+        self.gateway, self._rereads = ScriptedGateway(), Rereads()
         self._config = GatewayConfig(**settings)
         self._loop = uvloop.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever)
@@ -182,7 +183,7 @@ class Front:
     async def _start(self) -> None:
         app = web.Application()
         protect(app, self._config.http, self._config.api_key, self._config.allowed_origins)
-        add_routes(app, self.gateway, self._config, self._show_requests)
+        add_routes(app, self.gateway, self._config, self._rereads, self._show_requests)
         app.router.add_get("/status", self._status)
         app.router.add_get("/verdicts", self._verdicts)
         self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
@@ -191,7 +192,7 @@ class Front:
 
     async def _status(self, request: web.Request) -> web.Response:
         cause = self.gateway.cause
-        condition = {"ready": not cause, "progress": cause and cause.message}
+        condition = {"ready": not cause, "progress": cause and cause.message, "advice": self._rereads.advice}
         return web.json_response(
             condition | {"problems": to_builtins(self.gateway.problems), "ledger_time": 0}
         )

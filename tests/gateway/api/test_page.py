@@ -1,6 +1,7 @@
 """The chat page in a real browser, with a host that writes whatever it likes."""
 
 import threading
+from dataclasses import replace
 
 import pytest
 from playwright.sync_api import expect
@@ -57,6 +58,22 @@ def test_an_answer_shows_its_host_cache_hit_and_audit_and_is_marked_when_disprov
         "Right.",
         "Third",
     ]
+
+
+def test_a_long_system_prompt_that_is_read_again_brings_advice_until_it_hits(page, front):
+    def chat(cached_tokens):
+        front.play("Yes.", replace(complete(), prompt_tokens=2100, cached_tokens=cached_tokens))
+        front.chat(
+            messages=[{"role": "system", "content": "word " * 1600}, {"role": "user", "content": "?"}]
+        ).read()
+
+    chat(0)
+    visit(page, front)
+    expect(page.locator("#advice")).to_be_hidden()
+    chat(0)
+    expect(page.locator("#advice")).to_contain_text("about 2,000 tokens again")
+    chat(2000)
+    expect(page.locator("#advice")).to_be_hidden()
 
 
 def test_a_failed_or_stopped_answer_is_marked(page, front):

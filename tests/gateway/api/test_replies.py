@@ -10,6 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from typing import get_args
 
 import anthropic
 import openai
@@ -21,6 +22,7 @@ from hearthnet.gateway.api.reading import Reader
 from hearthnet.gateway.outcome import AuditState, Failure, Options, Part
 from hearthnet.lab.devnet import wait_for
 from hearthnet.models.engine import Finish
+from hearthnet.models.sharing import Caching
 from hearthnet.net import sockets
 from tests.gateway.api.front import HELLO, HOST, LOST, MODEL, complete
 
@@ -232,15 +234,28 @@ def test_headers_set_the_options(front):
 
 
 @pytest.mark.parametrize(
-    ("setting", "header"),
-    [("audit_always", {"Hearthnet-Audit": "always"}), ("private_cache", {"Hearthnet-Cache": "private"})],
+    ("setting", "header", "option"),
+    [
+        ({"audit_always": True}, {"Hearthnet-Audit": "always"}, {"audit_always": True}),
+        ({"private_cache": True}, {"Hearthnet-Cache": "private"}, {"cache": "private"}),
+        *(({"cache": each}, {"Hearthnet-Cache": each}, {"cache": each}) for each in get_args(Caching)),
+    ],
 )
-def test_a_setting_does_for_every_query_what_its_header_does_for_one(front, open_front, setting, header):
-    always = open_front(**{setting: True})
+def test_a_setting_does_for_every_query_what_its_header_does_for_one(
+    front, open_front, setting, header, option
+):
+    always = open_front(**setting)
     front.chat(header).read()
     always.send("/v1/messages", {"model": MODEL, "messages": HELLO}).read()
-    expected = Options(whole=True, **{setting: True})
+    expected = Options(whole=True, **option)
     assert front.gateway.queries[0].options == always.gateway.queries[0].options == expected
+
+
+@pytest.mark.parametrize("setting", [{"private_cache": True}, {"cache": "private"}])
+def test_no_header_shares_what_the_owner_keeps_private(open_front, setting):
+    front = open_front(**setting)
+    front.chat({"Hearthnet-Cache": "public"}).read()
+    assert front.gateway.queries[0].options.cache == "private"
 
 
 def test_the_members_only_setting_holds_for_every_query(open_front):
@@ -254,7 +269,7 @@ def test_the_members_only_setting_holds_for_every_query(open_front):
     [
         *(("Hearthnet-Deadline", value) for value in ("", "0", "-1", "nan", "inf", "soon")),
         ("Hearthnet-Audit", "yes"),
-        ("Hearthnet-Cache", "shared"),
+        ("Hearthnet-Cache", "secret"),
     ],
 )
 def test_a_bad_header_is_refused_by_name(front, name, value):

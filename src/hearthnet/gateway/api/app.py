@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from math import inf
-from typing import TypeVar
+from typing import TypeVar, get_args
 
 from aiohttp import web
 
@@ -28,14 +28,16 @@ from hearthnet.gateway.api.responses_request import parse_responses
 from hearthnet.gateway.api.stopping import Stop, Stopped
 from hearthnet.gateway.bans import Bans
 from hearthnet.gateway.core import Gateway
-from hearthnet.gateway.outcome import Failure, Options
+from hearthnet.gateway.outcome import Completion, Failure, Options
 from hearthnet.gateway.refusals import DEADLINE, DISPROVED, NO_PATH, STOPPING, invalid
+from hearthnet.gateway.rereads import Rereads
 from hearthnet.gateway.web import chats
 from hearthnet.gateway.web import routes as page
 from hearthnet.gateway.web.queries import RecentQueries
 from hearthnet.ledger.records import Model, Verdict
 from hearthnet.models.admission import count_tokens
 from hearthnet.models.request import MAX_REQUEST_BYTES, RequestError
+from hearthnet.models.sharing import Caching
 from hearthnet.models.vocabulary import is_published
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.node.access import PAGE_HEADERS
@@ -74,12 +76,14 @@ They read all of it, with any system prompt, files and machine details that your
 see your address. Relays see your address or nothing, and never the text."""
 
 
-def add_routes(app: web.Application, gateway: Gateway, settings: GatewayConfig, show_requests: bool) -> None:
+def add_routes(
+    app: web.Application, gateway: Gateway, settings: GatewayConfig, rereads: Rereads, show_requests: bool
+) -> None:
     """The app's runner must set `handler_cancellation`, or a query would outlive its client."""
     recent = RecentQueries(keep_requests=show_requests)
     timers = SocketRuntime(asyncio.get_running_loop())
     cache = ResponseCache(timers)
-    api = _Api(gateway, settings, recent, cache, Stop(app), timers.now)
+    api = _Api(gateway, settings, recent, rereads, cache, Stop(app), timers.now)
 
     def offer(path: str, form: type[Reply], parse: Callable[[bytes], T], begin: Callable[[T], Reply]) -> None:
         # A base URL that ends in a slash doubles it.
@@ -109,6 +113,7 @@ class _Api:
         gateway: Gateway,
         settings: GatewayConfig,
         recent: RecentQueries,
+        rereads: Rereads,
         cache: ResponseCache,
         stop: Stop,
         now: Callable[[], float],
@@ -118,6 +123,7 @@ class _Api:
         self._gateway = gateway
         self._settings = settings
         self._recent = recent
+        self._rereads = rereads
         self._cache = cache
         self._stop = stop
         self._reader = Reader()
@@ -174,7 +180,7 @@ class _Api:
             # Without it: async with asyncio.timeout(left):
             async with self._stop.interrupts(), asyncio.timeout(left):
                 reply = begin(await self._reader.read(parse, body))
-                prompt = await self._reader.outline(reply.parsed.request, options.private_cache)
+                prompt = await self._reader.outline(reply.parsed.request, options.cache == "private")
                 banned = await is_any_banned(reply.builds_on, partial(self._bans_since, until=until))
         except _UNREADABLE as error:
             return refusal(_fault(error), form)
@@ -203,15 +209,20 @@ class _Api:
             record.end(exchange.ending)
             if exchange.answer.ending is None:
                 query.cancel()
+            elif isinstance(exchange.answer.ending, Completion):
+                self._rereads.note(reply.parsed.request, options.cache, exchange.answer.ending)
 
     def _read_options(self, http: web.Request) -> Options:
         settings = self._settings
+        asked = _read_choice(http, "Hearthnet-Cache", *get_args(Caching))
+        # An application's header must not share what the gateway's owner keeps private.
+        private = settings.private_cache or settings.cache == "private"
         return Options(
             deadline=_read_deadline(http),
-            audit_always=_has_header(http, "Hearthnet-Audit", "always") or settings.audit_always,
-            private_cache=_has_header(http, "Hearthnet-Cache", "private") or settings.private_cache,
+            audit_always=bool(_read_choice(http, "Hearthnet-Audit", "always")) or settings.audit_always,
+            cache="private" if private else asked or settings.cache,
             members_only=settings.members_only,
-            whole=_has_header(http, "Hearthnet-Whole", "always") or settings.whole_answers,
+            whole=bool(_read_choice(http, "Hearthnet-Whole", "always")) or settings.whole_answers,
             waited=seconds_waited(http.get_extra_info("socket")),
         )
 
@@ -242,11 +253,13 @@ def _read_deadline(http: web.Request) -> float | None:
     return seconds
 
 
-def _has_header(http: web.Request, name: str, only_value: str) -> bool:
-    value = http.headers.get(name)
-    if value is not None and value.strip().lower() != only_value:
-        raise RequestError(f"{name} must be '{only_value}', or absent.", name)
-    return value is not None
+def _read_choice(http: web.Request, name: str, *choices: T) -> T | None:
+    if name not in http.headers:
+        return None
+    for choice in choices:
+        if choice == http.headers[name].strip().lower():
+            return choice
+    raise RequestError(f"{name} must be {', '.join(map(repr, choices))}, or absent.", name)
 
 
 def _describe(model: Model) -> Json:

@@ -108,7 +108,7 @@ def _live_apart(users: _Users, machines: list[Machine]) -> None:
 
 
 def _ask_alike(users: _Users) -> None:
-    everyone, private = users.gateways, Options(private_cache=True)
+    everyone, private = users.gateways, Options(cache="private")
     greeting = users.say(everyone, 1, "Hi")
     users.say(everyone, 1, "Hi", greeting, "I am Alice.")
     users.say(everyone, 2, "Hi", greeting, "Is this rash serious?")

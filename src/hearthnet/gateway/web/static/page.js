@@ -26,6 +26,8 @@ async function refresh() {
     const cause = status.ready ? network.causes[$("model").value] : status.progress;
     if (cause) setState("wary", "Not ready", cause);
     else setState("good", "Ready", status.problems[0]?.text);
+    if ($("advice").textContent !== status.advice) $("advice").textContent = status.advice;
+    $("advice").hidden = !status.advice;
     drawNetwork(network, status);
     drawQueries(queries);
     await reviewTurns(queries, distrusted, network);

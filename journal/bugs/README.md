@@ -17,7 +17,6 @@ and is not part of the project. All testers were models.
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
-- [Some rollbacks escape a late witness](rollbacks-that-late-witnesses-miss.md)
 - [A power cut ends a network that has lost most of its people](a-power-cut-ends-a-shrunken-network.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
@@ -74,6 +73,7 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [Some rollbacks escape a late witness](rollbacks-that-late-witnesses-miss.md)
 - [A second round of shares took the entry of a replacement that had just left](a-second-round-took-a-replacements-entry.md)
 - [A dropped cheat's relay became the entry of a gateway whose prompts it had read](a-dropped-cheats-relay-became-an-entry.md)
 - [A gateway waited for a standby in a closed network](a-gateway-waits-for-a-standby-in-a-closed-network.md)

@@ -1,6 +1,6 @@
 # Some rollbacks escape a late witness
 
-Status: open
+Status: fixed
 
 It has no script. One tester, a model, reproduced these as limits of the design. Another found that no argument rules out a fix.
 
@@ -18,6 +18,9 @@ Snapshots from before the first block are stopped by a late witness, but ask non
 
 **What we tried.** Quick restores are now caught, but for the first three rows. A later tester, also a model, found the second and third by reading the mark's code.
 In simulation the second escaped in 4 of 30 snapshots from the first 0.3 s of voting after a restart, and in none of 60 from ordinary running. With a lead of 89 s, the third escaped after about 90 to 115 s, as it did before the mark, and not after 70 or 170 s.
-For the other rows and the founding we built the simplest rule that passes each test, and each broke something else. [Witnesses](../witnesses.md#what-is-left) has the numbers. None of the fixes above has been built.
+For the other rows and the founding we built the simplest rule that passes each test, and each broke something else. [Witnesses](../witnesses.md#what-is-left) has the numbers.
 
-**Test.** The README names six, in `tests/ledger/test_witness_limits.py`.
+**Fix.** A head now names its verdicts and the hand-over before it, so a [late witness](../witnesses.md) needs no mark, and a new host shows its invitation.
+A host [fetches the hand-overs that it skipped](../skipped-hand-overs.md), and a founding waits for its hosts. That page says what is left, for a host that was never sent one.
+
+**Test.** `tests/ledger/test_witness_limits.py`, `test_late_witnesses.py` and `test_lineage.py`.

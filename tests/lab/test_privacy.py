@@ -1,5 +1,7 @@
 """Promise 2, on whole nodes. Each check is also shown to notice the leak that it is there for."""
 
+from itertools import permutations
+
 import pytest
 from msgspec.structs import replace
 
@@ -30,7 +32,7 @@ def leaks(name, seconds=4):
 def test_no_view_ties_an_address_to_a_prompt_and_no_share_gives_anything_away():
     history = searches(seconds=25)
     assert {each.name: each.leaks for each in history.searches if each.leaks} == {}
-    assert len(history.searches) == 5
+    assert len(history.searches) == 6
     # The recording follows hearings to their jurors too.
     assert history.searches[0].cases > len(history.queries) + 6 > 36
     assert sum(query.record.outcome == "cancelled" for query in history.queries) >= 4
@@ -92,7 +94,7 @@ def test_a_page_that_was_not_read_does_not_pass_as_clean(tmp_path, monkeypatch):
 
 
 def test_the_check_notices_frames_in_the_clear(monkeypatch):
-    for layer in (onion.Layer, onion.DoorLayer):
+    for layer in (onion.Layer, onion.RelayLayer):
         monkeypatch.setattr(layer, "seal", lambda self, frame, kind=b"": frame)
         monkeypatch.setattr(layer, "open", lambda self, frame, kind=b"": frame)
     assert any("held text" in fault for fault in leaks("separation"))
@@ -128,6 +130,13 @@ def test_the_check_notices_shares_that_are_not_encrypted(monkeypatch):
 
 @pytest.mark.parametrize("copies", [1, 2])
 def test_the_check_notices_shares_that_take_one_path(monkeypatch, copies):
-    pair = paths.pair
-    monkeypatch.setattr(paths, "pair", lambda *choices: pair(*choices)[:1] * copies)
+    add_doors = paths.add_doors
+    monkeypatch.setattr(paths, "add_doors", lambda *choices: add_doors(*choices)[:1] * copies)
     assert leaks("single_shares")
+
+
+def test_the_check_notices_an_entry_that_is_a_middle_too(monkeypatch):
+    monkeypatch.setattr(
+        paths.Paths, "_with_middles", lambda _, entries, avoid: list(permutations(entries[:2], 2))
+    )
+    assert leaks("hosts")

@@ -1,5 +1,7 @@
 """Attempts at chosen hosts of a simulated network, with no router or query above them."""
 
+from copy import copy
+from dataclasses import replace
 from itertools import pairwise
 
 from hearthnet.lab.network import Network
@@ -7,7 +9,7 @@ from hearthnet.ledger.records import Parameters
 from hearthnet.models.request import Message, Request
 from hearthnet.models.standin import STANDIN, reference
 from hearthnet.overlay.client.attempt import Attempt, End
-from hearthnet.overlay.wire import cells
+from hearthnet.overlay.wire import cells, onion
 
 
 def town(seed=7, relays=32, hosts=8, gateways=1, profile="mid", **options):
@@ -36,13 +38,21 @@ def carriers(network):
     return [relay for relay in network.relays.values() if len(relay.forwarder)]
 
 
+def peek(network, opening):
+    """What the middle will find in this OPEN cell."""
+    body = cells.split(opening)[2]
+    keys = copy(network.relays[body[1 : cells.ONION_AT]].keys)
+    keys._keys = [replace(key, opened=set()) for key in keys._keys]
+    return onion.open_at_middle(keys, body[cells.ONION_AT :])
+
+
 def watch_shares(network):
     """The entry, door and size of each share that a gateway sends from now on."""
     shares = []
 
     def tap(machine, link, message):
-        if message[:2] == cells.OPEN and len(message) > cells.HEAD_BYTES + cells.ONION_AT:  # Not a ping.
-            shares.append((machine.ip, cells.split(message)[2][1:33], len(message)))
+        if message[:2] == cells.OPEN and (passage := peek(network, message)) and passage.onion:  # Not a ping.
+            shares.append((machine.ip, passage.door, len(message)))
 
     network.world.tap = tap
     return shares

@@ -102,10 +102,10 @@ def test_a_silent_host_does_not_change_the_doors_of_other_prompts():
     def doors():
         """Those that shares leave for. The scores are put back, since they are for the doors' own faults."""
         client.health._peers.clear()
-        with patch.object(paths, "open_path", wraps=paths.open_path) as opened:
+        with patch.object(paths, "Path", wraps=paths.Path) as opened:
             for _ in range(20):
                 Trial(network, host=other).completes()
-        return {call.args[2][1].id for call in opened.call_args_list}
+        return {call.args[2].door.id for call in opened.call_args_list}
 
     before = doors()
     network.hosts[host.id].doors._inbox.on_cell = lambda link, cell: None
@@ -154,10 +154,8 @@ def test_hosts_that_answer_only_through_the_standbys_in_an_outage_of_the_others_
     for name, host in network.hosts.items():
         if name not in colluders:
             host.doors._inbox.on_cell = lambda link, cell: None
-    for relay in network.relays.values():  # As if each door of theirs colluded too.
-        relay._deliver = lambda link, *cell, real=relay._deliver: (
-            None if link.peer in own else real(link, *cell)
-        )
+    for relay in network.relays.values():  # As if each middle colluded too.
+        relay._pass = lambda link, *cell, real=relay._pass: None if link.peer in own else real(link, *cell)
     dialled = dials(network)
     assert seconds_until_served(network, 40) >= 40
     assert dialled - set(own) and set(six(network)) == set(own)

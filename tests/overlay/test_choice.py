@@ -56,14 +56,14 @@ def next_turn(reading):
 @pytest.fixture
 def sides(monkeypatch):
     """The operators of the entry and of the host, for each share of text that a gateway sends."""
-    sent, open_path = [], paths.open_path
+    sent, open_path = [], paths.Path.open
 
-    def recorded(board, listener, route, *rest):
-        if board.entries.barred:
-            sent.append((route[0].operator, route[2].operator))
-        return open_path(board, listener, route, *rest)
+    def recorded(path, host, *rest):
+        if path._board.entries.barred and path._listener is not path._board.checkup:
+            sent.append((path.entry.operator, host.operator))
+        return open_path(path, host, *rest)
 
-    monkeypatch.setattr(paths, "open_path", recorded)
+    monkeypatch.setattr(paths.Path, "open", recorded)
     return sent
 
 
@@ -366,11 +366,12 @@ def test_a_readers_relay_is_no_door_while_others_work(monkeypatch):
     """A door knows the entry. It may still be asked to judge later, since doors must not pick the jury."""
     network, doors, open_ = network_with_shared_operators(1, 30, 24, 1).start(), [], paths.Paths._open
 
-    def recorded(self, host, entry, door, *rest):
-        others = [each for each in self._doors(host) if not self._exposure.knows_address(each)]
+    def recorded(self, host, route, *rest):
+        listed = self._board.ledger.roster.doors(host)
+        others = [each for each in listed if not self._exposure.knows_address(each)]
         if sum(each.operator not in self._exposure.readers for each in others) >= 3:
-            doors.append(door.operator in self._exposure.readers)
-        return open_(self, host, entry, door, *rest)
+            doors.append(route.door.operator in self._exposure.readers)
+        return open_(self, host, route, *rest)
 
     monkeypatch.setattr(paths.Paths, "_open", recorded)
     for seed in range(10):

@@ -55,7 +55,7 @@ def test_a_host_that_only_acknowledges_gets_few_shares(network, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("fault", "end", "seconds"), [("pause", End.STALLED, 0.65), ("crash", End.ABSENT, 0.15)]
+    ("fault", "end", "seconds"), [("pause", End.STALLED, 0.65), ("crash", End.ABSENT, 0.2)]
 )
 def test_a_dead_host_is_left_quickly_and_after_one_upload(network, fault, end, seconds):
     getattr(network.machines[host_of(network).id], fault)()
@@ -132,10 +132,10 @@ def test_an_answer_stays_with_its_host_when_every_path_fails_at_once_and_is_not_
     shares = watch_shares(network)
     for entry in entries(network):
         forwarder = entry.forwarder
-        for circuit in [each for each in forwarder._by_outer.values() if not each.layer]:
+        for circuit in [each for each in forwarder._by_outer.values() if not each.inner.peer]:
             forwarder._fail(circuit, fault) if fault else forwarder._remove(circuit)
     trial.completes()
-    assert shares and all(size < 600 for _, _, size in shares)
+    assert shares and all(size < SMALL_ONION_BYTES for _, _, size in shares)
 
 
 def test_a_relay_that_ends_every_path_early_does_not_use_up_the_shares(network):
@@ -179,7 +179,7 @@ def test_a_replayed_share_runs_nothing(network):
 def test_a_cancel_reaches_the_host_at_once_and_leaves_nothing_open(network):
     trial = under_way(network)
     trial.attempt.cancel()
-    network.world.run(0.1)
+    network.world.run(0.125)
     assert (network.hosts[trial.host.id].streams, trial.end, carriers(network)) == (0, None, [])
 
 
@@ -209,7 +209,7 @@ def test_a_host_gains_no_time_by_holding_its_acknowledgement_back(network, held_
 
     host.generate = stall
     trial = Trial(network, patience=patience)
-    assert trial.finish() is End.LATE and patience < trial.seconds < patience + 0.4
+    assert trial.finish() is End.LATE and patience < trial.seconds < patience + 0.45
 
 
 def test_a_real_model_may_take_a_token_for_each_figure_of_a_prompt(network):
@@ -264,7 +264,7 @@ def refuse_first(network, method, fault, count):
 def test_one_relay_alone_turns_no_query_away_and_its_share_is_replaced_at_once(network, method, fault):
     refuse_first(network, method, fault, 1)
     shares = watch_shares(network)
-    assert Trial(network, large(), tolerates=Crowding.NONE).completes().seconds < 0.3 + 1250 / 2500
+    assert Trial(network, large(), tolerates=Crowding.NONE).completes().seconds < 0.4 + 1250 / 2500
     assert len(shares) == len({entry for entry, _, _ in shares}) == len({door for _, door, _ in shares}) == 3
 
 

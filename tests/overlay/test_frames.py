@@ -19,14 +19,14 @@ def network():
 
 def test_after_its_first_token_an_answer_takes_one_path_and_a_frame_every_two_ticks(network):
     trial = under_way(network)
-    assert len(carriers(network)) == 2
+    assert len(carriers(network)) == 3
     assert trial.completes().longest_pause < 0.41 and len(trial.times) <= 300 / 16 + 3
     network.world.run(0.1)
     assert not carriers(network)
 
 
 @pytest.mark.parametrize("fault", ["crash", "pause"])
-@pytest.mark.parametrize("place", range(2))
+@pytest.mark.parametrize("place", range(3))
 def test_a_path_that_dies_pauses_the_answer_for_under_a_second_and_a_half(network, fault, place):
     trial = under_way(network)
     getattr(network.machines[carriers(network)[place].key.id], fault)()
@@ -38,7 +38,7 @@ def test_an_answer_outlasts_any_number_of_lost_paths(network):
     trial = under_way(network, tokens=2400)
     for _ in range(25):
         for entry in entries(network):
-            for circuit in [each for each in entry.forwarder._by_outer.values() if not each.layer]:
+            for circuit in [each for each in entry.forwarder._by_outer.values() if not each.inner.peer]:
                 entry.forwarder._remove(circuit)
         network.world.run(2)
     assert trial.completes().longest_pause < 1.5

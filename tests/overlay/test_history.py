@@ -141,4 +141,4 @@ def test_a_query_that_returns_to_a_host_that_declined_it_uploads_none_of_its_tex
     with monkeypatch.context() as patch:
         patch.setattr(network.hosts[host_of(network).id].engine, "generate", full)
         assert Trial(network, asked, placement=SALTED).finish() is End.BUSY
-    assert turn(network, asked)[1] < 1000
+    assert turn(network, asked)[1] < 1150

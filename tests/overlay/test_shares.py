@@ -6,9 +6,7 @@ from random import Random
 import pytest
 
 from hearthnet.crypto.sealing import SealError
-from hearthnet.ledger.records import Node, Role
 from hearthnet.net.runtime import PeerError
-from hearthnet.overlay.client.paths import pair
 from hearthnet.overlay.wire import onion, shares
 
 
@@ -47,23 +45,10 @@ def test_a_frame_that_is_harmed_outside_the_doors_layer_is_refused_inside_it(har
     random = Random(harm)
     for _ in range(100):
         host, inner = (onion.Layer(bytes(16)) for _ in range(2))
-        door, outer = (onion.DoorLayer(b"k" * 16) for _ in range(2))
+        door, outer = (onion.RelayLayer(b"k" * 16) for _ in range(2))
         first, second, third = (door.seal(host.seal(bytes(32))) for _ in range(3))
         assert len({first, second, third}) == 3 and inner.open(outer.open(first)) == bytes(32)
         flipped = (int.from_bytes(second) ^ 1 << random.randrange(8 * len(second))).to_bytes(len(second))
         cut = second[: random.randrange(len(second))]
         with pytest.raises(SealError):
             inner.open(outer.open({"flip": flipped, "cut": cut, "skip": third, "replay": first}[harm]))
-
-
-def test_paths_never_give_an_operator_two_places():
-    random = Random(3)
-    made = 0
-    for _ in range(2000):
-        relays = [Node(bytes([n]) * 32, n, Role.RELAY, bytes([random.randrange(9)]), True) for n in range(12)]
-        taken = {bytes([random.randrange(9)])}
-        paths = pair(random.sample(relays, 6), random.sample(relays, 5), taken, 3)
-        operators = [relay.operator for path in paths for relay in path]
-        assert len(set(operators) - taken) == len(operators) in (0, 6)
-        made += bool(paths)
-    assert made > 500

@@ -1,6 +1,5 @@
 """An entry can learn a user's host from its doors. So the host should not say what the prompt begins with."""
 
-import pytest
 
 from hearthnet.models import sharing
 from tests.routing.test_router import DOCUMENT, Network, chat, fleet
@@ -13,13 +12,3 @@ def hosts_of(network):
 def test_the_host_of_an_undrawn_prompt_does_not_depend_on_a_part_that_is_not_listed(monkeypatch):
     monkeypatch.setattr(sharing, "LOT_ODDS", 2**64)
     assert len(hosts_of(Network(fleet(60)))) > 40
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shared part is found only at known hosts")
-@pytest.mark.parametrize(("odds", "width", "hosts"), [(1, 1, 60), (2**64, 3, 60), (2**64, 1, 30)])
-def test_no_prompts_host_depends_on_its_shared_part(monkeypatch, odds, width, hosts):
-    """Drawn, listed, and among few hosts."""
-    monkeypatch.setattr(sharing, "LOT_ODDS", odds)
-    network = Network(fleet(hosts))
-    network.widen(chat(DOCUMENT), width)
-    assert len(hosts_of(network)) > hosts / 2

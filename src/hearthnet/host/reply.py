@@ -3,9 +3,8 @@
 from collections.abc import Callable
 
 from hearthnet.overlay.server.inbox import Call, WayBack
+from hearthnet.overlay.wire.onion import ROOM_BYTES
 
-# Replies up to this size look alike, so that no relay can tell a juror's pass from a fail.
-ROOM_BYTES = 508
 # A larger reply takes only the first path.
 MAX_COPIED_BYTES = 16 << 10
 

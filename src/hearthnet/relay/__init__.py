@@ -1,1 +1,1 @@
-"""The program that is entry, door and ledger replica."""
+"""The program that is entry, middle, door and ledger replica."""

@@ -9,7 +9,7 @@ BURST_SECONDS = 4.0
 # A share counts as one query for each this many bytes, so the rate bounds bandwidth too.
 BYTES_PER_QUERY = 64 << 10
 # A share that only resumes an answer is smaller than this and counts as a quarter.
-SMALL_ONION_BYTES = 600
+SMALL_ONION_BYTES = 720
 # Streams may last this long at the full rate before further ones are refused.
 STREAM_SECONDS = 60
 # Many users can share an address, so the limit on links grows with the rate.

@@ -1,13 +1,12 @@
 """Which other relays are slow or down, as this one finds on its own links. It tells those who enter here.
 
-A gateway asks too seldom to learn that of any door by itself, and a relay has a link to each.
+A gateway asks too seldom to learn that of any relay by itself, and a relay has a link to each.
 """
 
 from itertools import count
 from statistics import median_low
 
 from hearthnet.ledger.roster import Roster
-from hearthnet.net.mesh import Mesh
 from hearthnet.net.runtime import Link, Runtime
 from hearthnet.overlay.wire import cells
 
@@ -18,10 +17,10 @@ _NONE = cells.avoid([])
 
 
 class Survey:
-    def __init__(self, runtime: Runtime, roster: Roster, mesh: Mesh) -> None:
+    def __init__(self, runtime: Runtime, roster: Roster, own: bytes) -> None:
         self._runtime = runtime
         self._roster = roster
-        self._mesh = mesh
+        self._own = own
         self._round_trips: dict[Link, list[float]] = {}
         self._echoes: dict[Link, tuple[bytes, float]] = {}
         self._turns = count()
@@ -54,8 +53,9 @@ class Survey:
         best = {link: min(samples) for link, samples in self._round_trips.items() if samples}
         limit = median_low(best.values() or [0.0]) + SLOW_SECONDS
         slow = [link for link, seconds in best.items() if seconds > limit]
-        peers = {link.peer for link in slow}
-        bad = (r for r in self._roster.relays() if r.id in peers or self._mesh.unreachable(r.id))
+        late, linked = {link.peer for link in slow}, {self._own, *(link.peer for link in self._round_trips)}
+        # One without a link is down, or so new that a query would wait for the handshake.
+        bad = [relay for relay in self._roster.relays() if relay.id in late or relay.id not in linked]
         self._cell = cells.avoid([relay.number for relay in bad])
         turn = next(self._turns)
         if links := slow if turn % 2 and slow else list(best):

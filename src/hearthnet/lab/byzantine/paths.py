@@ -1,4 +1,4 @@
-"""What a Byzantine entry or door does to the shares and frames that it should pass on."""
+"""What a Byzantine entry, middle or door does to the shares and frames that it should pass on."""
 
 from collections.abc import Callable
 from enum import Enum, auto
@@ -8,8 +8,7 @@ from hearthnet.lab.byzantine.moods import Moods
 from hearthnet.net.runtime import Link, Runtime
 from hearthnet.overlay.wire import cells
 from hearthnet.overlay.wire.cells import Fault
-from hearthnet.overlay.wire.onion import Layer
-from hearthnet.relay.forwarder import Forwarder
+from hearthnet.relay.forwarder import Forwarder, Layers
 
 LONGEST_DELAY_SECONDS = 12.0
 
@@ -41,9 +40,9 @@ class MeddlingForwarder(Forwarder):
         self._random = self._moods.random
 
     def open(
-        self, inner: Link, name: bytes, outer: Link, kind: bytes, body: bytes, layer: Layer | None
+        self, inner: Link, name: bytes, outer: Link, kind: bytes, body: bytes, layers: Layers
     ) -> Fault | None:
-        pass_on = partial(super().open, inner, name, outer, kind, layer=layer)
+        pass_on = partial(super().open, inner, name, outer, kind, layers=layers)
         match trick := self._trick():
             case Trick.DROP:
                 return None

@@ -1,4 +1,4 @@
-"""What one hostile host, door or entry can make a gateway do."""
+"""What one hostile host, door or entry can make a gateway do. The door is as hostile when it is a middle."""
 
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -19,7 +19,7 @@ from hearthnet.overlay.wire import cells
 Tactic = Callable[[Link, bytes, Random], bytes | None]
 """Given a message that the hostile node has received, returns what its honest core gets to see."""
 
-_OPENING = (cells.OPEN, cells.EXTEND, cells.DELIVER)
+_OPENING = (cells.OPEN, cells.PASS, cells.EXTEND, cells.DELIVER)
 
 
 def _mute(link: Link, message: bytes, lot: Random) -> bytes | None:

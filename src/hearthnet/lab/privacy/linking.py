@@ -2,13 +2,12 @@
 
 Colluders who only watch don't change the run, so one recording is scored for many draws of who they are.
 
-By content, they follow identical bytes: the onion from entry to door, and what the door finds in it to the
-host. By timing, the host's record of a path is matched against all that the colluding entries carried. That
-matcher uses only what those nodes saw, and is scored against the truth afterwards.
+By content, they follow a share's bytes through every layer, which takes the whole path. By timing, the host's
+record of a path is matched against all that the colluding entries carried. That matcher uses only what those
+nodes saw, and is scored against the truth afterwards.
 """
 
 from bisect import bisect_left
-from collections import defaultdict
 from dataclasses import dataclass
 from math import inf
 from random import Random
@@ -71,9 +70,9 @@ def busy_network(seed: int, relays: int, hosts: int, gateways: int, seconds: flo
 
 def measure(recording: Recording, draws: int, seed: int) -> dict[str, float]:
     """Shares of all queries, and one of users, averaged over `draws` sets of colluders."""
-    lot, by_door = Random(seed), _entry_sightings(recording)
+    lot, sightings = Random(seed), _entry_sightings(recording)
     readings = [
-        (mark, delivery, [match for path in delivery.paths for match in _matches(path, by_door[path.door])])
+        (mark, delivery, [match for path in delivery.paths for match in _matches(path, sightings)])
         for delivery in recording.deliveries
         if (mark := mark_in(delivery.payload))
     ]
@@ -103,7 +102,7 @@ def _outcomes(delivery: Delivery, matches: list[tuple[float, _Sighting]], collud
     watched = [path for path in delivery.paths if path.entry in colluders]
     guesses = [(gap, seen.user) for gap, seen in matches if seen.entry in colluders]
     right = bool(guesses) and min(guesses)[1] == delivery.gateway
-    by_content = any(path.door in colluders for path in watched)
+    by_content = any({path.middle, path.door} <= colluders for path in watched)
     # Without an entry of this query, the right user is a fluke: it matched another of that user's circuits.
     facts = (True, watched, by_content, right and watched, right and not watched, guesses and not right)
     return [outcome for outcome, holds in zip(_OUTCOMES, facts, strict=True) if holds]
@@ -113,25 +112,25 @@ def _frame_times(hop: Hop) -> tuple[float, ...]:
     return tuple(message.time for message in hop if message.data[:2] in (cells.FRAME, cells.LAST))
 
 
-def _entry_sightings(recording: Recording) -> dict[str, list[_Sighting]]:
-    by_door, users = defaultdict(list), set(recording.gateways)
+def _entry_sightings(recording: Recording) -> list[_Sighting]:
+    sightings, users = [], set(recording.gateways)
     for hop in recording.hops:
         kind, _, body = cells.split(hop[0].data)
         if kind == cells.OPEN and hop[0].sender in users:
             seen = _Sighting(hop[0].receiver, hop[0].sender, hop[0].time, len(body), _frame_times(hop))
-            by_door[recording.ip(body[1 : cells.ONION_AT])].append(seen)
-    return by_door
+            sightings.append(seen)
+    return sightings
 
 
 def _matches(path: Path, sightings: list[_Sighting]) -> list[tuple[float, _Sighting]]:
-    """The entries' circuits to the same door that fit the host's record of `path`, and how closely."""
+    """The entries' circuits that fit the host's record of `path`, and how closely."""
     arrived, size, frames = path.to_host[0].time, len(path.to_host[0].data), _frame_times(path.to_host)
     first, last = (
         bisect_left(sightings, time, key=lambda seen: seen.opened)
         for time in (arrived - WINDOW_SECONDS, arrived)
     )
     fits = [
-        (_mismatch(frames, seen.frames), seen) for seen in sightings[first:last] if 0 < seen.size - size < 512
+        (_mismatch(frames, seen.frames), seen) for seen in sightings[first:last] if 0 < seen.size - size < 640
     ]
     return [(gap, seen) for gap, seen in fits if gap < TOLERANCE_SECONDS]
 

@@ -1,4 +1,4 @@
-"""Gateways with different pasts send the same requests. No field at a host or door may tell them apart.
+"""Gateways with different pasts send the same requests. No field past the entry may tell them apart.
 
 Each field must be fixed by the request, fresh and random, or on a coarse public grid. Messages are taken
 apart by type, so a new field is checked without being named here.
@@ -183,7 +183,7 @@ def _sightings(recording: Recording) -> Iterator[Sighting]:
 
 def _layers(recording: Recording, delivery: Delivery) -> Iterator[Struct]:
     for path in delivery.paths:
-        yield from (path.onion, path.share)
+        yield from (path.passage, path.onion, path.share)
 
 
 def _fields(name: str, value: object) -> Iterator[tuple[str, object]]:

@@ -19,8 +19,9 @@ from hearthnet.net.runtime import Link, LinkHandler, PeerError
 from hearthnet.net.store import Batch
 from hearthnet.net.wire import PATHS, Codec
 from hearthnet.overlay.wire import cells, shares
-from hearthnet.overlay.wire.onion import Onion, Share
+from hearthnet.overlay.wire.onion import Onion, Passage, Share
 
+_PASSAGE: Codec[Passage] = Codec(Passage)
 _ONION: Codec[Onion] = Codec(Onion)
 _SHARE: Codec[Share] = Codec(Share)
 
@@ -40,8 +41,11 @@ Hop = list[Message]
 @dataclass
 class Path:
     to_entry: Hop
+    to_middle: Hop
     to_door: Hop
+    """Empty if the middle is the door."""
     to_host: Hop
+    passage: Passage
     onion: Onion
     share: Share
 
@@ -50,8 +54,12 @@ class Path:
         return self.to_entry[0].receiver
 
     @property
+    def middle(self) -> str:
+        return self.to_middle[0].receiver
+
+    @property
     def door(self) -> str:
-        return self.to_door[0].receiver
+        return self.to_host[0].sender
 
 
 @dataclass
@@ -143,11 +151,14 @@ class Recording:
             if not ours or onion not in by_opening:
                 continue
             second = by_opening[onion]
-            if peeled := self.opened[second[0].receiver].get(onion):
+            if not (outer := self.opened[second[0].receiver].get(onion)):
+                continue
+            passage = _PASSAGE.decode(outer)
+            if peeled := self.opened[self.ip(passage.door)].get(passage.onion):
                 sealed = (layer := _ONION.decode(peeled)).sealed
-                third = by_opening.get(sealed)
-                if third and (share := _as_share(self.opened[third[0].receiver].get(sealed, b""))):
-                    yield Path(first, second, third, layer, share)
+                last = by_opening.get(sealed)
+                if last and (share := _as_share(self.opened[last[0].receiver].get(sealed, b""))):
+                    yield Path(first, second, by_opening.get(passage.onion, []), last, passage, layer, share)
 
     def _tap(self, machine: Machine, link: Link, data: bytes) -> None:
         self.messages.append(Message(machine.world.time, link.address, machine.ip, data))

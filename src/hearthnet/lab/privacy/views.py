@@ -4,7 +4,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from ipaddress import ip_address
-from itertools import combinations
+from itertools import combinations, product
 from random import Random
 from typing import Any
 
@@ -36,6 +36,7 @@ def search(recording: Recording, requests: Sequence[Request]) -> Iterator[Search
         "common_strings": common_strings(recording),
         "lengths": lengths(recording),
         "single_shares": single_shares(recording),
+        "hosts": hosts_at_entries(recording),
         "operators": prompts_at_entry_operators(recording),
     }
     return (Searched(name, len(recording.deliveries), tuple(leaks)) for name, leaks in found.items())
@@ -67,17 +68,21 @@ def separation(recording: Recording, requests: Sequence[Request]) -> list[str]:
 
 
 def common_strings(recording: Recording) -> list[str]:
-    """No string is the same at an entry and at the host, or on two paths."""
+    """No string is the same at an entry and past its middle, at a middle and at the host, or on two paths."""
     faults = []
     nonces = _nonces(recording)
     for delivery in recording.deliveries:
         at_host = [message.data for path in delivery.paths for message in path.to_host]
         at_host += [delivery.payload, *(encode(path.share) for path in delivery.paths)]
-        at_entries = [_on_wire(path.to_entry, path.to_door) for path in delivery.paths]
-        if not _strings(at_host).isdisjoint(nonces[delivery.gateway].union(*at_entries)):
-            faults.append(f"an entry and host {delivery.host} saw the same bytes")
+        at_entries = [_on_wire(path.to_entry, path.to_middle) for path in delivery.paths]
+        between = [_on_wire(path.to_door) for path in delivery.paths]
+        if not _strings(at_host).isdisjoint(nonces[delivery.gateway].union(*at_entries, *between)):
+            faults.append(f"an entry or middle and host {delivery.host} saw the same bytes")
+        if any(near & far for near, far in zip(at_entries, between, strict=True)):
+            faults.append(f"an entry and a door of {delivery.host} saw the same bytes")
         whole_paths = [
-            seen | _on_wire(path.to_host) for seen, path in zip(at_entries, delivery.paths, strict=True)
+            near | far | _on_wire(path.to_host)
+            for near, far, path in zip(at_entries, between, delivery.paths, strict=True)
         ]
         if any(not one.isdisjoint(other) for one, other in combinations(whole_paths, 2)):
             faults.append(f"two paths to {delivery.host} carried the same bytes")
@@ -102,7 +107,7 @@ def lengths(recording: Recording) -> list[str]:
 
 
 def single_shares(recording: Recording) -> list[str]:
-    """Even with both layers off, one share is noise, though its prompt is one word over and over."""
+    """Even with every layer off, one share is noise, though its prompt is one word over and over."""
     faults, spread = [], 0
     for delivery in recording.deliveries:
         for path in delivery.paths:
@@ -114,13 +119,23 @@ def single_shares(recording: Recording) -> list[str]:
             for one, other in combinations(delivery.paths, 2)
             if abs(one.to_entry[0].time - other.to_entry[0].time) < LONE_SECONDS
         ]
-        spread += bool(together)
-        if any({one.entry, one.door} & {other.entry, other.door} for one, other in together):
+        crossing = any({one.middle, one.door} & {other.middle, other.door} for one, other in together)
+        spread += bool(together) and not crossing
+        if any(one.entry == other.entry or one.middle == other.middle for one, other in together):
             faults.append(f"one relay served two paths to {delivery.host}")
-    # The rest lost a first share at a relay that had died.
+    # The rest lost a first share at a relay that had died, or had too few doors besides the entries.
     if spread < 0.8 * len(recording.deliveries):
         faults.append(f"only {spread} of {len(recording.deliveries)} requests set out on disjoint paths")
     return faults
+
+
+def hosts_at_entries(recording: Recording) -> list[str]:
+    """No entry of a request is also one of its middles or doors, which would show it the way to the host."""
+    return [
+        f"an entry of {delivery.gateway} saw the way to {delivery.host}"
+        for delivery in recording.deliveries
+        if any(one.entry in (other.middle, other.door) for one, other in product(delivery.paths, repeat=2))
+    ]
 
 
 def prompts_at_entry_operators(recording: Recording) -> list[str]:
@@ -175,7 +190,7 @@ def _holds(view: Iterable[bytes], secrets: Iterable[bytes]) -> bool:
 
 
 def _on_wire(*hops: Hop) -> set[int]:
-    """The door's id is left out. It is public, and the host knows its own doors."""
+    """The middle's id is left out. It is public."""
     parts = []
     for message in (message for hop in hops for message in hop):
         kind, name, body = cells.split(message.data)

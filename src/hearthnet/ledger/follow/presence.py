@@ -29,8 +29,8 @@ MAX_RETRY_SECONDS = 60.0
 # to a limit that bounds its record of replays and what its theft lays open.
 KEYS_AN_EPOCH = 4000
 MAX_KEY_EPOCHS = 12
-# With fewer doors, as after a recovery, two of a request's shares may take the same path.
-DISJOINT_DOORS = 3
+# With fewer doors, as after a recovery, all of them may be a gateway's entries, which it won't use as doors.
+ENOUGH_DOORS = 4
 
 
 class Presence:
@@ -113,13 +113,13 @@ class Presence:
         Doors are topped up at a presence, and within an epoch only a new key makes one count. Each gain is
         sought once, so a ledger that gives no more doors costs no more keys.
         """
-        if node.role is not Role.HOST or len(node.doors) >= DISJOINT_DOORS:
+        if node.role is not Role.HOST or len(node.doors) >= ENOUGH_DOORS:
             self._doors_sought = 0
             return False
         roster = self._ledger.roster
         operators = {relay.operator for relay in roster.relays()} - {node.operator}
         sought = max(self._doors_sought, len(node.doors))
-        self._doors_sought = min(len(operators), roster.parameters.doors, DISJOINT_DOORS)
+        self._doors_sought = min(len(operators), roster.parameters.doors, ENOUGH_DOORS)
         return self._doors_sought > sought
 
     def _key_due(self, node: Node) -> bool:

@@ -24,7 +24,8 @@ from hearthnet.ledger.refusals import closure
 from hearthnet.ledger.roster import serving
 from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.runtime import Link, Timer
-from hearthnet.overlay.client.paths import Path, open_path
+from hearthnet.overlay.client.path import Path
+from hearthnet.overlay.client.routes import Route, add_doors, draw_middle
 from hearthnet.overlay.wire import cells, onion, shares
 from hearthnet.overlay.wire.cells import Crowding, Fault
 
@@ -219,18 +220,26 @@ class Checkup:
             members = [host for host in roster.hosts() if host.member and serving(host)]
             by_operator = {host.operator: host for host in shuffled(random(32), members)}
         hosts = list(islice(by_operator.values(), TESTED_HOSTS))
-        failing = board.entries.relay_links.failing
         for entry, link in entries:
             for host in hosts:
-                doors = sorted(shuffled(random(32), roster.doors(host)), key=lambda each: each.id in failing)
-                door = next((each for each in doors if each.sealing_key and each.id != entry.id), None)
-                route = door and (entry, door, host)
-                if route and (
-                    path := open_path(board, self, route, link, self._share, Crowding.SWAMPED, cells.BEGUN)
-                ):
-                    self._paths[path] = None
+                for route in self._route(entry, host):
+                    path = Path(board, self, route, link)
+                    if path.open(host, self._share, Crowding.SWAMPED, cells.BEGUN):
+                        self._paths[path] = None
         self._tested = partial(done, len(hosts))
         self._then(TEST_SECONDS, self._tested)
+
+    def _route(self, entry: Node, host: Node) -> list[Route]:
+        """One, if there is any. It keeps off the other entries if it can, since they are in doubt too."""
+        board, roster = self._board, self._board.ledger.roster
+
+        def doubts(relay: Node) -> tuple[bool, ...]:
+            failing = relay.id in board.entries.relay_links.failing
+            return failing, board.is_slow(relay), board.entries.keeps(relay)
+
+        middle = draw_middle(roster, self._runtime.random(32), {entry.operator}, doubts)
+        doors = [door for door in shuffled(self._runtime.random(32), roster.doors(host)) if door.sealing_key]
+        return add_doors([(entry, middle)], doors, set(), lambda route: doubts(route.door)) if middle else []
 
     def _path_ended(self, path: Path) -> None:
         """A test in which nothing was carried runs its time, in which a host may yet be heard."""

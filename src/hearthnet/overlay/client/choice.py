@@ -16,7 +16,7 @@ from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Roster, seated
 from hearthnet.ledger.thresholds import MAX_ENTRIES, most_barred
 
-# An entry and a door. Each share is sealed to its host, so one path may carry both.
+# An entry, and a middle that is also the door. Each share is sealed to its host, so one path may carry both.
 PATH_OPERATORS = 2
 
 

@@ -27,6 +27,7 @@ from hearthnet.overlay.client.health import MAX_SCORE, Health, Outcome
 from hearthnet.overlay.client.named import NamedEntries
 from hearthnet.overlay.client.recent import Recent
 from hearthnet.overlay.wire.cells import LAST_TICKET, Fault
+from hearthnet.overlay.wire.shares import THRESHOLD
 
 KEPT = MAX_ENTRIES
 LINKED = 3
@@ -108,6 +109,20 @@ class Entries:
     def linked(self) -> bool:
         nodes, links = self._ledger.roster.nodes, self.relay_links.open
         return any(relay in links and relay in nodes for relay in self.kept)
+
+    @property
+    def width(self) -> int:
+        """How many entries are in use at a time. The other relays are left to be middles and doors."""
+        return min(LINKED, most_entries(len(self._relaying)))
+
+    def hides_hosts(self) -> bool:
+        """Whether middles keep every host from the entries. If not, no text may decide a prompt's host.
+
+        They do once a host has two doors besides the entries, which takes five operators' relays. With fewer,
+        an entry must stand in for a door that fails.
+        """
+        doors = min(self._ledger.roster.parameters.doors, len(self._relaying) - 1)
+        return doors - self.width >= THRESHOLD
 
     @property
     def in_doubt(self) -> bool:

@@ -7,7 +7,7 @@ An entry sees the user's address, and a reader (a host or juror) sees the text. 
 - If the gateway missed any of a conversation's turns, as after a restart, any standby or recent reader may
   have read it.
 
-A door sees neither address nor text, so any relay may be one. Entries and readers are the last choice.
+Middles and doors see neither address nor text, so a reader's relay may be either.
 """
 
 from collections.abc import Sequence

@@ -5,17 +5,17 @@ from math import inf
 from hearthnet.overlay.wire.messages import ANNOUNCE_SECONDS
 
 # The reply time is estimated as TCP's retransmission timeout is (RFC 6298), between these bounds.
-SHORTEST_REPLY_SECONDS = 0.55
+SHORTEST_REPLY_SECONDS = 0.6
 LONGEST_REPLY_SECONDS = 4.0
 _GAIN, _DEVIATION_GAIN, _DEVIATIONS = 1 / 8, 1 / 4, 4
 # So much of the shortest wait is for unusually long paths.
 MARGIN_SECONDS = 0.15
 # Replies that take this long on average show that relays are behind.
-STRAINED_SECONDS = 0.6
+STRAINED_SECONDS = 0.65
 # A door's wait for its host, and the way there and back.
-QUICK_SECONDS = 0.8
+QUICK_SECONDS = 0.85
 # A reply has passed through relays this many times, and an echo once.
-RELAYINGS = 4
+RELAYINGS = 6
 # The slowest that a share is expected to travel beyond its entry.
 SHARE_BYTES_A_SECOND = 100_000
 # Each token buys the host this long, and it can save up this much.

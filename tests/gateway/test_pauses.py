@@ -94,7 +94,7 @@ def test_a_pause_is_not_taken_for_a_long_wait_in_the_queue():
     network = town(hosts=5)
     readings = [network.ask(request(seed=seed, max_tokens=200), Options(deadline=100)) for seed in range(130)]
     network.world.run(2)
-    assert network.gateway.counters()["queued_queries"] > 20
+    assert network.world.run_until(lambda: network.gateway.counters()["queued_queries"] > 20, 0.3)
     pause(network, 55)
     network.finish(*readings)
     assert network.gateway.counters()["completed_total"] == 130

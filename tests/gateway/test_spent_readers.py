@@ -76,13 +76,14 @@ def test_plain_answers_to_requests_with_tools_outlast_a_short_drop_among_six_peo
 @pytest.fixture
 def routes(monkeypatch):
     """The client, entry and host of every path that is opened."""
-    opened, open_path = [], paths.open_path
+    opened, open_path = [], paths.Path.open
 
-    def recorded(board, listener, route, *rest):
-        opened.append((board, route[0], route[2]))
-        return open_path(board, listener, route, *rest)
+    def recorded(path, host, *rest):
+        if path._listener is not path._board.checkup:  # Those carry no request.
+            opened.append((path._board, path.entry, host))
+        return open_path(path, host, *rest)
 
-    monkeypatch.setattr(paths, "open_path", recorded)
+    monkeypatch.setattr(paths.Path, "open", recorded)
     return opened
 
 

@@ -147,13 +147,14 @@ def test_entries_that_call_every_honest_relay_slow_leave_most_of_them_in_the_lot
     assert sum(middle_of(cell) in friends for _, cell in openings) < most * len(openings)
 
 
-def test_a_gateways_first_query_avoids_the_relays_that_its_entries_find_dead():
+@pytest.mark.parametrize(("death", "seconds"), [("crash", 3), ("pause", 75)])
+def test_a_gateways_first_query_avoids_the_relays_that_its_entries_find_dead(death, seconds):
     network = town()
     spared = {*network.gateway.client.entries.kept, *network.gateway.ledger.roster.epoch.votes()}
     dead = [relay for relay in network.relays if relay not in spared][:6]
     for relay in dead:
-        network.machines[relay].crash()
-    network.world.run(8)
+        getattr(network.machines[relay], death)()
+    network.world.run(seconds)
     network.restart(next(iter(network.gateways)))
     assert network.world.run_until(lambda: network.gateway.ready, 20)
     openings = watch_openings(network)

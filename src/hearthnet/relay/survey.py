@@ -12,6 +12,8 @@ from hearthnet.overlay.wire import cells
 
 # A relay is slow if its best recent round trip is this much over the median.
 SLOW_SECONDS = 0.3
+# Any relay may be a middle, so each link is timed about once a minute, and a slow one sooner.
+REVIEWS_A_SWEEP, REVIEWS_IF_SLOW = 32, 4
 _SAMPLES = 2
 _NONE = cells.avoid([])
 
@@ -49,7 +51,7 @@ class Survey:
             link.send(self._cell)
 
     def review(self) -> None:
-        """Judge the relays anew, and time one again: by turns any, and one that seems slow."""
+        """Judge the relays anew, and time those again whose turn it is."""
         best = {link: min(samples) for link, samples in self._round_trips.items() if samples}
         limit = median_low(best.values() or [0.0]) + SLOW_SECONDS
         slow = [link for link, seconds in best.items() if seconds > limit]
@@ -58,8 +60,9 @@ class Survey:
         bad = [relay for relay in self._roster.relays() if relay.id in late or relay.id not in linked]
         self._cell = cells.avoid([relay.number for relay in bad])
         turn = next(self._turns)
-        if links := slow if turn % 2 and slow else list(best):
-            self._echo(links[turn // 2 % len(links)])
+        due = list(best)[turn % REVIEWS_A_SWEEP :: REVIEWS_A_SWEEP]
+        for link in (*due, *slow[turn % REVIEWS_IF_SLOW :: REVIEWS_IF_SLOW]):
+            self._echo(link)
 
     def _echo(self, link: Link) -> None:
         if link not in self._echoes:

@@ -34,6 +34,7 @@ and a [glossary](../docs/glossary.md).
 | [Frames on one path](frames-on-one-path.md) | Text every 0.4 s and only the new turn, and what that costs in CPU |
 | [Three shares or two](three-shares-or-two.md) | By the request's size, with slow doors last |
 | [What a query costs](what-a-query-costs.md) | Where the bytes, the CPU and the median go, and why frames and shares stay as they are |
+| [The middle relay](the-middle-relay.md) | A fresh middle for each path, drawn without regard to the host, so that an entry sees no door |
 | [One rule for entries and readers](one-rule-for-paths.md) | Up to six entries, while two thirds of the jurors may read, and a conversation's sides never swap |
 | [Testing entries](testing-entries.md) | Lone shares through all candidates at once, and six standbys |
 | **The gateway** | |

@@ -1,5 +1,7 @@
 # One rule for entries and readers
 
+*Its choice of doors has been replaced: see [the middle relay](the-middle-relay.md).*
+
 ## The problem
 
 Whoever runs a user's entry must not read that user's prompts, so every entry costs jurors. 0.4.0 had two rules for that.

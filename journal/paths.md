@@ -1,6 +1,6 @@
 # How many paths, and how answers come back on them
 
-*The code, scripts and commands named here are those of commit `707f28b`.*
+*Paths have since gained [a middle relay](the-middle-relay.md). The code, scripts and commands named here are those of commit `707f28b`.*
 
 `experiments/routing/paths.py` runs whole nodes in the simulated world: 100 relays, 100 idle hosts and 200 gateways.
 Links take 5 to 100 ms, and five of the relays add 500 ms. Prompts are a few tokens long, so every wait is the

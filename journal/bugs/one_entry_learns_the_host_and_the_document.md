@@ -16,10 +16,10 @@ host is drawn by lot, and says nothing of it. The script now names neither in an
 **Cost.** Such a prompt misses a part that some drawn gateway has shared, until three have. At the peak on 100 simulated hosts, on two seeds, hits
 went from 55% to 55 and 50%, and p99 from 2.52 s to 2.51 and 2.58.
 
-**What is left.** An entry still learns the host of a conversation over several turns. The host still depends on the part for one gateway in 16, for
+**What was left,** until [the middle relay](../the-middle-relay.md) hid the host. An entry still learns the host of a conversation over several turns. The host still depends on the part for one gateway in 16, for
 listed parts, which many users send, and among 32 hosts or fewer. There little gets listed, so the rule would end sharing, and a host tells five bits at most.
 
 **What was not built.** Fixing each entry's door by the gateway's secret would give hosts three bits that name the gateway. And even one
 door confirms a wrong guess only five times in as many as there are relays. A full fix needs a third relay on each path.
 
-**Tests.** `tests/routing/test_rare_parts.py`. There `test_no_prompts_host_depends_on_its_shared_part` is expected to fail.
+**Tests.** `tests/routing/test_rare_parts.py`. For the middle relay, `tests/overlay/test_middles.py`.

@@ -1,6 +1,5 @@
 """An entry can learn a user's host from its doors. So the host should not say what the prompt begins with."""
 
-
 from hearthnet.models import sharing
 from tests.routing.test_router import DOCUMENT, Network, chat, fleet
 

@@ -18,10 +18,13 @@ class Moods(Generic[T]):
         self._runtime = runtime
         self._choices = choices
         self._mood = choices[0]
+        self._unplayed: list[T] = []
+        """Each mood has its turn before any comes again, so that a short run meets them all."""
         self._until = 0.0
 
     def current(self) -> T:
         if (now := self._runtime.now()) >= self._until:
-            self._mood = self.random.choice(self._choices)
+            self._unplayed = self._unplayed or self.random.sample(self._choices, len(self._choices))
+            self._mood = self._unplayed.pop()
             self._until = now + self.random.uniform(SHORTEST_SECONDS, LONGEST_SECONDS)
         return self._mood

@@ -110,7 +110,7 @@ That makes 0.8 at a tenth of the load and under 0.4 at a quarter, where the same
 The first key spoils as many as before, so the runs above, which end with it, are unchanged.
 
 **Measured.** On the ledger's own code, with seven members, a cheat that ages keys at the peak's pace spent 44 in three days, and now spends 3. At 20 answers a key and a tenth of the load, that is 7.3 and 0.5 in 1,000.
-That is a test in `tests/ledger/test_ageing.py`. A whole simulated network is too slow to run for days.
+That is a test in `tests/ledger/test_ageing.py`. A whole simulated network is too slow to run for days. One ran the night above for 310 minutes, with `--go-on --seed 41` and the first draft of the rule. Its first key spoilt 24 either way. The second spoilt 7 without the rule, and none with it.
 
 **Our first draft went by verdicts.** But a cheat whose friends hear of its case can leave, and at night too few are left to condemn one who is away. It can also be suspended for silence first, or have its operator banned through a free key.
 So the rule goes by findings that would suspend a host that is present, and by any drop.

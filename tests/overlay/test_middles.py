@@ -10,6 +10,7 @@ from hearthnet.ledger.records import Node, Role
 from hearthnet.ledger.roster import Rehoused
 from hearthnet.models.engine import Busy
 from hearthnet.overlay.client.attempt import End
+from hearthnet.overlay.client.health import Outcome
 from hearthnet.overlay.client.routes import add_doors
 from hearthnet.overlay.wire import cells
 from hearthnet.overlay.wire.cells import Crowding, Fault
@@ -112,9 +113,22 @@ def test_an_entry_is_no_door_though_every_other_door_fails():
     )
     for door in others:
         network.relays[door.id]._deliver = lambda *cell: None
+        network.gateway.client.health.report(door.id, Outcome.FAILURE)
     shares = watch_shares(network)
     assert {Trial(network).finish() for _ in range(3)} == {End.STALLED}
     assert {door for _, door, _ in shares} == {door.id for door in others}
+
+
+def test_an_entry_that_is_not_in_use_is_no_door_while_others_may_work():
+    network = town()
+    roster, host, kept = network.gateway.ledger.roster, host_of(network), network.gateway.client.entries.kept
+    others = [door.number for door in roster.doors(host) if door.id not in kept][:3]
+    roster.apply([Rehoused(host.number, (*others, roster.nodes[kept[-1]].number))])
+    for relay in network.relays.values():
+        relay._deliver = lambda *cell: None
+    shares = watch_shares(network)
+    Trial(network).finish()
+    assert len(shares) == 5 and kept[-1] not in {door for _, door, _ in shares}
 
 
 def colluding(network):

@@ -3,8 +3,8 @@
     python experiments/audits/forgeries.py --members 200 --trough 0.27
     python experiments/audits/forgeries.py --members 200 --present 200 120 86 76
 
-It runs the real ledger, juries and pass rule, from the project's root. "Old" is the mark of release 0.4.0 on
-the same juries. Odds are exact, and the samples play real juries in random orders. In both, no honest juror
+It runs the real ledger, juries and pass rule, from the project's root. "Old" is the mark of release 0.4.0, on
+the host's jury. Odds are exact, and the samples play real readers in random orders. In both, no honest juror
 is heard. "Unaided" is the share of honest answers that pass if every colluder stays silent.
 """
 
@@ -15,11 +15,11 @@ from random import Random
 
 sys.path.insert(0, str(Path(__file__).parents[2]))
 
-from hearthnet.audit.escalation import JurorState, Result, stage
+from hearthnet.audit.escalation import JurorState, Result, reading
 from hearthnet.ledger.odds import Draw
 from hearthnet.ledger.refusals import hindrance
-from hearthnet.ledger.thresholds import HELD_LEAD, Mark
-from tests.ledger.day import Day, forgery_odds, mark_for, releases
+from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS, Mark
+from tests.ledger.day import Day, forgery_odds, mark_for, readers_of, releases
 from tests.ledger.test_hindrance import night
 
 
@@ -31,12 +31,12 @@ def old_mark(rig, jury):
 
 def passes(rig, hosts, passing, marks, samples, lot):
     """How many of `samples` answers pass, by each mark, if only the jurors in `passing` speak."""
-    counts, juries = [0] * len(marks), [rig.jury(host) for host in hosts]
-    for jury in lot.choices(juries, k=samples):
-        order = lot.sample(jury.jurors, len(jury.jurors))
-        states = [JurorState.PASS if rig.name_of[n.id] in passing else JurorState.MISSING for n in order]
-        for place, mark in enumerate(marks):
-            counts[place] += stage(states, jury, mark).result is Result.PASSED
+    counts, bodies = [0] * len(marks), [(rig.jury(host).jurors, readers_of(rig, host)) for host in hosts]
+    for both in lot.choices(bodies, k=samples):
+        for place, (jurors, mark) in enumerate(zip(both, marks, strict=True)):
+            order = lot.sample(jurors, min(len(jurors), MAX_READERS))
+            states = [JurorState.PASS if rig.name_of[n.id] in passing else JurorState.MISSING for n in order]
+            counts[place] += reading(states, mark).result is Result.PASSED
     return counts
 
 
@@ -62,7 +62,7 @@ def report(rig, colluders, honest, samples, lot):
         print("every query is refused, as in 0.4.0")
         return 0, 0, 0
     jury, few = rig.jury(cheats[0]), min(samples, 1000)
-    old, new = marks = old_mark(rig, jury), mark_for(rig, cheats[0], jury.jurors)
+    old, new = marks = old_mark(rig, jury), mark_for(rig, cheats[0], readers_of(rig, cheats[0]))
     forged = passes(rig, cheats, set(colluders), marks, samples, lot)
     unaided = [count / few for count in passes(rig, honest, set(honest), marks, few, lot)]
     odds = Draw(rig.roster.present - 1, len(cheats) - 1, len(jury.jurors)).forgery(old.lead, old.passes)

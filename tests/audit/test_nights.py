@@ -3,6 +3,7 @@
 import pytest
 
 from hearthnet.audit.escalation import Result
+from hearthnet.audit.scoring import nothing
 from hearthnet.gateway.outcome import AuditState, Completion, Options
 from hearthnet.models.engine import Grade
 from tests.audit.support import Town, question
@@ -42,15 +43,29 @@ def test_held_answers_that_most_readers_passed_cost_their_hosts_no_plain_queries
 def test_a_host_whose_held_answer_fell_short_passes_jurors_before_it_completes_another(dissent):
     town = night("honest+vouch" if dissent else "honest+mute", audit_rate=0.0)
     host = town.cheats[0] if dissent else town.honest[0]
-    grade_as(town, dict.fromkeys(town.honest[:3] if dissent else (), dissent))
+    grade_as(town, dict.fromkeys(town.honest[:4] if dissent else (), dissent))
+    if not dissent:
+        town.hosts[town.honest[1]].juror._hear = lambda hearing, reply: nothing
     results = town.confirm(town.signed_answer(host, question(UNGRADABLE)))
     assert town.world.run_until(lambda: results, 200) and results == [Result.UNDECIDED]
+    vars(town.hosts[town.honest[1]].juror).pop("_hear", None)
     for audit in AuditState.PASSED, AuditState.NOT_DRAWN:
         route_to(town, host)
         assert writers(town, 1) == [host] and town.readings[-1].endings[0].audit is audit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Absence doesn't lower the number of passes")
-def test_silent_colluders_do_not_write_all_of_a_small_networks_held_answers_at_night():
-    town = night()
-    assert set(writers(town, 12, Options(audit_always=True))).intersection(town.honest)
+@pytest.mark.parametrize("kind", ["honest+mute", "honest+frame"])
+def test_silent_colluders_do_not_write_all_of_a_small_networks_held_answers_at_night(kind):
+    town = night(kind)
+    written = writers(town, 12, Options(audit_always=True))
+    assert None not in written and set(written).intersection(town.honest)
+    assert not town.gateway.auditor.counters["audit_undecided"]
+
+
+def test_colluders_who_doubt_at_once_do_not_end_a_held_answers_check():
+    town = night("honest+vouch")
+    for cheat in town.cheats:
+        town.hosts[cheat].juror._grade = lambda job, done: done(Grade.DOUBT) or nothing
+    for number in range(8):
+        results = town.confirm(town.signed_answer(town.honest[0], question(number, words=600)))
+        assert town.world.run_until(results.__len__, 60) and results == [Result.PASSED]

@@ -7,10 +7,13 @@ from hearthnet.audit.escalation import Result
 from hearthnet.audit.messages import PETITIONS, Hearing
 from hearthnet.audit.scoring import MAX_LANE, nothing
 from hearthnet.ledger.jury import judged_models
+from hearthnet.ledger.records import Age
+from hearthnet.ledger.state import ageing
 from hearthnet.models.engine import Grade
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 from tests.audit.support import Town, question
 from tests.audit.test_agents import CONVERSATION, step
+from tests.audit.test_checked import admit, age
 
 
 def settle(town, transcript, **how):
@@ -95,3 +98,16 @@ def test_a_juror_reads_no_host_of_a_model_that_it_does_not_judge():
     }
     transcript = town.signed_answer(host, question(1))
     assert {each for each in others if not hear(town, each, transcript)} == pool != set(others)
+
+
+def test_a_key_ages_though_its_jury_reads_few_of_its_answers(monkeypatch):
+    monkeypatch.setattr(ageing, "YOUNG_ANSWERS", 70)
+    town = Town(hosts=20, jury_size=5, audit_rate=0.0, epoch_seconds=60)
+    guest = admit(town)
+    for number in range(200):
+        for host in town.hosts.values():
+            host.juror.vouching.answered()
+        town.confirm(town.signed_answer(guest, question(number)))
+        if town.world.run_until(lambda: age(town, guest) is Age.YOUNG, 2):
+            break
+    assert 70 < number < 199

@@ -23,7 +23,7 @@ class Bench:
         self.engine = StandinEngine(self.machine, STANDIN, MID)
         self._scoring = Scoring(self.machine, self.counters)
 
-    def offer(self, lane, number, words=30):
+    def offer(self, lane, number, words=30, on_jury=True):
         request = question(number, words)
         transcript = Transcript(
             Terms(bytes(32), bytes(32), request, STANDIN.digest), reference(STANDIN, request), bytes(64)
@@ -33,7 +33,7 @@ class Bench:
             (self.graded if grade else self.declined).append(lane)
             self.numbers += [number] if grade else []
 
-        return self._scoring.score(self.engine, Job(transcript, b"%d" % number, lane), done)
+        return self._scoring.score(self.engine, Job(transcript, b"%d" % number, lane, on_jury=on_jury), done)
 
 
 def test_a_flood_in_one_lane_is_turned_away_and_delays_no_other():
@@ -44,6 +44,15 @@ def test_a_flood_in_one_lane_is_turned_away_and_delays_no_other():
     assert len(bench.declined) == 100 - MAX_LANE
     bench.world.run(60)
     assert bench.graded.index(b"other") <= 3
+
+
+def test_a_flood_of_readings_takes_no_memory_from_a_jurys_work(monkeypatch):
+    monkeypatch.setattr(scoring, "MAX_WAITING_BYTES", 30_000)
+    bench = Bench()
+    bench.offer(b"jury", 100, words=2000)
+    for number in range(30):
+        bench.offer(b"reading %d" % number, number, on_jury=False)
+    assert bench.declined and b"jury" not in bench.declined
 
 
 def test_scored_tokens_are_counted_as_the_model_reads_them():

@@ -132,6 +132,15 @@ def test_a_pool_that_drew_more_than_its_share_of_colluders_passes_no_more_forger
     assert releases(rig, "h0") and forgery_odds(rig, "h0", others) <= TARGET
 
 
+@pytest.mark.parametrize("models", [2, 4])
+def test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries(models):
+    rig, everyone = with_models(400, models), names("h", 400)
+    pool = sorted(pool_of(rig, "h0"))
+    # Each other pool drew as many of their guests, whom they have taken away.
+    rig.leave(*[name for name in everyone[1:] if name not in pool][: 59 * (models - 1)])
+    assert releases(rig, "h0") and forgery_odds(rig, "h0", pool[:59]) <= TARGET
+
+
 @pytest.mark.parametrize("before", [0, 190], ids=["first", "as it is outgrown"])
 def test_colluders_who_join_a_growing_network_pass_no_more_forgeries_and_condemn_no_one(before):
     """Newcomers who outnumber the seated sit in every pool."""
@@ -181,13 +190,36 @@ def test_most_readers_pass_a_held_answer_and_no_tie_does(people):
 
 
 @pytest.mark.parametrize("people", range(4, 19))
-def test_absence_does_not_lower_what_a_held_answer_needs(people):
+def test_absence_lowers_what_a_held_answer_needs_only_to_deny_colluders_a_veto(people):
     rig, everyone = club(people), names("h", people)
     barred = everyone[-(people // 3) :]
     needed = mark_for(rig, "h0", readers_of(rig, "h0", barred)).least
     for leaver in everyone[needed : -len(barred)]:
         rig.leave(leaver)
-        assert result(rig, "h0", everyone[1:needed], barred, JurorState.MISSING) is not Result.PASSED
+        passed = result(rig, "h0", everyone[1:needed], barred, JurorState.MISSING) is Result.PASSED
+        assert passed == (needed <= len(readers_of(rig, "h0", barred)) < needed + 3 * people // 20)
+
+
+@pytest.mark.parametrize("peak", [12, 14, 20, 27, 40, 60])
+def test_in_a_small_network_the_honest_alone_pass_a_held_answer_or_it_is_refused_at_once(peak):
+    (rig, colluders, honest), served = night(peak, peak), 0
+    while len(honest) > 1:
+        for barred in (honest[1 : 1 + count] for count in (0, 3, 6)):
+            released = releases(rig, honest[0], barred)
+            assert released == releases(rig, colluders[0], barred)
+            if released:
+                served += 1
+                readers = sorted(
+                    readers_of(rig, honest[0], barred), key=lambda n: rig.name_of[n.id] in honest
+                )
+                for lie in JurorState.MISSING, JurorState.FAIL, JurorState.DOUBT:
+                    states = [JurorState.PASS if rig.name_of[n.id] in honest else lie for n in readers]
+                    # Beyond one jury, liars who come first can win by a lead, at a forgery's odds.
+                    if lie is JurorState.MISSING or rig.jury(honest[0]).whole:
+                        assert outcome(rig, honest[0], readers, states) is Result.PASSED
+                assert forgery_odds(rig, colluders[0], colluders, barred=len(barred)) <= TARGET
+        rig.leave(honest.pop())
+    assert served > peak // 2
 
 
 @pytest.mark.parametrize("host", ["guest0", "stranger"])

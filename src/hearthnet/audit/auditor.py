@@ -9,12 +9,12 @@ from cachetools import TTLCache
 
 from hearthnet.audit.case import PATIENCE_SECONDS, Case
 from hearthnet.audit.docket import Docket, Filing
-from hearthnet.audit.escalation import DOUBTS_LEAD, JurorState, Result
+from hearthnet.audit.escalation import DOUBTS_LEAD, Result
 from hearthnet.audit.lottery import Lottery
 from hearthnet.audit.messages import PETITIONS, Complaint, Hearing
-from hearthnet.audit.plan import DRAWN_LEAD, Plan, Planner
+from hearthnet.audit.plan import Plan, Planner
 from hearthnet.audit.probation import Probation, Probations
-from hearthnet.ledger.jury import MEMBER_RATE, bench, jury, pass_mark, readers_can_suspend, votes
+from hearthnet.ledger.jury import MEMBER_RATE, jury, readers_can_suspend, votes
 from hearthnet.ledger.records import Age, Node
 from hearthnet.ledger.refusals import lack_of_readers
 from hearthnet.ledger.roster import Change, serving
@@ -108,17 +108,15 @@ class Auditor:
 
         Sampling deters only a host that can be convicted for the answer, and has something to lose.
         """
-        roster, probation = self._ledger.roster, self.probations.of(host_id)
-        if probation > Probation.SHORT:
+        if self.probations.of(host_id):
             return HELD_LEAD
+        roster = self._ledger.roster
         host = roster.nodes.get(host_id)
         if host is None:
             return CHECKED_LEAD
         # Guard: test_a_dropped_cheat_completes_no_answer_under_new_keys
         if young(host):
             return lead_by_age(host)
-        if probation:
-            return CHECKED_LEAD
         # Guard: test_a_marked_answer_passes_two_jurors_before_it_completes
         if marked or not readers_can_suspend(roster, host, exposure.may_read):
             # A lone reader must do, or a host could shut out its rivals by declining to judge.
@@ -294,29 +292,11 @@ class Auditor:
             for older in cases:
                 older.may_lift = False
         elif case.may_lift and not any(each.stalled and each.stage.result is not result for each in cases):
-            light = self.probations.of(case.host) is Probation.SHORT
-            if case.plan.lead >= (CHECKED_LEAD if light else HELD_LEAD):
-                self.probations.lift(case.host)
+            self.probations.lift(case.host)
 
     def _probation_for(self, case: Case) -> Probation:
-        # Guard: test_held_answers_that_most_readers_passed_cost_their_hosts_no_plain_queries
-        if case.result is Result.UNDECIDED and self._has_a_samples_passes(case):
-            return Probation.SHORT
-        again = case.stalled and self._cases[case.host][case] > Probation.SHORT
+        again = case.stalled and self._cases[case.host][case]
         return Probation.DOUBTED if case.doubted or again else Probation.UNCHECKED
-
-    def _has_a_samples_passes(self, case: Case) -> bool:
-        """Whether it has the passes that win a disputed sample. A held answer may need more than are left."""
-        roster = self._ledger.roster
-        if not (host := roster.nodes.get(case.host)):
-            return False
-        drawn = (jury if case.convicts else bench)(roster, roster.epoch.number, host)
-        readers = list(filter(case.exposure.may_read, drawn.jurors))
-        heard = (case.summonses[each.id] for each in readers if each.id in case.summonses)
-        passes = sum(summons.state is JurorState.PASS for summons in heard)
-        return passes >= max(
-            2, pass_mark(roster, roster.epoch.number, host, drawn, readers, DRAWN_LEAD).passes
-        )
 
     def _forget(self, case: Case) -> None:
         del self._cases[case.host][case]

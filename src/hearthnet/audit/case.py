@@ -84,7 +84,7 @@ class Case:
         self.stalled = False
         self.withdrawn = False
         """Whether it was closed only because its user left, before anything spoke against the host."""
-        self.may_lift = plan.held
+        self.may_lift = plan.held and plan.lead >= HELD_LEAD
         """Whether its pass may end the host's probation. Not if it is older than that."""
         self.convicts = True
         """Whether its jurors were the host's jury, at the last step."""

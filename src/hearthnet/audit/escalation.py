@@ -66,7 +66,9 @@ def stage(states: Sequence[JurorState], jury: Thresholds, mark: Mark) -> Stage:
     """`states` are in the order of asking."""
     count = Counter(states)
     passes, fails = count[JurorState.PASS], count[JurorState.FAIL]
-    if count[JurorState.DOUBT] - passes - fails >= DOUBTS_LEAD:
+    # Guard: test_colluders_who_doubt_at_once_do_not_end_a_held_answers_check
+    # Without it: if count[JurorState.DOUBT] >= passes + fails + DOUBTS_LEAD:
+    if count[JurorState.DOUBT] >= max(passes + fails + DOUBTS_LEAD, min(jury.floor, mark.least)):
         return Stage(0, Result.UNDECIDED)
     # Guard: test_liars_short_of_two_fifths_never_win_a_disputed_case
     if fails:

@@ -14,11 +14,9 @@ MAX_HOSTS = 16_384
 
 class Probation(IntEnum):
     NONE = 0
-    SHORT = 1
-    """Most readers passed it. A held answer's check may be out of reach, so a lead of two will do."""
-    UNCHECKED = 2
+    UNCHECKED = 1
     """Jurors said nothing against it. Its text streams, and only the ending waits."""
-    DOUBTED = 3
+    DOUBTED = 2
     """It may well not pass. Its text is kept back, so that the query can start over unseen."""
 
 

@@ -241,7 +241,10 @@ def pass_mark(
     # Colluding relays can have jurors barred, by failing. So all who may not read are taken to be honest.
     members = max(len(drawn.jurors), present - drawn.fleet) - (len(drawn.jurors) - len(readers))
     seats = min(len(readers), most_readers(roster))
-    draw = Draw(members, min(members, _in_pool(pools, host.model, colluders)), seats)
+    # Guard: test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries
+    # Without it: chosen = 0
+    chosen = min(colluders, _room_for_colluders(roster, host.model) - drawn.fleet)
+    draw = Draw(members, min(members, max(chosen, _in_pool(pools, host.model, colluders))), seats)
     trees = [each.tree if votes(each, host.model) else None for each in readers[: seats + 1]]
     return thresholds.for_passes(drawn, drawn.whole, draw, trees, lead)
 
@@ -255,6 +258,17 @@ def _in_pool(pools: Mapping[str, frozenset[int]], model: str, colluders: int) ->
     everywhere = min(colluders, len(frozenset.intersection(*pools.values())))
     pooled = len(frozenset.union(*pools.values()))
     return everywhere + most_by_lot(colluders - everywhere, len(pools[model]), pooled)
+
+
+def _room_for_colluders(roster: Roster, model: str) -> int:
+    """How many of a model's jurors are present beyond the fewest honest ones that the lot gives it.
+
+    Colluders can keep only the guests that one pool drew. But that makes the pool larger, since the honest
+    fall to it as before.
+    """
+    honest = max(0, roster.present - thresholds.colluders_among(max(roster.peak, roster.usual)))
+    models = max(1, len(roster.pools))
+    return attendance(roster, model)[1] - honest + most_by_lot(honest, models - 1, models)
 
 
 def votes(juror: Node, model: str) -> bool:

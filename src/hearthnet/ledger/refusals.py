@@ -5,7 +5,8 @@ Invariants:
 - A host is served only if the voting members of its own jury make that jury's quorum. So a jury exists.
 - Its model's jurors who are present are over two fifths of usual, and enough of the peak of all member hosts
   that colluders who were 15% of those, seated or not, have no veto among them.
-- A held answer also takes enough readers to keep forgeries to 1 in 25,000. `lack_of_readers` owns that rule.
+- A held answer also takes enough readers to keep forgeries to 1 in 25,000, most of them surely honest.
+  `lack_of_readers` owns that rule.
 - None closes anything. Findings count and newcomers get seats meanwhile, which is how a shortage ends.
 """
 
@@ -24,7 +25,7 @@ from hearthnet.ledger.jury import (
 )
 from hearthnet.ledger.records import Node, Role, Standing
 from hearthnet.ledger.roster import Roster, judging, needed_of, offering
-from hearthnet.ledger.thresholds import HELD_LEAD
+from hearthnet.ledger.thresholds import HELD_LEAD, colluders_among
 
 HeardWithin = Callable[[float], bool]
 """Whether a follower's roster is at most so many seconds old."""
@@ -160,12 +161,22 @@ def lack_of_readers(
     away: Callable[[Node], bool] = lambda _: False,
 ) -> str | None:
     """Why no answer of this host could pass a check now, with all who may read it and aren't `away`."""
+    large = roster.on_hand.get(host.model, 0) > most_readers(roster)
+    colluders = colluders_among(share_of(roster, host.model, roster.peak))
     # A jury is a sample of its bench, and in a large pool much quicker to count.
-    for body in (jury, bench) if roster.on_hand.get(host.model, 0) > most_readers(roster) else (bench,):
+    for body in (jury, bench) if large else (bench,):
         drawn = body(roster, roster.epoch.number, host, leaving)
         readers = list(filter(may_read, drawn.jurors))
         needed = pass_mark(roster, roster.epoch.number, host, drawn, readers, lead).least
         there = sum(votes(each, host.model) and not away(each) for each in readers)
+        # The host's fleet is counted, so that a refusal sends its queries to no one else.
+        others = sum(votes(each, host.model) for each in readers) + drawn.fleet - 1
+        # Guard: test_in_a_small_network_the_honest_alone_pass_a_held_answer_or_it_is_refused_at_once
+        if there >= needed and lead >= HELD_LEAD and not large and 0 < others <= 2 * colluders:
+            return (
+                f"Tool calls and other held answers of {host.model} need {2 * colluders + 1} jurors who may "
+                f"read them, so that most are honest, and only {others} are present. Plain answers go on."
+            )
         # Guard: test_held_answers_are_refused_where_no_threshold_is_safe_and_plain_ones_go_on
         if there >= needed:
             return None

@@ -15,8 +15,9 @@ An answer that a user waits for is read by its model's whole pool, in a secret o
 column. Where those are more than `MAX_READERS`, only the lead passes it.
 
 A held answer's lead and number together keep forgeries to `FORGERY_ODDS`, and a lead of two keeps them to
-1 in 24. A reader is a voter whose operator runs none of the gateway's entries. "Most readers" is never fewer
-than with no one absent, up to six. Passes from one founder's tree need a second, where others can give it.
+1 in 24. A reader is a voter whose operator runs none of the gateway's entries. Absence lowers "most readers"
+only as far as silent colluders would have a veto. Passes from one founder's tree need a second, where others
+can give it.
 """
 
 from collections import Counter
@@ -136,9 +137,13 @@ def for_passes(jury: Thresholds, whole: bool, draw: Draw, trees: Sequence[bytes 
     passes = most_of(voters) if whole else max(jury.step, min(most_of(voters), HELD_LEAD))
     if left_out:
         passes = draw.seats + 1
-    # Guard: test_absence_does_not_lower_what_a_held_answer_needs
+    steady, honest = min(lead, jury.by_day), voters - (jury.floor - 1)
+    # Guard: test_silent_colluders_do_not_write_all_of_a_small_networks_held_answers_at_night
+    if voters >= steady:
+        steady = min(steady, max(honest, jury.floor))
+    # Guard: test_absence_lowers_what_a_held_answer_needs_only_to_deny_colluders_a_veto
     # Without it: pass
-    passes = max(passes, min(lead, jury.by_day))
+    passes = max(passes, steady)
     # The number may spend half of the odds, and the lead gets the rest.
     passes = max(passes, safe_passes(draw, FORGERY_ODDS / 2))
     # A sample releases nothing, and a cheat that slips through one meets the next.

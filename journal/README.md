@@ -73,6 +73,7 @@ and a [glossary](../docs/glossary.md).
 | [What audits cost](what-audits-cost.md) | Five minutes of the higher rate, slow jurors spared, and a fourth kept juror |
 | [A lead of six](a-lead-of-six.md) | Held answers need six passes, so colluders pass 1 forgery in 25,000, and read 68% |
 | [Thresholds follow who is present](thresholds-by-presence.md) | Exact odds set each held answer's lead, and most readers decide in a small network |
+| [The gateway's secret draws the readers](readers-by-secret.md) | A held answer is read by the whole pool, and only the jury convicts |
 | [Filing a case again](filing-again.md) | A failed or ungraded case goes to later juries, and a full queue evicts by lot |
 | [Every case ends](every-case-ends.md) | A case that jurors leave alone ends, and its host must then pass one |
 | [Shedding in rounds](shedding-in-rounds.md) | Refusals stop for a trial, which looks only at how many queries are open |

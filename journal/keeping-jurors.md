@@ -1,5 +1,7 @@
 # A conversation keeps its jurors
 
+In part replaced: they now [outlast hosts and epochs](readers-by-secret.md).
+
 *The scripts named here ran last at commit `7632f51`.*
 
 **The problem.** Each tool call had two jurors drawn afresh, and both read the whole prompt. A later step over 6,000 tokens took 2.8 s more than a direct call, and jurors read 11

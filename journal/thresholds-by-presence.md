@@ -1,5 +1,7 @@
 # Thresholds follow who is present
 
+In part replaced: [the gateway's secret draws the readers](readers-by-secret.md), and [absence can lower the number](bugs/silent-colluders-write-a-small-networks-calls.md).
+
 ## The problem
 
 A held answer needed a lead of six, or passes from over two fifths of its jury. That keeps colluders who are 15% of the jury to 1 forgery in

@@ -49,8 +49,6 @@ and is not part of the project. All testers were models.
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
 - [With short memory, each broken stream broke more](short_memory_breaks_streams_in_a_cascade.md)
-- [Some juries pass every forgery of their host](some-juries-pass-every-forgery.md)
-- [Silent colluders write a small network's tool calls at night](silent-colluders-write-a-small-networks-calls.md)
 - [On slow links, queries stayed refused after a pause](slow_links_stay_refused_after_a_pause.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
@@ -73,6 +71,8 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [Some juries pass every forgery of their host](some-juries-pass-every-forgery.md)
+- [Silent colluders write a small network's tool calls at night](silent-colluders-write-a-small-networks-calls.md)
 - [Some rollbacks escape a late witness](rollbacks-that-late-witnesses-miss.md)
 - [A second round of shares took the entry of a replacement that had just left](a-second-round-took-a-replacements-entry.md)
 - [A dropped cheat's relay became the entry of a gateway whose prompts it had read](a-dropped-cheats-relay-became-an-entry.md)

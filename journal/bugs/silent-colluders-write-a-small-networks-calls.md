@@ -1,6 +1,6 @@
 # Silent colluders write a small network's tool calls at night
 
-Status: partly fixed
+Status: fixed
 
 A tester, a model, found this on real processes, before 0.5.0.
 
@@ -10,14 +10,17 @@ completed. In simulation, 10 and 14 of the next 40 plain queries failed too, and
 **Cause.** Absence doesn't lower the passes that a held answer needs, so it took six. An honest host had five honest readers, and a colluder had six. Each
 undecided case then put an honest host on probation, where its plain answers needed six too.
 
-**Fix, for plain answers.** If a case has the passes that would win a disputed sample, most of the readers and more than colluders can give, its probation asks only for a lead of two.
-On real processes, 160 plain queries of 160 then completed after the tool calls, beside colluders who were silent or failed honest answers. Fourteen waited for jurors.
+**Two first fixes** helped only plain answers. One imposed no probation where most readers had passed, which let an undecided host go on unchecked. The other added a short probation, with a lead of two.
 
-The first fix imposed no probation at all there. A second tester, a model, found that this broke the rule that an undecided host passes jurors before it completes an answer.
-A colluder whose answer two friends and three others passed, and three jurors failed, went on unchecked.
+**Fix.** Of `r` readers, `c` may collude. Any number over `r - c` gives them a veto, and any under `c` lets them forge. So the number falls to `r - c`, though never under most of the readers, or to `c`.
+Where `r` is at most `2c`, held answers are refused at once, for every host alike. Fewer readers than the daytime number are still refused. Three quick doubts were a veto too, so
+doubts now end a held answer's case only if they are more than the colluders, or as many as would pass it. The short probation is gone.
 
-**Left open.** Held answers still complete only at the colluders, who so read them all. They can forge none. Five passes would end that, and are
-safe against 15%. But then absence would let under a third of the people pass a forgery, and a wrong call is worse than a late one. It arises wherever the honest
-readers who are present are fewer than the passes. [Large networks](../thresholds-by-presence.md#what-it-costs) have it in part, at the bottom of a night.
+**Cost.** With readers absent, fewer people can pass a forgery than before, though always over 15% and most of the readers: with the cheat, 3 of 7 people and not 4, 4 of 14 and not 6, and 5 of 18 and not 7.
+Twenty hosts need seven readers for a held answer and forty need 13, where six did.
 
-**Tests.** All of `tests/audit/test_nights.py`.
+**Not chosen.** Keeping the number, and refusing wherever it is over `r - c`, keeps that margin. But seven people who all run relays would lose tool calls with one away, where six people don't.
+
+**Left.** [A large network's deepest night](../readers-by-secret.md#what-is-left) has this in part. So does an operator whose fleet leaves it few readers but colluders.
+
+**Tests.** All of `tests/audit/test_nights.py`, and `test_in_a_small_network_the_honest_alone_pass_a_held_answer_or_it_is_refused_at_once`.

@@ -86,7 +86,7 @@ def test_no_operator_that_carried_the_query_is_asked():
     town.world.run(30)
     assert results == [Result.PASSED]
     scorers = {each for each, node in town.hosts.items() if node.juror.counters["audit_scorings"]}
-    assert scorers == {juror.id for juror in free}
+    assert len(scorers) == 3 and scorers <= {juror.id for juror in free}
 
 
 @pytest.mark.parametrize("trouble", ["silent", "declining", "stopped"])

@@ -13,7 +13,7 @@ from hearthnet.net.runtime import PeerError
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
 from tests.ledger.test_one_ledger import drafted, show
-from tests.ledger.test_witness_limits import is_stopped_by, make_a_verdict, network, roll_back
+from tests.ledger.test_witness_limits import given, is_stopped_by, make_a_verdict, network, roll_back
 from tests.ledger.test_witnesses import Witnessed, certified, replace_the_committee, vouched, with_a_verdict
 
 
@@ -49,7 +49,8 @@ def test_a_witness_that_has_leapt_to_the_new_branch_still_stops_it(since):
     roll_back(rig.run(1), old, others).run(30)
     for _ in range(since):
         rig.run(10).accuse(rig.relays[0])
-    rig.run(90).meddle = lambda sender, receiver, message: None if isinstance(message, Branch) else message
+    given(not rig.run(90).relays[0].ledger.chain.book.bars(late.host_key.id, None))
+    rig.meddle = lambda sender, receiver, message: None if isinstance(message, Branch) else message
     assert all(leased(rig.go([late]).run(30).nodes)) and late.ledger.roster.verdict_count == since
     rig.meddle = lambda sender, receiver, message: message
     assert not any(leased(rig.stop([late]).go([late]).run(30).relays))
@@ -141,6 +142,45 @@ def test_a_receipt_from_an_earlier_release_stops_a_ledger_that_was_upgraded_with
     roll_back(rig.run(5), old if lost else rig.disks(), others).run(120)
     assert all(leased(rig.relays)) and rig.relays[0].ledger.head.past.since > 1
     assert leased(rig.go([late]).run(30).relays) == [not lost] * 4
+
+
+def restored_with_memory(clocks_too: bool) -> Witnessed:
+    """The relays sleep, as snapshots do, while copies of them make a verdict that all hosts see."""
+    rig = network().start().run(12)
+    snapshots, began = list(rig.relays), rig.world.time
+    for node, items in rig.stop(rig.hosts).disks().items():
+        node.machine.sleep()
+        rig.add_relay(f"{node.name} later", node.key).machine.store.replace(items)
+    rig.relays = rig.relays[len(snapshots) :]
+    rig.entries_of = lambda _: rig.relays[:3]
+    make_a_verdict(rig.go(rig.nodes).run(20), rig.hosts)
+    rig.run(5).stop(rig.nodes).run(30).relays = snapshots
+    for node in snapshots:
+        node.machine.skew = began - rig.world.time if clocks_too else 0
+        node.machine.resume()
+    return rig
+
+
+def test_snapshots_with_memory_wait_for_witnesses_if_their_clocks_are_right():
+    rig = restored_with_memory(clocks_too=False)
+    assert not any(leased(rig.run(60).relays)) and not any(leased(rig.go(rig.hosts).run(30).relays))
+    assert "their disks are old" in rig.relays[0].ledger.obstacle()
+
+
+def test_a_late_witness_stops_snapshots_with_memory_whose_clocks_went_back_too():
+    rig = restored_with_memory(clocks_too=True)
+    assert is_stopped_by(rig, rig.hosts[0])
+
+
+@pytest.mark.parametrize("paused", [1, 2, 4])
+def test_seats_vote_again_soon_after_a_long_pause(paused):
+    rig = Witnessed(4).start().run(12)
+    for node in rig.relays[:paused]:
+        node.machine.sleep()
+    for node in rig.run(60).relays[:paused]:
+        node.machine.resume()
+    assert rig.serves_within(15, rig.relays)
+    assert not any(node.ledger.voter.rejoining for node in rig.run(10).relays)
 
 
 @pytest.mark.parametrize("running", [0, 2, 4])

@@ -97,6 +97,8 @@ class Voter:
     rejoining: bool = True
     """Until a nonce drawn since the start is committed."""
     resumed: bool = False
+    woke: bool = False
+    """From a pause of over a lease, until a new block, other seats or hosts show that it has lost nothing."""
     wary_until: float = 0.0
     """Having been out of touch, it waits this long for its roll call to show that it missed nothing."""
     absent: set[bytes] = field(default_factory=set)
@@ -246,7 +248,7 @@ class Member:
 
     def _may_vote(self) -> bool:
         voter = self._voter
-        wary = self._runtime.now() < voter.wary_until
+        wary = voter.woke or self._runtime.now() < voter.wary_until
         return (voter.resumed or not voter.rejoining) and not (wary or voter.pulse.disk_stuck)
 
     def _leader(self, view: int) -> int:
@@ -484,6 +486,8 @@ class Member:
     def _in_doubt(self) -> bool:
         """Whether only hosts can say if the seats that answer have lost blocks."""
         voter = self._voter
+        if voter.woke and not (self._roll and self._roll.stayed_in_touch):
+            return True
         return voter.rejoining and not voter.resumed and not (self._roll and self._roll.ran_through)
 
     def _bystanders(self) -> Iterator[bytes]:
@@ -496,6 +500,8 @@ class Member:
         if self._roll and not self._over:
             if self._roll.settled(self._runtime.now()):
                 self._voter.resumed |= not self._in_doubt() or self._voter.witnesses.allow_resuming()
+            if self._voter.woke:
+                self._voter.woke = self._in_doubt() and not self._voter.witnesses.allow_resuming()
             if self._roll.reassures(self._runtime.now()):
                 self._voter.wary_until = 0.0
             self.reconsider()

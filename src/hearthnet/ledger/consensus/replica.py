@@ -121,6 +121,7 @@ class Replica(Tracker):
         self._floor = Floor(runtime, store, self.chain)
         self._outcasts = Outcasts(store, self.chain)
         self._next_stranger = 0.0
+        self._ran_at = runtime.wall()
         self._set_rival(BRANCH.decode(rival) if (rival := store.get(disk.RIVAL)) else None)
         # Guard: test_an_upgrade_restarts_no_branch_that_an_earlier_release_had_stopped
         # Without it: if True:
@@ -174,7 +175,7 @@ class Replica(Tracker):
         height, expected = (
             (self.height + 1, b"") if floor.reached else (floor.head.height, floor.head.digest())
         )
-        wary = self._runtime.now() < self.voter.wary_until
+        wary = self.voter.woke or self._runtime.now() < self.voter.wary_until
         return Present(nonce, height, self.voter.rejoining, (), loss=floor.loss, expected=expected, wary=wary)
 
     def counters(self) -> dict[str, float]:
@@ -327,10 +328,23 @@ class Replica(Tracker):
         silence = self._pulse.hear(relay)
         # Guard: test_relays_that_wake_after_a_recovery_follow_it
         if silence > self.roster.parameters.lease_seconds and self.member and self.member.core.voting:
-            self.voter.wary_until = self._runtime.now() + WARY_SECONDS
-            self._seat_member()
+            self._be_wary()
+
+    def _note_running(self) -> None:
+        """A seat that finds its date a lease further on may be a snapshot with memory."""
+        gap, self._ran_at = self._runtime.wall() - self._ran_at, self._runtime.wall()
+        # Guard: test_snapshots_with_memory_wait_for_witnesses_if_their_clocks_are_right
+        if gap > self.roster.parameters.lease_seconds and self.member:
+            self._witnesses.restart()
+            self.voter.woke = True
+            self._be_wary()
+
+    def _be_wary(self) -> None:
+        self.voter.wary_until = self._runtime.now() + WARY_SECONDS
+        self._seat_member()
 
     def _from_relay(self, relay: bytes, message: Message, link: Link | None) -> None:
+        self._note_running()
         seat = self.chain.seat_of.get(relay)
         if (listed := self.chain.is_relay(relay)) and link:
             self._hear(relay)
@@ -475,7 +489,7 @@ class Replica(Tracker):
             if sender:
                 sender.send(MESSAGES.encode(stamp))
             elif self._lease.on_stamp(stamp.nonce, stamp.path, head):
-                self.voter.rejoining, self._floor.loss = False, Loss.NONE
+                self.voter.rejoining, self.voter.woke, self._floor.loss = False, False, Loss.NONE
         self._floor.rise(with_checkpoint=any(isinstance(change, EpochSet) for change in changes))
         if self.leased():
             self.voter.wary_until = 0.0
@@ -518,7 +532,7 @@ class Replica(Tracker):
         self._feed.on_advance()
         self._answers.on_block()
         self.voter.calls.on_block()
-        if self._lease.wants_anchor():
+        if self._lease.wants_anchor() or self.voter.woke:
             self._offers.desk.add(None, self._lease.draw_nonce())
         self._offers.make()
         self._seat_member()
@@ -554,6 +568,7 @@ class Replica(Tracker):
             self._on_consensus(relay, message, None)
 
     def _follow(self) -> None:
+        self._note_running()
         if self._misses > 1:
             self._offers.widen()
         request = Follow(self.height, whole=True, wait=self._misses == 1)

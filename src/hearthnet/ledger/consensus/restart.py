@@ -82,8 +82,7 @@ class Roll:
         Some seat is nearly always down. So once links have had time, it takes the word of more seats that
         stayed in touch than collude.
         """
-        in_touch = sum(not (answer.rejoining or answer.wary) for answer in self.present.values())
-        vouched = in_touch > self._colluding and now - self._began >= WAIT_FOR_LINKS_SECONDS
+        vouched = self._in_touch > self._colluding and now - self._began >= WAIT_FOR_LINKS_SECONDS
         return (self.complete or vouched) and not self.awaited(now)
 
     def awaited(self, now: float) -> set[bytes]:
@@ -116,6 +115,15 @@ class Roll:
     def ran_through(self) -> bool:
         """Whether every quorum has an honest member here that has not restarted, and so has lost nothing."""
         return len(self.present) - self._rejoining > self._seats - self._quorum + self._colluding
+
+    @property
+    def stayed_in_touch(self) -> bool:
+        """The same, where a pause too may hide a loss."""
+        return self._in_touch > self._seats - self._quorum + self._colluding
+
+    @property
+    def _in_touch(self) -> int:
+        return sum(not (answer.rejoining or answer.wary) for answer in self.present.values())
 
     @property
     def _rejoining(self) -> int:

@@ -1,35 +1,35 @@
 """A replica in its own process: the forwarder's lease ends with it, and another takes its place."""
 
 import asyncio
-import gc
 import os
+import shutil
 import signal
+import subprocess
+import sys
 import time
-from contextlib import closing
-from random import Random
-from types import SimpleNamespace
 
+import psutil
 import pytest
-from msgspec.structs import replace
 
-from hearthnet.lab.ledgersim.cluster import Cluster, key_of
-from hearthnet.ledger.consensus.member import Member
-from hearthnet.ledger.consensus.replica import Replica
-from hearthnet.ledger.follow import checkpoints, disk
+from hearthnet.ledger.follow import checkpoints, marks
 from hearthnet.ledger.follow.messages import MESSAGES, Follow, Heads
-from hearthnet.ledger.records import Parameters
-from hearthnet.net.sockets import SocketRuntime
-from hearthnet.net.store import MemoryStore
-from hearthnet.node import garbage
 from hearthnet.node.service import wait_until
 from hearthnet.relay import ledger_process
-from hearthnet.relay.ledger_process import LedgerProcess
-from hearthnet.relay.ledger_worker import LARGEST_RECENT_BYTES, RECENT_VALUES, Worker
+from tests.relay import rig
+from tests.relay.rig import LEASE_SECONDS
 
 pytestmark = pytest.mark.real
 
-LEASE_SECONDS = 3
-PARAMETERS = Parameters(block_seconds=0.1, lease_seconds=LEASE_SECONDS, epoch_seconds=1)
+FORWARDER = """
+import asyncio, pathlib, sys
+from tests.relay import rig
+
+async def run():
+    with rig.ledger_process(rig.Folder(pathlib.Path(sys.argv[1]))):
+        await asyncio.sleep(300)
+
+asyncio.run(run())
+"""
 
 
 class Caller:
@@ -45,23 +45,36 @@ class Caller:
         self.closed = True
 
 
-def with_ledger(scene):
-    """Run `scene` beside the only relay of a network, once that holds a lease."""
+@pytest.fixture
+def folder(tmp_path):
+    return rig.found(tmp_path)
 
-    async def run():
-        runtime = SocketRuntime(asyncio.get_running_loop())
-        genesis = replace(Cluster(1, 1, 0, PARAMETERS, hosts=0).genesis, time=int(time.time() * 1000) - 1)
-        store, key = MemoryStore(runtime), key_of("relay", 0)
-        with closing(LedgerProcess(Replica, runtime, genesis, store, key, lambda *_: None)) as ledger:
+
+@pytest.fixture
+def with_ledger(folder):
+    """Runs a scene beside the only relay of a network, once that holds a lease."""
+
+    async def run(scene, *parts):
+        with rig.ledger_process(folder, *parts) as ledger:
             assert await wait_until(ledger.leased, 60)
-            await scene(ledger, lambda: checkpoints.load(genesis, store))
+            await scene(ledger, lambda: checkpoints.read(folder.genesis, folder.checkpoint))
         with pytest.raises(ProcessLookupError):
             os.kill(ledger.pid, 0)
 
-    asyncio.run(run())
+    return lambda *arguments: asyncio.run(run(*arguments))
 
 
-def test_it_feeds_links_and_closes_one_that_breaks_the_protocol():
+def floor_of(folder):
+    block = marks.read(folder.mark).block
+    return block.head.height if block else 0
+
+
+def soon(condition):
+    """No loop turns meanwhile."""
+    return any(condition() or time.sleep(0.05) for _ in range(1200))
+
+
+def test_it_feeds_links_and_closes_one_that_breaks_the_protocol(with_ledger):
     async def scene(ledger, saved):
         caller, pages = Caller(), []
         ledger.on_message(caller, MESSAGES.encode(Follow(0, whole=False)))
@@ -76,7 +89,7 @@ def test_it_feeds_links_and_closes_one_that_breaks_the_protocol():
     with_ledger(scene)
 
 
-def test_a_page_is_repeated_once_to_each_link_without_the_replica_and_only_until_the_next_block():
+def test_a_page_is_repeated_once_to_each_link_without_the_replica_and_only_until_the_next_block(with_ledger):
     async def scene(ledger, saved):
         first, second, request = Caller(), Caller(), MESSAGES.encode(Follow(0, whole=False))
 
@@ -99,44 +112,53 @@ def test_a_page_is_repeated_once_to_each_link_without_the_replica_and_only_until
     with_ledger(scene)
 
 
-def test_the_replica_reads_what_it_last_wrote_whatever_it_remembers():
-    random, store = Random(1), MemoryStore(None)
-    tables = (disk.STEPS, disk.JOURNAL, *disk.FORMER_JOURNALS)
-    store.items = {table.key(3): b"from before" for table in tables}
-    worker = Worker(SimpleNamespace(put=lambda *call: None), time.monotonic, 0.0)
-    worker._fetch = store.scan
-    for _ in range(3000):
-        table, number = random.choice(tables), random.randrange(RECENT_VALUES)
-        if random.random() < 0.5:
-            value = random.choice([None, random.randbytes(2), bytes(LARGEST_RECENT_BYTES + 1)])
-            store.write({table.key(number): value})
-            worker.write({table.key(number): value})
-        else:
-            assert worker.get(table.key(number)) == store.get(table.key(number))
-            assert table.scan(worker, number, number + 9, 5) == table.scan(store, number, number + 9, 5)
+def test_blocks_are_made_and_stored_while_the_forwarders_loop_stands_still(with_ledger, folder):
+    async def scene(ledger, saved):
+        assert soon(lambda: floor_of(folder) > ledger.height + 10)
+        assert psutil.Process(ledger.pid).nice() == psutil.Process().nice()
+
+    with_ledger(scene)
 
 
-def test_the_replicas_process_frees_past_heights_by_the_clock(monkeypatch):
-    """The process is a fork, so it has these patches too."""
+def test_the_ledger_is_paused_and_killed_with_its_forwarder_and_holds_the_lock_as_long(folder):
+    with subprocess.Popen([sys.executable, "-c", FORWARDER, folder.path]) as forwarder:
+        try:
+            assert soon(lambda: floor_of(folder) > 15)
+            (ledger,) = psutil.Process(forwarder.pid).children()
+            assert str(folder.path / "lock") in [file.path for file in ledger.open_files()]
+            forwarder.send_signal(signal.SIGSTOP)
+            paused_at = floor_of(folder)
+            time.sleep(1.5)
+            assert floor_of(folder) <= paused_at + 3  # Of fifteen that were due.
+            forwarder.send_signal(signal.SIGCONT)
+            assert soon(lambda: floor_of(folder) > paused_at + 5)
+            ledger.suspend()  # So it can't notice anything by itself.
+        finally:
+            forwarder.kill()
+    assert soon(lambda: folder.lock.holder() is None)
 
-    def members(replica):
-        return str(sum(isinstance(each, Member) for each in gc.get_objects()))
 
-    monkeypatch.setattr(garbage, "COLLECT_SECONDS", 0.2)
-    monkeypatch.setattr(Replica, "obstacle", members)
-
+def test_the_replicas_process_frees_past_heights_by_the_clock(with_ledger):
     async def scene(ledger, saved):
         assert await wait_until(lambda: ledger.height > 30, 60)
         assert int(ledger._status.obstacle) < 15
 
-    gc.disable()
-    try:
-        with_ledger(scene)
-    finally:
-        gc.enable()
+    with_ledger(scene, rig.CountingMembers, rig.collecting_only_by_the_clock)
 
 
-def test_a_replica_that_hangs_extends_no_lease_and_is_replaced(monkeypatch):
+def test_a_replica_is_not_killed_for_a_long_step(with_ledger, monkeypatch):
+    monkeypatch.setattr(ledger_process, "PING_SECONDS", 1 / ledger_process.HUNG_PINGS)
+
+    async def scene(ledger, saved):
+        labourer, height = ledger.pid, ledger.height
+        ledger.submit(b"")
+        assert await wait_until(lambda: ledger.height > height + 10, 60)
+        assert ledger.pid == labourer
+
+    with_ledger(scene, rig.Labouring)
+
+
+def test_a_replica_that_hangs_extends_no_lease_and_is_replaced(with_ledger, monkeypatch):
     monkeypatch.setattr(ledger_process, "HUNG_PINGS", 2 * LEASE_SECONDS + 2)
 
     async def scene(ledger, saved):
@@ -146,7 +168,7 @@ def test_a_replica_that_hangs_extends_no_lease_and_is_replaced(monkeypatch):
         assert not ledger.leased()
         for _ in range(1000):
             ledger.on_message(Caller(), bytes(10_000))
-        assert len(ledger._pipe.unsent) < 10_000
+        assert ledger._pipe.unsent < 10_000
         assert await wait_until(ledger.leased, 60)
         assert ledger.pid != hung and ledger.height > height and not ledger.obstacle()
 
@@ -154,7 +176,7 @@ def test_a_replica_that_hangs_extends_no_lease_and_is_replaced(monkeypatch):
 
 
 @pytest.mark.parametrize("fault", ["killed", "store lost"])
-def test_a_replica_that_ends_is_replaced_and_keeps_its_floor(fault):
+def test_a_replica_that_ends_is_replaced_and_keeps_its_floor(with_ledger, folder, fault):
     async def scene(ledger, saved):
         assert await wait_until(lambda: saved()[0].height > 5, 60)
         former, floor, height = ledger.pid, saved()[0].height, ledger.height
@@ -162,15 +184,15 @@ def test_a_replica_that_ends_is_replaced_and_keeps_its_floor(fault):
             os.kill(former, signal.SIGKILL)
             assert await wait_until(lambda: ledger.pid != former and ledger.height > height + 3, 60)
         else:
-            ledger._store.items.clear()
-            ledger._on_store_lost()
+            os.kill(former, signal.SIGKILL)
+            shutil.rmtree(folder.store_path.parent)
             assert await wait_until(ledger.contacts, 60) and not ledger.leased()
         assert saved()[0].height >= floor
 
     with_ledger(scene)
 
 
-def test_a_dead_replica_is_replaced_under_a_launcher_that_ignores_children():
+def test_a_dead_replica_is_replaced_under_a_launcher_that_ignores_children(with_ledger):
     async def scene(ledger, saved):
         former, height = ledger.pid, ledger.height
         os.kill(former, signal.SIGKILL)

@@ -1,5 +1,6 @@
 """As blocks and epochs go by, relays gain only what their disks keep, and entries in caches of known size."""
 
+import asyncio
 import gc
 import socket
 import sys
@@ -14,7 +15,8 @@ from hearthnet.ledger import jury
 from hearthnet.ledger.follow.committee import BLS
 from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.state import transactions
-from hearthnet.net.pipe import CHUNK_BYTES, Pipe
+from hearthnet.net.pipe import Pipe
+from hearthnet.node import system
 
 CACHES = (transactions._verify, jury._first_places)
 RELAYS, BLOCKS = 4, 200
@@ -59,15 +61,19 @@ def test_relays_gain_nothing_by_the_block_or_the_epoch():
 @pytest.mark.real
 def test_a_short_call_from_the_ledger_process_takes_no_long_buffer():
     """Such buffers are freed, but leave holes in the C heap that `tracemalloc` doesn't count."""
-    near, far = socket.socketpair()
-    with near, far:
-        sender, receiver = Pipe(far), Pipe(near)
+
+    async def run():
+        sender, receiver = [
+            Pipe(*await asyncio.open_unix_connection(sock=end)) for end in socket.socketpair()
+        ]
         sender.put("pong", b"status")
-        sender.flush()
+        sender.writer.close()
         tracemalloc.start()
         try:
-            receiver.receive()
-            _, most = tracemalloc.get_traced_memory()
+            return [call async for call in receiver.calls()], tracemalloc.get_traced_memory()[1]
         finally:
             tracemalloc.stop()
-    assert list(receiver.calls) == [["pong", b"status"]] and most < CHUNK_BYTES // 16
+            receiver.writer.close()
+
+    calls, most = system.run(run())
+    assert calls == [["pong", b"status"]] and most < 4096

@@ -10,9 +10,10 @@ def test_a_relay_that_joins_again_after_a_recovery_is_reachable_for_every_other(
     network = Resumed("0.3.0", "a recovery is signed")
     gone, survivors = network.moment["gone"], list(network.relays.values())
     network.world.run(seconds)
-    assert all(relay.mesh.unreachable(each) for relay in survivors for each in gone)
+    assert all(relay.lane.mesh.unreachable(each) for relay in survivors for each in gone)
     for each in gone:
         network.restart(each)
     network.world.run(90)
     assert all(each in network.ledger.roster.nodes for each in gone)
-    assert not any(relay.mesh.unreachable(each) for relay in survivors for each in gone)
+    meshes = [mesh for relay in survivors for mesh in (relay.mesh, relay.lane.mesh)]
+    assert not any(mesh.unreachable(each) for mesh in meshes for each in gone)

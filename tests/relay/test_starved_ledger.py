@@ -7,12 +7,11 @@ import pytest
 
 from hearthnet.lab.network import Network
 from hearthnet.ledger.records import Parameters
-from hearthnet.net.wire import LEDGER
 from tests.relay.test_overload import SlowRelay, offer
 
 LEDGER_MESSAGE_SECONDS = 0.1
-# Beside a busy forwarder, a process with a niceness of 5 gets a quarter of the CPU.
-SLOWDOWN = 4
+# Beside a busy forwarder, a process of the same niceness gets half of the CPU.
+SLOWDOWN = 2
 
 
 class StarvedRelay(SlowRelay):
@@ -23,11 +22,9 @@ class StarvedRelay(SlowRelay):
     def __init__(self, runtime, *parts):
         self._for_ledger = deque()
         super().__init__(runtime, *parts)
+        self._handle, self.ledger.on_message = self.ledger.on_message, self._queue
 
-    def on_message(self, link, message):
-        if message[0] != LEDGER:
-            super().on_message(link, message)
-            return
+    def _queue(self, link, message):
         self._for_ledger.append((link, message))
         if len(self._for_ledger) == 1:
             self._begin()
@@ -47,7 +44,7 @@ class StarvedRelay(SlowRelay):
         self.runtime.call_later(seconds, make_up)
 
     def _end(self):
-        self.ledger.on_message(*self._for_ledger.popleft())
+        self._handle(*self._for_ledger.popleft())
         if self._for_ledger:
             self._begin()
 
@@ -71,6 +68,5 @@ def test_relays_that_are_short_of_cpu_keep_their_leases_under_a_light_load(rate,
     assert keeps_leases(rate, seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="forwarding leaves the ledger too little CPU")
 def test_relays_that_are_short_of_cpu_keep_their_leases_under_a_heavy_load():
     assert keeps_leases(60)

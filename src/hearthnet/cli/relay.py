@@ -8,6 +8,7 @@ from hearthnet.cli import setup
 from hearthnet.ledger.follow import marks
 from hearthnet.node.config import RelayConfig
 from hearthnet.node.errors import SetupError
+from hearthnet.node.process import run_nodes
 from hearthnet.node.visit import Visit, visit
 from hearthnet.relay.checkup import Reach, check_reach
 from hearthnet.relay.service import RelayService
@@ -20,7 +21,8 @@ def register(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     folder, config = setup.prepare(args, RelayConfig)
     visit(folder, partial(_check, config))
-    return setup.serve(folder, partial(RelayService, folder, config))
+    run_nodes([folder], lambda folder, closing: RelayService(folder, config))
+    return 0
 
 
 async def _check(config: RelayConfig, visitor: Visit) -> None:

@@ -33,7 +33,7 @@ _NOT_OPTIONS = ("version", "api_key")
 _RESTRICTIONS = (
     *("api_key", "proxy", "entries", "members_only", "audit_always", "whole_answers"),
     *("cache", "private_cache"),
-    *("hours", "daily_gb", "max_streams", "threads", "memory_gb", "disk_gb"),
+    *("hours", "daily_gb", "max_streams", "threads", "memory_gb", "disk_gb", "upload_mbit"),
 )
 _ARGUMENTS: dict[type, dict[str, Any]] = {
     bool: {"action": argparse.BooleanOptionalAction},

@@ -15,13 +15,21 @@ from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.ledger.records import Genesis
 from hearthnet.net.clock import Clock
 from hearthnet.net.link import SecureLink
-from hearthnet.net.runtime import Link, LinkHandler, Timer
+from hearthnet.net.runtime import LANE, Link, LinkHandler, Timer
 from hearthnet.net.sockets import UNACKNOWLEDGED_SECONDS, split_address
 from hearthnet.net.store import Batch, MemoryStore, apply_batch
 from hearthnet.net.watchdog import Watchdog
 
 START_OF_TIME = 1_800_000_000.0
 _RESEND_SECONDS = 0.5
+
+_Port = tuple[int, bool]
+"""Its number, and whether the ledger's lane on it is meant."""
+
+
+def _locate(address: str) -> tuple[str, _Port]:
+    ip, port = split_address(address.removesuffix(LANE))
+    return ip, (port, address.endswith(LANE))
 
 
 class Event:
@@ -178,7 +186,7 @@ class Machine:
         self.bytes_sent = 0
         self._random = Random(world.random.getrandbits(64))
         self._watchdog = Watchdog(self)
-        self._listeners: dict[int, tuple[SigningKey, LinkHandler]] = {}
+        self._listeners: dict[_Port, tuple[SigningKey, LinkHandler]] = {}
         self.pipes: dict[_Pipe, None] = {}
 
     def now(self) -> float:
@@ -197,12 +205,12 @@ class Machine:
         self.call_later(0, callback)
 
     def listen(self, address: str, key: SigningKey, handler: LinkHandler) -> None:
-        self._listeners[split_address(address)[1]] = (key, handler)
+        self._listeners[_locate(address)[1]] = (key, handler)
 
     def dial(self, address: str, relay: bytes, key: SigningKey | None, handler: LinkHandler) -> Link:
         link = self._link(handler, key, relay)
         try:
-            ip, port = split_address(address)
+            ip, port = _locate(address)
         except ValueError:
             link.close()
             return link
@@ -271,7 +279,7 @@ class Machine:
     def _link(self, handler: LinkHandler, key: SigningKey | None, relay: bytes | None) -> SecureLink:
         return SecureLink(self, self._watchdog, _Tapped(self, handler), key, relay)
 
-    def _connect(self, link: SecureLink, target: "Machine", port: int, tries: int) -> None:
+    def _connect(self, link: SecureLink, target: "Machine", port: _Port, tries: int) -> None:
         if not (self.world.reaches(self, target) and self.world.reaches(target, self)):
             if tries:
                 self.call_later(1.0, lambda: self._connect(link, target, port, tries - 1))

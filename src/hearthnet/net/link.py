@@ -7,7 +7,7 @@ link's own. A listener that can't read a handshake answers with its `PROLOGUE`, 
 """
 
 import logging
-from typing import Protocol
+from collections.abc import Callable
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -16,7 +16,7 @@ from hearthnet.crypto import signing
 from hearthnet.crypto.hashing import digest
 from hearthnet.net.buffers import NOTICEABLE_BYTES
 from hearthnet.net.noise import Handshake
-from hearthnet.net.runtime import LinkHandler, PeerError, Runtime
+from hearthnet.net.runtime import LinkHandler, PeerError, Runtime, Stream
 from hearthnet.net.watchdog import SOONEST_CLOSE_SECONDS, Watchdog
 
 log = logging.getLogger(__name__)
@@ -41,18 +41,6 @@ HUNG_UP = (
 
 _PING = b"\0\1"
 _PONG = b"\0\2"
-
-
-class Stream(Protocol):
-    """The part of asyncio's Transport that a link needs."""
-
-    def write(self, data: bytes, /) -> None: ...
-
-    def get_write_buffer_size(self) -> int: ...
-
-    def close(self) -> None: ...
-
-    def abort(self) -> None: ...
 
 
 class SecureLink:
@@ -115,6 +103,11 @@ class SecureLink:
     def expect(self) -> None:
         if self._open:
             self._watchdog.expect(self)
+
+    def send_through(self, wrap: Callable[[Stream], Stream]) -> None:
+        """Put a layer between an open link and its stream."""
+        assert self._stream
+        self._stream = wrap(self._stream)
 
     def ping(self) -> None:
         if self._open:

@@ -15,6 +15,8 @@ BATCH = 256
 # How long to stop accepting when the process is out of file descriptors or memory.
 REST_SECONDS = 0.5
 _EXHAUSTED = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
+# The loop holds its tasks only weakly.
+_attaching: set[asyncio.Task[None]] = set()
 
 
 class TcpListener:
@@ -27,7 +29,6 @@ class TcpListener:
         self._socket.setblocking(False)
         self._loop = asyncio.get_running_loop()
         self._factory = factory
-        self._attaching: set[asyncio.Task[None]] = set()
         self._watch()
 
     def close(self) -> None:
@@ -47,10 +48,18 @@ class TcpListener:
                     self._loop.remove_reader(self._socket.fileno())
                     self._loop.call_later(REST_SECONDS, self._watch)
                 return
-            task = self._loop.create_task(self._attach(connection))
-            self._attaching.add(task)
-            task.add_done_callback(self._attaching.discard)
+            self._take(connection)
 
-    async def _attach(self, connection: socket.socket) -> None:
+    def _take(self, connection: socket.socket) -> None:
+        attach(connection, self._factory)
+
+
+def attach(connection: socket.socket, factory: Callable[[], asyncio.Protocol]) -> None:
+    """Give an accepted connection to a new protocol, on the running loop."""
+
+    async def connect() -> None:
         with contextlib.suppress(OSError):  # The peer has already gone.
-            await self._loop.connect_accepted_socket(self._factory, connection)
+            await asyncio.get_running_loop().connect_accepted_socket(factory, connection)
+
+    _attaching.add(task := asyncio.create_task(connect()))
+    task.add_done_callback(_attaching.discard)

@@ -11,12 +11,26 @@ from hearthnet.crypto.signing import SigningKey
 from hearthnet.net.clock import Clock
 from hearthnet.net.clock import Timer as Timer
 
+# Added to a relay's "host:port", in `dial` or `listen`, this names its ledger's lane on that same port.
+LANE = "/lane"
 # A loop may fire a timer a little early.
 _ROUNDING_SECONDS = 0.01
 
 
 class PeerError(Exception):
     """The peer broke the protocol. Raised while handling its message, this costs it the link."""
+
+
+class Stream(Protocol):
+    """The part of asyncio's Transport that a link needs."""
+
+    def write(self, data: bytes, /) -> None: ...
+
+    def get_write_buffer_size(self) -> int: ...
+
+    def close(self) -> None: ...
+
+    def abort(self) -> None: ...
 
 
 class Link(Protocol):

@@ -14,6 +14,7 @@ REACH = 3
 # The whole of a door's message to a host that the ledger has called.
 CALLED = 4
 ADDRESSES = 5
+PROBE = 6
 
 Id = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Digest = Id

@@ -17,6 +17,8 @@ from hearthnet.overlay.wire.shares import THRESHOLD
 _HTTP = Meta(description="The local address of /status, /verdicts and /metrics.")
 _Drain = Annotated[float, Meta(ge=0, le=3600, description="How long running answers may delay a stop.")]
 _ENTRY = re.compile(r"[0-9a-f]{8,64}|[\w.:\[\]-]+:[0-9]{1,5}")
+# With less, a relay could not even feed its followers.
+LEAST_UPLOAD_MBIT = 0.5
 _TIME = r"([01]?[0-9]|2[0-4]):([0-5][0-9])"
 _ORIGIN = re.compile(r"[a-z][\w+.-]*://[\w.:\[\]-]+/?", re.IGNORECASE)
 
@@ -165,9 +167,15 @@ class RelayConfig(_Config, frozen=True, kw_only=True, tag="relay"):
     listen: Annotated[
         str, Meta(description='The "host:port" to bind. If empty, that port on every interface.')
     ] = ""
+    upload_mbit: Annotated[
+        float,
+        Meta(ge=0, le=1e6, description="The most Mbit/s to send, beside votes and blocks. 0 is no cap."),
+    ] = 0.0
 
     def __post_init__(self) -> None:
         super().__post_init__()
+        if 0 < self.upload_mbit < LEAST_UPLOAD_MBIT:
+            raise ValueError(f"`upload_mbit` must be at least {LEAST_UPLOAD_MBIT}, or 0 for no cap")
         if not split_address(self.address)[0].strip("0.:"):
             raise ValueError(
                 f"no one can dial {self.address}; `address` is the public one, and `listen` is bound"

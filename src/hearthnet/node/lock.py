@@ -15,11 +15,12 @@ class Lock:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._path = folder / "lock"
-        self._held = False
+        self.descriptor: int | None = None
+        """Once it is taken. A child that inherits this holds the lock too."""
 
     def take(self) -> None:
         """Hold the lock for the rest of this process's life."""
-        if self._held:
+        if self.descriptor is not None:
             return
         try:
             self._take(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600))
@@ -37,7 +38,7 @@ class Lock:
             time.sleep(0.05)
         # A fixed width overwrites the last holder's number in place, which works even on a full disk.
         os.write(descriptor, b"%10d\n" % os.getpid())
-        self._held = True
+        self.descriptor = descriptor
 
     def holder(self) -> int | None:
         """The id of the process that holds the lock."""

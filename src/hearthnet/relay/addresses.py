@@ -8,6 +8,7 @@ An answer is only a guess to try beside the listed address. A link's handshake p
 false one costs a dial.
 """
 
+from collections.abc import Iterable
 from itertools import count
 from typing import Annotated
 
@@ -40,6 +41,17 @@ class There(Record, tag=3):
 MESSAGES: Codec[Here | Where | There] = Codec(Here | Where | There, ADDRESSES)
 
 
+def candidates(ledger: RelayLedger, relay: bytes, guesses: Iterable[str]) -> list[str]:
+    """Likeliest first. A relay that has yet to catch up knows newer addresses from its checkpoint."""
+    known = (ledger.contacts().get(relay), _listed(ledger, relay), *guesses)
+    return list(dict.fromkeys(filter(None, known)))
+
+
+def _listed(ledger: RelayLedger, relay: bytes) -> str | None:
+    node = ledger.roster.nodes.get(relay)
+    return node.address if node and node.role is Role.RELAY else None
+
+
 class Addresses:
     def __init__(self, ledger: RelayLedger, mesh: Mesh, own: str) -> None:
         self._ledger = ledger
@@ -53,14 +65,13 @@ class Addresses:
         self._turns = count()
 
     def listed(self, relay: bytes) -> str | None:
-        node = self._ledger.roster.nodes.get(relay)
-        return node.address if node and node.role is Role.RELAY else None
+        return _listed(self._ledger, relay)
 
     def candidates(self, relay: bytes) -> list[str]:
-        """Likeliest first. A relay that has yet to catch up knows newer addresses from its checkpoint."""
-        guesses = self._guesses.get(relay, {}).values()
-        known = (self._ledger.contacts().get(relay), self.listed(relay), *guesses)
-        return list(dict.fromkeys(filter(None, known)))
+        return candidates(self._ledger, relay, self._guesses.get(relay, {}).values())
+
+    def guesses(self) -> dict[bytes, list[str]]:
+        return {relay: list(dict.fromkeys(said.values())) for relay, said in self._guesses.items()}
 
     def on_relay_link(self, link: Link) -> None:
         if not self._ledger.leased():

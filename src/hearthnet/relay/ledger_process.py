@@ -1,24 +1,24 @@
-"""A relay's replica in a process of its own, so that no block, snapshot or pairing holds up a query.
+"""A relay's lane in a process of its own, so that no block holds up a query, and no query a vote.
 
-The forwarder keeps the links and the store, and a copy of the roster. Invariants:
+The forwarder keeps a copy of the roster, and passes on followers' requests and the lane's connections.
+Invariants:
 1. Its lease is a moment that the replica has named, with the roster that it covers. So a replica that dies or
    hangs extends no lease, and doors stop delivering in time.
 2. A replica that dies or hangs is replaced. That is a restart like any other, after which it must rejoin.
+   The next starts only when the last is gone.
 3. What waits for the replica is bounded. The ledger's protocol repeats whatever is dropped.
 4. Until the next block, the forwarder repeats the replica's answer to a `Follow`, once for each link.
 """
 
 import asyncio
 import contextlib
-import gc
 import logging
-import os
-import signal
 import socket
+import subprocess
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from itertools import count
-from typing import NoReturn
 
 from cachetools import LRUCache
 
@@ -33,22 +33,28 @@ from hearthnet.ledger.roster import CHANGES, IMAGE
 from hearthnet.ledger.view import Watcher
 from hearthnet.net.pipe import Pipe
 from hearthnet.net.runtime import Link, Runtime
-from hearthnet.net.store import Batch, Store
+from hearthnet.net.shared_port import Handoff
+from hearthnet.net.store import Store
 from hearthnet.net.wire import Codec
-from hearthnet.relay.ledger_worker import Send, Status, Worker
+from hearthnet.node import child
+from hearthnet.node.config import RelayConfig
+from hearthnet.node.folder import Folder
+from hearthnet.relay.lane import Guesses, Probed
+from hearthnet.relay.ledger_worker import TOTALS, Job, Runtimes, Status
 
 log = logging.getLogger(__name__)
 
 PING_SECONDS = 1.0
-# With this many pings unanswered the replica is behind, and hears only from relays.
+# With this many pings unanswered the replica is behind, and followers' requests are dropped.
 BEHIND_PINGS = 2
-# With this many, and no other sign of life, it hangs. Its longest honest step is a leap, of a few seconds.
+# After this many, with no other sign of life, it hangs if it was idle at each.
 HUNG_PINGS = 15
-# Two full blocks from each of a dozen leaders, and every relay's offers.
-MAX_UNSENT_BYTES = 16 << 20
-# Short of CPU, a first token matters more than a block, which has a whole lease to spare. This leaves the
-# replica a third of the forwarder's weight, so that it is slowed and never starved.
-NICENESS = 5
+# One that is at work gets far longer, since its successor would meet the same long step.
+STUCK_PINGS = 600
+# Thousands of followers' requests, or a few hundred of the largest transactions.
+MAX_UNSENT_BYTES = 4 << 20
+# The time that it gets to close its store. Killing it loses nothing that it has promised.
+CLOSING_SECONDS = 2.0
 # A larger page, with its request, always comes from the replica, which charges the link for it.
 LARGEST_REPEATED_BYTES = 64 << 10
 
@@ -57,28 +63,33 @@ _PAGE: Codec[list[Verdict] | None] = Codec(list[Verdict] | None)
 
 
 class LedgerProcess:
-    """A `RelayLedger`. The replica calls the methods that begin with `_on_`."""
+    """A `LedgerLane` and its `RelayLedger`. The replica calls the methods that begin with `_on_`."""
 
     def __init__(
         self,
+        folder: Folder,
+        runtimes: Runtimes,
         replica_type: Callable[..., Replica],
         runtime: Runtime,
         genesis: Genesis,
         store: Store,
         key: SigningKey,
-        send: Send,
+        listen: str,
+        probed: Probed,
     ) -> None:
+        """The caller must close `store` before the loop next turns. It is then the process's own."""
+        assert isinstance(folder.config, RelayConfig)
         disk.claim(store, genesis.network())
         head, self.roster = checkpoints.load(genesis, store)
+        self.ledger = self
         self.pid = 0
         self.loaded = False
         """Whether the replica has read its store. Until then the roster is only the checkpoint's."""
-        self._build = lambda runtime, store, send: replica_type(runtime, genesis, store, key, send)
+        self._job = Job(folder.path, folder.config, runtimes, replica_type)
+        self._lock = folder.lock
         self._runtime = runtime
-        self._loop = asyncio.get_running_loop()
-        self._store = store
-        self._kept = {key: store.get(key) for key in disk.BESIDE_KEYS}
-        self._on_send = send
+        self._on_probed = probed
+        self._guesses: Guesses = {}
         self._status = Status(head.height, head.time)
         self._watchers: list[Watcher] = []
         self._serials = count()
@@ -89,13 +100,11 @@ class LedgerProcess:
         """By request. Most followers ask the same, and are answered without waking the replica."""
         self._repeated_to: set[Link] = set()
         self._pipe: Pipe | None = None
-        self._unanswered = self._silent = 0
-        self._former_cpu_seconds = 0.0
-        store.watch_loss(self._on_store_lost)
-        if signal.getsignal(signal.SIGCHLD) == signal.SIG_IGN:
-            # A launcher left it so. The kernel would reap a dead child, and could give its id to another.
-            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        self._tick()
+        self._handoff: Handoff | None = None
+        self._process: subprocess.Popen[bytes] | None = None
+        self._unanswered = self._silent = self._idle = 0
+        self._former_totals: Counter[str] = Counter()
+        self._tasks = [asyncio.create_task(self._keep_running()), asyncio.create_task(self._keep_watch())]
 
     @property
     def height(self) -> int:
@@ -110,16 +119,14 @@ class LedgerProcess:
         return self._status.leaping
 
     def counters(self) -> dict[str, float]:
-        return {
-            "child_cpu_seconds_total": self._former_cpu_seconds + self._status.cpu_seconds,
-            "ledger_process_id": self.pid,
-        }
+        totals = {name: self._former_totals[name] + self._status.totals.get(name, 0) for name in TOTALS}
+        return totals | {"ledger_process_id": self.pid}
 
     def leased(self) -> bool:
         return self._runtime.now() < self._status.leased_until
 
     def obstacle(self) -> str | None:
-        if not self._pipe or self._silent > 2 * BEHIND_PINGS:
+        if (self.loaded and not self._pipe) or self._silent > 2 * BEHIND_PINGS:
             return "Its ledger process doesn't answer, so it can't vote. It starts another by itself."
         return self._status.obstacle
 
@@ -153,116 +160,95 @@ class LedgerProcess:
             self._repeated_to.add(link)
             link.send(self._pages[message])
             return
-        if not self._pipe or len(self._pipe.unsent) > MAX_UNSENT_BYTES:
-            return
-        if self._unanswered >= BEHIND_PINGS and not (link.peer and self.roster.is_relay(link.peer)):
+        if not self._pipe or self._pipe.unsent > MAX_UNSENT_BYTES or self._unanswered >= BEHIND_PINGS:
             return
         if (number := self._numbers.get(link)) is None:
             number = self._numbers[link] = next(self._serials)
             self._links[number] = link
-        self._call("message", number, link.peer, link.address, link.backlog, message)
+        self._call("request", number, link.peer, link.address, link.backlog, message)
 
     def link_down(self, link: Link) -> None:
         self._repeated_to.discard(link)
         if (number := self._numbers.pop(link, None)) is not None:
             del self._links[number]
-            self._call("link_down", number, link.peer)
+            self._call("link_down", number)
+
+    def suggest(self, guesses: Guesses) -> None:
+        self._guesses = guesses
+
+    def probe(self, count: int) -> None:
+        if self._unanswered < BEHIND_PINGS:
+            self._call("probe", count)
+
+    def adopt(self, connection: socket.socket) -> None:
+        if self._handoff:
+            self._handoff.put(connection)
+        else:
+            connection.close()
 
     def close(self) -> None:
-        self._next_tick.cancel()
-        self._stop()
+        for task in self._tasks:
+            task.cancel()
+        self._hang_up()
+        if self._process:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self._process.wait(CLOSING_SECONDS)
+            self._process.kill()
+            self._process.wait()
 
-    def _tick(self) -> None:
-        self._next_tick = self._runtime.call_later(PING_SECONDS, self._tick)
-        if self._silent >= HUNG_PINGS:
-            self._stop("hangs")
-        if not self._pipe:
-            self._start()
-        self._unanswered += 1
-        self._silent += 1
-        self._call("ping", self._runtime.wall() - self._runtime.now())
+    async def _keep_watch(self) -> None:
+        while True:
+            await asyncio.sleep(PING_SECONDS)
+            self._unanswered += 1
+            self._silent += 1
+            self._idle += self._silent > 1 and child.is_idle(self.pid)
+            self._call("ping", self._guesses)
+            if self._pipe and self._process and (self._idle >= HUNG_PINGS or self._silent >= STUCK_PINGS):
+                log.warning("The ledger process hangs.")
+                self._process.kill()
 
-    def _start(self) -> None:
-        """A fork shares the forwarder's code and memory, where a new program would need 40 MB of its own."""
-        near, far = socket.socketpair()
-        with far:
+    async def _keep_running(self) -> None:
+        while True:
             try:
-                self.pid = os.fork()
-            except OSError:
-                near.close()
-                raise
-            if not self.pid:
-                self._become_worker(far)
-        near.setblocking(False)
-        self._pipe = Pipe(near)
-        self._loop.add_reader(near, self._read, self._pipe)
+                async for name, *arguments in (await self._start()).calls():
+                    self._silent = self._idle = 0
+                    getattr(self, f"_on_{name}")(*arguments)
+                log.warning("The ledger process has ended. Starting another.")
+            except Exception:
+                log.exception("The ledger process failed. Starting another.")
+            self._hang_up()
+            while self._process and self._process.poll() is None:
+                self._process.kill()
+                await asyncio.sleep(PING_SECONDS / 20)
+            await asyncio.sleep(PING_SECONDS / 2)
 
-    def _become_worker(self, connection: socket.socket) -> NoReturn:
-        try:
-            gc.freeze()  # The forwarder's objects must never be finalized here.
-            os.nice(NICENESS)
-            # A terminal signals both processes, and the forwarder needs its ledger until it has left.
-            signal.set_wakeup_fd(-1)
-            for number in (signal.SIGINT, signal.SIGHUP, signal.SIGTERM, signal.SIGUSR1):
-                signal.signal(number, signal.SIG_IGN)
-            own = os.dup2(connection.fileno(), 0)
-            os.closerange(3, os.sysconf("SC_OPEN_MAX"))
-            Worker(Pipe(socket.socket(fileno=own)), self._runtime.now, self._runtime.wall()).run(self._build)
-        except ConnectionError:
-            pass
-        except Exception:
-            log.exception("the ledger process was stopped by a bug")
-        finally:
-            os._exit(1)
+    async def _start(self) -> Pipe:
+        self._lock.take()
+        assert self._lock.descriptor is not None
+        (calls, far_calls), (handoff, far_handoff) = socket.socketpair(), socket.socketpair()
+        with far_calls, far_handoff:
+            self._handoff = Handoff(handoff)
+            self._pipe = Pipe(*await asyncio.open_unix_connection(sock=calls))
+            far = far_calls.fileno(), far_handoff.fileno()
+            self._process = child.start(partial(self._job.run, *far), (*far, self._lock.descriptor))
+        self.pid, self._unanswered, self._idle = self._process.pid, 0, 0
+        self._silent %= STUCK_PINGS
+        return self._pipe
 
-    def _stop(self, trouble: str = "") -> None:
-        if not (pipe := self._pipe):
-            return
-        if trouble:
-            log.warning("The ledger process %s. Starting another.", trouble)
-        self._loop.remove_reader(pipe.socket)
-        self._loop.remove_writer(pipe.socket)
-        pipe.socket.close()
-        os.kill(self.pid, signal.SIGKILL)
-        os.waitpid(self.pid, 0)
-        self._pipe, self._unanswered, self._silent = None, 0, 0
-        self._former_cpu_seconds += self._status.cpu_seconds
+    def _hang_up(self) -> None:
+        if self._handoff:
+            self._handoff.close()
+        if self._pipe:
+            self._pipe.writer.transport.abort()
+        self._pipe = self._handoff = None
+        self._former_totals.update(self._status.totals)
         self._status = Status(self.height, self.time, self._status.leased_until)
         for ticket in list(self._readers):
             self._readers.pop(ticket)(None)
 
     def _call(self, *call: object) -> None:
-        if pipe := self._pipe:
-            if not pipe.unsent:
-                self._loop.call_soon(self._write, pipe)
-            pipe.put(*call)
-
-    def _write(self, pipe: Pipe, waited: bool = False) -> None:
-        if pipe is not self._pipe:
-            return
-        with contextlib.suppress(OSError):  # It is full, or `_read` will find it closed.
-            pipe.flush()
-        if pipe.unsent and not waited:
-            self._loop.add_writer(pipe.socket, self._write, pipe, True)
-        elif waited and not pipe.unsent:
-            self._loop.remove_writer(pipe.socket)
-
-    def _read(self, pipe: Pipe) -> None:
-        try:
-            pipe.receive()
-        except BlockingIOError:
-            return
-        except OSError:
-            self._stop("has ended")
-            return
-        self._silent = 0
-        while pipe.calls:
-            name, *arguments = pipe.calls.popleft()
-            getattr(self, f"_on_{name}")(*arguments)
-
-    def _on_store_lost(self) -> None:
-        self._store.write(self._kept)
-        self._stop()
+        if self._pipe:
+            self._pipe.put(*call)
 
     def _on_pong(self, status: bytes) -> None:
         self._unanswered -= 1
@@ -291,20 +277,6 @@ class LedgerProcess:
     def _on_close_link(self, number: int) -> None:
         if link := self._links.get(number):
             link.close()
-
-    def _on_scan(self, start: bytes, stop: bytes, limit: int) -> None:
-        self._call("rows", self._store.scan(start, stop, limit))
-
-    def _on_write(self, batch: Batch, confirm: bool) -> None:
-        self._kept = {key: batch.get(key, value) for key, value in self._kept.items()}
-        self._store.write(batch, partial(self._confirm, self._pipe) if confirm else None)
-
-    def _on_set_aside(self, batch: Batch) -> None:
-        self._store.set_aside(batch)
-
-    def _confirm(self, pipe: Pipe | None) -> None:
-        if pipe is self._pipe:
-            self._call("durable")
 
     def _on_verdicts(self, ticket: int, page: bytes) -> None:
         self._readers.pop(ticket)(_PAGE.decode(page))

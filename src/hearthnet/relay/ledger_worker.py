@@ -1,45 +1,58 @@
-"""The inside of a relay's ledger process: a replica whose links, store and wall clock are the forwarder's.
+"""The inside of a relay's ledger process: the lane, with the store and the links to other ledgers.
 
-It holds no file and no socket but its pipe, so it can be killed at any moment, and it ends with the pipe.
+Invariants:
+1. No vote waits for the forwarder. Followers' requests come through it, and get a slice of each turn.
+2. The process shares its forwarder's lock on the folder, so no other opens the store until both are gone.
+3. It stands still while the forwarder is paused or hangs. A relay that carries nothing must not seem alive.
 """
 
-import heapq
+import asyncio
+import contextlib
 import logging
 import os
 import select
+import socket
 import time
-from collections import deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
-from itertools import count
-from typing import Any, NoReturn, cast
+from pathlib import Path
+from typing import Any
 
-from cachetools import LRUCache
-
+from hearthnet.ledger.consensus.feed import MAX_BACKLOG_BYTES
 from hearthnet.ledger.consensus.replica import Replica
-from hearthnet.ledger.follow import disk
-from hearthnet.ledger.records import Verdict
 from hearthnet.ledger.roster import Change
-from hearthnet.net.clock import Clock
 from hearthnet.net.pipe import Pipe
-from hearthnet.net.runtime import PeerError, Runtime
-from hearthnet.net.sockets import slept
-from hearthnet.net.store import Batch, MemoryStore, Store
+from hearthnet.net.runtime import Link, PeerError, Runtime
+from hearthnet.net.sockets import SocketRuntime
+from hearthnet.net.store import Store
 from hearthnet.net.wire import Record, encode
+from hearthnet.node import child, system
+from hearthnet.node.config import RelayConfig
+from hearthnet.node.errors import SetupError
+from hearthnet.node.folder import Folder
 from hearthnet.node.garbage import collect_regularly
+from hearthnet.node.logs import start_logging
+from hearthnet.node.state import open_state
+from hearthnet.relay.lane import Guesses, Lane
 
 log = logging.getLogger(__name__)
 
-Send = Callable[[bytes, bytes], object]
+# A forwarder that has sent no ping for this long hangs. One that is only full is a few seconds late.
+HUNG_SECONDS = 15.0
+# How often, at most, the forwarder is looked at for a pause.
+LOOK_SECONDS = 0.02
+# Links to take in one turn of the loop. Each costs a handshake, of under a millisecond.
+LINKS_A_TURN = 8
+TOTALS = ("child_cpu_seconds_total", "lane_sent_bytes_total", "lane_received_bytes_total")
 
-# Values that were lately written or read. Pages are made from the last few blocks, and each read that is not
-# among these wakes the forwarder.
-RECENT_VALUES = 64
-LARGEST_RECENT_BYTES = 16 << 10
-# These hold one height's votes, and are scanned at every block. So the replica keeps all of them.
-_JOURNALS = (disk.JOURNAL, *disk.FORMER_JOURNALS)
-_JOURNAL_PREFIXES = tuple(table.prefix for table in _JOURNALS)
+Runtimes = Callable[[Folder], tuple[SocketRuntime, Runtime]]
+"""Makes a process's sockets, and the runtime that its cores are given."""
+
+
+def plain_runtimes(folder: Folder) -> tuple[SocketRuntime, Runtime]:
+    sockets = SocketRuntime(asyncio.get_running_loop(), scope=folder.scope())
+    return sockets, sockets
 
 
 class Status(Record):
@@ -52,29 +65,19 @@ class Status(Record):
     obstacle: str | None = None
     spare_seats: int | None = None
     contacts: dict[bytes, str] = {}  # noqa: RUF012 (msgspec copies an empty default)
-    cpu_seconds: float = 0.0
+    totals: dict[str, float] = {}  # noqa: RUF012
     forked_at: int | None = None
     leaping: bool = False
 
 
-@dataclass(order=True)
-class _Timer:
-    due: float
-    serial: int
-    callback: Callable[[], object] | None = field(compare=False)
-
-    def cancel(self) -> None:
-        self.callback = None
-
-
 @dataclass(eq=False)
 class _Link:
-    """Stands for one of the forwarder's."""
+    """Stands for a follower's link to the forwarder."""
 
     pipe: Pipe
     number: int
     peer: bytes | None
-    address: str = ""
+    address: str
     backlog: int = 0
     """As it was when the last message arrived."""
     received: int = 0
@@ -92,141 +95,131 @@ class _Link:
         self.pipe.put("close_link", self.number)
 
 
-class Worker:
-    """The replica's runtime and its store. The forwarder calls the methods that begin with `on_`."""
+@dataclass(frozen=True)
+class Job:
+    """All that the process is given."""
 
-    def __init__(self, pipe: Pipe, now: Callable[[], float], wall: float) -> None:
-        self.clock = Clock(now, slept, self._set_timer)
-        self.now, self.call_later = self.clock.now, self.clock.call_later
+    path: Path
+    config: RelayConfig
+    """The forwarder's, which may have changes that are not saved yet."""
+    runtimes: Runtimes
+    replica_type: Callable[..., Replica]
+
+    def run(self, calls: int, handoff: int) -> None:
+        start_logging(self.config.log_level)
+        system.explain_disk_faults()
+        try:
+            system.run(self._serve(socket.socket(fileno=calls), socket.socket(fileno=handoff)))
+        except SetupError as error:
+            log.error("%s", error)
+
+    async def _serve(self, calls: socket.socket, handoff: socket.socket) -> None:
+        folder = Folder(self.path)
+        folder.config = self.config
+        sockets, runtime = self.runtimes(folder)
+        collect_regularly(runtime.call_later)
+        pipe = Pipe(*await asyncio.open_unix_connection(sock=calls))
+        with open_state(folder, runtime) as store, contextlib.suppress(ConnectionError):
+            await Worker(self, folder, sockets, runtime, store, pipe).serve(handoff)
+        os._exit(0)  # Before any timer finds the store closed.
+
+
+class Worker(Lane):
+    """The forwarder calls the methods that begin with `_on_`."""
+
+    def __init__(
+        self, job: Job, folder: Folder, sockets: SocketRuntime, runtime: Runtime, store: Store, pipe: Pipe
+    ) -> None:
+        self._sockets = sockets
         self._pipe = pipe
-        self._wall_offset = wall - now()
-        self._timers: list[_Timer] = []
-        self._serials = count()
         self._links: dict[int, _Link] = {}
-        self._unsynced: deque[Callable[[], object]] = deque()
-        self._recent: LRUCache[bytes, bytes | None] = LRUCache(RECENT_VALUES)
-        self._journals: MemoryStore | None = None
-
-    def run(self, build: Callable[[Runtime, Store, Send], Replica]) -> NoReturn:
-        collect_regularly(self.call_later)
-        self._replica = build(cast(Runtime, self), self, partial(self._pipe.put, "send"))
-        self._replica.watch(self._tell)
+        self._called_at = self._looked_at = time.monotonic()
+        probed = partial(pipe.put, "probed")
+        super().__init__(
+            job.replica_type, runtime, folder.genesis, store, folder.key, job.config.bind, probed
+        )
+        self.ledger.watch(self._tell)
         self._tell(None)
-        pipe, timers = self._pipe, self._timers
-        while True:
-            for _ in range(len(pipe.calls)):
-                name, *arguments = pipe.calls.popleft()
-                self._attempt(partial(getattr(self, f"on_{name}"), *arguments))
-            now = self.now()
-            while timers and (timers[0].due <= now or not timers[0].callback):
-                if callback := heapq.heappop(timers).callback:
-                    self._attempt(callback)
-            self._flush()
-            wait = 0.0 if pipe.calls else max(0.0, timers[0].due - self.now()) if timers else None
-            if select.select([pipe.socket], [], [], wait)[0]:
-                pipe.receive()
 
-    def wall(self) -> float:
-        return self.now() + self._wall_offset
+    async def serve(self, handoff: socket.socket) -> None:
+        """Until the forwarder closes either socket."""
+        handoff.setblocking(False)
+        asyncio.get_running_loop().add_reader(handoff, self._take_links, handoff)
+        self._pipe.writer.transport.set_write_buffer_limits(MAX_BACKLOG_BYTES)
+        async for name, *arguments in self._pipe.calls():
+            self._called_at = time.monotonic()
+            try:
+                getattr(self, f"_on_{name}")(*arguments)
+            except Exception:
+                # A bug ends only its step, or one message that meets it could stop every member at once.
+                log.exception("a step of the ledger was stopped by a bug")
+            await self._pipe.writer.drain()
 
-    def random(self, size: int, /) -> bytes:
-        return os.urandom(size)
+    def send(self, relay: bytes, message: bytes) -> None:
+        self._keep_step()
+        super().send(relay, message)
 
-    def _set_timer(self, delay: float, callback: Callable[[], object]) -> _Timer:
-        heapq.heappush(self._timers, timer := _Timer(self.now() + delay, next(self._serials), callback))
-        return timer
+    def on_message(self, link: Link, message: bytes) -> None:
+        self._keep_step()
+        super().on_message(link, message)
 
-    def get(self, key: bytes) -> bytes | None:
-        if key in self._recent:
-            return self._recent[key]
-        value = next((value for _, value in self.scan(key, key + b"\0", 1)), None)
-        self._remember(key, value)
-        return value
+    def _keep_step(self) -> None:
+        """Hold up the whole process, so that the replica sees a pause like any other."""
+        if (now := time.monotonic()) < self._looked_at + LOOK_SECONDS:
+            return
+        self._looked_at = now
+        while child.is_paused(os.getppid()):
+            time.sleep(LOOK_SECONDS)
+        if now > self._called_at + HUNG_SECONDS and not self._pipe.writer.is_closing():
+            select.select([self._pipe.writer.get_extra_info("socket")], [], [])
 
-    def scan(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
-        if not (start.startswith(_JOURNAL_PREFIXES) and stop.startswith(start[: len(disk.JOURNAL.prefix)])):
-            return self._fetch(start, stop, limit)
-        if self._journals is None:
-            self._journals = MemoryStore(cast(Runtime, self))
-            for table in _JOURNALS:
-                self._journals.items.update(self._fetch(table.key(0), table.key(2**63), 2**31))
-        return self._journals.scan(start, stop, limit)
+    def _take_links(self, handoff: socket.socket) -> None:
+        with contextlib.suppress(BlockingIOError):
+            for _ in range(LINKS_A_TURN):
+                data, descriptors, _, _ = socket.recv_fds(handoff, 1, 1)
+                if not data:
+                    self._pipe.writer.transport.abort()
+                for descriptor in descriptors:
+                    self._sockets.adopt(socket.socket(fileno=descriptor))
 
-    def _fetch(self, start: bytes, stop: bytes, limit: int) -> list[tuple[bytes, bytes]]:
-        """Waits for the answer. Calls that arrive before it keep their turn."""
-        calls, seen = self._pipe.calls, len(self._pipe.calls)
-        self._pipe.put("scan", start, stop, limit)
-        self._flush()
-        while True:
-            self._pipe.receive()
-            for place in range(seen, seen := len(calls)):
-                if (call := calls[place])[0] == "rows":
-                    del calls[place]
-                    return [(key, value) for key, value in call[1]]
-
-    def write(self, batch: Batch, durable: Callable[[], object] | None = None) -> None:
-        self._note(batch)
-        if durable:
-            self._unsynced.append(durable)
-        self._pipe.put("write", batch, durable is not None)
-
-    def set_aside(self, batch: Batch) -> None:
-        self._note(batch)
-        self._pipe.put("set_aside", batch)
-
-    def watch_loss(self, watcher: Callable[[], object]) -> None:
-        """The forwarder starts another process then."""
-
-    def on_durable(self) -> None:
-        self._unsynced.popleft()()
-
-    def on_ping(self, wall_offset: float) -> None:
-        self._wall_offset = wall_offset
+    def _on_ping(self, guesses: Guesses) -> None:
+        self.suggest(guesses)
         self._pipe.put("pong", self._status())
 
-    def on_message(self, number: int, peer: bytes | None, address: str, backlog: int, message: bytes) -> None:
-        link = self._links.get(number) or self._links.setdefault(
-            number, _Link(self._pipe, number, peer, address)
-        )
+    def _on_probe(self, count: int) -> None:
+        self.probe(count)
+
+    def _on_request(
+        self, number: int, peer: bytes | None, address: str, backlog: int, message: bytes
+    ) -> None:
+        link = self._links.setdefault(number, _Link(self._pipe, number, peer, address))
         link.backlog, link.request = backlog, message
         try:
-            self._replica.on_message(link, message)
+            self.ledger.on_message(link, message)
         except PeerError:
             link.close()
         finally:
             link.request = b""
 
-    def on_link_down(self, number: int, peer: bytes | None) -> None:
-        self._replica.link_down(self._links.pop(number, _Link(self._pipe, number, peer)))
+    def _on_link_down(self, number: int) -> None:
+        if link := self._links.pop(number, None):
+            self.ledger.link_down(link)
 
-    def on_submit(self, transaction: bytes) -> None:
-        self._replica.submit(transaction)
+    def _on_submit(self, transaction: bytes) -> None:
+        self.ledger.submit(transaction)
 
-    def on_verdicts(self, ticket: int, after: int) -> None:
-        def done(page: list[Verdict] | None) -> None:
-            self._pipe.put("verdicts", ticket, encode(page))
-
-        self._replica.verdicts(after, done)
-
-    def _note(self, batch: Batch) -> None:
-        for key, value in batch.items():
-            self._remember(key, value)
-            if self._journals and key.startswith(_JOURNAL_PREFIXES):
-                self._journals.write({key: value})
-
-    def _remember(self, key: bytes, value: bytes | None) -> None:
-        if len(value or b"") <= LARGEST_RECENT_BYTES:
-            self._recent[key] = value
-        else:
-            self._recent.pop(key, None)
+    def _on_verdicts(self, ticket: int, after: int) -> None:
+        self.ledger.verdicts(after, lambda page: self._pipe.put("verdicts", ticket, encode(page)))
 
     def _tell(self, changes: Sequence[Change] | None) -> None:
         """The lease travels with the changes that it covers."""
-        news: Any = self._replica.roster.image() if changes is None else changes
+        self._keep_step()
+        news: Any = self.ledger.roster.image() if changes is None else changes
         self._pipe.put("advance", changes is None, encode(news), self._status())
 
     def _status(self) -> bytes:
-        replica = self._replica
+        replica = self.ledger
+        totals = (time.process_time(), self._sockets.bytes_sent, self._sockets.bytes_received)
         return encode(
             Status(
                 replica.height,
@@ -235,22 +228,8 @@ class Worker:
                 replica.obstacle(),
                 replica.spare_seats(),
                 replica.contacts(),
-                time.process_time(),
+                dict(zip(TOTALS, totals, strict=True)),
                 replica.forked_at(),
                 replica.leaping,
             )
         )
-
-    def _flush(self) -> None:
-        while self._pipe.unsent:
-            self._pipe.flush()
-
-    @staticmethod
-    def _attempt(step: Callable[[], object]) -> None:
-        """A bug ends only its step, or one message that meets it could stop every member at once."""
-        try:
-            step()
-        except ConnectionError:
-            raise
-        except Exception:
-            log.exception("a step of the ledger was stopped by a bug")

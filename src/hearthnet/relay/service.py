@@ -1,20 +1,21 @@
 """A relay run from its folder."""
 
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import cast
 
 from hearthnet.ledger.roster import serving
 from hearthnet.ledger.state.transactions import Application
-from hearthnet.net.runtime import Runtime
-from hearthnet.net.store import Store
 from hearthnet.node.condition import Cause, Problem, moment
 from hearthnet.node.config import RelayConfig
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import ListedService
 from hearthnet.node.process import bind_error
 from hearthnet.node.service import wait_until
+from hearthnet.node.state import open_state
 from hearthnet.relay.core import Relay
 from hearthnet.relay.ledger_process import LedgerProcess
+from hearthnet.relay.ledger_worker import Runtimes, plain_runtimes
 
 # After this long a ledger process that has yet to read its store is reported as silent.
 _LOADING_SECONDS = 10.0
@@ -27,19 +28,30 @@ class RelayService(ListedService):
         self,
         folder: Folder,
         config: RelayConfig,
-        runtime: Runtime,
-        store: Store,
         build: Callable[..., Relay] = Relay,
+        runtimes: Runtimes = plain_runtimes,
     ) -> None:
         application = Application.for_relay(folder.key, folder.operator, config.address, folder.invitation)
-        try:
-            self._relay = build(
-                runtime, folder.genesis, store, folder.key, application, config.bind, LedgerProcess
-            )
-        except OSError as error:
-            raise bind_error(config.bind, "listen", error) from error
+        (sockets, runtime), start = runtimes(folder), partial(LedgerProcess, folder, runtimes)
+        # The store is opened here only so that one which can't be used stops the relay with a remedy.
+        with open_state(folder, runtime) as store:
+            try:
+                self._relay = build(
+                    runtime, folder.genesis, store, folder.key, application, config.bind, start
+                )
+            except OSError as error:
+                raise bind_error(config.bind, "listen", error) from error
+        if config.upload_mbit:
+            self._relay.throttle.cap = config.upload_mbit * 1e6 / 8
         self._ledger = cast(LedgerProcess, self._relay.ledger)
         super().__init__(folder, self._relay, self._relay.keys.holds, self._relay.presence)
+        self.sockets, sockets.adopt = sockets, self._ledger.adopt
+
+    def figures(self) -> dict[str, float]:
+        figures = super().figures()
+        for way in ("sent", "received"):
+            figures[f"link_{way}_bytes_total"] += figures[f"lane_{way}_bytes_total"]
+        return figures
 
     def close(self) -> None:
         self._ledger.close()

@@ -3,8 +3,11 @@
 First its hosts are asked for fewer frames, which costs users only a smooth flow of text. Then new prompts are
 turned away, and last those under way.
 
-The wait is the loop's lag. It is sampled only while shares arrive, so an idle relay sets no timer.
+The wait is the loop's lag, or that for the uplink. The lag is sampled only while shares arrive, so an idle
+relay sets no timer.
 """
+
+from collections.abc import Callable
 
 from hearthnet.net.clock import Clock
 from hearthnet.net.lag import SAMPLE_SECONDS
@@ -19,12 +22,13 @@ HOPELESS_SECONDS = 3.0
 
 
 class Strain:
-    def __init__(self, clock: Clock) -> None:
+    def __init__(self, clock: Clock, uplink_wait: Callable[[], float] = float) -> None:
+        self._uplink_wait = uplink_wait
         self._clock = clock
 
     @property
     def behind(self) -> bool:
-        return self._clock.lag.mean > BEHIND_SECONDS
+        return max(self._clock.lag.mean, self._uplink_wait()) > BEHIND_SECONDS
 
     def admits(self, ticket: int) -> bool:
         wait, (least, most) = self.seconds(), SHEDDING_SECONDS
@@ -34,7 +38,7 @@ class Strain:
 
     def seconds(self) -> float:
         self._clock.watch(_once, SAMPLE_SECONDS)
-        return self._clock.lag.standing
+        return max(self._clock.lag.standing, self._uplink_wait())
 
 
 def _once() -> bool:

@@ -26,12 +26,12 @@ from hearthnet.lab.bench.http import HttpGateway
 from hearthnet.lab.bench.player import Player, Target
 from hearthnet.lab.bench.records import Run
 from hearthnet.lab.bench.workload import Shard, Turn
-from hearthnet.lab.launch.children import die_with_parent
 from hearthnet.lab.launch.watch import Watcher
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.state.book import genesis_image
 from hearthnet.models.standin import STANDIN
 from hearthnet.net.sockets import SocketRuntime
+from hearthnet.node.child import die_with_parent
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import read_text
 from hearthnet.node.system import raise_file_limit

@@ -1,7 +1,6 @@
 """Node processes forked from a parent that has imported everything, so that thousands start in seconds."""
 
 import contextlib
-import ctypes
 import logging
 import os
 import signal
@@ -13,6 +12,7 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
+from hearthnet.node.child import die_with_parent
 from hearthnet.node.errors import SetupError
 from hearthnet.node.process import STOP_SIGNALS
 
@@ -20,13 +20,6 @@ log = logging.getLogger(__name__)
 
 # How long children get to close their stores before they are killed.
 _STOP_SECONDS = 3.0
-_PR_SET_PDEATHSIG = 1
-
-
-def die_with_parent(number: signal.Signals) -> None:
-    """On Linux, have the kernel send this signal if the parent dies, even by SIGKILL."""
-    if sys.platform == "linux":
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, int(number))
 
 
 def spawn(words: Sequence[str], log_path: Path) -> subprocess.Popen[bytes]:

@@ -1,6 +1,5 @@
 """A planned node's folder, and the process that runs it with its part in the test."""
 
-import asyncio
 import contextlib
 import os
 import sys
@@ -9,13 +8,11 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from hearthnet.gateway.service import GatewayService
 from hearthnet.host.service import HostService
 from hearthnet.lab import byzantine, cheats
-from hearthnet.lab.delays import SLOW_RELAY_DELAY, DelayedRuntime
-from hearthnet.lab.impaired import ImpairedRuntime
+from hearthnet.lab.delays import SLOW_RELAY_DELAY
+from hearthnet.lab.launch.part import PART, Part, read_part, runtimes
 from hearthnet.lab.launch.plan import LOOPBACK, Place, Plan
 from hearthnet.lab.listing import ListedNode
 from hearthnet.lab.sharing import LightStore, share_records
@@ -24,9 +21,8 @@ from hearthnet.models import standin
 from hearthnet.models.catalog import SMALL
 from hearthnet.models.settings import EngineSettings, free_bytes
 from hearthnet.net.runtime import Runtime
-from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import Store
-from hearthnet.node.config import Config, HostConfig, RelayConfig, make_config
+from hearthnet.node.config import Config, GatewayConfig, HostConfig, RelayConfig, make_config
 from hearthnet.node.files import make_folder, read_json, write_json, write_key
 from hearthnet.node.folder import Folder
 from hearthnet.node.process import run_nodes
@@ -35,20 +31,8 @@ from hearthnet.node.state import open_state
 from hearthnet.relay.core import Relay
 from hearthnet.relay.service import RelayService
 
-_PART = "testbed.json"
 GENESIS = "genesis.json"
 COLLUDERS = "colluders.json"
-
-
-class Part(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """How a node differs from one that a volunteer would run."""
-
-    cheat: str | None
-    in_memory: bool
-    faultable: bool
-    usurping: bool = False
-    lateness: float | None
-    """Seconds on top of the usual delay of a link, or None for no delay at all."""
 
 
 def plan_config(plan: Plan, place: Place) -> Config:
@@ -96,7 +80,7 @@ def write_folder(root: Path, plan: Plan, place: Place, invitation: bytes = b"") 
         usurping=plan.usurping,
         lateness=lateness,
     )
-    write_json(folder.path / _PART, part, durable=durable)
+    write_json(folder.path / PART, part, durable=durable)
     folder.write_config(plan_config(plan, place), durable=durable)
 
 
@@ -126,14 +110,11 @@ def run(paths: Sequence[Path]) -> None:
 
 
 def _open_service(folder: Folder, closing: contextlib.AsyncExitStack) -> Service:
-    part = read_json(folder.path / _PART, Part, "a test node's part")
-    loop = asyncio.get_running_loop()
-    sockets = (
-        ImpairedRuntime(loop, folder.path, folder.proxy)
-        if part.faultable
-        else SocketRuntime(loop, folder.proxy)
-    )
-    runtime = sockets if part.lateness is None else DelayedRuntime(sockets, lateness=part.lateness)
+    part, config = read_part(folder), folder.config
+    if isinstance(config, RelayConfig):
+        relay = byzantine.liar(part.usurping, _colluders(folder, part)) if part.cheat else Relay
+        return RelayService(folder, config, relay, runtimes)
+    sockets, runtime = runtimes(folder)
     store = LightStore(runtime) if part.in_memory else closing.enter_context(open_state(folder, runtime))
     service = _build(folder, part, runtime, store)
     service.sockets = sockets
@@ -142,16 +123,17 @@ def _open_service(folder: Folder, closing: contextlib.AsyncExitStack) -> Service
     return service
 
 
+def _colluders(folder: Folder, part: Part) -> frozenset[bytes]:
+    path = folder.path / COLLUDERS
+    return read_json(path, frozenset[bytes], "a list of colluders") if part.cheat else frozenset()
+
+
 def _build(folder: Folder, part: Part, runtime: Runtime, store: Store) -> Service:
     config = folder.config
-    colluders = (
-        read_json(folder.path / COLLUDERS, frozenset[bytes], "a list of colluders") if part.cheat else ()
-    )
-    if isinstance(config, RelayConfig):
-        relay = byzantine.liar(part.usurping, colluders) if part.cheat else Relay
-        return RelayService(folder, config, runtime, store, relay)
+    colluders = _colluders(folder, part)
     if isinstance(config, HostConfig):
         build = partial(cheats.witnessed_host, Notebook(folder.path.parent).write, part.cheat, colluders)
         (model,) = (model for model in folder.genesis.models if model.name == config.model)
         return HostService(folder, config, model, runtime, store, build)
+    assert isinstance(config, GatewayConfig)
     return GatewayService(folder, config, runtime, store)

@@ -131,6 +131,7 @@ and a [glossary](../docs/glossary.md).
 | [One token is no proof](one-token-is-no-proof.md) | A long run tips an honest model in later prose, so only many wrong tokens count |
 | [Runs are told by embeddings](alike-tokens.md) | Untrained tokens are a run however many they are, and a script that is spelt in bytes is none |
 | [The cache in the pool](the-cache-in-the-pool.md) | Streams share a prefix's cells |
+| [One owner of the cache](one-owner-of-the-cache.md) | One cache decides what is kept and where, for both engines, and only pins are shared |
 | [The gap to llama-server](the-gap-to-llama-server.md) | Huge pages close it for one stream, and the rest is the scheduler's on purpose |
 | [Own forms of call](own-forms-of-call.md) | Find a template's form of tool call by rendering one, and translate it before the hold-back |
 | [Does the template show it?](does-the-template-show-it.md) | Render each request with labels first, and rearrange or refuse what a template would drop |

@@ -1,5 +1,7 @@
 # One scheduler above both engines
 
+*Its tree of prefixes is replaced by [one owner of the cache](one-owner-of-the-cache.md).*
+
 ## The problem
 
 The queue, tolls and eviction that the release's figures rested on lived in the stand-in. llama.cpp had its own queue, first come

@@ -1,5 +1,7 @@
 # The cache in llama.cpp's pool
 
+*The shelves are replaced by [one owner of the cache](one-owner-of-the-cache.md). Slices and sampling still hold.*
+
 ## The problem
 
 The real engine had a queue of its own, in which a query of 0.08 s waited 13 s behind a document. Its cache was copies of blocks

@@ -23,7 +23,7 @@ def test_a_host_that_overruns_the_longest_wait_that_a_probe_accepts_is_not_silen
         return generate(request, given, patience, *more)
 
     engine.generate = with_a_long_queue
-    engine.backend.read = lambda task: None
+    engine.backend.read = lambda *order: None
     town.machines[host].uplink.queue = delay
     for _ in range(3):
         Agitator(town.gateway.client).complain(host)

@@ -112,7 +112,7 @@ def test_a_host_whose_queue_is_jammed_is_not_silent():
     town = Town(hosts=5)
     host = town.honest[0]
     # It has stopped reading, and so it can't keep any wait that it announces.
-    town.hosts[host].engine.backend.read = lambda task: None
+    town.hosts[host].engine.backend.read = lambda *order: None
     for _ in range(2):
         Agitator(town.gateway.client).complain(host)
         town.world.run(45)

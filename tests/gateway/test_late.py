@@ -21,8 +21,12 @@ def race(lateness, hosts=8):
     network = town(hosts=hosts)
     slow = next(host for host in network.hosts.values() if may_read(network, host))
     backend, later = slow.engine.backend, slow.runtime.call_later
-    read, until = backend.read, slow.runtime.now() + lateness
-    backend.read = lambda task: later(max(0, until - slow.runtime.now()), lambda: read(task))
+    until = slow.runtime.now() + lateness
+
+    def delayed(order):
+        return lambda *arguments: later(max(0, until - slow.runtime.now()), lambda: order(*arguments))
+
+    backend.read, backend.cut = delayed(backend.read), delayed(backend.cut)
     route_to(network, slow.key.id)
     reading = network.ask(request(DOCUMENT))
     assert network.world.run_until(lambda: "late" in {step.cause for step in reading.query.trace.steps}, 5)

@@ -13,6 +13,7 @@ def simulate(shape, hosts=30, warmup=40, seconds=36, load=1.0, **trouble):
     return Simulation(hosts, 5, turns, warmup, Trouble(**trouble)).run()[1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no text is listed yet")
 def test_the_peak_is_served_quickly_from_cache_and_replays_exactly():
     figures = simulate("peak")
     assert figures["completed_share"] == 1

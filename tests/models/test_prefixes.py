@@ -1,16 +1,18 @@
 """What a host's cache gives a prompt's owner, and what it tells a stranger."""
 
 from contextlib import suppress
+from functools import partial
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
 from hearthnet.lab.bench.workload import prose
+from hearthnet.lab.peak import host_profile
 from hearthnet.lab.privacy import guessing
-from hearthnet.models.engine import KEEP_SECONDS, Busy
-from hearthnet.models.outline import Outline
-from hearthnet.models.prefixes import MAX_ENDS
+from hearthnet.models.cache import MAX_BRANCHES
+from hearthnet.models.engine import KEEP_SECONDS, Busy, Grade
+from hearthnet.models.placement import Placement
 from hearthnet.models.profiles import Profile
 from hearthnet.models.request import Message
 from hearthnet.models.standin import STANDIN, reference
@@ -56,12 +58,11 @@ def test_branches_of_one_conversation_each_keep_their_own_end():
 
 
 @pytest.mark.parametrize("places", [range(1, 100), range(99, 0, -1)])
-def test_edits_at_every_place_leave_the_tree_shallow(places):
+def test_edits_at_every_place_leave_few_branches(places):
     host = Host(Profile("large", 100_000, cache_tokens=100_000))
     for blocks in places:
         host.answer(chat("Hi", "Hello.", "word" * 64 * blocks + prose("end", 200), max_tokens=1), "mine")
-    (leaves,) = host.engine.cache._leaves.values()
-    assert len(leaves) == 16 and host.engine.cache._root.height() < 40
+    assert len(host.engine.cache._idle) == MAX_BRANCHES
 
 
 def test_a_prompt_that_lost_a_race_is_evicted_first_but_kept_while_there_is_room():
@@ -82,13 +83,13 @@ def test_a_prompt_that_lost_a_race_is_evicted_first_but_kept_while_there_is_room
     assert old > 2500 > 2 * lost
 
 
-def test_prompts_that_are_cancelled_unread_leave_few_nodes_and_evict_nothing():
+def test_prompts_that_are_cancelled_unread_leave_nothing_and_evict_nothing():
     host, make = Host(), BRANCHES["few-shot turns"]
     host.answer(make(0), "mine")
-    for number in range(3 * MAX_ENDS):
+    for number in range(768):
         request = chat("Hi", system=[Message("system", prose(f"junk{number}", 200))])
         host.start(request, f"junk{number}").generation.cancel()
-    assert len(host.engine.cache._root.children) < 1.1 * MAX_ENDS
+    assert len(host.engine.cache._entries()) == len(host.engine.backend._sequences) == 1
     assert host.cached(make(1), "mine") >= 3900
 
 
@@ -99,113 +100,107 @@ def test_a_stranger_finds_only_the_field_of_a_user_who_drew_the_lot(attack):
     assert not any(guessing.finds(guessing.ATTACKS[attack], trial) for trial in trials if not trial.drawn)
 
 
-def test_the_guesser_does_find_a_field_that_is_shared():
-    trial = guessing.Trial(Random(1))
-    trial.drawn = True
-    assert guessing.finds(guessing.ATTACKS["reads cached_tokens"], trial)
+def test_the_guesser_does_find_a_field_that_is_shared(monkeypatch):
+    monkeypatch.setattr(guessing, "Placement", lambda salt, drawn: SALTED)
+    assert guessing.found(guessing.ATTACKS["reads cached_tokens"], 20, 1) > 0.1
 
 
 def with_code(code):
     return chat("Hi", system=[Message("system", f"{prose('form', 1000)} The code is {code}.")])
 
 
-def test_guesses_that_wait_in_the_cache_do_not_show_which_one_a_user_has_sent():
-    def held(host, code):
-        prompt = host.engine.backend.tokenize(request := with_code(code))
-        return len(host.engine.cache.lent(host.engine.cache.visit(Outline.of(request), prompt, SALTED)))
-
-    def survivors(secret):
-        host = Host(Profile("small", 2500, cache_tokens=12_000))
-        for code in range(6):
-            host.answer(with_code(code), f"guess{code}", drawn=True)
-        host.world.run(400)
-        host.start(with_code(secret), "user")
-        host.world.run(5)
-        for number in range(12):
-            host.answer(chat("Hi", "Hello.", prose(f"junk{number}", 1000)), f"junk{number}")
-            yield [held(host, code) for code in range(6)]
-
-    seen = list(survivors(1))
-    assert seen == list(survivors(3)) and seen[0] != seen[-1]
-
-
-def test_a_drawn_prompt_keeps_no_guess_at_its_last_kilobyte_cached():
-    def held(host, guess):
-        visit = host.engine.cache.visit(Outline.of(guess), host.engine.backend.tokenize(guess), SALTED)
-        return len(host.engine.cache.lent(visit))
-
-    def left(secret):
-        host, guess = Host(), chat(f"{form} The code is 1. {prose('rest', 150)}{prose('padding', 256)}")
-        host.answer(guess, "stranger", drawn=True)
-        host.world.run(KEEP_SECONDS - 60)
-        host.answer(chat(f"{form} The code is {secret}. {prose('rest', 150)}"), "user", drawn=True)
-        host.world.run(120)
-        return held(host, guess)
-
-    form = prose("form", 1024)
-    assert left(1) == left(2)
-
-
-def test_an_undrawn_part_serves_only_its_own_conversation():
-    host = Host()
-    host.answer(with_code(1), "user")
-    assert host.cached(with_code(1), "stranger") == host.cached(with_code(1), "drew", drawn=True) == 0
+@pytest.mark.parametrize("drawn", [False, True])
+def test_a_text_that_is_not_pinned_serves_only_its_own_conversation(drawn):
+    host, named = Host(), {"texts": (b"form",), "drawn": drawn}
+    host.answer(with_code(1), "user", **named)
+    assert host.cached(with_code(1), "stranger", **named) == 0
     assert host.cached(with_code(1), "user") > 900
 
 
-def test_a_drawn_part_serves_everyone_whatever_else_is_sent():
-    host = Host()
-    host.answer(with_code(2), "vandal", drawn=True)
-    host.answer(with_code(1), "drew", drawn=True)
-    for number in range(3):
-        host.answer(with_code(3 + number), "vandal", drawn=bool(number))
-        assert host.cached(with_code(1), f"reader{number}") > 900
-
-
-def test_a_document_stays_shared_beside_long_pastes_and_other_documents():
-    host = Host()
-    host.answer(chat(LONG + "Why?"), "first", drawn=True)
+def test_a_pin_serves_everyone_whatever_else_is_sent_and_however_long_it_is_idle():
+    host = Host(Profile("small", 2500, cache_tokens=10_000))
+    named = host.pin(b"long", chat(LONG))
     for number in range(8):
-        host.answer(chat(LONG + prose(f"paste{number}", 100 * number)), f"paste{number}")
-        host.answer(chat(LONG[:2000] + prose(f"other{number}", 3500)), f"other{number}")
-        assert host.cached(chat(LONG + "How?"), f"reader{number}") > 3600
+        host.answer(chat(LONG + prose(f"paste{number}", 1000 * number)), f"paste{number}", **named)
+        host.answer(chat(LONG[:2000] + prose(f"other{number}", 9000)), f"other{number}", **named)
+        host.world.run(KEEP_SECONDS * (number % 2))
+        assert host.cached(chat(LONG + "How?"), f"reader{number}", **named) > 3930
 
 
-@pytest.mark.parametrize("lengths", [[100] * 8, [150, 150], [255]])
-@pytest.mark.parametrize("rules", ["", prose("rules", 500)])
-def test_short_system_messages_are_not_shared_however_many_there_are(lengths, rules):
-    host, first = Host(), [Message("system", rules)] * bool(rules)
-    notes = [Message("system", prose(f"note{place}", 100)[:size]) for place, size in enumerate(lengths)]
-    host.answer(chat("Hi", system=first + notes), "user", drawn=True)
-    without = host.cached(chat("Hi", system=first), "one stranger")
-    assert host.cached(chat("Hi", system=first + notes), "another") == without >= len(rules) // 4 - 64
+def test_a_hit_is_quoted_and_saves_its_time_even_while_the_pin_is_being_read():
+    host, request = Host(), chat(LONG + "How?")
+    host.engine.pin(b"long", chat(LONG), 1)
+    users = [host.start(request, f"user{number}", patience=2, texts=(b"long",)) for number in range(8)]
+    assert host.world.run_until(lambda: all(user.tokens for user in users), 2)
+    assert host.world.time == pytest.approx(users[-1].generation.wait, abs=0.01)
 
 
-def test_an_audit_without_a_salt_takes_as_long_whatever_the_cache_holds():
-    def seconds(planted):
-        host, request, grades = Host(), with_code(1), []
-        host.answer(with_code(planted), "stranger", drawn=True)
-        began = host.world.time
-        host.engine.score(request, reference(STANDIN, request), grades.append)
-        assert host.world.run_until(lambda: grades, 10)
-        return host.world.time - began
-
-    assert seconds(1) == pytest.approx(seconds(2))
+def test_a_juror_hits_a_pin_too():
+    host, request, grades = Host(), chat(LONG + "How?"), []
+    named = host.pin(b"long", chat(LONG))
+    host.engine.score(request, reference(STANDIN, request), grades.append, Placement(**named))
+    host.world.run(0.05)
+    assert grades == [Grade.PASS]
 
 
+def test_pins_take_half_of_each_memory_by_rank_and_a_conversation_outlasts_its_pin():
+    host = Host(Profile("small", 2500, cache_tokens=5000, saved_tokens=2500))
+    texts = {b"%d" % number: prose(f"text{number}", 1000) for number in range(6)}
+
+    def waits():
+        asked = [(chat(text + "Why?"), (name,)) for name, text in texts.items()]
+        return [round(host.answer(each, "", texts=names).generation.wait, 2) for each, names in asked]
+
+    host.answer(
+        first := chat(texts[b"0"] + prose("question", 200)), "early", **host.pin(b"0", chat(texts[b"0"]))
+    )
+    for (name, text), rank in zip(texts.items(), [1, 5, 2, 3, 2, 0], strict=True):
+        host.pin(name, chat(text), rank)
+    assert waits() == [0.4, 0.02, 0.04, 0.02, 0.4, 0.4]
+    assert [name for name in texts if host.engine.pinned(name)] == [b"1", b"2", b"3"]
+    assert host.cached(first, "early") > 1100
+    host.engine.unpin(b"1")
+    host.pin(b"2", chat(texts[b"2"]), 2)
+    assert waits() == [0.4, 0.4, 0.02, 0.02, 0.4, 0.4]
+
+
+def test_a_text_that_gives_way_before_it_is_read_costs_no_reading():
+    host = Host(Profile("small", 2500, cache_tokens=10_000))
+    for rank in range(20):
+        host.engine.pin(b"%d" % rank, chat(prose(f"text{rank}", 4000)), rank)
+    host.world.run(60)
+    assert 1.5 < host.engine.counters["model_prefill_seconds"] < 1.7
+
+
+@pytest.mark.parametrize(("profile", "fewest", "most"), [("peak", 0, 4), ("peak-ram", 14, 14)])
+def test_main_memory_holds_100_000_more_tokens_and_restores_40_000_a_second(profile, fewest, most):
+    host, quotes = Host(host_profile(profile, 0)), []
+    talks = {f"user{number}": chat(prose(f"talk{number}", 10_000)) for number in range(14)}
+    for salt, request in talks.items():
+        host.answer(request, salt)
+    for salt, request in talks.items():
+        began, user = host.world.time, host.start(request, salt)
+        assert host.world.run_until(partial(getattr, user, "tokens"), 10)
+        assert host.world.time - began == pytest.approx(user.generation.wait, abs=0.01)
+        quotes += [user.generation.wait] * (user.generation.cached_tokens > 9900)
+        host.world.run(1)
+    assert fewest <= len(quotes) <= most
+    assert profile == "peak" or 0.25 < max(quotes[1:]) < 0.28
+
+
+@pytest.mark.parametrize("streams", [1, 16])
 @pytest.mark.parametrize("seed", range(6))
-def test_a_queue_is_the_same_whether_an_undrawn_prompt_hit_a_part_or_not(seed):
-    """A stranger asks for waits, and has prompts of any length read, before and behind the user's."""
+def test_a_queue_is_the_same_whether_a_stranger_has_planted_the_right_guess_or_not(seed, streams):
+    """They ask for waits, and have prompts of any length read, before and behind the user's and its audit."""
 
     def seen(planted):
-        lot, host, waits, pullers = Random(seed), Host(), [], []
-        host.answer(with_code(planted), "planted", drawn=True)
-        host.world.run(5)
+        lot, host, waits = Random(seed), Host(Profile("host", 2500, streams=streams)), []
+        host.answer(with_code(planted), "planted", drawn=True, **host.pin(b"guess", with_code(planted)))
         host.start(chat(prose("ahead", lot.choice([10, 600]))), "ahead")
         request = replace(with_code(1), max_tokens=lot.choice([1, 300]))
         with suppress(Busy):
-            user = host.start(request, "user", patience=(0.3, 60, 60)[seed % 3])
-            pullers.append(user)
+            host.start(request, "user", patience=(0.3, 60, 60)[seed % 3], drawn=bool(seed % 2))
+        host.engine.score(request, reference(STANDIN, request), lambda grade: waits.append(host.world.time))
         for number in range(30):
             asked = chat(prose(f"probe{number}", lot.choice([10, 100, 2000])), max_tokens=1)
             try:
@@ -213,34 +208,20 @@ def test_a_queue_is_the_same_whether_an_undrawn_prompt_hit_a_part_or_not(seed):
             except Busy as busy:
                 waits.append(-busy.wait)
             host.world.run(0.037)
+        host.answer(chat("Hello"), "stranger")
         host.world.run(20)
-        assert all(user.answer() == reference(STANDIN, request) for user in pullers)
-        assert all(bool(user.generation.cached_tokens) == (planted == 1) for user in pullers)
-        return waits
+        return [*waits, host.world.time]
 
-    assert seen(1) == pytest.approx(seen(2), abs=0.002)
+    assert seen(1) == seen(2)
 
 
-def test_a_hit_brings_an_undrawn_prompts_own_answer_sooner():
-    host = Host()
-    host.answer(with_code(1), "drew", drawn=True)
-    began, user = host.world.time, host.start(with_code(1), "user")
-    assert host.world.run_until(lambda: user.tokens, 1)
-    assert host.world.time - began < 0.05 < 0.4 < user.generation.wait
-    host.engine.close()
-    assert not host.engine._queue
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an answer that begins sooner ends sooner")
-def test_a_host_with_no_free_stream_does_not_show_whether_an_undrawn_prompt_hit():
-    def first_token(planted):
-        host = Host(Profile("one stream", 2500, streams=1))
-        host.answer(with_code(planted), "planted", drawn=True)
-        began = host.world.time
-        host.start(replace(with_code(1), max_tokens=80), "user")
-        host.world.run(1)
-        stranger = host.start(chat("Hello"), "stranger")
-        host.world.run_until(lambda: stranger.tokens, 10)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hit saves its host time")
+def test_a_host_does_not_show_whether_a_prompt_hit_a_listed_text():
+    def seconds(listed):
+        host = Host()
+        named, began = host.pin(b"guess", with_code(listed)), host.world.time
+        host.start(with_code(1), "user", **named if listed == 1 else {})
+        host.answer(chat(prose("probe", 2000)), "stranger")
         return host.world.time - began
 
-    assert first_token(1) == pytest.approx(first_token(2), abs=0.01)
+    assert seconds(1) == pytest.approx(seconds(2), abs=0.01)

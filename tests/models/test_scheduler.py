@@ -34,6 +34,12 @@ class Host:
     def cached(self, request, salt, **placement):
         return self.answer(request, salt, **placement).generation.cached_tokens
 
+    def pin(self, name, request, rank=1, head=b""):
+        """Gives the placement that names it."""
+        self.engine.pin(name, request, rank, head)
+        assert self.world.run_until(lambda: not self.engine._queue, 1e3)
+        return {"texts": (head, name)}
+
 
 def chat(*texts, system=(), **fields):
     turns = (Message(("user", "assistant")[index % 2], text) for index, text in enumerate(texts))
@@ -80,15 +86,17 @@ def test_a_users_own_words_cannot_even_be_confirmed_whole(kind):
     assert seen_by_a_stranger(victim, victim) == seen_by_a_stranger(victim, FORMS[kind]([1, 2, 3]))
 
 
-def test_tools_system_prompts_and_documents_are_shared_unless_a_prompt_is_private():
+def test_pinned_tools_system_prompts_and_documents_are_shared_with_the_prompts_that_name_them():
     host, document = Host(), prose("document", 4000)
-    tools = (replace(TIDE, description=prose("tide", 300)),)
-    host.answer(chat(document + "Why?", system=[SYSTEM], tools=tools), "first", drawn=True)
-    assert 256 <= host.cached(chat("Hello", tools=tools), "tools") < 400
-    assert 768 <= host.cached(chat("Hello", system=[SYSTEM], tools=tools), "system") < 900
-    other = chat(document + prose("question", 150), system=[SYSTEM], tools=tools)
-    assert host.cached(other, "document") > 4400
-    assert host.cached(other, "private", private=True) == 0
+    head = {"system": [SYSTEM], "tools": (replace(TIDE, description=prose("tide", 300)),)}
+    host.pin(b"head", chat("", **head))
+    named = host.pin(b"body", chat(document, **head), head=b"head")
+    assert host.engine.counters["model_prefill_seconds"] < 2.05 and len(host.engine.cache) * 64 < 4900
+    assert 768 <= host.cached(chat("Hello", **head), "system", **named) < 900
+    other = chat(document + prose("question", 150), **head)
+    assert host.cached(other, "document", **named) > 4750
+    assert len(host.engine.cache) * 64 < 5100
+    assert host.cached(other, "private") == 0
 
 
 def test_a_private_conversation_hits_its_own_cache_and_leaves_nothing_for_others():
@@ -107,10 +115,12 @@ def test_without_a_salt_nothing_is_kept():
     assert len(host.engine.cache) == 0
 
 
+@pytest.mark.parametrize("saved", [0, 6000])
 @pytest.mark.parametrize("seed", range(4))
-def test_any_mix_of_turns_edits_and_cancels_gives_right_answers_from_a_bounded_cache(seed):
-    lots, host = random.Random(seed), Host(Profile("small", 2500, cache_tokens=12_000))
-    talks, running, hits = {}, [], 0
+def test_any_mix_of_turns_edits_and_cancels_gives_right_answers_from_a_bounded_cache(seed, saved):
+    lots = random.Random(seed)
+    host = Host(Profile("small", 2500, cache_tokens=12_000, saved_tokens=saved))
+    talks, running, hits, named = {}, [], 0, host.pin(b"rules", chat("", system=[SYSTEM]))
     for number in range(250):
         salt = f"c{lots.randrange(12)}"
         texts = talks.get(salt, ())[: 2 * lots.randrange(6)]
@@ -118,9 +128,7 @@ def test_any_mix_of_turns_edits_and_cancels_gives_right_answers_from_a_bounded_c
         texts += (document + prose(f"q{number}", lots.randrange(400)),)
         request = chat(*texts, system=[SYSTEM] * lots.randrange(2), max_tokens=lots.randrange(1, 99))
         talks[salt] = (*texts, text_of(reference(STANDIN, request).tokens))
-        running.append(
-            (request, host.start(request, salt, private=lots.random() < 0.1, drawn=number % 4 == 0))
-        )
+        running.append((request, host.start(request, salt, **named if lots.random() < 0.9 else {})))
         if lots.random() < 0.2:
             running.pop(lots.randrange(-min(3, len(running)), 0))[1].generation.cancel()
         host.world.run(lots.expovariate(1))
@@ -182,14 +190,14 @@ def test_a_held_audit_queues_like_a_prompt_and_a_cancelled_one_costs_nothing():
     assert grades == [Grade.PASS] * 2
 
 
-def test_a_declined_prompt_is_read_after_all_others_and_its_part_is_then_held():
+def test_a_declined_prompt_is_read_after_all_others_and_is_then_held_for_its_conversation():
     host, system = Host(), [Message("system", prose("popular", 2500))]
     with pytest.raises(Busy):
-        host.start(chat("Hello", system=system), "first", patience=0.3, drawn=True)
+        host.start(chat("Hello", system=system), "first", patience=0.3)
     normal = host.start(chat(prose("normal", 5000)), "normal")
     assert host.world.run_until(lambda: normal.tokens, 2.1)
     host.world.run(2)
-    assert host.cached(chat("And you?", system=system), "second") >= 2496
+    assert host.cached(chat("And you?", system=system), "first") >= 2496
 
 
 def test_conversations_that_have_ended_are_evicted_before_those_that_go_on():

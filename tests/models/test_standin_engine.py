@@ -23,7 +23,7 @@ class Rig:
 
     def start(self, request, given=(), patience=1e6):
         salt = sha256(request.messages[0].content.encode()).digest()[:16]
-        return Puller(self.engine, request, given, patience, Placement(salt, drawn=True))
+        return Puller(self.engine, request, given, patience, Placement(salt, texts=(b"text",)))
 
     def answer(self, request, given=()):
         puller = self.start(request, given)
@@ -78,10 +78,11 @@ def test_the_cache_is_bounded():
 
 def test_a_common_prefix_in_flight_is_read_once():
     rig = Rig()
+    rig.engine.pin(b"text", ask("same" * 2688), 1)
     pullers = [rig.start(ask("same" * 3000 + str(number))) for number in range(5)]
     rig.world.run(4.3)
     assert all(puller.tokens for puller in pullers)
-    assert sum(puller.generation.cached_tokens for puller in pullers) == 4 * 2688
+    assert sum(puller.generation.cached_tokens for puller in pullers) == 5 * 2688
 
 
 def test_the_expected_wait_is_met_also_when_all_streams_are_taken():

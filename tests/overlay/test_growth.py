@@ -15,14 +15,15 @@ from hearthnet.lab.network import Network
 from hearthnet.lab.world import Machine, World, _Pipe
 from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.state import membership
-from hearthnet.models.prefixes import PrefixCache
+from hearthnet.models import cache
 from hearthnet.models.request import Message, Request
 from hearthnet.models.standin import STANDIN
+from hearthnet.models.standin.engine import Standin
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.store import MemoryStore
 from hearthnet.overlay.server import inbox
 
-CAPPED = (Cache, ExpiringCache, PrefixCache)
+CAPPED = (Cache, ExpiringCache, cache.Cache, Standin)
 OUTSIDE = (type, ModuleType, World, Machine, _Pipe, MemoryStore)
 EPOCH_SECONDS = 12
 

@@ -10,7 +10,7 @@ from hearthnet.cli import options
 from hearthnet.lab.cheats.adversary import WORDS
 from hearthnet.lab.launch import start
 from hearthnet.lab.launch.plan import LOOPBACK, ROLES, Plan
-from hearthnet.models.profiles import PROFILES
+from hearthnet.lab.peak import PROFILE_NAMES
 from hearthnet.node.errors import SetupError
 from hearthnet.node.logs import start_logging
 
@@ -32,7 +32,7 @@ def register(parser: argparse.ArgumentParser) -> None:
     )
     add("--byzantine", type=options.count, default=0, metavar="N", help="N of the relays are Byzantine")
     add("--usurping", action="store_true", help="the Byzantine relays work together to take the committee")
-    add("--profile", choices=["peak", *PROFILES], default="peak", help="the hosts' hardware (default: peak)")
+    add("--profile", choices=PROFILE_NAMES, default="peak", help="the hosts' hardware (default: peak)")
     options.add_network(parser)
     add("--config", **pairs, metavar="ROLE.KEY=VALUE", help="a setting for every node of a role")
     add("--seed", default="0", help="decides identities, cheats and churn (default: 0)")

@@ -8,9 +8,10 @@ USERS_PER_HOST = PEAK_USERS / 3000
 COLLUDING = 0.15
 LEAVING_AN_HOUR = 0.1
 
+PROFILE_NAMES = ("peak", "peak-ram", *PROFILES)
 _HARDWARE = (MID, SLOW, FAST, MID, SLOW, MID, MID, FAST, SLOW, MID)
 
 
 def host_profile(name: str, index: int) -> Profile:
     """The profile of a network's `index`-th host. "peak" mixes 30% slow, 50% mid and 20% fast hosts."""
-    return _HARDWARE[index % len(_HARDWARE)] if name == "peak" else PROFILES[name]
+    return PROFILES[name.replace("peak", _HARDWARE[index % len(_HARDWARE)].name)]

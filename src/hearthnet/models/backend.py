@@ -1,14 +1,39 @@
-"""What the scheduler needs of a model: to read, decode and score. It keeps no queue and no cache.
+"""What the scheduler needs of a model: to read, decode and score. It keeps no queue, and evicts nothing.
 
-All calls, and all callbacks, happen on the cores' thread. No call calls back before it returns.
+A sequence is the model's state for one context, on the device. A copy is one block of it in main memory. The
+cache names both, and its orders are carried out in turn. All calls, and all callbacks, happen on the cores'
+thread. No call calls back before it returns.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from math import inf
 from typing import Protocol
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.engine import Answer, Cancel, Grade, Output, Token
 from hearthnet.models.request import Request
+
+# The room that is kept ahead of each task, for its answer.
+ANSWER_TOKENS = 256
+
+
+@dataclass(frozen=True, eq=False)
+class Room:
+    """What a backend can hold, in tokens."""
+
+    cache: int
+    """On the device, beside the jobs."""
+    saved: int = 0
+    """In main memory."""
+    cells: float = inf
+    """On the device, with the jobs."""
+    reserve: int = 0
+    """Of those, what prompts leave for audits."""
+    sequences: float = inf
+    """How many contexts the device can hold."""
+    rigid: bool = False
+    """Whether a sequence can go back only to its checkpoint, and is saved whole, as a recurrent model's."""
 
 
 class Task(Protocol):
@@ -22,15 +47,8 @@ class Task(Protocol):
     def read(self) -> int:
         """How many tokens have been read, or had from the cache."""
 
-    @property
-    def states(self) -> Sequence[object]:
-        """What it takes to go on from each whole block that has been read. They outlive the task."""
-
-    def resume(self, states: Sequence[object]) -> None:
-        """Go on from as many of these as can be used. They are more than the task has read itself."""
-
     def stop(self) -> None:
-        """Free what the task holds, and call back no more. It is harmless after the end."""
+        """Call back no more. It is harmless after the end."""
 
 
 class Writing(Task, Output, Protocol):
@@ -38,6 +56,9 @@ class Writing(Task, Output, Protocol):
 
 
 class Backend(Protocol):
+    on_full: Callable[[], object]
+    """Called when tasks have outgrown their room. Unless it makes some, the newest breaks off."""
+
     @property
     def model(self) -> Model: ...
 
@@ -54,7 +75,8 @@ class Backend(Protocol):
         """How many answers may be under way. It may change."""
 
     @property
-    def cache_tokens(self) -> int: ...
+    def room(self) -> Room:
+        """A new one means that all sequences and copies are lost."""
 
     @property
     def token_seconds(self) -> float:
@@ -67,12 +89,12 @@ class Backend(Protocol):
     def read_seconds(self, start: int, end: int) -> float:
         """The time to read these tokens of a context."""
 
-    def prepare(
-        self, request: Request, cuts: Iterable[Request], ready: Callable[[], object], lane: bytes | None
-    ) -> Cancel | None:
+    def restore_seconds(self, tokens: int) -> float: ...
+
+    def prepare(self, request: Request, ready: Callable[[], object], lane: bytes | None) -> Cancel | None:
         """None if the next three methods are quick for this request. Otherwise they are within `ready`.
 
-        `cuts` are to be tokenized too. `lane` is an audit's. A query has none, and may raise Busy.
+        `lane` is an audit's. A query has none, and may raise Busy.
         """
 
     def tokenize(self, request: Request) -> bytes:
@@ -96,10 +118,22 @@ class Backend(Protocol):
     ) -> Task:
         """A task that judges `answer` as it is read. Raises RequestError."""
 
-    def lend(self, states: Sequence[object]) -> Sequence[object]:
-        """New names for these states. A task that resumes from them neither keeps nor revives the old."""
+    def read(self, task: Task, sequence: int, start: int, checkpoint: int) -> None:
+        """Run the task in a sequence that holds its first `start` tokens, until that is cut."""
 
-    def read(self, task: Task | None) -> None:
-        """Read this task, beside the running streams, and no other. One that is set aside keeps its place."""
+    def cut(self, sequence: int, tokens: int) -> None:
+        """Keep only its first tokens, and set its task aside. With none left, it is dropped."""
+
+    def copy(self, source: int, target: int, tokens: int) -> None:
+        """Have a sequence share the first tokens of another, in place of its own."""
+
+    def save(self, sequence: int, copies: dict[int, int]) -> None:
+        """Copy these blocks to main memory, under these names."""
+
+    def restore(self, sequence: int, copies: dict[int, int]) -> None:
+        """Add these blocks to its end."""
+
+    def keep(self, copies: frozenset[int]) -> None:
+        """Forget all others."""
 
     def close(self) -> None: ...

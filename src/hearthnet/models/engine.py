@@ -95,6 +95,7 @@ def new_counters() -> dict[str, float]:
             "model_prefill_seconds",
             "model_decode_seconds",
             "model_audit_seconds",
+            "model_copy_seconds",
             "model_cpu_generation_seconds",
             "model_cpu_audit_seconds",
             "model_prompt_tokens",
@@ -171,7 +172,7 @@ class Engine(Protocol):
     def vocabulary(self) -> Sequence[bytes]:
         """Each token's text, by its id. It is empty if the ids are too many to list."""
 
-    def prepare(self, request: Request, placement: Placement, ready: Callable[[], object]) -> Cancel | None:
+    def prepare(self, request: Request, ready: Callable[[], object]) -> Cancel | None:
         """None if `generate` can take this request quickly. Otherwise it can within `ready`, called later.
 
         Raises Busy if too many wait for that.
@@ -207,5 +208,17 @@ class Engine(Protocol):
         never starves. Lanes share the audits' time, and one with no `lane` goes first. The caller limits how
         many wait. `done` is called later, with None if this engine could not judge. Returns what cancels it.
         """
+
+    def pin(self, name: bytes, request: Request, rank: float, head: bytes = b"") -> None:
+        """Keep a public text for the prompts that name it, or change its rank. `request` ends where it does.
+
+        `head` names a pin that it begins with. A text that finds no room, or gives way to one of higher
+        rank, is forgotten. Calling again brings back whatever it has lost.
+        """
+
+    def unpin(self, name: bytes) -> None: ...
+
+    def pinned(self, name: bytes) -> bool:
+        """Whether the text has its room. It may not have been read yet."""
 
     def close(self) -> None: ...

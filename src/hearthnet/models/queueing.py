@@ -7,36 +7,11 @@ from math import exp, inf
 
 from hearthnet.models.backend import Backend, Task
 from hearthnet.models.placement import Placement, outranks
-from hearthnet.models.prefixes import Visit
-from hearthnet.net.runtime import Runtime, Timer
+from hearthnet.models.prefixes import Entry
 
 # An audit that a user waits for goes ahead of prompts down to this share of its own length. So an overloaded
 # network finishes answers before it begins more, and a short turn still never waits for a long audit.
 AUDIT_WEIGHT = 0.25
-
-
-class Debt:
-    """The reading that a job was spared by another user's part. Its turn lasts that long all the same."""
-
-    def __init__(self, runtime: Runtime, seconds: float, paid: Callable[[], object]) -> None:
-        self._runtime = runtime
-        self._seconds = seconds
-        self._paid = paid
-        self._since = 0.0
-        self._timer: Timer | None = None
-
-    @property
-    def seconds(self) -> float:
-        passed = self._runtime.now() - self._since if self._timer else 0.0
-        return max(0.0, self._seconds - passed)
-
-    def run(self) -> None:
-        self._since, self._timer = self._runtime.now(), self._runtime.call_later(self._seconds, self._paid)
-
-    def pause(self) -> None:
-        if self._timer:
-            self._timer.cancel()
-            self._seconds, self._timer = self.seconds, None
 
 
 @dataclass(eq=False, slots=True)
@@ -44,27 +19,22 @@ class Job:
     """A claim on the hardware: a context to read, and for a query then a stream."""
 
     placement: Placement
-    visit: Visit
+    entry: Entry
     tokens: int
     """All that must be read: the prompt, and any tokens that are given or to be judged."""
     answer: int
     """The most tokens that its stream can have. 0 for an audit."""
-    cached: int = 0
-    borrowed: int = 0
-    """The cached tokens that came from a part which it may not keep."""
-    debt: Debt | None = None
-    """Set while it is still in the queue for those, though its answer has begun."""
     left: float = 0.0
     """Seconds of reading to go."""
     slack: float = inf
     """The seconds of reading that may still be put ahead of it."""
     began: float = 0.0
-    """When its stream did."""
+    """When its stream did, or when streams made way for an audit."""
     prompt: bytes = b""
     lane: bytes | None = None
     """Whose share of the audits' time it takes."""
     awaited: bool = True
-    """False for a prompt that was declined, and is read only for the cache."""
+    """False for a pin, or a prompt that was declined. They are read only for the cache."""
     task: Task | None = None
     on_yield: Callable[[], object] | None = None
     """Ends it unfinished, and tells whoever waits for it."""
@@ -94,7 +64,9 @@ def place(queue: Sequence[Job], job: Job, stream_free: bool) -> int:
     return 0
 
 
-def finish_time(jobs: Sequence[Job], running: Iterable[Job], backend: Backend, now: float) -> float:
+def finish_time(
+    jobs: Sequence[Job], running: Iterable[Job], backend: Backend, streams: int, now: float
+) -> float:
     """In how many seconds the last of `jobs` is read at the latest, if they run in this order."""
 
     def lasts(job: Job) -> float:
@@ -102,7 +74,7 @@ def finish_time(jobs: Sequence[Job], running: Iterable[Job], backend: Backend, n
 
     time, ends = backend.busy_seconds, sorted(job.began + lasts(job) - now for job in running)
     for job in jobs:
-        while job.answer and len(ends) >= backend.streams:
+        while job.answer and len(ends) >= streams:
             time = max(time, heapq.heappop(ends))
         time += job.left
         if job.answer:

@@ -1,20 +1,24 @@
-"""How likely a cached text is to be asked for again, from what this host has seen."""
+"""What a cached conversation is worth: how soon it may be asked for, and what its loss would cost."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
 from math import exp, log
 
 from cachetools import LRUCache
+
+from hearthnet.models.prefixes import BLOCK_TOKENS, Entry
 
 # Estimates follow about this many of the latest turns.
 MEMORY_TURNS = 100
 # What is assumed before there are any, with the weight of a few.
 FIRST_PAUSE_SECONDS = 15.0
 FIRST_TURNS = 4
-# A shared part's popularity is averaged over this long.
-POPULARITY_SECONDS = 100.0
 # Each of these is under 200 bytes, and together they span many pauses of a busy host.
 MAX_REMEMBERED = 2048
+# The wait that a query has even with nothing to read, as seconds of reading.
+BASE_SECONDS = 0.13
+# With more to read again than both of these, a query goes to a faster host, so a further loss costs no more.
+# That host has the whole context to read.
+LONGEST_SECONDS, LONGEST_SHARE = 0.6, 0.5
 
 
 class Returns:
@@ -40,22 +44,20 @@ class Returns:
         self._turns = self._turns * (1 - 1 / MEMORY_TURNS) + 1
         self._returns *= 1 - 1 / MEMORY_TURNS
 
-    def chance(self, idle: float) -> float:
-        """That a conversation which has been idle this long comes back at all."""
+    def rate(self, idle: float) -> float:
+        """The chance that a conversation which has been idle this long comes back, for each second's wait."""
         share = min(self._returns / self._turns, 0.95)
         paused = share / (1 + (idle / self.pause) ** 2)
-        return paused / (paused + 1 - share)
+        return paused / (paused + 1 - share) / (self.pause + idle)
 
 
-@dataclass(slots=True)
-class Popularity:
-    """A shared part: the rate at which conversations begin with it."""
+def harm(entry: Entry, speed: float, copies: bool) -> float:
+    """What it would cost the next turn to lose the last cells, or the last `copies`.
 
-    level: float = 0.0
-    since: float = 0.0
-
-    def count(self, now: float, conversations: int) -> None:
-        self.level, self.since = self.rate(now) + conversations / POPULARITY_SECONDS, now
-
-    def rate(self, now: float) -> float:
-        return self.level and self.level * exp((self.since - now) / POPULARITY_SECONDS)
+    Waits count as their cube, so that the ends of several contexts go before the whole of one.
+    """
+    if copies and entry.reach == entry.held:
+        return 0.0  # The device has those blocks too.
+    block_seconds = BLOCK_TOKENS / speed
+    wait = BASE_SECONDS + (entry.blocks - max(entry.reach, entry.floor)) * block_seconds
+    return min(wait, max(LONGEST_SECONDS, LONGEST_SHARE * entry.blocks * block_seconds)) ** 2

@@ -48,9 +48,22 @@ def test_main_memory_caches_what_a_gpu_has_no_room_for_within_the_cap(plan, monk
     monkeypatch.setattr("hearthnet.models.llama.native.has_gpu", lambda: True)
     monkeypatch.setattr(memory, "gpu_has_own_memory", lambda: True)
     monkeypatch.setattr(memory, "free_gpu_bytes", lambda: 12e6)
-    free, capped = plan(), plan(memory_gb=0.035)
-    assert free.cells < 12_000 and abs(free.cache_tokens - 8 * 4096) < 64
-    assert capped.spill_bytes and capped.size <= 35e6 and capped.cache_tokens < free.cache_tokens
+    free, capped = plan(), plan(memory_gb=0.045)
+    assert free.cells < 22_000 and abs(free.cache_tokens + free.saved_tokens - 8 * 4096) < 64
+    assert capped.size <= 45e6 and 0 < capped.saved_tokens < free.saved_tokens
+
+
+def test_llama_cpp_is_not_asked_about_a_pool_that_a_driver_cannot_address(plan, monkeypatch):
+    """It would abort."""
+    asked, context = [], memory.Context
+    monkeypatch.setattr(memory, "Context", lambda *args: asked.append(args[1]) or context(*args))
+    monkeypatch.setattr("hearthnet.models.llama.native.has_gpu", lambda: True)
+    monkeypatch.setattr(memory, "free_gpu_bytes", lambda: 1e12)
+    monkeypatch.setattr(memory, "gpus_take", lambda size: size <= 2**20)
+    assert 7000 < plan().cells == max(asked) <= 8192  # A layer's keys take 128 bytes a cell.
+    monkeypatch.setattr(memory, "gpus_take", lambda size: size <= 2**18)
+    with pytest.raises(EngineError, match="driver can't hold one context"):
+        plan()
 
 
 def test_with_half_the_layers_offloaded_one_less_has_its_state_on_the_gpu(weights, monkeypatch):
@@ -61,7 +74,7 @@ def test_with_half_the_layers_offloaded_one_less_has_its_state_on_the_gpu(weight
 
 
 GROWTH = """
-import os, sys
+import os, sys, threading
 from pathlib import Path
 from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.llama.driver import Driver
@@ -69,23 +82,43 @@ from hearthnet.models.llama.engine import Llama
 from hearthnet.models.request import Message, Request
 from hearthnet.models.settings import EngineSettings
 
+def settled():
+    llama._batcher._order((done := threading.Event()).set)
+    return done.wait() and resident() - before
+
 resident = lambda: int(Path("/proc/self/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
 before, driver, model = resident(), Driver(), BUILT_IN["smollm2-135m"]
 llama = Llama(driver, model, Path(sys.argv[1]), EngineSettings(threads=1, memory_gb=0.4))
 request = Request(model.name, (Message("user", "Count: " + "1 2 3 " * 20),), 1, max_tokens=8)
 driver.weigh(llama, request, driver.answer(llama, [request])[0])
-loaded = resident()
-llama.loading.unload()
-print(llama.loading.planner.weights, loaded - before, resident() - before)
+idle = settled()
+# Copies of one block fill the pool much sooner than reading would.
+llama._batcher._pool._saved_bytes = 1e7
+llama.save(*driver._tasks[llama].values(), {0: 0})
+driver.forget()
+for sequence in range(llama.room.sequences):
+    llama.restore(sequence, {0: 0})
+used = settled()
+for sequence in range(llama.room.sequences):
+    llama.cut(sequence, 0)
+llama._batcher._order(llama._batcher._pool.shrink)
+emptied = settled()
+context = llama._batcher.context
+while context.restore(0, llama._batcher._pool._copies[0].state):
+    context.append(0, 1)
+full = settled()
+llama.close()
+print(llama.loading.planner.weights, idle, used, emptied, full, resident() - before)
 """
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
 def test_a_real_model_takes_no_more_than_was_planned_and_gives_it_back(weights):
     printed = subprocess.run([sys.executable, "-c", GROWTH, weights], capture_output=True, check=True).stdout
-    planned, loaded, resting = map(int, printed.split())
-    assert planned + 0.3e9 < loaded <= planned + 0.4e9
-    assert resting < weights.stat().st_size
+    planned, idle, used, emptied, full, closed = map(int, printed.split())
+    assert max(idle, emptied) < min(planned + 0.05e9, used - 0.07e9)
+    assert planned + 0.3e9 < full <= planned + 0.4e9
+    assert closed < weights.stat().st_size
 
 
 def test_doctors_check_says_whether_a_model_fits(model, monkeypatch):

@@ -10,15 +10,13 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.lab.devnet import wait_for
-from hearthnet.models import settings
+from hearthnet.models import scheduler, settings
 from hearthnet.models.engine import Grade, latest
 from hearthnet.models.llama import batcher, memory
 from hearthnet.models.llama.batcher import Batcher
 from hearthnet.models.llama.costs import Cost
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.native import Context
-from hearthnet.models.llama.pool import longest
-from hearthnet.models.outline import Outline
 from hearthnet.models.placement import Placement
 from hearthnet.models.prefixes import BLOCK_TOKENS
 from hearthnet.models.request import Message
@@ -59,67 +57,62 @@ def chat(*texts, max_tokens=20):
     return replace(ask(max_tokens=max_tokens), messages=tuple(map(Message, roles, texts)))
 
 
-def finish(driver, host, requests, salts, undrawn=b""):
-    """`undrawn` has the salts, of one byte each, that did not draw the sharing lot."""
+def finish(driver, host, requests, salts, texts=()):
     pullers = [
-        Puller(host, each, placement=Placement(salt, drawn=salt not in undrawn))
+        Puller(host, each, placement=Placement(salt, texts=texts))
         for each, salt in zip(requests, salts, strict=True)
     ]
     driver.run_until(lambda: all(puller.ended for puller in pullers))
     return pullers
 
 
+def pin(driver, host, name, brief):
+    host.pin(name, chat(brief, "\0"), 1)
+    driver.run_until(lambda: host.pinned(name) and not host._queue)
+
+
 @pytest.mark.parametrize("family", tiny.LAYERS)
-def test_a_next_turn_and_a_shared_system_prompt_hit_and_a_strangers_copy_does_not(driver, start, family):
-    (host, is_right), brief, form = start(family), words(0, 700), words(1, 200)
+def test_a_next_turn_and_a_pinned_system_prompt_hit_and_a_strangers_copy_does_not(driver, start, family):
+    (host, is_right), brief, form = start(family), words(0, 710), words(1, 200)
     requests = [chat(brief, form), chat(brief, form, "Yes.", "More."), chat(brief, "Hi"), chat(brief, form)]
+    pin(driver, host, b"brief", brief)
     hits = []
     for request, salt in zip(requests, [b"a", b"a", b"b", b"c"], strict=True):
-        [puller] = finish(driver, host, [request], [salt], undrawn=b"c")
+        [puller] = finish(driver, host, [request], [salt], () if salt == b"a" else (b"brief",))
         assert is_right(request, puller)
         hits.append(puller.generation.cached_tokens)
-    # A hybrid learns where prompts part from the first one that does.
-    assert hits == [0, 896, 0 if family == "lfm2" else 704, 704]
+    assert hits == [0, 896, 704, 704]
 
 
 @pytest.mark.parametrize("family", tiny.LAYERS)
-@pytest.mark.parametrize("undrawn", [b"", bytes(range(3, 9))], ids=["all drawn", "two drawn"])
-def test_answers_stay_right_while_a_small_pool_is_fought_over(driver, start, monkeypatch, family, undrawn):
-    monkeypatch.setattr(memory, "MAX_SEQUENCES", 10)
+def test_branches_hit_their_trunk(driver, start, family, passes):
+    (host, is_right), hits = start(family), []
+    for number in range(4):
+        passes.clear()
+        [puller] = finish(driver, host, [request := chat(words(0, 710), words(number + 1, 300))], [b"a"])
+        hits.append(passes[0][0].position)
+        assert hits[-1] == puller.generation.cached_tokens and is_right(request, puller)
+    # A hybrid learns where prompts part from the first one that does.
+    assert hits == [0, 0 if family == "lfm2" else 704, 704, 704]
+
+
+@pytest.mark.parametrize("family", tiny.LAYERS)
+@pytest.mark.parametrize("texts", [(b"0", b"1"), ()], ids=["pinned", "unlisted"])
+def test_answers_stay_right_while_a_small_pool_is_fought_over(driver, start, monkeypatch, family, texts):
+    monkeypatch.setattr(memory, "MAX_SEQUENCES", 10 if family == "llama" else 20)  # Half are twins.
     (host, is_right), random = start(family, context=1024, streams=4, cache_tokens=1500), Random(1)
     talks = [[words(user % 2, 300), words(user, 80)] for user in range(8)]
+    for name in texts:
+        pin(driver, host, name, talks[int(name)][0])
     for _ in range(6):
         users = random.sample(range(8), 6)
         requests = [chat(*talks[user], max_tokens=random.choice((1, 70, 150))) for user in users]
-        pullers = finish(driver, host, requests, [bytes([user + 1]) for user in users], undrawn)
+        pullers = finish(driver, host, requests, [bytes([user + 1]) for user in users], texts)
         for user, request, puller in zip(users, requests, pullers, strict=True):
             assert puller.generation.finish
             assert is_right(request, puller)
             talks[user] = [*talks[user][: random.choice((2, 4, 6))], "Yes.", words(random.random(), 90)]
-    assert host.counters["model_cached_tokens"] > host.counters["model_prompt_tokens"] / (
-        10 if undrawn else 4
-    )
-
-
-@pytest.mark.parametrize("hit", range(3))
-def test_an_undrawn_prompt_neither_keeps_nor_revives_the_guess_that_it_hit(driver, start, monkeypatch, hit):
-    """The pool runs out of sequences, and so drops guesses that the scheduler's cache still lists."""
-    monkeypatch.setattr(memory, "MAX_SEQUENCES", 6)
-    (host, is_right), guesses = start(streams=1), [chat(words(code, 300), "Hi") for code in range(3)]
-
-    def held(guess):
-        visit = host.cache.visit(Outline.of(guess), host.backend.tokenize(guess), Placement(b"stranger"))
-        return bool(longest(host.cache.lent(visit))[0])
-
-    for code, guess in enumerate(guesses):
-        finish(driver, host, [guess], [b"guess %d" % code])
-    [user] = finish(driver, host, [guesses[hit]], [b"u"], undrawn=b"u")
-    assert user.generation.cached_tokens == 256 and is_right(guesses[hit], user)
-    seen = []
-    for number in range(5):
-        finish(driver, host, [chat("", words(10 + number, 100))], [b"other %d" % number])
-        seen.append([held(guess) for guess in guesses])
-    assert seen == [[code >= gone for code in range(3)] for gone in (0, 0, 1, 2, 3)]
+    assert host.counters["model_cached_tokens"] > host.counters["model_prompt_tokens"] / (4 if texts else 10)
 
 
 @pytest.fixture
@@ -143,8 +136,9 @@ def test_sixteen_streams_of_3000_tokens_run_at_once_and_share_a_prefixs_cells(
     host, _ = start(context=8192, memory_gb=0.026 * shared)
     assert (host.backend.pool.cells < 16_000) == shared
     requests = [chat(words(shared or user + 1, 3000), f"{user}?", max_tokens=5000) for user in range(16)]
+    pin(driver, host, b"brief", words(1, 3000))
     pullers = [
-        Puller(host, each, placement=Placement(bytes([user]), drawn=not user))
+        Puller(host, each, placement=Placement(bytes([user]), texts=(b"brief",)))
         for user, each in enumerate(requests)
     ]
     driver.run_until(lambda: all(puller.tokens for puller in pullers))
@@ -223,8 +217,10 @@ def test_when_answers_outgrow_the_pool_the_newest_breaks_off_and_the_rest_stay_r
     assert all(map(is_right, requests, (old, new)))
 
 
-def test_streams_that_fill_the_pool_make_way_for_an_audit(driver, start, monkeypatch):
-    monkeypatch.setattr(batcher, "ROOM_SECONDS", 0)
+def test_streams_that_fill_the_pool_make_way_for_an_audit_that_is_too_long_to_pause_for(
+    driver, start, monkeypatch
+):
+    monkeypatch.setattr(scheduler, "PAUSE_SECONDS", 0)
     (host, _), request, grades = start(streams=3, cache_tokens=1), chat(words(9, 2000)), []
     [heard] = finish(driver, host, [request], [b""])
     waiting = {Puller(host, chat(words(user, 1500), max_tokens=2500)) for user in range(3)}
@@ -240,23 +236,20 @@ def test_streams_that_fill_the_pool_make_way_for_an_audit(driver, start, monkeyp
     assert [puller.generation.broken for puller in streams] == [False, False, True]
 
 
+TOO_SLOW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small pool on a slow machine")
+
+
 @pytest.mark.parametrize(
-    "cache_tokens",
-    [
-        2500,
-        pytest.param(
-            1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pool this small")
-        ),
-    ],
+    ("cache_tokens", "pause"), [(2500, 0), (1, scheduler.PAUSE_SECONDS), pytest.param(1, 0, marks=TOO_SLOW)]
 )
-def test_an_audit_ends_no_ones_stream(driver, start, monkeypatch, cache_tokens):
+def test_an_audit_ends_no_ones_stream(driver, start, monkeypatch, cache_tokens, pause):
     def read(context, runs):
         sleep(0.02 * (len(runs[0].ids) == 1))  # Or the answers would outgrow the pool at once.
         return real(context, runs)
 
     real = Context.read
     monkeypatch.setattr(Context, "read", read)
-    monkeypatch.setattr(batcher, "ROOM_SECONDS", 0)
+    monkeypatch.setattr(scheduler, "PAUSE_SECONDS", pause)
     # A slow machine would decline the third stream for the length of its wait.
     monkeypatch.setattr("hearthnet.models.scheduler.LONGEST_QUEUE_SECONDS", 1e6)
     (host, _), request, grades = start(streams=3, cache_tokens=cache_tokens), chat(words(9, 3800)), []
@@ -273,11 +266,11 @@ def test_an_audit_ends_no_ones_stream(driver, start, monkeypatch, cache_tokens):
 
 @pytest.fixture
 def spilling(monkeypatch):
-    """Pools get main memory to spill to, as a GPU's does. Gives the bytes that were restored, each time."""
+    """Pools get so many tokens of main memory, as a GPU's does. Gives the bytes of each restoring."""
     restored, plan, restore = [], memory.Planner.plan, Context.restore
 
-    def spill(size):
-        tier = {"spill_bytes": size, "cache_tokens": 100_000}
+    def spill(tokens):
+        tier = {"saved_tokens": tokens, "saved_bytes": 2000 * tokens}
         monkeypatch.setattr(memory.Planner, "plan", lambda *args, **how: plan(*args, **how)._replace(**tier))
         return restored
 
@@ -288,9 +281,46 @@ def spilling(monkeypatch):
 
 
 @pytest.mark.parametrize("family", tiny.LAYERS)
-@pytest.mark.parametrize("spill_bytes", [2_000_000, 20_000_000])
-def test_chats_that_outgrow_the_pool_go_on_from_main_memory(driver, start, spilling, family, spill_bytes):
-    restored = spilling(spill_bytes)
+@pytest.mark.parametrize("saved_tokens", [0, 20_000])
+def test_a_stream_that_pauses_for_an_audit_goes_on_rightly(
+    driver, start, spilling, monkeypatch, family, saved_tokens
+):
+    def read(context, runs):
+        sleep(0.02 * (len(runs[0].ids) == 1 and grades == []))
+        return real(context, runs)
+
+    real, grades = Context.read, []
+    monkeypatch.setattr(Context, "read", read)
+    monkeypatch.setattr(scheduler, "PAUSE_SECONDS", 60)
+    spilling(saved_tokens)
+    (host, is_right), audited = start(family, context=2048, streams=2, cache_tokens=1), chat(words(9, 1900))
+    [heard] = finish(driver, host, [audited], [b""])
+    stream = Puller(host, request := chat(words(1, 1500), max_tokens=400))
+    driver.run_until(lambda: stream.tokens)
+    host.score(audited, heard.answer(), lambda grade: grades.append((grade, stream.wakes)))
+    driver.run_until(lambda: stream.ended)
+    assert (grades, stream.wakes) == ([(Grade.PASS, 1)], 3)
+    assert stream.generation.finish and is_right(request, stream)
+
+
+def test_main_memory_is_sent_only_what_is_new_and_reuses_its_buffers(driver, start, spilling, monkeypatch):
+    buffers, save = [], Context.save
+    monkeypatch.setattr(Context, "save", lambda *args: buffers.append(args[2]) or save(*args))
+    spilling(20 * BLOCK_TOKENS)
+    (host, _), blocks = start(context=1024, streams=1, cache_tokens=1), 0
+    for user in range(1, 6):
+        for turns in range(1, 5):
+            request = chat("", words(user, 400), *["Yes.", words(0, 100)] * turns, max_tokens=1)
+            [puller] = finish(driver, host, [request], [bytes([user])])
+        blocks += puller.generation.prompt_tokens // BLOCK_TOKENS
+    finish(driver, host, [chat("", "Hi")], [b""])
+    assert 50 < len(buffers) <= blocks and len({*map(id, buffers)}) <= 20
+
+
+@pytest.mark.parametrize("family", tiny.LAYERS)
+@pytest.mark.parametrize("saved_tokens", [2000, 20_000])
+def test_chats_that_outgrow_the_pool_go_on_from_main_memory(driver, start, spilling, family, saved_tokens):
+    restored = spilling(saved_tokens)
     (host, is_right), random = start(family, context=1024, streams=2, cache_tokens=1), Random(1)
     talks, later = [[words(user % 2, 200), words(user, 300)] for user in range(12)], []
     for turn in range(3):
@@ -301,16 +331,17 @@ def test_chats_that_outgrow_the_pool_go_on_from_main_memory(driver, start, spill
                 assert puller.generation.finish and is_right(request, puller)
                 later += [puller.generation] * bool(turn)
                 talks[user] += ["Yes.", words(random.random(), 40)]
-            assert sum(host.backend.loading.batcher._pool._copies.values()) <= spill_bytes
+            copies = list(host.backend.loading.batcher._pool._copies.values())
+            assert sum(copy.end - copy.start for copy in copies) <= saved_tokens
     hits = sum(each.cached_tokens for each in later) / sum(each.prompt_tokens for each in later)
-    assert restored and (hits > 0.75 or spill_bytes < 20_000_000)
+    assert restored and (hits > 0.75 or saved_tokens < 20_000)
 
 
 @pytest.mark.parametrize("family", tiny.LAYERS)
 @pytest.mark.parametrize("kept", [200, 600])
 def test_an_edit_of_a_chat_in_main_memory_is_answered_rightly(driver, start, spilling, family, kept):
     """llama.cpp leaves out of a copy the cells that a sliding window has passed."""
-    spilling(20_000_000)
+    spilling(20_000)
     host, is_right = start(family, context=1024, streams=1, cache_tokens=1)
     for user in range(1, 5):
         finish(driver, host, [chat("", words(user, 600), max_tokens=100)], [bytes([user])])
@@ -318,22 +349,37 @@ def test_an_edit_of_a_chat_in_main_memory_is_answered_rightly(driver, start, spi
     request = chat("", words(1, 600)[:kept] + "?")
     [puller] = finish(driver, host, [request], [bytes([1])])
     assert is_right(request, puller)
-    assert family != "llama" or puller.generation.cached_tokens > kept - 64
+    assert family == "lfm2" or puller.generation.cached_tokens > kept - 64
     request = chat("", words(2, 600), "Not what it said.", "Go on.")
     [puller] = finish(driver, host, [request], [bytes([2])])
     assert is_right(request, puller) and puller.generation.cached_tokens == 576
 
 
 def test_what_the_cache_forgets_leaves_an_idle_pool_and_its_copies(driver, start, spilling, monkeypatch):
-    spilling(20_000_000)
-    monkeypatch.setattr(batcher, "TIDY_SECONDS", 0.05)
-    host, _ = start(context=1024, streams=1, cache_tokens=1)
+    spilling(20_000)
+    monkeypatch.setattr(batcher, "SHRINK_SECONDS", 0.05)
+    host, _ = start(context=1024, streams=1, cache_tokens=1000)
     for user in range(4):
         finish(driver, host, [chat(words(0, 200), words(user, 500))], [bytes([user + 1])])
     pool = host.backend.loading.batcher._pool
-    assert pool._copies and pool._shelves
+    assert pool._copies and pool._sequences
     host.cache.expire(driver.now())
-    wait_for(lambda: not pool.caching, 10, "an empty pool")
+    wait_for(lambda: not (pool._copies or pool._sequences or pool._buffers), 10, "an empty pool")
+
+
+@pytest.mark.parametrize("family", tiny.LAYERS)
+def test_a_pin_outlasts_the_packing_of_an_idle_pool(driver, start, monkeypatch, family, passes):
+    packed, compact = [], Context.compact
+    monkeypatch.setattr(Context, "compact", lambda context: compact(context) and not packed.append(context))
+    monkeypatch.setattr(batcher, "SHRINK_SECONDS", 0.05)
+    host, is_right = start(family)
+    finish(driver, host, [chat(words(1, 3000))], [b"a"])
+    pin(driver, host, b"brief", words(0, 400))
+    host.cache.expire(driver.now())
+    wait_for(lambda: packed, 10, "packing")
+    passes.clear()
+    [puller] = finish(driver, host, [request := chat(words(0, 400), "Hi")], [b"b"], (b"brief",))
+    assert passes[0][0].position == 384 and is_right(request, puller)
 
 
 def test_a_model_that_copies_only_whole_sequences_and_cuts_none_still_answers_rightly(

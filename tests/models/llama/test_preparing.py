@@ -7,6 +7,7 @@ import threading
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.models.engine import Answer, Busy, Grade
 from hearthnet.models.llama.compiler import Trial
@@ -14,16 +15,14 @@ from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.preparing import MAX_WAITING
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.llama.workshop import Workshop
-from hearthnet.models.placement import UNPLACED, Placement
 from hearthnet.models.request import Message, Request, RequestError
 from hearthnet.models.scheduler import Scheduler
 from hearthnet.models.settings import EngineSettings
 from tests.models.llama import tiny
 from tests.models.support import TIDE, ask
 
-DRAWN = Placement(salt=b"salt", drawn=True)
-PARTS = Request("", (Message("system", "Be brief. " * 500), Message("user", "A river. " * 900)), 1)
-COSTLY = {"too long": ask("1 " * 60_000), "with shared parts": PARTS, "with a tool": ask(tools=(TIDE,))}
+LONG = Request("", (Message("system", "Be brief. " * 500), Message("user", "A river. " * 900)), 1)
+COSTLY = {"too long": ask("1 " * 60_000), "long": LONG, "with a tool": ask(tools=(TIDE,))}
 NUMBER = ask(schema=json.dumps({"type": "integer"}), max_tokens=2)
 
 
@@ -46,11 +45,11 @@ def test_a_costly_request_is_tokenized_and_compiled_off_the_host_s_thread(engine
 
     def start():
         try:
-            ends.append(engine.generate(request, (), 1e6, lambda: None, DRAWN).cancel())
+            ends.append(engine.generate(request, (), 1e6, lambda: None).cancel())
         except RequestError as error:
             ends.append(error.code)
 
-    assert engine.prepare(request, DRAWN, start)
+    assert engine.prepare(request, start)
     driver.run_until(lambda: ends)
     assert ends == ["context_length_exceeded" if name == "too long" else None]
     assert threads and threading.get_ident() not in threads
@@ -59,14 +58,21 @@ def test_a_costly_request_is_tokenized_and_compiled_off_the_host_s_thread(engine
 @pytest.mark.parametrize("name", COSTLY)
 def test_so_is_a_jurors(engine, driver, threads, name):
     grades = []
-    engine.score(COSTLY[name], Answer((), 0, 1, None), grades.append, DRAWN)
+    engine.score(COSTLY[name], Answer((), 0, 1, None), grades.append)
     driver.run_until(lambda: grades)
     assert grades == [Grade.FAIL]
     assert threads and threading.get_ident() not in threads
 
 
+def test_so_is_a_pinned_text(engine, driver, threads):
+    engine.pin(b"text", replace(LONG, messages=(LONG.messages[0], *ask().messages), tools=(TIDE,)), 1)
+    driver.run_until(lambda: engine.pinned(b"text"))
+    engine.unpin(b"text")
+    assert threads and threading.get_ident() not in threads
+
+
 def test_a_short_request_waits_for_no_thread(engine):
-    assert engine.prepare(ask(), UNPLACED, pytest.fail) is None
+    assert engine.prepare(ask(), pytest.fail) is None
 
 
 @pytest.fixture
@@ -80,15 +86,15 @@ def jam(llama):
 
 def test_a_flood_is_declined_delays_no_audit_and_leaves_with_its_senders(engine, llama, driver, jam):
     [answer], grades, ready = driver.answer(llama, [NUMBER]), [], []
-    flood = [engine.prepare(NUMBER, UNPLACED, pytest.fail) for _ in range(MAX_WAITING)]
+    flood = [engine.prepare(NUMBER, pytest.fail) for _ in range(MAX_WAITING)]
     with pytest.raises(Busy):
-        engine.prepare(NUMBER, UNPLACED, pytest.fail)
+        engine.prepare(NUMBER, pytest.fail)
     engine.score(NUMBER, answer, grades.append)
     driver.run_until(lambda: grades)
     assert grades == [Grade.PASS]
     for cancel in flood:
         cancel()
-    engine.prepare(NUMBER, UNPLACED, lambda: ready.append(True))
+    engine.prepare(NUMBER, lambda: ready.append(True))
     jam.set()
     driver.run_until(lambda: ready)
 

@@ -1,26 +1,29 @@
-"""The model's thread: it reads the task that it is told to in slices, and between them steps every stream.
+"""The model's thread: it obeys the cache, reads in slices, and between them steps every stream.
 
 Invariants:
-- However long a prompt is, streams get a token in `TOKEN_SECONDS` on average while it is read.
-- A task is read only while it fits beside the streams. If streams outgrow the pool, the newest breaks off.
-  The pool holds a full context, so one task can always go on.
-- In a pool of two contexts or more, no prompt is read into the last one, which is kept for audits.
-- An audit waits `ROOM_SECONDS` at most. Then the newest streams make way, and no prompt takes its room.
+- However much is read or copied, streams get a token in `TOKEN_SECONDS` on average meanwhile.
+- A task is read only once all earlier orders have been carried out.
+- If tasks outgrow the pool, and the cache then makes no room, the newest breaks off.
 - A slice has a pass of its own. In a shared one, llama.cpp would have it attend to every stream's cells.
 """
 
 import logging
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Callable
+from functools import partial
 from itertools import pairwise
 from math import ceil
 from threading import Event, Thread
 from time import monotonic, process_time
+from typing import NamedTuple
 
+from hearthnet.models.backend import Room
 from hearthnet.models.engine import new_counters
 from hearthnet.models.llama.costs import Cost
+from hearthnet.models.llama.memory import PoolPlan
 from hearthnet.models.llama.native import BATCH_OUTPUTS, BATCH_TOKENS, Context, Run
-from hearthnet.models.llama.pool import Holder, Pool, longest
-from hearthnet.models.llama.tasks import Task
+from hearthnet.models.llama.pool import Pool
+from hearthnet.models.llama.tasks import Callback, Task
 from hearthnet.models.llama.threads import DeepThread
 from hearthnet.models.prefixes import BLOCK_TOKENS
 
@@ -37,33 +40,38 @@ MAX_SLICE_SECONDS = 4.0
 MIN_SLICE_TOKENS = 8
 # Gateways give up on a stream of under two tokens a second. A slow machine runs fewer, to leave time to read.
 TOKEN_SECONDS, MAX_STEP_SECONDS = 0.45, 0.35
-# What is kept free for each stream's answer.
-ANSWER_CELLS = 256
-# Long enough for a stream to end by itself, and short enough that the juror is not late.
-ROOM_SECONDS = 1.5
-# What the scheduler's cache has forgotten leaves the pool within this long.
-TIDY_SECONDS = 5.0
+# After this long with nothing to do, memory that is no longer used is given back.
+SHRINK_SECONDS = 10.0
 # A long prompt's time is summed over this many stretches, since its slices shrink as it is read.
 QUOTED_STRETCHES = 8
 # A first guess at what a pass itself costs, in tokens. Long slices hide it, so it is learnt only slowly.
 CPU_PASS_TOKENS, GPU_PASS_TOKENS = 4, 64
 
 
+class _Seat(NamedTuple):
+    sequence: int
+    checkpoint: int
+
+
 class Batcher:
-    """Other threads may read its figures, and call `read`, `wake`, `start` and `stop`."""
+    """Other threads may read its figures, and call its public methods."""
 
     context: Context
+    room: Room
+    ask_for_room: Callable[[Callback], object]
+    """It calls back once the cache has given its orders."""
 
-    def __init__(self, depth: float, streams: int, on_gpu: bool, longest_context: int) -> None:
+    def __init__(self, depth: float, streams: int, on_gpu: bool) -> None:
         self.counters = new_counters()
         self._most_streams = streams
-        self._longest_context = longest_context
         self._slow_attention = 1 if on_gpu else SLOW_ATTENTION
-        self._seats: dict[Task, Holder] = {}
+        self._orders: deque[Callback] = deque()
+        self._seats: dict[Task, _Seat] = {}
         self._streams: list[Task] = []
-        self._held = 0
-        """The cells of the streams."""
-        self._reading: Task | None = None
+        self._asked: Event | None = None
+        """While the pool is full, whether the cache has answered."""
+        self._ordered = self._copied = 0
+        """Tokens to or from main memory, ever."""
         self._stalled = 0.0
         """The reading that steps have yet to make up for."""
         self._free_at = 0.0
@@ -72,12 +80,15 @@ class Batcher:
         each_pass = GPU_PASS_TOKENS if on_gpu else CPU_PASS_TOKENS
         self._slice_cost = Cost((each_pass, 1, 1 / depth, 0.5))
         self._step_cost = Cost((each_pass, 1, 2 / depth))
-        self._tidy_at = 0.0
+        self._copy_cost = Cost((1,))
         self._woken = Event()
         self._thread: Thread | None = None
 
-    def start(self, context: Context, spill_bytes: int) -> None:
-        self.context, self._pool = context, Pool(context, spill_bytes)
+    def start(self, context: Context, plan: PoolPlan) -> None:
+        self.context, self._pool = context, (pool := Pool(context, plan.saved_bytes))
+        self.room = Room(
+            plan.cache_tokens, plan.saved_tokens, plan.cells, plan.reserve, pool.size, pool.rigid
+        )
         self._thread = DeepThread(target=self._work, name="llama.cpp", daemon=True)
         self._thread.start()
 
@@ -88,13 +99,11 @@ class Batcher:
             return
         self.wake()
         thread.join()
-        for task in list(self._seats):
+        for task in self._seats:
             if task.streaming:
                 task.break_off(spoilt=False)
-            task.reached = 0
-            self._unseat(task)
         self._retire()
-        self._pool.clear()
+        del self._pool
         self.context.close()
 
     @property
@@ -104,8 +113,7 @@ class Batcher:
         length = sum(len(task.ids) for task in self._streams) / max(1, running)
         first, each = self._step_cost.seconds(1, 0, 0), self._step_cost.seconds(0, 1, length)
         timely = (MAX_STEP_SECONDS - first) / each if each else self._most_streams
-        fitting = self._prompt_cells / (self._held / max(1, running) + ANSWER_CELLS)
-        return max(1, int(min(self._most_streams, timely, fitting)))
+        return max(1, int(min(self._most_streams, timely, self.room.sequences - 1)))
 
     @property
     def step_seconds(self) -> float:
@@ -128,16 +136,13 @@ class Batcher:
         between_steps = min(max(seconds / slices, self._stretch), self._allowance)
         return seconds + beside * self.step_seconds * ((seconds - seconds / slices) // between_steps)
 
+    def restore_seconds(self, tokens: int) -> float:
+        return self._copy_cost.seconds(tokens)
+
     def _attention(self, start: int, end: int, slice_tokens: int) -> float:
         """The pairs of tokens, weighed by the path that slices of this length take."""
         slow = self._slow_attention if slice_tokens < BLOCK_TOKENS else 1
         return slow * (end - start) * (start + end) / 2
-
-    @property
-    def _prompt_cells(self) -> int:
-        """What streams may fill. The rest is for audits, and holds the cache meanwhile."""
-        rest = self.context.cells - self._longest_context
-        return rest if rest >= self._longest_context else self.context.cells
 
     @property
     def _allowance(self) -> float:
@@ -151,108 +156,137 @@ class Batcher:
 
     @property
     def busy_seconds(self) -> float:
-        return max(0.0, self._free_at - monotonic())
+        return max(0.0, self._free_at - monotonic()) + self.restore_seconds(self._ordered - self._copied)
 
-    def read(self, task: Task | None) -> None:
-        self._reading = task
-        self.wake()
+    def read(self, task: Task, sequence: int, start: int, checkpoint: int) -> None:
+        task.read = start
+        self._order(lambda: self._seats.update({task: _Seat(sequence, checkpoint)}))
+
+    def cut(self, sequence: int, tokens: int) -> None:
+        self._order(partial(self._cut, sequence, tokens))
+
+    def copy(self, source: int, target: int, tokens: int) -> None:
+        self._order(lambda: self._pool.copy(source, target, tokens))
+
+    def save(self, sequence: int, copies: dict[int, int]) -> None:
+        self._order_each(copies, lambda block: self._pool.save(sequence, block, copies[block]))
+
+    def restore(self, sequence: int, copies: dict[int, int]) -> None:
+        self._order_each(copies, lambda block: self._pool.restore(sequence, copies[block]))
+
+    def keep(self, copies: frozenset[int]) -> None:
+        self._order(lambda: self._pool.keep(copies))
 
     def wake(self) -> None:
         self._woken.set()
+
+    def _order(self, order: Callback) -> None:
+        self._orders.append(order)
+        self.wake()
+
+    def _order_each(self, copies: dict[int, int], move: Callable[[int], None]) -> None:
+        """A block at a time, so that streams can step between two. A rigid model's last has them all."""
+
+        def timed(block: int) -> None:
+            began = monotonic()
+            try:
+                move(block)
+            finally:
+                self._copied += tokens
+            self._copy_cost.record(seconds := monotonic() - began, tokens)
+            self.counters["model_copy_seconds"] += seconds
+            self._stalled += seconds * bool(self._streams)
+
+        blocks = [max(copies)] if self.room.rigid else copies
+        tokens = len(copies) * BLOCK_TOKENS // len(blocks)
+        for block in blocks:
+            self._ordered += tokens
+            self._order(partial(timed, block))
+
+    def _cut(self, sequence: int, tokens: int) -> None:
+        for task in [task for task, seat in self._seats.items() if seat.sequence == sequence]:
+            del self._seats[task]
+            task.streaming = False
+        self._pool.cut(sequence, tokens)
 
     def _work(self) -> None:
         while True:
             self._woken.clear()
             if not self._thread:
                 return
-            reading = self._reading
             try:
-                worked = self._turn(reading)
+                if not self._turn() and not self._woken.wait(SHRINK_SECONDS):
+                    self._pool.shrink()
+                    self._woken.wait()
             except Exception:
                 log.exception("A pass through the model failed, and its queries with it.")
-                for task in {*self._seats, *filter(None, [reading])}:
-                    task.break_off()
-                worked = False
-                self._retire()
-            if not worked:
-                reading = None  # It holds a prompt.
-                self._woken.wait(TIDY_SECONDS if self._pool.caching else None)
+                while self._seats:
+                    next(iter(self._seats)).break_off()
+                    self._retire()
 
-    def _turn(self, reading: Task | None) -> bool:
+    def _turn(self) -> bool:
+        """Carry out an order, or make a pass. False if there is nothing to do for now."""
         self._retire()
-        if monotonic() >= self._tidy_at:
-            self._tidy_at = monotonic() + TIDY_SECONDS
-            self._pool.tidy()
-        due = not self._streams or self._stalled < self._stretch
-        if due and reading and not (reading.over or reading.streaming) and self._slice(reading):
+        due = bool(self._streams) and self._stalled >= self._stretch
+        if self._orders and not due:
+            self._orders.popleft()()
             return True
-        self._stalled = max(0.0, self._stalled - self._allowance)
-        if streams := self._streams:
-            runs = {task: self._run(task, 1) for task in streams}
-            self._free_at = monotonic() + self.step_seconds
-            if seconds := self._pass(runs, "decode"):
-                self._step_cost.record(seconds, 1, len(streams), sum(len(task.ids) for task in streams))
-            else:
-                streams[-1].break_off(spoilt=False)
-        return bool(streams)
+        if not self._seats:
+            return False
+        reading = None if due else next((task for task in self._seats if not task.streaming), None)
+        if self._slice(reading) if reading else self._step():
+            self._asked = None
+        elif self._orders:
+            self._orders.popleft()()
+        elif self._asked and self._asked.is_set():
+            self._asked = None
+            next(reversed(self._seats)).break_off(spoilt=False)
+        elif not self._asked:
+            self._asked = Event()
+            self.ask_for_room(partial(self._order, self._asked.set))
+        else:
+            return False
+        return True
 
     def _retire(self) -> None:
         for task in [task for task in self._seats if task.over]:
-            holder = self._seats.pop(task)
-            self._pool.shelve(holder)
-            for state in task.states if task.spoilt else ():
-                state.holders = []
-        streams = [task for task in self._seats if task.streaming]
-        if streams != self._streams:
-            self._streams, self._held = streams, self._cells(streams)
+            seat = self._seats.pop(task)
+            if task.spoilt:
+                self._pool.cut(seat.sequence, 0)
+        self._streams = [task for task in self._seats if task.streaming]
+
+    def _step(self) -> bool:
+        """False if there is no room, as for a slice."""
+        streams = self._streams
+        self._stalled = max(0.0, self._stalled - self._allowance)
+        self._free_at = monotonic() + self.step_seconds
+        if seconds := self._pass(dict.fromkeys(streams, 1), "decode"):
+            self._step_cost.record(seconds, 1, len(streams), sum(len(task.ids) for task in streams))
+        return bool(seconds)
 
     def _slice(self, task: Task) -> bool:
-        """False if it must wait for room."""
-        streams, holder = self._streams, self._seats.get(task)
-        if streams and not self._fits(task):
-            return self._press(task)
-        if (holder is None or holder.end < task.resumed) and not (holder := self._seat(task)):
-            return False
-        start, count = holder.end, self._slice_tokens(holder.end, bool(streams))
+        streams, (sequence, checkpoint) = self._streams, self._seats[task]
+        start = self._pool.length(sequence)
+        count = self._slice_tokens(start, bool(streams))
         if BLOCK_TOKENS <= count < len(task.ids) - start < count + BLOCK_TOKENS:
             # The rest would be under a block.
             count = count - BLOCK_TOKENS if count > BLOCK_TOKENS else len(task.ids) - start
         end = min(start + count, len(task.ids), task.wanted + BATCH_OUTPUTS)
-        checkpoints = task.checkpoints if self.context.network.window else ()
-        end = min([end, *(place for place in checkpoints if place > start)])
-        run = self._run(task, end - start)
-        sizes = 1, end - start, self._attention(start, end, end - start), run.outputs
+        if self._pool.rigid and start < checkpoint:
+            end = min(end, checkpoint)
+        sizes = 1, end - start, self._attention(start, end, end - start), max(0, end - task.wanted)
         self._free_at = monotonic() + self._slice_cost.seconds(*sizes) + bool(streams) * self.step_seconds
         # The slice counts as read from now on, since `busy_seconds` has its time.
-        task.reached = end
-        if not (seconds := self._pass({task: run}, task.kind)):
-            task.reached = start
-            if not streams:
-                task.break_off(spoilt=False)
-            return not streams
+        task.read = end
+        if not (seconds := self._pass({task: end - start}, task.kind)):
+            task.read = start
+            return False
         self._slice_cost.record(seconds, *sizes)
         self._stalled = self._stalled + seconds if streams else 0.0
-        if end in checkpoints and (copy := self._pool.open(task.states[: end // BLOCK_TOKENS])):
-            self._pool.shelve(copy)
         if task.streaming and self._stalled < self._stretch:
             # The scheduler is about to name the next prompt. Without a pause, a step would follow each.
             self._woken.wait(self.step_seconds / 4)
         return True
-
-    def _fits(self, task: Task) -> bool:
-        pressing = [each for each in self._seats if each.cramped and task.kind != "audit"]
-        cells = self._cells([*self._streams, *pressing, task])
-        room = self.context.cells if task.kind == "audit" else self._prompt_cells
-        return cells + ANSWER_CELLS * len(self._streams) <= room
-
-    def _press(self, task: Task) -> bool:
-        """Whether a stream has made way for it."""
-        if task.kind != "audit":
-            return False
-        task.cramped = task.cramped or monotonic()
-        if due := monotonic() >= task.cramped + ROOM_SECONDS:
-            self._streams[-1].break_off(spoilt=False)
-        return due
 
     def _slice_tokens(self, position: int, beside_streams: bool) -> int:
         if not (each := self._slice_cost.seconds(0, 1, position, 0)):
@@ -262,46 +296,22 @@ class Batcher:
         blocks = round((self._stretch if beside_streams else LONG_SLICE_SECONDS) / each / BLOCK_TOKENS)
         return min(max(1, blocks) * BLOCK_TOKENS, BATCH_TOKENS)
 
-    def _seat(self, task: Task) -> Holder | None:
-        self._unseat(task)
-        states = task.states[: task.wanted // BLOCK_TOKENS]
-        while not (holder := self._pool.open(states)):
-            if not self._unseat_waiting(task):
-                return None
-        task.resumed, task.reached = 0, holder.end
-        holder.checkpoint = task.checkpoints[0]
-        self._seats[task] = holder
-        return holder
-
-    def _unseat(self, task: Task) -> None:
-        if holder := self._seats.pop(task, None):
-            self._pool.shelve(holder)
-
-    def _unseat_waiting(self, *kept: Task) -> bool:
-        task = next((task for task in self._seats if not task.streaming and task not in kept), None)
-        if task:
-            self._unseat(task)
-        return bool(task)
-
-    def _run(self, task: Task, count: int) -> Run:
-        holder = self._seats[task]
-        end = holder.end + count
-        return Run(holder.number, holder.end, task.ids[holder.end : end], max(0, end - task.wanted))
-
-    def _pass(self, runs: dict[Task, Run], kind: str) -> float:
-        """The seconds that it took, or 0 if the streams leave no room for it."""
-        began, cpu = monotonic(), process_time()
-        while (rows := self.context.read(list(runs.values()))) is None:
-            if not self._pool.make_room() and not self._unseat_waiting(*runs):
+    def _pass(self, counts: dict[Task, int], kind: str) -> float:
+        """Read so many tokens of each. Returns the seconds that it took, or 0 if there is no room."""
+        began, cpu, runs = monotonic(), process_time(), list[Run]()
+        for task, count in counts.items():
+            sequence = self._seats[task].sequence
+            if (number := self._pool.number(sequence)) is None:
                 return 0.0
-            began = monotonic()
+            end = (start := self._pool.length(sequence)) + count
+            runs.append(Run(number, start, task.ids[start:end], max(0, end - task.wanted)))
+        if (rows := self.context.read(runs)) is None:
+            return 0.0
         row = iter(rows)
-        for task, run in runs.items():
-            holder = self._seats[task]
-            task.reached = holder.end = holder.end + len(run.ids)
-            self._pool.refresh(holder)
-            for index in range(len(holder.states), holder.end // BLOCK_TOKENS):
-                holder.add(task.state(index))
+        for task, run in zip(counts, runs, strict=True):
+            (sequence, checkpoint), end = self._seats[task], run.position + len(run.ids)
+            self._pool.grow(sequence, end, checkpoint)
+            task.read = end
             for _, logits in zip(range(run.outputs), row, strict=False):
                 task.see(logits)
         seconds = monotonic() - began
@@ -310,15 +320,3 @@ class Batcher:
             process_time() - cpu
         )
         return seconds
-
-    def _cells(self, tasks: Iterable[Task]) -> int:
-        """What these tasks take of the pool once they are read."""
-        blocks: set[object] = set()
-        rest = 0
-        for task in tasks:
-            holder = self._seats.get(task)
-            tokens, holder = (holder.end, holder) if holder else longest(task.states)
-            cells = holder.cells[: tokens // BLOCK_TOKENS] if holder else []
-            blocks.update(cells)
-            rest += len(task.ids) - len(cells) * BLOCK_TOKENS
-        return len(blocks) * BLOCK_TOKENS + rest

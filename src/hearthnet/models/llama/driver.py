@@ -1,14 +1,18 @@
 """Runs the backend to completion without a scheduler around it, for self-tests and calibration."""
 
 from collections.abc import Callable, Sequence
+from itertools import count
 from queue import SimpleQueue
 
 from hearthnet.models.engine import Answer, EngineError
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.evidence import Evidence
 from hearthnet.models.llama.tasks import Task, Writing
-from hearthnet.models.prefixes import TOKEN_BYTES, common_blocks
+from hearthnet.models.prefixes import BLOCK_TOKENS, TOKEN_BYTES, common_blocks
 from hearthnet.models.request import Request
+
+# Sequences' names, apart from those of any cache.
+_NAMES = count(-1, -1)
 
 
 class Driver:
@@ -16,7 +20,8 @@ class Driver:
 
     def __init__(self) -> None:
         self._callbacks: SimpleQueue[Callable[[], object]] = SimpleQueue()
-        self._last: dict[Llama, Task] = {}
+        self._tasks: dict[Llama, dict[Task, int]] = {}
+        """With their sequences."""
 
     def call_from_thread(self, callback: Callable[[], object]) -> None:
         self._callbacks.put(callback)
@@ -26,14 +31,17 @@ class Driver:
             self._callbacks.get()()
 
     def forget(self) -> None:
-        self._last.clear()
+        while self._tasks:
+            llama, tasks = self._tasks.popitem()
+            for sequence in tasks.values():
+                llama.cut(sequence, 0)
 
     def answer(self, llama: Llama, requests: Sequence[Request]) -> list[Answer]:
         """As many at once as the backend has streams."""
         tasks: list[Writing] = []
         prompts = [llama.tokenize(request) for request in requests]
         for request, prompt in zip(requests, prompts, strict=True):
-            self.run_until(lambda: sum(not task.over for task in tasks) < llama.streams)
+            self.run_until(lambda: _has_room(llama, tasks))
             tasks.append(task := llama.write(request, prompt, (), lambda: None, lambda: None))
             self._read(llama, task, prompt)
             self.run_until(lambda: tasks[-1].streaming or tasks[-1].over)
@@ -56,10 +64,21 @@ class Driver:
         return results[0]
 
     def _read(self, llama: Llama, task: Task, prompt: bytes) -> None:
-        if last := self._last.get(llama):
-            task.resume(last.states[: common_blocks(last.context, prompt[:-TOKEN_BYTES])])
-        self._last[llama] = task
-        llama.read(task)
+        tasks, sequence, start = self._tasks.setdefault(llama, {}), next(_NAMES), 0
+        if last := next(reversed(tasks), None):
+            start = common_blocks(last.context, prompt[:-TOKEN_BYTES]) * BLOCK_TOKENS
+            llama.copy(tasks[last], sequence, start)
+        for ended in [each for each in tasks if each.over]:
+            llama.cut(tasks.pop(ended), 0)
+        tasks[task] = sequence
+        llama.read(task, sequence, start, start)
+
+
+def _has_room(llama: Llama, tasks: Sequence[Task]) -> bool:
+    """For one more like those that run, however long their answers get."""
+    context = llama.model.context
+    needs = [task.prompt_tokens + (task.request.max_tokens or context) for task in tasks if not task.over]
+    return not needs or (len(needs) < llama.streams and sum(needs) + max(needs) <= llama.room.cells)
 
 
 _FAILED = "llama.cpp could not {} an answer with {}: it overflowed, or ran out of memory. Try gpu_layers = 0."

@@ -1,7 +1,7 @@
 """llama.cpp as a backend of the scheduler."""
 
 from array import array
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Protocol, cast
@@ -18,7 +18,6 @@ from hearthnet.models.llama.evidence import Evidence
 from hearthnet.models.llama.grammar import Grammar, Grammars
 from hearthnet.models.llama.loading import Loading
 from hearthnet.models.llama.memory import PoolPlan
-from hearthnet.models.llama.pool import State
 from hearthnet.models.llama.preparing import Preparer
 from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.tasks import Audit, Callback, Setting, Task, Writing
@@ -52,6 +51,11 @@ class Llama:
             self.close = parts.pop_all().close
         self._batcher = batcher = loading.batcher
         self.counters = batcher.counters
+        self.read_seconds, self.restore_seconds = batcher.read_seconds, batcher.restore_seconds
+        self.cut, self.copy, self.keep = batcher.cut, batcher.copy, batcher.keep
+        self.save, self.restore = batcher.save, batcher.restore
+        self.on_full: Callback = lambda: None
+        batcher.ask_for_room = lambda done: self._post(lambda: (self.on_full(), done()))
         self._setting = Setting(
             model, self.vocabulary, self.embeddings, self.counters, self._post, batcher.wake
         )
@@ -61,8 +65,8 @@ class Llama:
         return self.loading.plan
 
     @property
-    def cache_tokens(self) -> int:
-        return self.pool.cache_tokens
+    def room(self) -> backend.Room:
+        return self._batcher.room
 
     @property
     def speed(self) -> int:
@@ -82,13 +86,8 @@ class Llama:
     def busy_seconds(self) -> float:
         return self._batcher.busy_seconds
 
-    def read_seconds(self, start: int, end: int) -> float:
-        return self._batcher.read_seconds(start, end)
-
-    def prepare(
-        self, request: Request, cuts: Iterable[Request], ready: Callback, lane: bytes | None
-    ) -> Cancel | None:
-        return self._preparer.prepare(request, cuts, ready, lane)
+    def prepare(self, request: Request, ready: Callback, lane: bytes | None) -> Cancel | None:
+        return self._preparer.prepare(request, ready, lane)
 
     def tokenize(self, request: Request) -> bytes:
         return self._preparer.prompt(request)
@@ -129,11 +128,8 @@ class Llama:
             task.begin(answer, done, uncompiled=None)
         return task
 
-    def lend(self, states: Sequence[object]) -> list[State]:
-        return [State(lender=cast(State, state)) for state in states]
-
-    def read(self, task: backend.Task | None) -> None:
-        self._batcher.read(cast(Task | None, task))
+    def read(self, task: backend.Task, sequence: int, start: int, checkpoint: int) -> None:
+        self._batcher.read(cast(Task, task), sequence, start, checkpoint)
 
     def _grammar(self, request: Request, juror: bool = False) -> Grammar | None:
         return self._preparer.grammar(request, juror)

@@ -20,7 +20,7 @@ class Loading:
 
     def __init__(self, path: Path, model: Model, settings: EngineSettings) -> None:
         self.planner = Planner(path, model.context, settings)
-        self.batcher = Batcher(self.planner.depth, settings.streams, self.planner.on_gpu, model.context)
+        self.batcher = Batcher(self.planner.depth, settings.streams, self.planner.on_gpu)
         self.network: Network | None = None
         self._settings = settings
         self._cap = settings.cap
@@ -66,4 +66,4 @@ class Loading:
             network.close()
             raise
         self.network = network
-        self.batcher.start(context, plan.spill_bytes)
+        self.batcher.start(context, plan)

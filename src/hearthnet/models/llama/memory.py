@@ -11,25 +11,28 @@ from typing import NamedTuple
 import gguf
 
 from hearthnet.ledger.records import Model
+from hearthnet.models.backend import ANSWER_TOKENS
 from hearthnet.models.engine import EngineError
-from hearthnet.models.llama.batcher import ANSWER_CELLS
 from hearthnet.models.llama.embeddings import KEPT_VALUES
 from hearthnet.models.llama.files import bytes_to_fetch, find_weights, shards
 from hearthnet.models.llama.native import (
     MAX_SEQUENCES,
     Context,
     Network,
+    find_tensor,
     free_gpu_bytes,
     gpu_has_own_memory,
+    gpus_take,
     logged,
 )
 from hearthnet.models.settings import EngineSettings, free_bytes
 
-# Unless the owner says otherwise, the rest of what is free is left for the machine's other work.
+# Unless the owner says otherwise, the rest of main memory is left for the machine's other work. A graphics
+# card has none that half of it would do for: a game needs the weights' room too.
 FREE_SHARE, CAPPED_FREE_SHARE = 0.5, 0.9
 CACHE_CONTEXTS = 8
 # Each sequence of a recurrent model has a state of its own, of many megabytes.
-RECURRENT_SEQUENCES_PER_STREAM = 3
+RECURRENT_SEQUENCES_PER_STREAM = 4
 # llama.cpp rounds a pool up to a multiple of this.
 PAGE_CELLS = 256
 _LOGIT_BYTES = 4
@@ -37,6 +40,8 @@ _LOGIT_BYTES = 4
 _VOCABULARY_BYTES = 1500 + KEPT_VALUES
 # llama.cpp's C interface tells the size of a context's buffers only in its log.
 _STATE = re.compile(r"^\w+: (?:.*, )?size = *([\d.]+) MiB", re.MULTILINE)
+_LAYERS = re.compile(r"(\d+) layers, .* K \(\w+\): *([\d.]+) MiB, V \(\w+\): *([\d.]+) MiB")
+_ROUNDING = 0.005
 _WORK = re.compile(r"(\S+) compute buffer size = *([\d.]+) MiB")
 _MAIN_MEMORY = re.compile("CPU|Host|BLAS")
 
@@ -46,12 +51,25 @@ class Bytes(NamedTuple):
     main: float
 
 
+class Survey(NamedTuple):
+    """What a pool of some size takes."""
+
+    need: Bytes
+    state: float
+    """How much of that is the sequences' state."""
+    tensor: float
+    """The largest piece: one layer's keys, or its values."""
+
+
 class PoolPlan(NamedTuple):
     cells: int
     sequences: int
-    spill_bytes: int
-    """Of main memory, for what a GPU's pool has no room for."""
+    reserve: int
+    """The cells that prompts leave for audits."""
     cache_tokens: int
+    saved_tokens: int
+    """Of the cache that a GPU's pool has no room for, what main memory holds."""
+    saved_bytes: int
     size: int
     """All of it in bytes, with llama.cpp's work buffers and without the weights."""
 
@@ -67,7 +85,11 @@ class Planner:
         self.depth = network.depth
         self.on_gpu = network.gpu_share > 0
         self._settings = settings
-        self._least = _pages(max(context, _short_rope_context(path, network, context)) + ANSWER_CELLS)
+        # The input's embeddings stay in main memory. An output that is tied to them has a copy of its own.
+        embeddings = find_tensor(path, "token_embd.weight")
+        self._offloaded = (network.size - (embeddings.size if embeddings else 0)) * network.gpu_share
+        self._context = context
+        self._least = _pages(max(context, _short_rope_context(path, network, context)) + ANSWER_TOKENS)
         self._running = max(self._least, settings.streams * context // 2)
         self._cache = settings.cache_tokens or CACHE_CONTEXTS * context
         self._survey = cache(self._survey_anew)
@@ -75,36 +97,47 @@ class Planner:
     @property
     def least(self) -> int:
         """The bytes of a pool for one context."""
-        return ceil(sum(self._survey(self._least)[0]))
+        return ceil(sum(self._survey(self._least).need))
 
     def plan(self, cap: float, loaded: bool) -> PoolPlan:
         """Half a context for each stream, and the cache, or as much of both as fits. At least one context.
 
         `loaded` says that the weights are in memory already.
         """
-        weights = 0 if loaded else self.weights
-        on_gpu = weights * self._network.gpu_share
+        weights, on_gpu = (0, 0.0) if loaded else (self.weights, self._offloaded)
         free = Bytes(free_gpu_bytes() - on_gpu if self.on_gpu else 0, free_bytes() - (weights - on_gpu))
         self._check(free, cap)
-        share = FREE_SHARE if cap == inf else CAPPED_FREE_SHARE
+        card, share = self.on_gpu and gpu_has_own_memory(), FREE_SHARE if cap == inf else CAPPED_FREE_SHARE
+        most = Bytes(free.gpu * (CAPPED_FREE_SHARE if card else share), free.main * share)
 
         def too_large(cells: int) -> bool:
-            need = self._survey(cells)[0]
-            return sum(need) > cap or need.gpu > share * free.gpu or need.main > share * free.main
+            need = self._survey(cells).need if self._addressable(cells) else Bytes(inf, inf)
+            return sum(need) > cap or need.gpu > most.gpu or need.main > most.main
 
-        wanted = self._running + self._cache
-        sizes = range(self._least, _pages(wanted) + 1, PAGE_CELLS)
-        cells = sizes[max(0, bisect_left(sizes, True, key=too_large) - 1) if too_large(sizes[-1]) else -1]
-        (need, state), cached = self._survey(cells), cells * self._cache // wanted
-        spill = 0.0
-        if self.on_gpu and gpu_has_own_memory():
-            lacking = (self._cache - cached) * state / cells
-            spill = max(0, min(lacking, cap - sum(need), share * free.main - need.main))
-            cached += int(spill * cells / state)
-        return PoolPlan(cells, self._sequences(cells), int(spill), cached, ceil(sum(need) + spill))
+        # Upwards, so that llama.cpp is never asked about far more than there is.
+        wanted, top = _pages(self._running + self._cache), self._least
+        while top < wanted and not too_large(top):
+            top = min(wanted, 2 * top)
+        sizes = range(self._least, top + 1, PAGE_CELLS)
+        cells = sizes[max(0, bisect_left(sizes, True, key=too_large) - 1) if too_large(top) else -1]
+        (need, state, _), cached = self._survey(cells), cells * self._cache // wanted
+        saved = card * max(
+            0, min((self._cache - cached) * state / cells, cap - sum(need), most.main - need.main)
+        )
+        saved_tokens = int(saved * cells / state) if saved else 0
+        # A stream that can wait in main memory is back at once after an audit, so that needs no reserve.
+        reserve = self._context if saved_tokens < self._context <= cells / 2 else 0
+        size = ceil(sum(need) + saved)
+        return PoolPlan(cells, self._sequences(cells), reserve, cached, saved_tokens, int(saved), size)
+
+    def _addressable(self, cells: int) -> bool:
+        """A driver limits the size of each tensor, whatever memory is free."""
+        return not self.on_gpu or gpus_take(self._survey(PAGE_CELLS).tensor * cells / PAGE_CELLS)
 
     def _check(self, free: Bytes, cap: float) -> None:
-        need = self._survey(self._least)[0]
+        if not self._addressable(self._least):
+            raise EngineError("This GPU's driver can't hold one context of this model. Set gpu_layers = 0.")
+        need = self._survey(self._least).need
         if sum(need) > cap:
             raise EngineError(
                 f"A context of this model needs {sum(need) / 1e9:.2f} GB beside its weights, so raise "
@@ -125,10 +158,9 @@ class Planner:
         streams = self._settings.streams + 1
         if self._network.recurrent:
             return min(MAX_SEQUENCES, RECURRENT_SEQUENCES_PER_STREAM * streams)
-        return min(MAX_SEQUENCES, streams + cells // PAGE_CELLS)
+        return min(MAX_SEQUENCES, streams * (1 + bool(self._network.window)) + cells // PAGE_CELLS)
 
-    def _survey_anew(self, cells: int) -> tuple[Bytes, float]:
-        """What a pool of this size takes, and how much of that is the sequences' state."""
+    def _survey_anew(self, cells: int) -> Survey:
         network = self._network
         with logged() as lines:
             context = Context(network, cells, self._sequences(cells), 1)
@@ -142,7 +174,11 @@ class Planner:
                 main += float(size) * 2**20
             else:
                 gpu += float(size) * 2**20
-        return Bytes(gpu, main), state
+        tensors = (
+            (max(map(float, sizes)) + _ROUNDING) / max(1, int(layers))
+            for layers, *sizes in _LAYERS.findall(log)
+        )
+        return Survey(Bytes(gpu, main), state, max(tensors, default=0) * 2**20)
 
 
 def check_download(model: Model, settings: EngineSettings) -> int:

@@ -6,6 +6,7 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import cache
+from math import ceil
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -14,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthnet.models.engine import EngineError
-from hearthnet.models.llama.pages import HugePages
+from hearthnet.models.llama.pages import HugePages, clear_by_freeing
 
 Logits = NDArray[np.float32]
 Saved = NDArray[np.uint8]
@@ -39,6 +40,7 @@ def _log(level: int, text: bytes, user_data: object) -> None:
 
 _LOG = llama.llama_log_callback(_log)
 llama.llama_log_set(_LOG, ctypes.c_void_p())
+clear_by_freeing(llama.llama_cpp._lib)
 
 
 @contextmanager
@@ -163,16 +165,34 @@ def has_gpu() -> bool:
 
 
 def free_gpu_bytes() -> int:
-    return sum(free for _, free in _gpus())
+    return sum(free for _, _, free in _gpus())
 
 
 def gpu_has_own_memory() -> bool:
     """Apple's GPUs use main memory, though llama.cpp doesn't call them integrated."""
-    return sys.platform != "darwin" and any(kind == _GPU for kind, _ in _gpus())
+    return sys.platform != "darwin" and any(kind == _GPU for _, kind, _ in _gpus())
 
 
-def _gpus() -> Iterator[tuple[int, int]]:
-    """Each one's type and free bytes."""
+class _ArenaOptions(ctypes.Structure):
+    _fields_ = (("size", ctypes.c_size_t), ("buffer", ctypes.c_void_p), ("no_alloc", ctypes.c_bool))
+
+
+def gpus_take(size: float) -> bool:
+    """Whether they can work on a tensor of this many bytes. llama.cpp aborts at a pool with a larger one."""
+    ggml, row = llama.llama_cpp._lib, 1024
+    ggml.ggml_init.restype = ggml.ggml_new_tensor_2d.restype = ggml.ggml_cont.restype = ctypes.c_void_p
+    arena = ctypes.c_void_p(ggml.ggml_init(_ArenaOptions(1 << 16, None, True)))
+    shape = ctypes.c_int64(row), ctypes.c_int64(ceil(size / row / 4))
+    tensor = ctypes.c_void_p(ggml.ggml_new_tensor_2d(arena, llama.GGML_TYPE_F32, *shape))
+    work = ctypes.c_void_p(ggml.ggml_cont(arena, tensor))
+    ggml.ggml_backend_dev_supports_op.restype = ctypes.c_bool
+    taken = all(ggml.ggml_backend_dev_supports_op(device, work) for device, _, _ in _gpus())
+    ggml.ggml_free(arena)
+    return taken
+
+
+def _gpus() -> Iterator[tuple[ctypes.c_void_p, int, int]]:
+    """Each one, with its type and free bytes."""
     # The binding leaves out ggml's own calls, which its library exports.
     ggml = llama.llama_cpp._lib
     ggml.ggml_backend_dev_get.restype = ctypes.c_void_p
@@ -180,7 +200,7 @@ def _gpus() -> Iterator[tuple[int, int]]:
         device, free = ctypes.c_void_p(ggml.ggml_backend_dev_get(ctypes.c_size_t(index))), ctypes.c_size_t()
         if (kind := ggml.ggml_backend_dev_type(device)) in (_GPU, _INTEGRATED_GPU):
             ggml.ggml_backend_dev_memory(device, ctypes.byref(free), ctypes.byref(ctypes.c_size_t()))
-            yield kind, free.value
+            yield device, kind, free.value
 
 
 class Network:
@@ -286,25 +306,20 @@ class Context:
             return np.empty(shape, np.float32)
         return np.ctypeslib.as_array(llama.llama_get_logits(self._handle), shape)
 
-    def earliest(self, sequence: int) -> int:
-        """The fewest of a sequence's tokens from which it can go on."""
-        window = self.network.window
-        first = llama.llama_memory_seq_pos_min(self._memory, sequence) if window else 0
-        if self.network.recurrent:
-            return first + 1
-        # The next token is in its own window.
-        return first and first + window - 1
+    def share(self, source: int, target: int, start: int = -1, end: int = -1) -> None:
+        """Give a sequence the cells of another, in place of its own. A rigid model may abort at a range."""
+        self.trim(target, 0)
+        llama.llama_memory_seq_cp(self._memory, source, target, start, end)
 
-    def share(self, source: int, target: int) -> None:
-        """Give an empty sequence the cells of another: all, since some models abort if asked for a part."""
+    def append(self, source: int, target: int) -> None:
         llama.llama_memory_seq_cp(self._memory, source, target, -1, -1)
 
     def trim(self, sequence: int, tokens: int) -> bool:
         """Keep only the first tokens. False if the model can't go back there, which it always can to 0."""
         return bool(llama.llama_memory_seq_rm(self._memory, sequence, tokens, -1))
 
-    def save(self, sequence: int) -> Saved:
-        saved = np.empty(self.state_bytes(sequence), np.uint8)
+    def save(self, sequence: int, saved: Saved) -> Saved:
+        """Fill a buffer of `state_bytes`."""
         place = saved.ctypes.data_as(ctypes.POINTER(ctypes.c_uint8))
         if llama.llama_state_seq_get_data(self._handle, place, len(saved), sequence) != len(saved):
             raise EngineError("llama.cpp could not copy a sequence.")
@@ -317,6 +332,14 @@ class Context:
 
     def state_bytes(self, sequence: int) -> int:
         return int(llama.llama_state_seq_get_size(self._handle, sequence))
+
+    def compact(self) -> bool:
+        """Free the pages of unused cells: restoring clears the pool, and packs it. False if all is lost."""
+        state = (ctypes.c_uint8 * llama.llama_state_get_size(self._handle))()
+        size = llama.llama_state_get_data(self._handle, state, len(state))
+        if not (restored := bool(size and llama.llama_state_set_data(self._handle, state, size))):
+            llama.llama_memory_clear(self._memory, True)
+        return restored
 
     def close(self) -> None:
         llama.llama_batch_ext_free(self._batch)

@@ -1,204 +1,150 @@
-"""Which sequence holds which block. Running tasks and cached prefixes share one pool of cells.
+"""Carries out the cache's orders on llama.cpp's sequences. It decides nothing.
 
 Invariants:
-- A task reuses cells only by way of a `State` that the scheduler offers it, and shares them without a copy.
-- An ended task's sequence is shelved. When room is needed, what no one refers to goes first, and then the
-  shelf that was used least recently. So a `State` may lead nowhere, which costs a reading and no error.
-- A task that borrows cells names them anew, and is no use of their shelf. So no lender can tell of it.
-- A shelf that must go is copied to main memory, if the pool has `spill_bytes`. The oldest copies make room.
-- A model with recurrent layers or a sliding window can't go on from every block that a sequence has read.
+- A sequence holds the right state for its first `length` tokens. An order that can't be carried out leaves
+  fewer of them, which costs a reading and no error.
+- With a sliding window, each sequence has a twin that shares its cells. llama.cpp reuses a cell that the
+  window has passed only if one sequence has it, so such a model too can go on from any block.
+- A rigid model's twin is the sequence as it was at its checkpoint.
 """
 
-from collections.abc import Sequence
-from dataclasses import dataclass, field
-from time import monotonic
-from weakref import ref
+from dataclasses import dataclass
+from typing import NamedTuple
 
-from hearthnet.models.engine import KEEP_SECONDS
-from hearthnet.models.llama.native import Context, Saved
+import numpy as np
+
+from hearthnet.models.llama.native import Context, Run, Saved
 from hearthnet.models.prefixes import BLOCK_TOKENS
 
-
-class State:
-    """Names one block of a context, and all before it."""
-
-    def __init__(self, lender: "State | None" = None) -> None:
-        self.holders: list[Holder] = []
-        self.lender = lender and ref(lender)
-        """Another user's name for the same block, which leads to cells until this one has its own."""
-
-    @property
-    def sources(self) -> list["Holder"]:
-        lender = self.lender and self.lender()
-        return lender.holders if lender else self.holders
+# The number of the sequence through which blocks pass to and from main memory.
+_SCRATCH = 0
+# A pool is packed once it holds under this share of the tokens that it has had.
+_SPARSE_SHARE = 0.25
 
 
-@dataclass(eq=False)
-class Holder:
-    """One of llama.cpp's sequences. It has read `end` tokens, and can go on from `start` or more."""
-
+@dataclass
+class _Sequence:
     number: int
-    start: int = 0
-    end: int = 0
-    states: list[ref[State]] = field(default_factory=list)
-    cells: list[object] = field(default_factory=list)
-    """A name for each block's cells. Sequences that share them have the same."""
-    checkpoint: int = 0
-    """Where its conversation's next turn is likely to go on from."""
-    ended: float = 0.0
-    """When its task did."""
-    saved: Saved | None = None
-    """Set while it is a copy in main memory, and then it has no cells or number."""
-
-    def serves(self, tokens: int) -> bool:
-        return self.start <= tokens <= self.end
-
-    def add(self, state: State) -> None:
-        self.states.append(ref(state))
-        if len(self.cells) < len(self.states):
-            self.cells.append(object())
-        tokens = len(self.states) * BLOCK_TOKENS
-        # A new list, because another thread may be reading the old one.
-        state.holders = [*(holder for holder in state.holders if holder.end >= tokens), self]
-        state.lender = None
+    """llama.cpp's. Its twin has the next."""
+    length: int = 0
+    twin_length: int = 0
 
 
-def longest(states: Sequence[State], copies: bool = True) -> tuple[int, Holder | None]:
-    """The most tokens that can be had by way of `states`, and where. Cells are preferred to a copy."""
-    for blocks in range(len(states), 0, -1):
-        tokens = blocks * BLOCK_TOKENS
-        holders = [holder for holder in reversed(states[blocks - 1].sources) if holder.serves(tokens)]
-        resident = [holder for holder in holders if holder.saved is None]
-        if found := resident or (holders if copies else []):
-            return tokens, found[0]
-    return 0, None
+class _Copy(NamedTuple):
+    start: int
+    end: int
+    state: Saved
 
 
 class Pool:
-    def __init__(self, context: Context, spill_bytes: int = 0) -> None:
+    def __init__(self, context: Context, saved_bytes: int) -> None:
         self._context = context
-        self._spill_bytes = spill_bytes
-        self._free = list(reversed(range(context.sequences)))
-        self._shelves: dict[Holder, None] = {}
-        self._copies: dict[Holder, int] = {}
-        """The bytes of each, oldest first."""
+        self._saved_bytes = saved_bytes
+        window = context.network.window
+        self.rigid = 0 < window < BLOCK_TOKENS or not _can_cut(context)
+        self._twins = self.rigid or bool(window)
+        self._free = list(range(1, context.sequences - self._twins, 1 + self._twins))
+        self.size = len(self._free) - 1
+        """The sequences that the cache may keep. It begins a new one before it drops an old."""
+        self._sequences: dict[int, _Sequence] = {}
+        self._copies: dict[int, _Copy] = {}
+        self._buffers: list[Saved] = []
+        """Those of forgotten copies. Fresh memory takes many times as long to fill."""
+        self._written = 0
+        """The tokens that it has had since it was packed."""
 
-    @property
-    def caching(self) -> bool:
-        """Whether it keeps anything but its tasks' sequences."""
-        return bool(self._shelves or self._copies)
+    def length(self, name: int) -> int:
+        return self._sequences[name].length if name in self._sequences else 0
 
-    def open(self, states: Sequence[State]) -> Holder | None:
-        """A sequence with as many of these blocks as can be had. None if tasks have every sequence."""
-        while not self._free:
-            if not self.make_room():
-                return None
-        holder = Holder(self._free.pop())
-        for other in {other for state in states for other in state.sources}:
-            self.refresh(other)
-        tokens, source = longest(states)
-        if not (source and source.saved is not None and self._restore(source.saved, holder)):
-            tokens, source = longest(states, copies=False)
-            if source:
-                self._share(source, holder, states[: tokens // BLOCK_TOKENS])
-        if not (source and self._context.trim(holder.number, tokens)):
-            self._context.trim(holder.number, 0)
-            return Holder(holder.number)
-        holder.end = tokens
-        self.refresh(holder)
-        for state in states[: tokens // BLOCK_TOKENS]:
-            holder.add(state)
-        return holder
+    def number(self, name: int) -> int | None:
+        """None if llama.cpp has no sequence left."""
+        return sequence.number if (sequence := self._open(name)) else None
 
-    def refresh(self, holder: Holder) -> None:
-        """llama.cpp reuses the cells that a window has passed, whenever any sequence reads."""
-        if holder.end and holder.saved is None:
-            holder.start = self._context.earliest(holder.number)
+    def grow(self, name: int, tokens: int, checkpoint: int) -> None:
+        """Note that a sequence now has this many tokens."""
+        sequence = self._sequences[name]
+        self._written += tokens - sequence.length
+        sequence.length = tokens
+        # The twin must have a cell before the window passes it.
+        behind = tokens - sequence.twin_length >= BLOCK_TOKENS // 2
+        if self._twins and (tokens == checkpoint if self.rigid else behind):
+            self._twin(sequence)
 
-    def shelve(self, holder: Holder) -> None:
-        holder.ended = monotonic()
-        self._shelves[holder] = None
+    def copy(self, source: int, target: int, tokens: int) -> None:
+        self.cut(target, 0)
+        if (old := self._sequences.get(source)) and (new := self._open(target)):
+            self._context.share(old.number + self.rigid, new.number)
+            new.length = old.twin_length if self.rigid else old.length
+            self._twin(new)
+            self.cut(target, tokens)
 
-    def make_room(self) -> bool:
-        """Free some cells or sequences. False if there is no shelf left."""
-        if not self._shelves:
-            return False
-        if not self.tidy():
-            self._spill(next(iter(self._shelves)))
-        return True
-
-    def tidy(self) -> bool:
-        """Cut each shelf after the last block that is still wanted, and that no newer shelf serves.
-
-        Returns whether that freed any cells.
-        """
-        changed, served = False, set[State | None]([None])
-        for holder in reversed([*self._copies, *self._shelves]):
-            self.refresh(holder)
-            usable = {
-                state(): tokens
-                for blocks, state in enumerate(holder.states, 1)
-                if holder.serves(tokens := blocks * BLOCK_TOKENS)
-            }
-            end = max((tokens for state, tokens in usable.items() if state not in served), default=0)
-            if holder in self._copies:
-                # A copy can't be cut, and a wanted beginning must not keep its private end for good.
-                keep = end and monotonic() < holder.ended + KEEP_SECONDS
-            else:
-                changed |= end < holder.end or not end
-                keep = end and (end == holder.end or self._context.trim(holder.number, end))
-                holder.end = end
-            if keep:
-                served.update(usable)
-            else:
-                self._drop(holder)
-        return changed
-
-    def clear(self) -> None:
-        for holder in [*self._copies, *self._shelves]:
-            self._drop(holder)
-
-    def _share(self, source: Holder, target: Holder, states: Sequence[State]) -> None:
-        self._context.share(source.number, target.number)
-        target.cells = source.cells[: len(states)]
-        # Guard: test_an_undrawn_prompt_neither_keeps_nor_revives_the_guess_that_it_hit
-        if states[-1].lender:
+    def cut(self, name: int, tokens: int) -> None:
+        sequence, context = self._sequences.get(name), self._context
+        if not sequence or 0 < sequence.length <= tokens:
             return
-        if source in self._shelves:
-            self._shelves[source] = self._shelves.pop(source)
-
-    def _spill(self, shelf: Holder) -> None:
-        # Guard: test_an_edit_of_a_chat_in_main_memory_is_answered_rightly
-        if self._context.network.window:
-            self._pin(shelf)
-        if not self._spill_bytes or (size := self._context.state_bytes(shelf.number)) > self._spill_bytes:
-            self._drop(shelf)
+        if self.rigid and 0 < sequence.twin_length <= tokens:
+            context.share(sequence.number + 1, sequence.number)
+            sequence.length = sequence.twin_length
             return
-        while sum(self._copies.values()) + size > self._spill_bytes:
-            self._drop(next(iter(self._copies)))
-        shelf.saved, shelf.cells = self._context.save(shelf.number), []
-        self._copies[shelf] = size
-        self._vacate(shelf)
+        if self.rigid or not context.trim(sequence.number, tokens):
+            context.trim(sequence.number, tokens := 0)
+        sequence.length = min(tokens, sequence.length)
+        self._twin(sequence)
+        if not sequence.length:
+            self._free.append(self._sequences.pop(name).number)
 
-    def _pin(self, shelf: Holder) -> None:
-        """llama.cpp copies only the last window's cells, so a copy can go on only from where it ends."""
-        place = shelf.checkpoint
-        if place and shelf.serves(place) and self._context.trim(shelf.number, place):
-            shelf.end = place
-        shelf.start = shelf.end
+    def save(self, name: int, block: int, copy: int) -> None:
+        """A rigid model's copy is of all the blocks up to this one."""
+        sequence, context, end = self._sequences.get(name), self._context, (block + 1) * BLOCK_TOKENS
+        if not sequence or (sequence.twin_length != end if self.rigid else sequence.length < end):
+            return
+        start = 0 if self.rigid else end - BLOCK_TOKENS
+        context.share(sequence.number + self.rigid, _SCRATCH, *(() if self.rigid else (start, end)))
+        size = context.state_bytes(_SCRATCH)
+        if (
+            self._buffers
+            or size + sum(len(each.state) for each in self._copies.values()) <= self._saved_bytes
+        ):
+            buffer = self._buffers.pop() if self._buffers else np.empty(size, np.uint8)
+            self._copies[copy] = _Copy(start, end, context.save(_SCRATCH, buffer))
+        context.trim(_SCRATCH, 0)
 
-    def _restore(self, saved: Saved, holder: Holder) -> bool:
-        while not self._context.restore(holder.number, saved):
-            if not self.make_room():
-                return False
-        return True
+    def restore(self, name: int, copy: int) -> None:
+        """llama.cpp restores only into an empty sequence, which then passes its cells on."""
+        saved, context = self._copies.get(copy), self._context
+        if saved and saved.start == self.length(name) and context.restore(_SCRATCH, saved.state):
+            if sequence := self._open(name):
+                context.append(_SCRATCH, sequence.number)
+                self.grow(name, saved.end, saved.end)
+            context.trim(_SCRATCH, 0)
 
-    def _drop(self, holder: Holder) -> None:
-        holder.end, holder.saved = 0, None
-        if self._copies.pop(holder, None) is None:
-            self._vacate(holder)
+    def keep(self, copies: frozenset[int]) -> None:
+        forgotten = [self._copies.pop(name).state for name in self._copies.keys() - copies]
+        self._buffers += [] if self.rigid else forgotten
 
-    def _vacate(self, shelf: Holder) -> None:
-        del self._shelves[shelf]
-        self._context.trim(shelf.number, 0)
-        self._free.append(shelf.number)
+    def shrink(self) -> None:
+        """Give back the memory of what has been forgotten. It takes a copy of the rest, so not while busy."""
+        self._buffers.clear()
+        held = sum(sequence.length for sequence in self._sequences.values())
+        if held < _SPARSE_SHARE * min(self._written, self._context.cells):
+            self._written = held
+            for name in [] if self._context.compact() else list(self._sequences):
+                self.cut(name, 0)
+
+    def _open(self, name: int) -> _Sequence | None:
+        if name not in self._sequences and self._free:
+            self._sequences[name] = _Sequence(self._free.pop())
+        return self._sequences.get(name)
+
+    def _twin(self, sequence: _Sequence) -> None:
+        if self._twins:
+            self._context.share(sequence.number, sequence.number + 1)
+            sequence.twin_length = sequence.length
+
+
+def _can_cut(context: Context) -> bool:
+    """llama.cpp tells only by trying, as its own server does."""
+    context.read([Run(_SCRATCH, 0, [0, 0], 0)])
+    can = context.trim(_SCRATCH, 1)
+    context.trim(_SCRATCH, 0)
+    return can

@@ -4,7 +4,7 @@ What is made ahead serves one callback and is then forgotten. A cache would let 
 Queries and audits each have a thread, since strangers can fill that of queries.
 """
 
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable
 from concurrent.futures import Future
 from functools import partial
 from typing import TypeVar
@@ -45,9 +45,7 @@ class Preparer:
         made = self._grammars
         return made.pop(request).result() if request in made else self._compile(request, juror)
 
-    def prepare(
-        self, request: Request, cuts: Iterable[Request], ready: Callback, lane: bytes | None
-    ) -> Cancel | None:
+    def prepare(self, request: Request, ready: Callback, lane: bytes | None) -> Cancel | None:
         """As `Backend.prepare`."""
         tokens, juror = estimate_tokens(request), lane is not None
         if is_quick(request):
@@ -56,10 +54,9 @@ class Preparer:
         workshop, wanted = self._audits if juror else self._queries, [ready]
         if not juror and workshop.waiting(key) >= MAX_WAITING:
             raise Busy(FULL_SECONDS)
-        texts = [request, *cuts]
 
         def work() -> None:
-            prompts = {each: _outcome(partial(self._tokenize, each)) for each in texts if wanted}
+            prompts = {request: _outcome(partial(self._tokenize, request))} if wanted else {}
             fits = wanted and not prompts[request].exception()
             grammars = {request: _outcome(partial(self._compile, request, juror))} if fits else {}
             self._post(partial(self._offer, prompts, grammars, wanted))

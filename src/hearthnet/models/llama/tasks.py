@@ -4,7 +4,7 @@ A token is steered if the request could have made the model magnify rounding the
 A host marks an answer that has such a token, or a slow grammar. A juror counts every token of an answer with
 no mark. In a marked one it excuses only those that it finds steered itself.
 
-The scheduler's thread calls `resume`, `stop` and `take`, and reads. The model's thread does the rest.
+The scheduler's thread calls `stop` and `take`, and reads. The model's thread does the rest.
 """
 
 from array import array
@@ -12,8 +12,6 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from math import inf, isfinite
-from threading import Lock
-from typing import cast
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.ending import Ending, ending_is_valid
@@ -32,18 +30,13 @@ from hearthnet.models.llama.evidence import (
 )
 from hearthnet.models.llama.grammar import Grammar, GrammarError
 from hearthnet.models.llama.native import Logits
-from hearthnet.models.llama.pool import State, longest
 from hearthnet.models.llama.runs import Runs
 from hearthnet.models.llama.vocabulary import Vocabulary
-from hearthnet.models.prefixes import BLOCK_TOKENS
 from hearthnet.models.request import Request
 from hearthnet.models.text import Thoughts
 from hearthnet.models.tool_calls import OPEN
 
 Callback = Callable[[], object]
-
-# The end of a prompt, which opens the answer, may read otherwise once that answer is history.
-_UNSETTLED_TOKENS = 8
 
 
 @dataclass
@@ -65,8 +58,6 @@ class Task:
 
     kind = "prefill"
     streaming = False
-    cramped = 0.0
-    """When an audit first found no room beside the streams."""
     _start = 0
     """Where the tokens of the answer's newest host begin."""
     _excusable = True
@@ -90,12 +81,7 @@ class Task:
         self.evidence = Evidence()
         self.over = self.spoilt = False
         """Whether it needs no more of the model, and whether its cells are not to be trusted."""
-        self.reached = self.resumed = 0
-        """The tokens that its sequence holds, and that it has been offered and not yet taken."""
-        self.checkpoints = [(self.prompt_tokens - _UNSETTLED_TOKENS) // BLOCK_TOKENS * BLOCK_TOKENS]
-        """Where later prompts are likely to go on from."""
-        self._states: list[State] = []
-        self._states_lock = Lock()
+        self.read = 0
         self._grammar = grammar
         budget = None if request.continues else request.thinking_budget
         self._budget = None if budget is None else ThoughtBudget(setting.vocabulary, budget)
@@ -110,27 +96,6 @@ class Task:
     @property
     def context(self) -> bytes:
         return self.ids.tobytes()
-
-    @property
-    def read(self) -> int:
-        return max(self.resumed, self.reached)
-
-    @property
-    def states(self) -> list[State]:
-        return self._states[:]
-
-    def state(self, index: int) -> State:
-        with self._states_lock:
-            if index == len(self._states):
-                self._states.append(State())
-            return self._states[index]
-
-    def resume(self, states: Sequence[object]) -> None:
-        """It takes the names of blocks that it must read again too, so that they lead to its cells."""
-        with self._states_lock:
-            self._states[: len(states)] = cast(Sequence[State], states)
-        self.checkpoints.append(len(states) * BLOCK_TOKENS)
-        self.resumed = longest(self._states[: len(states)])[0]
 
     def stop(self) -> None:
         self._stopped = self.over = True
@@ -303,7 +268,7 @@ class Writing(Task):
 
     def stop(self) -> None:
         super().stop()
-        # They lead back here, which would keep the task's states until a full collection.
+        # They lead back here, which would keep the prompt until a full collection.
         self._on_first = self._on_end = lambda: None
 
     def choose(self, logits: Logits) -> Token:

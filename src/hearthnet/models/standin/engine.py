@@ -1,11 +1,11 @@
 """The stand-in as a backend: real tokens and states, released at the profile's pace."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from time import thread_time
 from typing import cast
 
 from hearthnet.ledger.records import Model
-from hearthnet.models.backend import Task, Writing
+from hearthnet.models.backend import Room, Task, Writing
 from hearthnet.models.ending import Ending, ending_is_valid
 from hearthnet.models.engine import Answer, Finish, Grade, Token, new_counters
 from hearthnet.models.prefixes import BLOCK_BYTES, BLOCK_TOKENS, TOKEN_BYTES
@@ -40,6 +40,8 @@ class StandinEngine(Scheduler):
 class Standin:
     """`thread_time` only feeds the counters, so a seeded run still replays exactly."""
 
+    on_full: Callable[[], object]
+
     def __init__(self, runtime: Runtime, model: Model, profile: Profile, engine: StandinEngine) -> None:
         self.runtime = runtime
         self.model = model
@@ -48,17 +50,25 @@ class Standin:
         self.counters = new_counters()
         self.speed = profile.speed
         self.streams = profile.streams
-        self.cache_tokens = profile.cache_tokens
+        self.room = Room(profile.cache_tokens, profile.saved_tokens)
         self.token_seconds = profile.stream_seconds(1)
-        self.busy_seconds = 0.0
-        self._reading: _Task | None = None
+        self._sequences: dict[int, list[int]] = {}
+        """The state after each block."""
+        self._copies: dict[int, int] = {}
+        self._tasks: dict[int, _Task] = {}
+        self._copied_at = 0.0
+
+    @property
+    def busy_seconds(self) -> float:
+        return max(0.0, self._copied_at - self.runtime.now())
 
     def read_seconds(self, start: int, end: int) -> float:
         return self.profile.prefill_seconds(max(0, end - start))
 
-    def prepare(
-        self, request: Request, cuts: Iterable[Request], ready: Callable[[], object], lane: bytes | None
-    ) -> None:
+    def restore_seconds(self, tokens: int) -> float:
+        return self.profile.copy_seconds(tokens)
+
+    def prepare(self, request: Request, ready: Callable[[], object], lane: bytes | None) -> None:
         """No request needs it."""
 
     def tokenize(self, request: Request) -> bytes:
@@ -79,16 +89,41 @@ class Standin:
     ) -> Task:
         return _Check(self, request, prompt, answer, done)
 
-    def lend(self, states: Sequence[object]) -> Sequence[object]:
-        """A state here is a plain value."""
-        return states
+    def read(self, task: Task, sequence: int, start: int, checkpoint: int) -> None:
+        self._tasks[sequence] = cast(_Task, task)
+        self._tasks[sequence].seat(self._sequences.setdefault(sequence, []), start)
 
-    def read(self, task: Task | None) -> None:
-        if self._reading:
-            self._reading.pause()
-        self._reading = cast(_Task | None, task)
-        if self._reading:
-            self._reading.run()
+    def cut(self, sequence: int, tokens: int) -> None:
+        self.copy(sequence, sequence, tokens)
+        if task := self._tasks.pop(sequence, None):
+            task.pause()
+        if not tokens:
+            del self._sequences[sequence]
+
+    def copy(self, source: int, target: int, tokens: int) -> None:
+        states = self._tasks[source].states if source in self._tasks else self._sequences.get(source, [])
+        self._sequences[target] = states[: tokens // BLOCK_TOKENS]
+
+    def save(self, sequence: int, copies: dict[int, int]) -> None:
+        self._copies |= {name: self._sequences[sequence][block] for block, name in copies.items()}
+        self._pace(len(copies))
+
+    def restore(self, sequence: int, copies: dict[int, int]) -> None:
+        self._sequences.setdefault(sequence, []).extend(self._copies[name] for name in copies.values())
+        self._pace(len(copies))
+
+    def keep(self, copies: frozenset[int]) -> None:
+        for name in self._copies.keys() - copies:
+            del self._copies[name]
+
+    def _pace(self, blocks: int) -> None:
+        """Nothing is read while blocks are copied, either way."""
+        seconds = self.profile.copy_seconds(blocks * BLOCK_TOKENS)
+        self.counters["model_copy_seconds"] += seconds
+        self._copied_at = self.runtime.now() + self.busy_seconds + seconds
+        for task in self._tasks.values():
+            if task.pause():
+                task.run()
 
     def close(self) -> None:
         """It holds nothing but its tasks."""
@@ -119,7 +154,9 @@ class _Task:
 
     @property
     def read(self) -> int:
-        more = 0.0 if self._since is None else (self._runtime.now() - self._since) * self._backend.speed
+        more = (
+            0.0 if self._since is None else max(0.0, self._runtime.now() - self._since) * self._backend.speed
+        )
         return min(round(self._read + more), len(self.context) // TOKEN_BYTES)
 
     @property
@@ -130,21 +167,26 @@ class _Task:
             states.append(state := advance(state, context[start : start + BLOCK_BYTES]))
         return states
 
-    def resume(self, states: Sequence[object]) -> None:
-        self._states = cast(list[int], list(states))
-        self._read = len(states) * BLOCK_TOKENS
+    def seat(self, states: list[int], start: int) -> None:
+        self._states, self._read = states, start
+        self.run()
 
     def run(self) -> None:
-        seconds = self._backend.read_seconds(self.read, len(self.context) // TOKEN_BYTES)
-        self._since = self._runtime.now()
-        self._timer = self._runtime.call_later(seconds, self._on_timer)
+        backend = self._backend
+        seconds = backend.read_seconds(self.read, len(self.context) // TOKEN_BYTES)
+        self._since = self._runtime.now() + backend.busy_seconds
+        self._timer = self._runtime.call_later(backend.busy_seconds + seconds, self._on_timer)
 
-    def pause(self) -> None:
-        if self._since is not None and self._timer:
-            self._timer.cancel()
-            self._book(self.read)
+    def pause(self) -> bool:
+        """Returns whether it was being read."""
+        if self._since is None or not self._timer:
+            return False
+        self._timer.cancel()
+        self._book(self.read)
+        return True
 
     def stop(self) -> None:
+        self.pause()
         if self._timer:
             self._timer.cancel()
             self._timer = None

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from hearthnet.cli import options
 from hearthnet.lab.bench.live import Load, run_load
+from hearthnet.lab.bench.past import after, before
 from hearthnet.lab.bench.records import WRONG, Run
 from hearthnet.lab.bench.report import Figures, report
 from hearthnet.lab.bench.traffic import SHAPES, Traffic
@@ -29,6 +30,8 @@ from hearthnet.node.folder import read_genesis
 _NO_ENTRY_LIMIT = ("--set", "entry_rate=1000000")
 _PASSED_ON = ("relays", "gateways", "profile", "cheat", "set", "churn")
 
+Turns = Callable[[Shard], Iterator[Turn]]
+
 
 def add_workload(
     parser: argparse.ArgumentParser, sources: argparse._MutuallyExclusiveGroup, hosts: int, warmup: int
@@ -39,6 +42,7 @@ def add_workload(
     add("--hosts", type=_above_zero(int), default=hosts, help=f"sizes traffic and network (default: {hosts})")
     add("--seconds", type=_above_zero(float), default=60.0, help="of traffic after the warm-up (default: 60)")
     add("--warmup", type=options.count, help=f"seconds not reported (default: {warmup}, or 0 for a file)")
+    add("--age", type=options.count, default=0, metavar="SECONDS", help="of history before the warm-up")
     add("--load", type=_above_zero(float), default=1.0, help="traffic a host, as a multiple of the peak's")
     add("--tools", type=_share, default=0.0, metavar="SHARE", help="of --traffic's conversations call tools")
     add("--seed", type=options.count, default=1, help="decides the traffic (default: 1)")
@@ -122,16 +126,31 @@ def check_outputs(args: argparse.Namespace, inputs: list[Path | None], *more: Pa
             raise SetupError(f"{path} is an input of this run; choose another name")
 
 
-def workload(args: argparse.Namespace) -> tuple[Callable[[Shard], Iterator[Turn]], float]:
+def workload(args: argparse.Namespace) -> tuple[Turns, float]:
     """Each shard's turns, and the seconds of warm-up."""
     if args.workload:
-        read_workload(args.workload, Shard())
-        return partial(read_workload, args.workload), args.warmup or 0
+        turns = partial(_cut, after, args.age, partial(read_workload, args.workload))
+        if not next(turns(Shard()), None):
+            raise SetupError(f"{args.workload} ends within the first {args.age} s; give a lower --age")
+        return turns, args.warmup or 0
+    return (traffic := _traffic(args)).turns, traffic.warmup
+
+
+def past(args: argparse.Namespace) -> Turns:
+    """Each shard's first turns of the `--age` seconds before the warm-up."""
+    turns = partial(read_workload, args.workload) if args.workload else partial(_traffic(args).past, args.age)
+    return partial(_cut, before, args.age, turns)
+
+
+def _cut(
+    part: Callable[[float, Iterator[Turn]], Iterator[Turn]], age: float, turns: Turns, shard: Shard
+) -> Iterator[Turn]:
+    return part(age, turns(shard))
+
+
+def _traffic(args: argparse.Namespace) -> Traffic:
     warmup = args.traffic_warmup if args.warmup is None else args.warmup
-    traffic = Traffic(
-        SHAPES[args.traffic], args.hosts, args.seconds, warmup, args.seed, args.load, args.tools
-    )
-    return traffic.turns, warmup
+    return Traffic(SHAPES[args.traffic], args.hosts, args.seconds, warmup, args.seed, args.load, args.tools)
 
 
 def print_figures(figures: Figures) -> None:
@@ -149,7 +168,7 @@ def publish(args: argparse.Namespace, result: Run, figures: Figures) -> None:
         plot(args.plot, result, figures)
 
 
-def _play(args: argparse.Namespace, turns: Callable[[Shard], Iterator[Turn]], warmup: float) -> Run:
+def _play(args: argparse.Namespace, turns: Turns, warmup: float) -> Run:
     if args.genesis and not args.embedded:
         raise SetupError("--genesis needs --embedded N, the number of gateways to run")
     with contextlib.ExitStack() as stack:
@@ -174,6 +193,7 @@ def _play(args: argparse.Namespace, turns: Callable[[Shard], Iterator[Turn]], wa
             link_delay=args.link_delay,
             seconds=args.seconds if args.traffic else 0.0,
             records=args.records,
+            past=past(args),
         )
         return run_load(load, args.shard, args.processes, folder)
 

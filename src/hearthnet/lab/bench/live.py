@@ -21,6 +21,7 @@ import uvloop
 from msgspec.structs import replace
 
 from hearthnet.lab import usage
+from hearthnet.lab.bench.ageing import replay
 from hearthnet.lab.bench.embedded import Embedded
 from hearthnet.lab.bench.http import HttpGateway
 from hearthnet.lab.bench.player import Player, Target
@@ -58,6 +59,7 @@ class Load:
     """For how long the full load is on after the warm-up, if that is known."""
     records: Path | None = None
     """A file to which the records are added as the load goes on."""
+    past: Callable[[Shard], Iterator[Turn]] = lambda shard: iter(())
 
 
 def run_load(load: Load, shard: Shard, processes: int, folder: Path | None) -> Run:
@@ -146,8 +148,13 @@ async def _play(load: Load, shard: Shard, number: int) -> Run:
             gateways = embedded.gateways
         places = count(shard.index * len(gateways) // shard.count)
         place_of = cache(lambda user: next(places) % len(gateways))
+
+        def gateway_of(user: str) -> Target:
+            return gateways[place_of(user)]
+
+        past = await replay(load.past(shard), gateway_of)
         player = await asyncio.to_thread(
-            Player, runtime, STANDIN, load.turns(shard), lambda user: gateways[place_of(user)], load.deadline
+            Player, runtime, STANDIN, load.turns(shard), gateway_of, load.deadline
         )
         player.number_of = lambda user: place_of(user) * shard.count + shard.index
         # A full collection of many gateways' rosters would pause them all for seconds.
@@ -164,6 +171,7 @@ async def _play(load: Load, shard: Shard, number: int) -> Run:
             warmup=load.warmup,
             records=player.records,
             began=_times[0],
+            past=past,
             usage=embedded.usage,
             sending=embedded.sending,
         )

@@ -151,17 +151,7 @@ class Player:
             conversation.add(said)
         seed = crc32(f"{turn.conversation} {turn.at}".encode(), conversation.sent[turn.at])
         conversation.sent[turn.at] += 1
-        request = Request(
-            self._model.name,
-            conversation.messages,
-            seed,
-            turn.max_tokens,
-            turn.temperature,
-            stop=turn.stop,
-            tools=(TOOL,) * turn.tools,
-            must_call=turn.tools,
-            schema=SCHEMA * turn.schema,
-        )
+        request = _request(self._model, turn, conversation, seed)
         prompt = encode_prompt(request)
         own = min(conversation.held_tokens * TOKEN_BYTES, len(prompt) - TOKEN_BYTES) // BLOCK_BYTES
         marks = _marks(request, prompt[:-TOKEN_BYTES], own, turn.shared)
@@ -216,6 +206,33 @@ class Player:
             self.runtime.call_later(0, lambda: self._send(conversation, due))
         elif turn.last:
             del self._conversations[turn.conversation]
+
+
+def opening(model: Model, turn: Turn) -> Request:
+    """The request of a conversation's first turn."""
+    conversation = _Conversation()
+    for said in turn.messages:
+        conversation.add(said)
+    return _request(model, turn, conversation, crc32(turn.conversation.encode()))
+
+
+def shared_keys(request: Request, turn: Turn) -> list[bytes]:
+    """The keys that the record of this first turn would have among its `marks`."""
+    return [key for key, _ in _marks(request, encode_prompt(request)[:-TOKEN_BYTES], 0, turn.shared)]
+
+
+def _request(model: Model, turn: Turn, conversation: _Conversation, seed: int) -> Request:
+    return Request(
+        model.name,
+        conversation.messages,
+        seed,
+        turn.max_tokens,
+        turn.temperature,
+        stop=turn.stop,
+        tools=(TOOL,) * turn.tools,
+        must_call=turn.tools,
+        schema=SCHEMA * turn.schema,
+    )
 
 
 def _answer(request: Request, text: str) -> Message:

@@ -88,6 +88,8 @@ class Run(msgspec.Struct, kw_only=True):
     sending: list[Sending] = []
     """Both are of the embedded gateways."""
     reads: list[Read] = []
+    past: frozenset[bytes] = frozenset()
+    """The keys of the prefixes that were sent before the run, which a cache could have held."""
     work: dict[str, float] = {}
     """What the nodes did meanwhile, as `usage.totals` gives it, and the load's own "load.cpu"."""
     steady_work: dict[str, float] = {}
@@ -104,6 +106,7 @@ class Run(msgspec.Struct, kw_only=True):
             usage=[usage for run in runs for usage in run.usage],
             sending=[each for run in runs for each in run.sending],
             reads=[each for run in runs for each in run.reads],
+            past=frozenset().union(*(run.past for run in runs)),
             work=_added([run.work for run in runs]),
             steady_work=_added([run.steady_work for run in runs]),
             cpu_wait={machine: share for run in runs for machine, share in run.cpu_wait.items()},

@@ -48,7 +48,7 @@ class Sample:
 
 def samples_of(run: Run) -> list[Sample]:
     """The queries after the warm-up, in order of time."""
-    seen: set[bytes] = set()
+    seen = set(run.past)
     samples = []
     read = [Counter(seed for each in run.reads for seed in each.seeds[kind]) for kind in Reader if run.reads]
     for record in sorted(run.records, key=lambda record: record.due):

@@ -27,6 +27,8 @@ gave 1 in 12,100 in one hour. A cheat that waited for its best jury in 1,000 pas
 
 Over a day of 1,000 hosts (`--members 1000 --samples 4000`) the worst hour is 1 in 25,236, and 5 of 104,000 sampled forgeries passed, where 2 or 3 are expected. Nothing here was run on real processes.
 
+Among 100 simulated whole hosts, of whom eight failed honest answers and seven were silent, all 30 honest answers passed, for 10.4 hearings each. All four forgeries failed, and their hosts were out within 30 s.
+
 ## Options
 
 All were weighed by argument. Only the chosen one was built.
@@ -41,6 +43,9 @@ All were weighed by argument. Only the chosen one was built.
 | One lane for all who are off the jury | One cheat could fill it everywhere |
 
 We nearly missed that a key ages by its jury's word, and that jury now reads almost none of its answers. So one of the jury hears each answer of a young key after it has passed.
+
+We also tried to drop `Plan.foreseen`, so that no held case bars its host while it waits for the uplink. Only 133 of 450 queries then completed in
+`test_plain_queries_whose_answers_turn_out_to_be_held_do_not_swamp_a_home_link`, so it stays.
 
 ## What it costs
 

@@ -2,7 +2,7 @@
 
 from array import array
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import islice
@@ -238,37 +238,22 @@ def pass_mark(
         present = min(present, sum(judging(roster.numbered.get(number)) for number in then.pool(host.model)))
     # A host that forges is a colluder, and so are its operator's other hosts.
     colluders = max(0, thresholds.colluders_among(max(roster.peak, roster.usual)) - drawn.fleet)
+    members = max(len(drawn.jurors), present - drawn.fleet)
+    if len(pools) > 1 and (pool := pools.get(host.model)):
+        # A member keeps its model, so a pool's luck lasts.
+        by_lot = most_by_lot(colluders, len(pool), len(frozenset.union(*pools.values())))
+        # Colluders can keep only the guests that one pool drew. But the honest fall to it as before.
+        honest = max(0, roster.present - colluders - drawn.fleet)
+        # Guard: test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries
+        # Without it: by_choice = 0
+        by_choice = members - honest + most_by_lot(honest, len(pools) - 1, len(pools))
+        colluders = min(colluders, max(by_lot, by_choice))
     # Colluding relays can have jurors barred, by failing. So all who may not read are taken to be honest.
-    members = max(len(drawn.jurors), present - drawn.fleet) - (len(drawn.jurors) - len(readers))
+    members -= len(drawn.jurors) - len(readers)
     seats = min(len(readers), most_readers(roster))
-    # Guard: test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries
-    # Without it: chosen = 0
-    chosen = min(colluders, _room_for_colluders(roster, host.model) - drawn.fleet)
-    draw = Draw(members, min(members, max(chosen, _in_pool(pools, host.model, colluders))), seats)
+    draw = Draw(members, min(members, colluders), seats)
     trees = [each.tree if votes(each, host.model) else None for each in readers[: seats + 1]]
     return thresholds.for_passes(drawn, drawn.whole, draw, trees, lead)
-
-
-def _in_pool(pools: Mapping[str, frozenset[int]], model: str, colluders: int) -> int:
-    """How many of the colluders may judge this model. A member keeps its model, so a pool's luck lasts."""
-    if len(pools) == 1 or not pools.get(model):
-        return colluders
-    # Guard: test_colluders_who_join_a_growing_network_pass_no_more_forgeries_and_condemn_no_one
-    # Without it: everywhere = 0
-    everywhere = min(colluders, len(frozenset.intersection(*pools.values())))
-    pooled = len(frozenset.union(*pools.values()))
-    return everywhere + most_by_lot(colluders - everywhere, len(pools[model]), pooled)
-
-
-def _room_for_colluders(roster: Roster, model: str) -> int:
-    """How many of a model's jurors are present beyond the fewest honest ones that the lot gives it.
-
-    Colluders can keep only the guests that one pool drew. But that makes the pool larger, since the honest
-    fall to it as before.
-    """
-    honest = max(0, roster.present - thresholds.colluders_among(max(roster.peak, roster.usual)))
-    models = max(1, len(roster.pools))
-    return attendance(roster, model)[1] - honest + most_by_lot(honest, models - 1, models)
 
 
 def votes(juror: Node, model: str) -> bool:

@@ -21,10 +21,12 @@ _FEWEST_ANSWERS = 128
 
 
 def register(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("source", help="a GGUF file, or hf:OWNER/REPO[@REVISION]/FILE.gguf")
-    parser.add_argument("--name", required=True, help="what users will call the model")
+    parser.add_argument(
+        "source", help="a GGUF file, its address on Hugging Face, or hf:OWNER/REPO[@REVISION][:QUANT|/FILE]"
+    )
+    parser.add_argument("--name", help="what users will call the model; default: its file's name")
     parser.add_argument("--out", type=Path, help="default: NAME.json")
-    parser.add_argument("--context", type=int, metavar="TOKENS", help="default: 8192, or the model's limit")
+    parser.add_argument("--context", type=int, metavar="TOKENS", help="default: 8192; coding agents need 32768")
     parser.add_argument("--answers", type=int, default=256, help="default: %(default)s")
     parser.add_argument("--jobs", type=int, default=1, help="copies of the model to run at once")
     parser.add_argument("--propose", action="store_true", help="then vote to add it, as a founder")
@@ -32,19 +34,22 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    out = args.out or Path(f"{args.name}.json")
     if args.answers < _FEWEST_ANSWERS or args.jobs < 1 or (args.context is not None and args.context < 1024):
         raise SetupError(f"--answers must be at least {_FEWEST_ANSWERS}, --context 1024 and --jobs 1")
-    if fault := model_fault(replace(STANDIN, name=args.name)):
-        raise SetupError(f"{args.name}: {fault}")
-    if not args.out and "/" in args.name:
-        raise SetupError(f"{args.name} can't be the name of a file, so choose one with --out")
-    _write_new(out, None)  # A calibration can take hours, so its file is tried first.
     founder = options.operator_folder(args.dir) if args.propose else None
     try:
         with llama_extra():
             from hearthnet.models.llama.calibration import CAUGHT_SHARE, calibrate
-        model, on_gpu, caught = calibrate(args.source, args.name, args.context, args.answers, args.jobs)
+            from hearthnet.models.llama.sources import choose_file, default_name
+        source = choose_file(args.source)
+        name = args.name or default_name(source)
+        if fault := model_fault(replace(STANDIN, name=name)):
+            raise SetupError(f"{name}: {fault}; choose one with --name")
+        if not args.out and "/" in name:
+            raise SetupError(f"{name} can't be the name of a file, so choose one with --out")
+        # A calibration can take hours, so its file is tried first.
+        _write_new(out := args.out or Path(f"{name}.json"), None)
+        model, on_gpu, caught = calibrate(source, name, args.context, args.answers, args.jobs)
     except EngineError as error:
         raise SetupError(str(error)) from error
     try:

@@ -1,8 +1,8 @@
 """Describes a model for the ledger: its digest, its tolerances, and a sample for hosts' self-tests."""
 
-from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import FIRST_EXCEPTION, BrokenExecutor, ProcessPoolExecutor, wait
 from contextlib import closing
+from ctypes import Array, c_longlong
 from math import ceil
 from multiprocessing import get_context
 from pathlib import Path
@@ -37,6 +37,9 @@ DEFAULT_CONTEXT = 8192
 QUANTIZATIONS = {"Q8_0": 8.4, "Q6_K": 6.5, "Q5_K_M": 5.5, "Q4_K_M": 4.6, "Q3_K_M": 3.7, "Q2_K": 2.6}
 # A jury suspends a host if this share of its probes are in doubt, and a little more makes that quick.
 CAUGHT_SHARE = 0.75
+_BAR = "{l_bar}{bar}| {elapsed} gone, {remaining} left"
+# In a worker, the tokens that each round has read so far.
+_read: "Array[c_longlong]"
 
 
 class Calibration(NamedTuple):
@@ -101,7 +104,39 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
     )
 
 
-def _run(rounds: list[Round], jobs: int, label: str) -> Iterator[Evidence]:
-    with ProcessPoolExecutor(jobs, get_context("spawn")) as pool:
-        for results in tqdm(pool.map(Round.run, rounds), label, len(rounds), unit="round"):
-            yield from results
+def _run(rounds: list[Round], jobs: int, label: str) -> list[Evidence]:
+    """In other processes, so that llama.cpp's death is explained. They report their passes as they go."""
+    spawning = get_context("spawn")
+    read = spawning.RawArray("q", len(rounds))
+    with (
+        tqdm(desc=label, total=sum(each.tokens for each in rounds), bar_format=_BAR, smoothing=0) as bar,
+        ProcessPoolExecutor(jobs, spawning, _share, (read,)) as pool,
+    ):
+        work = [pool.submit(_run_one, *pair) for pair in enumerate(rounds)]
+        try:
+            while bar.n < bar.total:
+                for ended in wait(work, 1, FIRST_EXCEPTION).done:
+                    ended.result()
+                parts = zip(rounds, work, read, strict=True)
+                bar.n = sum(each.tokens if job.done() else min(n, each.tokens - 1) for each, job, n in parts)
+                bar.refresh()
+            return [evidence for job in work for evidence in job.result()]
+        except BrokenExecutor as error:
+            raise EngineError(
+                "llama.cpp died while it ran the model. If memory ran out, lower --jobs or --context. To test "
+                "this build, run: hearthnet self-test --model smollm2-135m"
+            ) from error
+        finally:
+            pool.shutdown(cancel_futures=True)
+
+
+def _share(read: "Array[c_longlong]") -> None:
+    global _read
+    _read = read
+
+
+def _run_one(index: int, trial: Round) -> list[Evidence]:
+    def progress(tokens: int) -> None:
+        _read[index] += tokens
+
+    return trial.score(trial.write(progress), progress)

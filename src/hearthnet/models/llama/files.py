@@ -101,7 +101,7 @@ def _other_programs_copy(model: Model) -> Path | None:
             return _sizes(model.source).weights
         return 0
 
-    with suppress(EngineError), _asking_the_hub(model.source):
+    with suppress(EngineError), asking_the_hub(model.source):
         repository, revision, names = _parse(model.source)
         if all(_kept(repository, name, revision) for name in names):
             return None
@@ -143,7 +143,7 @@ def _lacking(model: Model, weights: str = "") -> Sizes:
 def _sizes(source: str) -> Sizes:
     """The hub is asked only about files that aren't here."""
     repository, revision, names = _parse(source)
-    with _asking_the_hub(source):
+    with asking_the_hub(source):
         kept = {name: path for name in names if (path := _kept(repository, name, revision))}
         urls = [hub.hf_hub_url(repository, name, revision=revision) for name in names if name not in kept]
         missing = sum(hub.get_hf_file_metadata(url).size or 0 for url in urls)
@@ -207,7 +207,7 @@ def _download(source: str, made: Made = _unheeded, mend: bool = False) -> Path:
     _check_space(source)
     paths = []
     for name in names:
-        with _asking_the_hub(source):
+        with asking_the_hub(source):
             kept = _kept(repository, name, revision)
             if kept and mend and not _is_intact(kept):
                 hub.hf_hub_download(repository, name, revision=revision, force_download=True)
@@ -236,9 +236,14 @@ def _kept(repository: str, name: str, revision: str | None) -> Path | None:
 
 
 @contextmanager
-def _asking_the_hub(source: str) -> Iterator[None]:
+def asking_the_hub(source: str) -> Iterator[None]:
     try:
         yield
+    except hub.errors.GatedRepoError as error:
+        raise EngineError(
+            f"{source} is only for accounts that have accepted its terms. Do that and set HF_TOKEN, or set "
+            "'weights' to a copy on this machine."
+        ) from error
     except Exception as error:  # The client raises its own errors and those of two transports.
         raise EngineError(
             _disk_fault(error)

@@ -1,6 +1,6 @@
 """Honest answers under varied conditions, to learn how much honest machines differ."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -8,15 +8,22 @@ from pydoc_data.topics import topics as manual
 from random import Random
 
 from hearthnet.ledger.records import Model
+from hearthnet.models.engine import Answer
 from hearthnet.models.llama.driver import Driver
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.evidence import Evidence
 from hearthnet.models.request import Message, Request, Tool
 from hearthnet.models.settings import EngineSettings
 
+Progress = Callable[[int], object]
+"""Is told the tokens of each pass through the model."""
+Written = list[tuple[Request, Answer]]
+
 ROUND_ANSWERS = 16
 # What a long round leaves of the context for its template, question and answer.
 _RESERVED_TOKENS = 320
+# Of a short prompt and its answer.
+_USUAL_TOKENS = 100
 _SYSTEM = ("Answer briefly.", "You are a patient teacher.", "You are a pirate. Stay in character.")
 _SCHEMA = (
     '{"type":"object","properties":{"title":{"type":"string"},"year":{"type":"integer"}},'
@@ -91,12 +98,19 @@ class Round:
     threads: int = 1
     corpus: Corpus = CALIBRATION
 
-    def run(self) -> list[Evidence]:
-        with self._engine(self.host, "host") as (driver, engine):
+    @property
+    def tokens(self) -> int:
+        """About how many go through the model."""
+        return 2 * (self.document_tokens + ROUND_ANSWERS * _USUAL_TOKENS)
+
+    def write(self, progress: Progress = lambda tokens: None) -> Written:
+        with self._engine(self.host, "host", progress) as (driver, engine):
             requests = self.requests(engine)
-            answers = driver.answer(engine, requests)
-        with self._engine(self.juror, "juror") as (driver, engine):
-            return [driver.weigh(engine, *pair) for pair in zip(requests, answers, strict=True)]
+            return list(zip(requests, driver.answer(engine, requests), strict=True))
+
+    def score(self, written: Written, progress: Progress = lambda tokens: None) -> list[Evidence]:
+        with self._engine(self.juror, "juror", progress) as (driver, engine):
+            return [driver.weigh(engine, *pair) for pair in written]
 
     def requests(self, engine: Llama) -> list[Request]:
         random, corpus = Random(self.seed), self.corpus
@@ -125,11 +139,12 @@ class Round:
         return requests
 
     @contextmanager
-    def _engine(self, machine: Machine, role: str) -> Iterator[tuple[Driver, Llama]]:
+    def _engine(self, machine: Machine, role: str, progress: Progress) -> Iterator[tuple[Driver, Llama]]:
         random, driver = Random(f"{self.seed} {role}"), Driver()
         streams = random.choice((1, 2) if self.document_tokens else (1, 4, 16, 16))
         settings = EngineSettings(
             streams=streams, cache_tokens=1, threads=self.threads, gpu_layers=machine.gpu_layers
         )
         with closing(Llama(driver, self.model, machine.path, settings)) as engine:
+            engine.loading.batcher.context.on_read = progress
             yield driver, engine

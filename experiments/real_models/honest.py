@@ -57,7 +57,9 @@ if __name__ == "__main__":
             for n in range(args.rounds)
         ]
         written = on_build(builds[0], args.jobs, Round.write, work)
-        seen = [each for found in on_build(builds[1], args.jobs, Round.score, work, written) for each in found]
+        seen = [
+            each for found in on_build(builds[1], args.jobs, Round.score, work, written) for each in found
+        ]
         grades = Counter(each.grade(model.tolerances).name for each in seen)
         excess = sorted(each.excess(model.tolerances) for each in seen)
         proof = max(each.proof(model.tolerances) for each in seen)

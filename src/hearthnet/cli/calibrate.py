@@ -26,15 +26,18 @@ def register(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--name", help="what users will call the model; default: its file's name")
     parser.add_argument("--out", type=Path, help="default: NAME.json")
-    parser.add_argument("--context", type=int, metavar="TOKENS", help="default: 8192; coding agents need 32768")
+    parser.add_argument(
+        "--context", type=int, metavar="TOKENS", help="default: 8192; coding agents need 32768"
+    )
     parser.add_argument("--answers", type=int, default=256, help="default: %(default)s")
-    parser.add_argument("--jobs", type=int, default=1, help="copies of the model to run at once")
+    parser.add_argument("--jobs", type=int, help="copies of the model at once; default: what memory allows")
     parser.add_argument("--propose", action="store_true", help="then vote to add it, as a founder")
     options.add_any_dir(parser)
 
 
 def run(args: argparse.Namespace) -> int:
-    if args.answers < _FEWEST_ANSWERS or args.jobs < 1 or (args.context is not None and args.context < 1024):
+    limits = (args.answers, _FEWEST_ANSWERS), (args.context, 1024), (args.jobs, 1)
+    if any(given is not None and given < least for given, least in limits):
         raise SetupError(f"--answers must be at least {_FEWEST_ANSWERS}, --context 1024 and --jobs 1")
     founder = options.operator_folder(args.dir) if args.propose else None
     try:

@@ -1,7 +1,13 @@
+import os
+
 import msgspec
+import pytest
 
 from hearthnet.cli.main import main
 from hearthnet.ledger.records import Model
+from hearthnet.models.engine import EngineError
+from hearthnet.models.llama import calibration
+from hearthnet.models.llama.trials import Machine, Round
 from tests.models.llama import tiny
 
 
@@ -13,3 +19,20 @@ def test_a_quiet_model_gets_tolerances_that_it_passes_and_that_catch_cheaper_wei
     assert "Jurors can tell Q" in told
     assert msgspec.json.decode(out.read_bytes(), type=Model).tolerances["mean_spread"] < 0.1
     assert main(["self-test", "--model", str(out), "--weights", str(tmp_path), "--threads", "1"]) == 0
+
+
+def test_progress_is_told_while_a_document_is_being_read(tmp_path):
+    (model, path), told = tiny.make(tmp_path), []
+    [(_, answer)] = Round(model, Machine(path), Machine(path), 1, 1500, answers=1).write(told.append)
+    assert max(told) < answer.prompt_tokens / 2
+    assert sum(told) == answer.prompt_tokens + len(answer.tokens) - 1
+
+
+class Dying(Round):
+    def write(self, progress):
+        os._exit(1)
+
+
+def test_a_round_that_dies_is_explained(model):
+    with pytest.raises(EngineError, match="lower --jobs"):
+        calibration._run([Dying(model, None, None, 1)], 1, "")

@@ -3,7 +3,7 @@
 from concurrent.futures import FIRST_EXCEPTION, BrokenExecutor, ProcessPoolExecutor, wait
 from contextlib import closing
 from ctypes import Array, c_longlong
-from math import ceil
+from math import ceil, inf
 from multiprocessing import get_context
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tqdm import tqdm
 
 from hearthnet.ledger.records import Model
+from hearthnet.models.engine import EngineError
 from hearthnet.models.llama import ENGINE
 from hearthnet.models.llama.copies import file_digest
 from hearthnet.models.llama.driver import Driver
@@ -20,11 +21,13 @@ from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.evidence import FINGERPRINT_BYTES, Evidence
 from hearthnet.models.llama.files import cache_folder, hub_source, resolve
 from hearthnet.models.llama.form_finder import find_form
+from hearthnet.models.llama.memory import Planner
 from hearthnet.models.llama.native import Network, has_gpu, quantize
+from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.self_test import SAMPLES, sample_request
 from hearthnet.models.llama.trials import ROUND_ANSWERS, Machine, Round
 from hearthnet.models.llama.vocabulary import Vocabulary
-from hearthnet.models.settings import EngineSettings
+from hearthnet.models.settings import EngineSettings, cores, free_bytes
 from hearthnet.models.vocabulary import feature
 
 # A tolerance is this many times the worst that calibration saw.
@@ -37,6 +40,10 @@ DEFAULT_CONTEXT = 8192
 QUANTIZATIONS = {"Q8_0": 8.4, "Q6_K": 6.5, "Q5_K_M": 5.5, "Q4_K_M": 4.6, "Q3_K_M": 3.7, "Q2_K": 2.6}
 # A jury suspends a host if this share of its probes are in doubt, and a little more makes that quick.
 CAUGHT_SHARE = 0.75
+# What a short prompt, its tool and its answer need, beside the template's own words.
+_SHORT_CONTEXT = 512
+# After a document, each token costs several times as much, and rounding is no worse.
+_DEEP_ANSWERS = 8
 _BAR = "{l_bar}{bar}| {elapsed} gone, {remaining} left"
 # In a worker, the tokens that each round has read so far.
 _read: "Array[c_longlong]"
@@ -50,7 +57,7 @@ class Calibration(NamedTuple):
     """For each cheaper quantization down to the first that is caught, the share of answers not passed."""
 
 
-def calibrate(source: str, name: str, context: int | None, answers: int, jobs: int) -> Calibration:
+def calibrate(source: str, name: str, context: int | None, answers: int, jobs: int | None) -> Calibration:
     path = resolve(source)
     form = find_form(Vocabulary(path))
     vocabulary = Vocabulary(path, form)
@@ -67,29 +74,37 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
         features=("tools", "schema", feature(vocabulary.pieces), *([form.feature] if form else [])),
         source=hub_source(source),
     )
-    cpu, threads = Machine(path), max(1, EngineSettings().thread_count() // jobs)
+    cpu, threads = Machine(path), EngineSettings(threads=cores()).thread_count()
+    preamble = len(Prompter(vocabulary).encode(sample_request(model)))
+    # A smaller context changes no result, and leaves memory for more copies of the model.
+    short = replace(model, context=min(context, preamble + _SHORT_CONTEXT))
     with TemporaryDirectory(dir=cache_folder()) as folder:
         copy = Path(folder) / "copy.gguf"
         other = Machine(path, -1)
         if not has_gpu():
             # A GPU rounds activations in blocks of 32, as a CPU does only for 8-bit weights.
-            quantize(path, copy, "Q8_0", threads * jobs)
+            quantize(path, copy, "Q8_0", threads)
             other = Machine(copy)
         pairs = (other, cpu), (cpu, other), (other, other), (cpu, cpu)
-        # The first three rounds read a document of all, a quarter and a sixteenth of the context.
-        rounds = [
-            Round(model, *pairs[seed % 4], seed, context >> 2 * seed if seed < 3 else 0, threads)
-            for seed in range(ceil(answers / ROUND_ANSWERS))
+        # A document can't be split between processes, so each in turn gets all the threads.
+        deep = [
+            Round(model, *pairs[seed], seed, tokens, threads, lengths=(32,), answers=_DEEP_ANSWERS)
+            for seed, tokens in enumerate((context, context // 4))
         ]
-        seen = [evidence.measures() for evidence in _run(rounds, jobs, "Calibrating")]
+        seeds = range(len(deep), len(deep) + ceil((answers - len(deep) * _DEEP_ANSWERS) / ROUND_ANSWERS))
+        jobs = jobs or _fitting_jobs(short, other, min(threads, len(seeds)))
+        share = max(1, threads // jobs)
+        rounds = [Round(short, *pairs[seed % 4], seed, 0, share) for seed in seeds]
+        found = _run(rounds, jobs, "Short prompts") + _run(deep, 1, "Long prompts")
+        seen = [evidence.measures() for evidence in found]
         tolerances = {
             measure: round(max(floor, HEADROOM * max(each[measure] for each in seen)), 4)
             for measure, floor in FLOORS.items()
         }
         caught = {}
         for kind in (kind for kind, least in QUANTIZATIONS.items() if least + 1 < bits):
-            quantize(path, copy, kind, threads * jobs)
-            cheap = Round(model, Machine(copy, -1), Machine(path, -1), len(rounds), 0, threads * jobs)
+            quantize(path, copy, kind, threads)
+            cheap = Round(short, Machine(copy, -1), Machine(path, -1), seeds.stop, 0, threads)
             doubts = [evidence.excess(tolerances) > 1 for evidence in _run([cheap], 1, f"Trying {kind}")]
             caught[kind] = sum(doubts) / len(doubts)
             if caught[kind] >= CAUGHT_SHARE:
@@ -102,6 +117,16 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
     return Calibration(
         replace(model, tolerances=tolerances, sample=SAMPLES.encode(sample)), has_gpu(), caught
     )
+
+
+def _fitting_jobs(model: Model, machine: Machine, most: int) -> int:
+    """As many as fit in half of what is free. Unlike one model's threads, they never wait for each other."""
+    if machine.gpu_layers:
+        return 1
+    settings = EngineSettings(cache_tokens=1, gpu_layers=0)
+    with closing(Planner(machine.path, model.context, settings)) as planner:
+        fitting = max(1, free_bytes() // 2 // (planner.weights + planner.plan(inf, loaded=False).size))
+    return most // ceil(most / fitting)
 
 
 def _run(rounds: list[Round], jobs: int, label: str) -> list[Evidence]:
@@ -123,8 +148,8 @@ def _run(rounds: list[Round], jobs: int, label: str) -> list[Evidence]:
             return [evidence for job in work for evidence in job.result()]
         except BrokenExecutor as error:
             raise EngineError(
-                "llama.cpp died while it ran the model. If memory ran out, lower --jobs or --context. To test "
-                "this build, run: hearthnet self-test --model smollm2-135m"
+                "llama.cpp died while it ran the model. If memory ran out, lower --jobs or --context. To "
+                "test this build, run: hearthnet self-test --model smollm2-135m"
             ) from error
         finally:
             pool.shutdown(cancel_futures=True)

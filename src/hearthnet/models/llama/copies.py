@@ -102,7 +102,9 @@ def shards(name: str) -> list[str]:
 def file_digest(path: Path) -> str:
     """The SHA-256 of all its parts, end to end."""
     state, size = hashlib.sha256(), _size(path)
-    with tqdm(desc="Checking weights", total=size, unit="B", unit_scale=True, delay=1, disable=None) as progress:
+    with tqdm(
+        desc="Checking weights", total=size, unit="B", unit_scale=True, delay=1, disable=None
+    ) as progress:
         for name in shards(path.name):
             with _reading(path.with_name(name)), path.with_name(name).open("rb") as file:
                 while chunk := file.read(1 << 20):

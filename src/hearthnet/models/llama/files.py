@@ -19,8 +19,7 @@ from hearthnet.ledger.records import Model
 from hearthnet.models import downloads
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama import convert
-from hearthnet.models.llama.copies import file_digest, find_copy, stamps, usual_folders
-from hearthnet.models.llama.copies import shards as shards
+from hearthnet.models.llama.copies import file_digest, find_copy, shards, stamps, usual_folders
 
 Made = Callable[[Path], object]
 """Is told of each file that is new on this machine."""

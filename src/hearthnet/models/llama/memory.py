@@ -13,8 +13,9 @@ import gguf
 from hearthnet.ledger.records import Model
 from hearthnet.models.backend import ANSWER_TOKENS
 from hearthnet.models.engine import EngineError
+from hearthnet.models.llama.copies import shards
 from hearthnet.models.llama.embeddings import KEPT_VALUES
-from hearthnet.models.llama.files import bytes_to_fetch, find_weights, shards
+from hearthnet.models.llama.files import bytes_to_fetch, find_weights
 from hearthnet.models.llama.native import (
     MAX_SEQUENCES,
     Context,

@@ -283,6 +283,8 @@ class Context:
             raise EngineError(f"There is no memory for {cells} tokens of context. Set memory_gb lower.")
         self._memory = llama.llama_get_memory(self._handle)
         self._batch = llama.llama_batch_ext_init(self._handle)
+        self.on_read: Callable[[int], object] = lambda tokens: None
+        """Is told the tokens of each pass."""
 
     def read(self, runs: Sequence[Run]) -> Logits | None:
         """One pass over all `runs`, or None if the pool lacks room. The rows last until the next call."""
@@ -301,6 +303,7 @@ class Context:
             raise EngineError(f"llama.cpp failed with status {status}. Check the machine's memory.")
         # A GPU works on after the call, and a pass is timed to its end.
         llama.llama_synchronize(self._handle)
+        self.on_read(sum(len(run.ids) for run in runs))
         shape = sum(run.outputs for run in runs), self.network.tokens
         if not shape[0]:
             return np.empty(shape, np.float32)

@@ -28,10 +28,14 @@ def choose_file(source: str) -> str:
     with asking_the_hub(source):
         names = hub.list_repo_files(repository, revision=revision)
     # A projector of pictures is a GGUF file too.
-    names = [name for name in names if name.endswith(".gguf") and shards(name)[0] == name and "mmproj" not in name]
+    names = [
+        name for name in names if name.endswith(".gguf") and shards(name)[0] == name and "mmproj" not in name
+    ]
     if not names:
         return place  # It may be a checkpoint that can be converted.
-    ending = re.compile(rf"(^|[-._/]){re.escape(kind or USUAL_QUANTIZATION)}(-\d+-of-\d+)?\.gguf$", re.IGNORECASE)
+    ending = re.compile(
+        rf"(^|[-._/]){re.escape(kind or USUAL_QUANTIZATION)}(-\d+-of-\d+)?\.gguf$", re.IGNORECASE
+    )
     chosen = names if len(names) == 1 and not kind else list(filter(ending.search, names))
     if len(chosen) != 1:
         raise EngineError(f"Name one of its files, as {place}/FILE: {', '.join(chosen or names)}.")

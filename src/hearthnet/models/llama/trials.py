@@ -97,11 +97,13 @@ class Round:
     document_tokens: int = 0
     threads: int = 1
     corpus: Corpus = CALIBRATION
+    lengths: Sequence[int] = (2, 8, 24, 48, 48, 64, 160)
+    answers: int = ROUND_ANSWERS
 
     @property
     def tokens(self) -> int:
         """About how many go through the model."""
-        return 2 * (self.document_tokens + ROUND_ANSWERS * _USUAL_TOKENS)
+        return 2 * (self.document_tokens + self.answers * _USUAL_TOKENS)
 
     def write(self, progress: Progress = lambda tokens: None) -> Written:
         with self._engine(self.host, "host", progress) as (driver, engine):
@@ -117,7 +119,7 @@ class Round:
         start = random.randrange(len(corpus.document) // 2)
         document = passage(engine, corpus.document[start:], self.document_tokens)
         requests = []
-        for _ in range(ROUND_ANSWERS):
+        for _ in range(self.answers):
             question = random.choice(corpus.questions).format(random.choice(corpus.subjects))
             messages = [Message("user", f"{document}\n\n{question}".lstrip())]
             if not document and random.random() < 0.3:
@@ -128,7 +130,7 @@ class Round:
                     self.model.name,
                     tuple(messages),
                     seed=random.getrandbits(63),
-                    max_tokens=random.choice((2, 8, 24, 48, 48, 64, 160)),
+                    max_tokens=random.choice(self.lengths),
                     temperature=random.choice((0, 0.3, 0.7, 0.7, 1, 1, 1.5, 2)),
                     top_p=random.choice((1, 1, 0.95, 0.9, 0.5)),
                     schema=_SCHEMA if shape == "schema" else "",

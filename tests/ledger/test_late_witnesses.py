@@ -41,15 +41,15 @@ def test_a_late_witness_is_heard_however_many_hand_overs_were_lost(seed):
 
 @pytest.mark.parametrize("since", [0, 1, 2])
 def test_a_witness_that_has_leapt_to_the_new_branch_still_stops_it(since):
-    """Its first relays hide what it shows them. The new branch has made so many verdicts `since`."""
+    """Its first relays hide what it shows them. The first of the new branch's verdicts `since` bans it."""
     rig = network().start().run(12)
-    *others, late = rig.hosts
+    late, *others = rig.hosts
     old = rig.stop(others).disks()
     make_a_verdict(rig, [late])
     roll_back(rig.run(1), old, others).run(30)
     for _ in range(since):
         rig.run(10).accuse(rig.relays[0])
-    given(not rig.run(90).relays[0].ledger.chain.book.bars(late.host_key.id, None))
+    given(rig.run(90).relays[0].ledger.chain.book.bars(late.host_key.id, None) == bool(since))
     rig.meddle = lambda sender, receiver, message: None if isinstance(message, Branch) else message
     assert all(leased(rig.go([late]).run(30).nodes)) and late.ledger.roster.verdict_count == since
     rig.meddle = lambda sender, receiver, message: message

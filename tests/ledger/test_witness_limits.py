@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.lab.ledgersim.cluster import Node, application_of, key_of
+from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.ledger.follow.blocks import Charter, Kind
 from hearthnet.ledger.follow.messages import MESSAGES, Branch, Parts, Proposal, Vote
@@ -285,12 +286,40 @@ def test_a_shrunken_network_needs_a_recovery_after_each_cut_until_its_founders_a
     assert resumes_after_a_cut(rig.run(20))
 
 
-@limit("absent founders lose their say only while the ledger runs")
+def waive(rig: Witnessed, relays: list[Node]) -> Witnessed:
+    for node in relays:
+        recovery.waive(node.machine.store, node.ledger.chain, int(1000 * node.machine.wall()))
+        restart(node, dict(node.machine.store.scan(b"", b"\xff", 2**31)))
+    return rig.run(60)
+
+
+def wait_days(rig: Witnessed, days: int) -> Witnessed:
+    for node in rig.nodes:
+        node.machine.skew += days * 86_400
+    return rig
+
+
 def test_those_who_are_left_can_restart_a_ledger_whose_other_hosts_and_founders_have_gone():
     rig = shrunk(2)
-    left = [*rig.relays, *rig.hosts[:2]]
-    for node in left:
-        node.machine.skew = 5 * 7 * 86_400
-    resumes_after_a_cut(rig)
-    show(rig, drafted(rig, [], signers=len(left)))
-    assert all(leased(rig.run(60).relays))
+    assert not resumes_after_a_cut(wait_days(rig, 35))
+    show(rig, drafted(rig, [], signers=6))
+    assert not any(leased(waive(rig, rig.relays[:2]).relays))
+    assert all(leased(waive(rig, rig.relays[2:]).relays))
+    assert not resumes_after_a_cut(rig) and all(leased(waive(rig, rig.relays).relays))
+
+
+def test_witnesses_can_be_waived_only_after_four_weeks():
+    rig = shrunk(2)
+    assert not resumes_after_a_cut(wait_days(rig, 25))
+    with pytest.raises(recovery.RecoveryError, match="3 more days"):
+        waive(rig, rig.relays)
+
+
+@pytest.mark.parametrize("late", [False, True])
+def test_a_waiver_silences_no_witness(late):
+    rig = network().start().run(12)
+    old = rig.disks()
+    make_a_verdict(rig, rig.hosts)
+    wait_days(roll_back(rig.run(5), old, [] if late else rig.hosts[:1]), 35)
+    waive(rig, rig.relays)
+    assert is_stopped_by(rig, rig.hosts[0]) if late else not any(leased(rig.relays))

@@ -10,7 +10,7 @@ import asyncio
 import os
 import re
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing
 from functools import partial, reduce
 from itertools import compress, islice
@@ -78,10 +78,12 @@ def register(parser: argparse.ArgumentParser) -> None:
         (_draft, "at a surviving relay: write a recovery that unlists the relays that are gone"),
         (_sign, "at each founder's node: check the recovery and add a signature to its file"),
         (_apply, "at a surviving relay, stopped: take up the recovery, from its signed copies"),
+        (_waive, "at each relay, stopped, after a halt of four weeks: wait no longer for hosts"),
     ):
         subparser = steps.add_parser(step.__name__.lstrip("_"), help=summary, description=summary)
-        subparser.add_argument("file", type=Path, nargs="+" if step is _apply else None, metavar="FILE")
-        if step is not _apply:
+        if step is not _waive:
+            subparser.add_argument("file", type=Path, nargs="+" if step is _apply else None, metavar="FILE")
+        if step in (_draft, _sign):
             subparser.add_argument(
                 "--gone",
                 nargs="+",
@@ -131,7 +133,7 @@ def run(args: argparse.Namespace) -> int:
         folder = options.folders(args.dir, ("relay",))[0]
         if folder.config.role != "relay":
             raise SetupError(f"this step is for a relay, and {folder.path} is not one")
-    if args.step is _apply:
+    if args.step in (_apply, _waive):
         folder.lock.take()
     try:
         visit(folder, partial(args.step, args))
@@ -216,11 +218,25 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
         _check_current(visitor, halt, whole)
         _check_losses(args, folder, halt, whole.forfeits)
         _check_listed(whole, _known_recoveries(args, folder, halt))
-        saved = asyncio.Event()
-        recovery.install(folder.genesis, store, whole, saved.set)
-        if not await wait_until(saved.is_set, _SAVE_SECONDS):
-            raise SetupError(f"can't write {folder.store_path}; free some disk space, and apply it again")
+        await _write(folder, partial(recovery.install, folder.genesis, store, whole))
     print("Start this relay again. The surviving relays commit the recovery, and the other nodes follow.")
+
+
+async def _waive(args: argparse.Namespace, visitor: Visit) -> None:
+    folder = visitor.folder
+    await _look(visitor, _LAST_LOOK_BLOCKS)
+    with open_state(folder, visitor.runtime) as store:
+        own = Chain(folder.genesis, store, BLS)
+        _check_losses(args, folder, _Halt(own.head.height, own.roster, recovered=own.archive.recovered), 0)
+        await _write(folder, partial(recovery.waive, store, own, int(1000 * time.time())))
+    print("Start this relay again. The ledger resumes once over two thirds of its seats have done the same.")
+
+
+async def _write(folder: Folder, write: Callable[[Callable[[], object]], object]) -> None:
+    saved = asyncio.Event()
+    write(saved.set)
+    if not await wait_until(saved.is_set, _SAVE_SECONDS):
+        raise SetupError(f"can't write {folder.store_path}; free some disk space, and apply it again")
 
 
 async def _find_halt(

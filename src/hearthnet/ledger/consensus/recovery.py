@@ -18,7 +18,9 @@ from collections.abc import Callable, Collection, Iterable
 from msgspec.structs import replace
 
 from hearthnet.crypto.signing import SigningKey
+from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.restart import answers_enough
+from hearthnet.ledger.consensus.witnesses import WAIVER_IN_FORCE
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.archive import keep_recovery
 from hearthnet.ledger.follow.blocks import RECOVERY, Recovery
@@ -33,6 +35,7 @@ from hearthnet.ledger.follow.messages import Branch
 from hearthnet.ledger.founders import Founders
 from hearthnet.ledger.records import Genesis, Seat
 from hearthnet.ledger.roster import Roster
+from hearthnet.ledger.state.votes import AWAY_SECONDS
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.store import Store
 
@@ -109,3 +112,19 @@ def install(
         if held.covers(recovery.committee, recovery.after + 1) and held.time > recovery.time:
             raise RecoveryError("this relay holds a later recovery of the same halt; use that, or draft anew")
     keep_recovery(store, recovery, durable)
+
+
+def waive(store: Store, chain: Chain, date: int, durable: Callable[[], object] | None = None) -> None:
+    """Let a stopped relay resume with too few witnesses, where too few founders are left to recover.
+
+    The ledger resumes once the operators of a quorum of seats have. That settles nothing, so a late witness
+    still stops it. The absent lose their say only as it runs, so while it is closed they may do this again.
+    """
+    left = AWAY_SECONDS - (date - chain.head.date) // 1000
+    # Guard: test_witnesses_can_be_waived_only_after_four_weeks
+    if left > 0 and not (store.get(disk.WAIVED) and chain.roster.closed):
+        raise RecoveryError(
+            f"the hosts have {-(-left // 86_400)} more days to return; until then, start them, or have the "
+            "founders sign a recovery"
+        )
+    store.write({disk.WAIVED: WAIVER_IN_FORCE}, durable)

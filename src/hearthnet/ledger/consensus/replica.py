@@ -490,6 +490,7 @@ class Replica(Tracker):
                 sender.send(MESSAGES.encode(stamp))
             elif self._lease.on_stamp(stamp.nonce, stamp.path, head):
                 self.voter.rejoining, self.voter.woke, self._floor.loss = False, False, Loss.NONE
+                self._witnesses.on_rejoined()
         self._floor.rise(with_checkpoint=any(isinstance(change, EpochSet) for change in changes))
         if self.leased():
             self.voter.wary_until = 0.0

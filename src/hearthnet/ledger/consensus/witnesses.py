@@ -33,7 +33,7 @@ from hearthnet.ledger.follow.messages import (
     WantReceipts,
 )
 from hearthnet.ledger.follow.witness import is_authentic, link_subject, receipt_subject, testimony_subject
-from hearthnet.ledger.records import Role, Standing
+from hearthnet.ledger.records import Role
 from hearthnet.ledger.roster import judging
 from hearthnet.ledger.state.transactions import Invite, decode_transaction
 from hearthnet.net.runtime import Link, PeerError, Runtime
@@ -56,6 +56,7 @@ STEP_SECONDS = 0.125
 # A follower shows its head every few seconds. It is asked for the same hand-over only this often.
 SOUGHT_SECONDS = 3600.0
 MAX_SOUGHT = 4096
+WAIVER_IN_FORCE, _WAIVER_SPENT = b"\1", b"\0"
 _NO_END = 2**53
 
 
@@ -97,8 +98,15 @@ class Witnesses:
         """The hosts that were present at our head, and have yet to testify."""
         self._waiting_at: Head | None = None
         """The head from which this seat would resume, if enough hosts had."""
+        self._waived = self._store.get(disk.WAIVED) == WAIVER_IN_FORCE
         self.later = BRANCH.decode(saved) if (saved := self._store.get(disk.LATER)) else None
         """A certified head that our chain has yet to reach."""
+
+    def on_rejoined(self) -> None:
+        """The ledger runs, and an operator's waiver is for one halt."""
+        if self._waived:
+            self._waived = False
+            self._store.write({disk.WAIVED: _WAIVER_SPENT})
 
     def on_attend(self, link: Link, hello: Attend) -> None:
         """Ask a follower for any head that is later than ours."""
@@ -241,6 +249,8 @@ class Witnesses:
 
     def _lacking(self, present: set[bytes], level: set[bytes]) -> int:
         """Those who were present may have been few, and others may have come and seen a verdict since."""
+        if self._waived:
+            return 0
         roster = self._chain.roster
         # Guard: test_last_nights_hosts_do_not_speak_for_those_of_the_day
         # Without it: hosts = len(present)
@@ -288,27 +298,26 @@ class Witnesses:
         return handover.head.digest() if handover and handover.head.past else b""
 
     def _is_witness(self, voucher: Voucher, subject: bytes) -> bool:
-        return self._is_member(voucher.host) and is_authentic(voucher, self._chain.roster.network, subject)
+        eligible = self._is_member(voucher.host) and not self._chain.book.bars(voucher.host, None)
+        return eligible and is_authentic(voucher, self._chain.roster.network, subject)
 
     def _is_member(self, host: bytes) -> bool:
+        """Even if it was dropped, or a branch could silence the witness of its loss by banning it."""
         node = self._chain.book.record(host)
-        return bool(node and node.member and node.role is Role.HOST and node.standing is not Standing.DROPPED)
+        return bool(node and node.member and node.role is Role.HOST)
 
     def _is_invited(self, voucher: Voucher) -> bool:
         """Whether its inviter could vouch, or make it a member now. So this gives no one a new power.
 
         One place of quota can sign any number of invitations, so such a host is never counted in a tally.
         """
-        book, known = self._chain.book, self._chain.book.record(voucher.host)
-        if known and (known.member or known.standing is Standing.DROPPED):
-            return False
         try:
             invitation = decode_transaction(voucher.invitation)
         except PeerError:
             return False
         if not (isinstance(invitation.body, Invite) and invitation.body.invitee == voucher.host):
             return False
-        able = self._is_member(invitation.signer) or book.may_invite(invitation.signer)
+        able = self._is_member(invitation.signer) or self._chain.book.may_invite(invitation.signer)
         return able and invitation.authentic(self._chain.roster.network)
 
     def _is_later(self, block: Branch) -> bool:

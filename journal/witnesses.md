@@ -4,7 +4,7 @@
 times of birth and stores' dates, and each tester found a copy that passed. Snapshots always did. Followers showed their later blocks only when the next was overdue, so
 the relays usually resumed first, and were stopped only while they still kept the disputed height. A prototype's study had them resume without a saved ban in 59 of 60 rollbacks.
 
-The knowledge exists, on the hosts. So seats that have all restarted ask them first, and a halt stays on record for those that come late. `consensus/witnesses.py` is the
+The knowledge exists, on the hosts. So seats that have all restarted ask them first, and one that comes late stops the ledger. `consensus/witnesses.py` is the
 relays' side, and `follow/witness.py` the followers'.
 
 ## How a host's word reaches a seat
@@ -50,13 +50,44 @@ A lost block and one that old keys forge are both certified by a past committee,
 | Any certified head with a verdict that we lack | Every past committee can stop the ledger |
 | One whose signers are mostly still listed | It lapses as relays come and go, and a witness may be any time late |
 | Each relay's own note of where it resumed | Relays that join by a snapshot lack it |
-| **One that is dated within a halt, and that a member host vouches for** | A committee that sat through a halt, with one member host, can stop the ledger once |
+| One that is dated within a halt, and that a member host vouches for (`28838c51`) | The ledger must know that it halted, and for how long. [It often can't](#a-short-halt) |
+| Any old head, with the host's word on its verdicts | Relays can't tell their own old heads from others, so one colluder could stop them with a true one |
+| Relays keep every head's digest | 1.4 MB a day, which a relay that joins must fetch and check |
+| **One that names a verdict or is a hand-over that we lack, and that a member host vouches for** | Any committee since the last recovery, with one member host, can stop the ledger once |
 
-No rule can do better than the last there, since those keys and that host can make just what a true witness holds. A head now says how long a halt came before it, and such a
-block is a hand-over, so it reaches every relay for good by the path that already exists. The first block was left out at first, so that founding keys would not count for ever. But then
-no late witness stopped a second founding, and the keys of any committee that has been through a power cut or an upgrade count anyway.
+Each head has a `Past`: the count and hash of its verdicts, and the hand-over before it. Relays keep both for good, so they need no date. A host shows its newest head on every link, and the last receipt of any chain of verdicts
+that it has left. If that names a hand-over which the relay lacks, the relay asks for it, and so goes back to the first, which a committee of its own certified. An earlier release's head has no `Past`, and counts if ours had one by its height.
+
+**The price can't be avoided.** In one world, committee C commits a verdict that host H sees, and its machines go back with their memory and clocks. In another, nothing is lost, and C's retired keys later sign the same head for a dishonest H.
+Every other node has had the same messages in both. The first must stop, so the second does, and C may be any committee. It takes two thirds of its keys, where 15% collude, and it adds or removes no verdict.
+
+**A recovery ends it.** Evidence must name our last recovery's block or a later hand-over, and be certified by the committee that followed that. Earlier keys can't, whatever date they write. By the same rule, a recovery gives up verdicts that its signers never heard of.
+
+**Who may vouch.** A member host, even a dropped one: in a test the new branch happened to ban the only witness. So may a host whose joining was lost, with an invitation from a member host or from a member that has quota. That inviter could vouch, or have
+a key of its own join, so no one gains a power. A retired relay that has quota is such an inviter, as it always was. Rejoining by itself was not built: a host on a lost branch has no fresh time to sign. Invitations count in no tally, since one place of quota signs any number.
+
+That leaves uninvited hosts, and those whose inviter is lost too or is a relay with no quota now. Old keys alone can make such a witness, with a whole branch in which it was invited. So hearing it means that every retired committee can stop the ledger with no member's help,
+and we keep that rule. It holds its receipt, and is heard once any member invites it.
+
+**Cost.** A `Past` is 49 bytes, or about 81 once there are verdicts. A page of heads repeats it only at a verdict. A follower sends each new link a receipt or two. Going back takes 0.125 s and a round trip for each lost hand-over,
+or about 25 s for a day's 144 (computed). Restarts take as long as before the mark: the rows below that `experiments/short_cut.py` runs now give their "Before" figures to 0.1 s.
+
+## Snapshots with memory
+
+They show no restart. With a right clock, a seat sees that it has not run for over a lease, so it waits for witnesses unless about half of the seats stayed in touch. A long pause of most seats thus costs what a power cut does: up to 4 s, or until morning.
+If the clocks went back too, each seat is in a state that it was rightly in, and gets the inputs that it would have got had the hosts just gone. It must go on then, so only a late witness helps.
+
+We first had a seat that wakes count as restarted. That skipped its wait for word of a recovery, and a test forked. It also took three quarters of the seats to end a pause, not two thirds.
+
+## When too few are left
+
+Under 0.4.0 the ledger resumed with no host, and after four weeks those who were left could vote alone. With the gate, a network that had lost most hosts and half of its founders never resumed.
+Giving up by the clock loses verdicts with no one deciding it (see [below](#what-is-left)). So after a halt of four weeks, each relay's operator may run `hearthnet recover waive`. It takes a quorum of seats, who could fork the ledger anyway,
+so it needs no signature and no message. It settles less than a recovery: a later receipt still holds the seats, and a late witness still stops them. The price is four weeks of halt before the absent begin to lose their say.
 
 ## A short halt
+
+This design was replaced, and is at `28838c51`. It missed rollbacks whose first four views failed, whose snapshots caught an earlier mark half decided, or during which the clocks caught up.
 
 A halt went on record only if ledger time showed a gap of over a lease. So a restore within 20 s left none, and nor did one while ledger time was ahead, since that moves 10 s a block at most.
 The seats know that they restarted, whatever the clocks say. So a leader may now mark its block, and each voter judges the mark.
@@ -88,8 +119,8 @@ Colluders can bring it about only while over a sixth of the seats are honest and
 ## What is left
 
 The second tester reproduced each limit, in `tests/ledger/test_witness_limits.py`. The first three fixes below were built and run before [the mark](#a-short-halt), and so were those with figures.
-A third tester, also a model, checked the arguments. Only two show that no fix exists: for hosts that take turns, and for a recovery. A snapshot from one shift, restored in the same shift, is in every message a power cut
-after which all who were present return. The other cases are trades, and so are [known issues](bugs/rollbacks-that-late-witnesses-miss.md).
+The rows on halts, invitations and those who are left have since been answered above. A third tester, also a model, checked the arguments. Only two show that no fix exists: for hosts that take turns, and for a recovery. A snapshot from one shift, restored in the same shift, is in every message a power cut
+after which all who were present return. The rest were [fixed later](bugs/rollbacks-that-late-witnesses-miss.md).
 
 | Case | Fix | Why not |
 |---|---|---|
@@ -107,6 +138,7 @@ after which all who were present return. The other cases are trades, and so are 
 
 ## What went wrong
 
+- A committee can sit twice, so a relay with no keys could leave the hand-overs between out of a newcomer's leap. The newcomer would take those for another branch's. A leap now checks each head's `Past`.
 - A newcomer starts with the founding committee, so that committee's keys could show it a block from the far future, which it would wait for at every later power cut. A later
   block now counts only while its signers sit.
 - When all relays but one moved, the ledger waited for hosts, and the hosts for the block that has the new addresses. Hosts with no door now name themselves to their scouts'

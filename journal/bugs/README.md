@@ -17,7 +17,6 @@ and is not part of the project. All testers were models.
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
-- [A power cut ends a network that has lost most of its people](a-power-cut-ends-a-shrunken-network.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Small networks have less room for tool calls than under 0.4.0](small-networks-ask-one-juror-more.md)
@@ -71,6 +70,7 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A power cut ends a network that has lost most of its people](a-power-cut-ends-a-shrunken-network.md)
 - [Some juries pass every forgery of their host](some-juries-pass-every-forgery.md)
 - [Silent colluders write a small network's tool calls at night](silent-colluders-write-a-small-networks-calls.md)
 - [Some rollbacks escape a late witness](rollbacks-that-late-witnesses-miss.md)

@@ -1,6 +1,6 @@
 # A power cut ends a network that has lost most of its people
 
-Status: open
+Status: fixed
 
 It has no script. A tester, a model, found it by reading, and showed it in simulation.
 
@@ -13,6 +13,8 @@ With enough founders it is only a chore. On real processes, with three of eight 
 **What we tried.** Relays resume after four weeks of running, and leave a lost verdict to a late witness (`experiments/giving_up_on_witnesses.patch`). It works, but
 [gives up the promise](../witnesses.md#what-is-left) about a verdict that three fifths have seen. A restart also begins the wait again. It can't outlast restarts without trusting the clock of a machine that was just rolled back,
 which is what [undid the hour's exception](a-nights-snapshot-resumed-on-its-hosts.md).
+
+**Fix.** After four weeks, the relays' operators may [waive the witnesses](../witnesses.md#when-too-few-are-left).
 
 Not built: the ledger runs on without witnesses, so that absent founders lose their say, but serves no one until enough hosts or the founders have vouched for it.
 

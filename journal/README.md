@@ -84,7 +84,7 @@ and a [glossary](../docs/glossary.md).
 | **The ledger** | |
 | [Consensus](simplex-on-committed-state.md) | Simplex for one height at a time, with votes sent to the leader |
 | [Restarts](restarting-without-trusting-the-disk.md) | Vote after a fresh nonce commits, or else after a roll call |
-| [Witnesses](witnesses.md) | Restarted relays wait for two fifths of the hosts, and a halt stays on record for a late one |
+| [Witnesses](witnesses.md) | Restarted relays wait for two fifths of the hosts, and a late one stops a ledger that lacks its verdict |
 | [Skipped hand-overs, and the founding](skipped-hand-overs.md) | A host fetches the hand-overs that it lacks, backwards, and the first block waits for witnesses |
 | [Halting, not forking](halting-not-forking.md) | A mark of each block beside the keys, lost disks that say so, and a stop on two branches |
 | [Drawing blind](drawing-blind.md) | The draw can't see who is up, so it makes only changes that leave as many seats to spare |

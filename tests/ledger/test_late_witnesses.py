@@ -36,7 +36,7 @@ def test_a_late_witness_is_heard_however_many_hand_overs_were_lost(seed):
     height = ledger.height
     make_a_verdict(rig.run(120), [late])
     assert len(ledger.chain.archive.next_handovers(height, ledger.height)) > 2 * MAX_SHOWN
-    assert is_stopped_by(roll_back(rig.run(1), old, others, 0), late)
+    assert is_stopped_by(roll_back(rig.run(1), old, others, 0).run(120), late)
 
 
 @pytest.mark.parametrize("since", [0, 1, 2])

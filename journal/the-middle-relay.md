@@ -56,3 +56,39 @@ A gateway learns of them from its entries, as it did of doors. Three things chan
 - An entry named a dead relay only after failing to dial it, and only half of them dial. It now names every relay that it has no link to. That also keeps a newcomer out of the lot until the handshake is over.
 - It timed one link every 2 to 4 s, so a round of 300 took up to 20 minutes. It now times each about once a minute.
 - Two lying entries could have named every honest relay. A list now counts up to a third of the relays.
+
+Relays already kept a link to every other, so the hop needs no new ones: 299 each at the peak, and 2,999 at ten times that. At 32 dials a round, the last of 3,000 came after three minutes.
+A round now dials a tenth of the relays, so a pass takes 20 s, and a newcomer is linked to all within two passes (computed).
+
+## Cost
+
+`experiments/routing/paths.py` runs 100 relays, instant hosts and 300 gateways in the simulated world: 9,000 queries a row, over three seeds. Five relays are slow in every row.
+Each cell is before, at `cb9e427e`, and after. Times are seconds to the first token.
+
+| Trouble | Three shares: p50 | p99 | Two shares: p50 | p99 | Relays' KB |
+|---|---|---|---|---|---|
+| None | 0.13, 0.17 | 0.24, 0.35 | 0.14, 0.19 | 0.33, 0.44 | 17, 27 |
+| 2% have just crashed | 0.13, 0.17 | 0.28, 0.36 | 0.14, 0.19 | 0.32, 0.52 | 17, 27 |
+| 2% have just gone silent | 0.13, 0.17 | 0.30, 0.39 | 0.15, 0.20 | 0.48, 0.63 | 17, 27 |
+| 15% lie | 0.14, 0.19 | 0.55, **0.81** | 0.16, 0.22 | 0.83, **1.09** | 18, 30 |
+
+No query failed. We had hoped that the tail would grow by the hop alone. It grows by 0.1 s with no trouble, and by 0.26 s among liars, who are now on 39% of paths and were on 28%.
+Three shares for the large requests too gave them a p99 of 0.39, 0.40, 0.43 and 0.89 s, on one seed. That took 37 KB, so we left it.
+
+On real processes, with `hearthnet bench --traffic peak --hosts 30 --relays 20 --embedded 200 --link-delay`, three seeds ran in turn on four busy cores. Every answer was right.
+
+| | Before | After |
+|---|---|---|
+| Added time, p50, s | 0.40, 0.37, 0.49 | 0.52, 0.47, 0.56 |
+| p99, s, of about 980 queries | 2.4, 3.2, 2.2 | 2.5, 2.1, 2.4 |
+| Relays' KB a query | 38, 39, 47 | 63, 62, 69 |
+| Relays' CPU, ms a query, with the ledger | 31, 31, 31 | 38, 39, 36 |
+| Gateways' CPU, ms a query | 19, 20, 21 | 20, 21, 20 |
+
+The median grew by twice the hop. A query pays it again for each host that it tries, but we didn't confirm that this explains it all.
+
+In clubs, a first token took 0.40 s before and after among five people with two relays. Six with four went from 0.40 to 0.18 s, since both shares now leave at once.
+Five with three or five relays went from 0.40 to 0.50 s, since their lone entry's two shares each pay the hop.
+
+Among six with four and one relay owner off, the first version lost 1 query in 1,200, where none was lost before. The dead relay was one path's middle and the other's door, in both rounds.
+A relay that has failed in both places is now the last choice as a door, and none of the 1,200 is lost.

@@ -131,14 +131,15 @@ def test_an_entry_that_is_not_in_use_is_no_door_while_others_may_work():
     assert len(shares) == 5 and kept[-1] not in {door for _, door, _ in shares}
 
 
-@pytest.mark.parametrize("seed", range(1, 7))
+@pytest.mark.parametrize("seed", range(1, 11))
 def test_among_four_relays_a_second_round_gets_round_a_hosts_only_free_door(seed):
     """That door is also the other path's middle, so its silence stops both."""
     network = club(6, 4, seed)
     roster = network.gateway.ledger.roster
     owned, dead = (relay for relay in roster.relays() if not network.gateway.client.entries.keeps(relay))
     network.machines[dead.id].pause()
-    network.gateway.client.health.report(dead.id, Outcome.FAILURE)
+    for suspect in (dead.id, entries(network)[0].key.id):  # As after an earlier path through both.
+        network.gateway.client.health.report(suspect, Outcome.AWAY, 0.5)
     Trial(network, host=next(host for host in roster.hosts() if host.operator == owned.operator)).completes()
 
 

@@ -1,73 +1,150 @@
-"""Asks the ledger for more slots, when this host gets more of a shared part's first turns than a slot should.
+"""Counts drawn and declared prompts, and asks the ledger to list, renew and widen their texts.
 
-Only new conversations that drew the sharing lot count. A gateway claims that too seldom to fill a slot by
-itself, so the public bulletin lists no part that only one user sends.
+Invariants:
+- No other prompt changes anything here.
+- One gateway counts once, so it can neither list nor widen a text by its lot.
+- Of an unlisted text only hashes are kept, and for each tag only the last few gateways'. So a stranger can
+  have one guess waiting at a time.
 """
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.ledger.bulletin import SLOT_BURST, charge, tag_of
-from hearthnet.ledger.state.transactions import Widen, encode_transaction
+from hearthnet.host.texts import Texts
+from hearthnet.ledger.bulletin import LIFE_SECONDS, NOTICE_SECONDS, SLOT_BURST, Wish
+from hearthnet.ledger.state.transactions import Wishes, encode_transaction
 from hearthnet.ledger.view import Ledger
-from hearthnet.models.engine import KEEP_SECONDS
-from hearthnet.models.outline import Outline
+from hearthnet.models.outline import Family, Mark, Outline
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Request
-from hearthnet.models.sharing import CLAIM_SECONDS, opens
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
 
-# The drawn first turns a second that a slot is meant to get, and the excess that is worth another slot.
-SLOT_RATE = 1 / CLAIM_SECONDS
+# So many gateways that drew the lot list a text.
+SIGHTINGS = 3
+# A slot is meant to get one drawn first turn in this long. So many more are worth further slots.
+SLOT_SECONDS = 100.0
 EXCESS_TURNS = 2
-MAX_REMEMBERED = 1024
-# Requests are gathered for this long, and the ledger takes one transaction of a host's for each head.
-GATHER_SECONDS = 0.5
+# A crowd's first seconds say little of its size, and every slot sees them. So each asks for only a part.
+CROWD_SHARE = 0.25
+MAX_REMEMBERED = 4096
+MAX_SIGHTED_HASHES = 100_000
+# A wish to list or renew is not repeated for this long.
+REPEAT_SECONDS = 30.0
+# Wishes are gathered for this long, and the ledger takes one transaction of a host's for each head.
+GATHER_SECONDS = 0.2
+
+
+class _Sighting(NamedTuple):
+    gateway: bytes
+    time: float
+    texts: frozenset[bytes]
 
 
 class Demand:
-    def __init__(self, runtime: Runtime, widen: Callable[[bytes], object]) -> None:
-        """`widen` is given the placing key of a part that needs one more slot."""
+    def __init__(self, runtime: Runtime, ledger: Ledger, texts: Texts, ask: Callable[[Wish], object]) -> None:
         self._now = runtime.now
-        self._widen = widen
-        self._allowances = ExpiringCache[bytes, Bucket](runtime, MAX_REMEMBERED, KEEP_SECONDS)
-        self._salts = ExpiringCache[bytes, None](runtime, MAX_REMEMBERED, KEEP_SECONDS)
+        self._ledger = ledger
+        self._texts = texts
+        self._ask = ask
+        self._sightings = ExpiringCache[bytes, list[_Sighting]](
+            runtime, MAX_SIGHTED_HASHES, LIFE_SECONDS, lambda seen: sum(len(each.texts) for each in seen)
+        )
+        self._counted = ExpiringCache[bytes, None](runtime, MAX_REMEMBERED, SLOT_SECONDS)
+        self._asked = ExpiringCache[bytes, None](runtime, MAX_REMEMBERED, REPEAT_SECONDS)
+        self._loads = ExpiringCache[bytes, tuple[Bucket, float]](
+            runtime, MAX_REMEMBERED, EXCESS_TURNS * SLOT_SECONDS
+        )
+        """For each tag, the turns that this slot can still take, and when it last had no excess."""
 
     def count(self, request: Request, placement: Placement) -> None:
-        # Guard: test_the_bulletin_names_no_part_that_only_undrawn_users_send
-        if not placement.drawn or placement.private or placement.salt in self._salts:
+        if not placement.counts:
             return
-        if not opens(request) or not (key := Outline.of(request).key):
-            return
-        self._salts[placement.salt], now = None, self._now()
-        allowance = self._allowances.pop(key, None) or Bucket(SLOT_RATE, EXCESS_TURNS, now)
-        if allowance.take(1, now):
-            self._allowances[key] = allowance
-        else:
-            self._widen(key)
+        families, covered = Outline.of(request).families, False
+        head = next((family for family in families if not family.ends[0].offset), None)
+        for number, family in enumerate(families):
+            gateway = b"".join(placement.drawn[number : number + 1])
+            # Guard: test_public_covers_only_tools_and_system_messages
+            # Without it: declared = placement.declared
+            declared = placement.declared and family is head
+            if gateway or declared:
+                covered |= self._count(request, family, gateway, declared, covered)
+
+    def _count(self, request: Request, family: Family, gateway: bytes, declared: bool, covered: bool) -> bool:
+        """Whether the prompt has a text of this family. `covered` says that it has a longer one."""
+        tag, time = family.tag, self._ledger.time
+        entry = self._ledger.roster.bulletin.get(tag)
+        if entry and entry.model == request.model and (end := family.end(entry.text)):
+            if new := bool(gateway) and tag + gateway not in self._counted:
+                self._counted[tag + gateway] = None
+            self._texts.keep(tag, request, end, uses=new)
+            if new and not covered and (slots := self._excess(tag)):
+                self._ask(Wish(tag, entry.text, slots))
+            elif entry.due_at(time):
+                self._ask_once(Wish(tag, entry.text))
+            return True
+        if (covered and not declared) or (entry and entry.reserved):
+            return False
+        end, slots = (family.ends[0], 0) if declared else self._sight(family, gateway)
+        if end and not (entry and entry.live_at(time)):
+            self._texts.keep(tag, request, end)
+            self._ask_once(Wish(tag, end.name, slots))
+            return True
+        if end and entry and not entry.ends_within(NOTICE_SECONDS, time):
+            # The rival's hash stays off the ledger until it can be listed.
+            self._ask_once(Wish(tag, b""))
+        return False
+
+    def _sight(self, family: Family, gateway: bytes) -> tuple[Mark | None, int]:
+        """The longest text that enough gateways have now sent, and the further slots that their pace needs."""
+        ends, now = family.ends[: family.shared], self._now()
+        # Guard: test_one_gateway_lists_nothing_however_often_it_asks_or_restarts
+        # Without it: others = self._sightings.get(family.tag, [])
+        others = [each for each in self._sightings.get(family.tag, ()) if each.gateway != gateway]
+        seen = [*others, _Sighting(gateway, now, frozenset(end.name for end in ends))][-SIGHTINGS:]
+        self._sightings[family.tag] = seen
+        common = (end for end in reversed(ends) if sum(end.name in each.texts for each in seen) == SIGHTINGS)
+        return next(common, None), _slots_for(SIGHTINGS - 1, now - seen[0].time)
+
+    def _excess(self, tag: bytes) -> int:
+        """Count a drawn first turn, and give the further slots that its text now needs."""
+        now = self._now()
+        load, since = self._loads.pop(tag, None) or (Bucket(1 / SLOT_SECONDS, EXCESS_TURNS, now), now)
+        if not load.wait(EXCESS_TURNS, now):
+            since = now
+        if not load.take(1, now):
+            return max(1, _slots_for(EXCESS_TURNS, now - since))
+        self._loads[tag] = load, since
+        return 0
+
+    def _ask_once(self, wish: Wish) -> None:
+        if wish.tag not in self._asked:
+            self._asked[wish.tag] = None
+            self._ask(wish)
 
 
-class SlotRequests:
-    """Gathers a host's requests for slots into `Widen` transactions."""
+def _slots_for(turns: int, seconds: float) -> int:
+    return min(SLOT_BURST // 2, int(CROWD_SHARE * SLOT_SECONDS * turns / (seconds + 1)))
+
+
+class Petitioner:
+    """Gathers a host's wishes into transactions."""
 
     def __init__(self, runtime: Runtime, ledger: Ledger, key: SigningKey) -> None:
         self._runtime = runtime
         self._ledger = ledger
         self._key = key
-        self._tags: list[bytes] = []
-        self._signed_at = self._paid = 0
+        self._wishes: list[Wish] = []
+        self._signed_at = 0
 
-    def add(self, key: bytes) -> None:
-        """The allowance is kept here too, so that nothing is sent that the ledger would skip."""
+    def ask(self, wish: Wish) -> None:
         host = self._ledger.roster.nodes.get(self._key.id)
-        paid = charge(self._paid, self._ledger.time)
-        if host and host.member and paid and len(self._tags) < SLOT_BURST:
-            if not self._tags:
+        if host and host.member and len(self._wishes) < SLOT_BURST:
+            if not self._wishes:
                 self._runtime.call_later(GATHER_SECONDS, self._submit)
-            self._paid = paid
-            self._tags.append(tag_of(key))
+            self._wishes.append(wish)
 
     def _submit(self) -> None:
         ledger = self._ledger
@@ -75,5 +152,5 @@ class SlotRequests:
             ledger.hurry()
             self._runtime.call_later(GATHER_SECONDS, self._submit)
             return
-        self._signed_at, tags, self._tags = ledger.time, tuple(self._tags), []
-        ledger.submit(encode_transaction(ledger.roster.network, self._key, Widen(ledger.time, tags)))
+        self._signed_at, wishes, self._wishes = ledger.time, tuple(self._wishes), []
+        ledger.submit(encode_transaction(ledger.roster.network, self._key, Wishes(ledger.time, wishes)))

@@ -1,44 +1,67 @@
-"""The bulletin: how many slots each popular shared part has. Any other part has one.
+"""The bulletin: the texts that hosts share between users, and how many slots each has.
 
-A host that is sent more of a part's first turns than a slot should get asks the ledger for one more slot.
-Slots wither with time, so a part narrows by itself, and that costs no transaction.
+An entry names its text by a hash. Its slots are worked out from its seed, so hosts that come and go cost the
+ledger nothing, and neither widening an entry nor replacing its text deals them again. Slots wither with time.
 """
 
-from typing import Annotated
+from collections.abc import Iterable
+from typing import Annotated, NamedTuple
 
 from msgspec import Meta
+from msgspec.structs import replace
 
+from hearthnet.ledger.records import Epoch
 from hearthnet.net.wire import Count, Record
 
 TAG_BYTES = 4
-# Widths are counted in these parts of a slot.
+TEXT_BYTES = 16
+SEED_BYTES = 8
+LEAST_WIDTH = 2
+# Further slots are counted in these parts of one.
 GRAINS = 64
-HALF_LIFE_SECONDS = 600
-SEEDS = 127
-# A member host may add a slot this often, and so many at once. That bounds both the ledger's work and what
-# colluders can make of the widths.
+HALF_LIFE_SECONDS = 1800
+LIFE_SECONDS = 86_400
+# A text that has a rival, or seems lost, stays listed only if it is renewed within this long.
+NOTICE_SECONDS = 3600
+# A member may change an entry or add a slot this often, and so many at once. That bounds the ledger's work,
+# its followers' traffic, and what colluders can make of the widths.
 SLOT_COST_MS = 150_000
-SLOT_BURST = 6
+SLOT_BURST = 16
 
 Tag = Annotated[bytes, Meta(min_length=TAG_BYTES, max_length=TAG_BYTES)]
+TextName = Annotated[bytes, Meta(max_length=TEXT_BYTES)]
 
 
-def tag_of(key: bytes) -> bytes:
-    """A part's name on the ledger, from its placing key."""
-    return key[-TAG_BYTES:]
-
-
-class Widened(Record, tag=20, gc=False):
-    """A part's entry in the bulletin."""
+class Listing(Record, tag=30, gc=False):
+    """An entry of the bulletin. Its times are Unix seconds."""
 
     tag: Tag
-    grains: Count
-    """Its slots beyond the first, at `time`."""
-    time: Count
-    """Unix seconds."""
-    seed: Count = 0
-    """Places the slots beyond the first. It comes from the time of the entry's first block, so a host
-    pays before it sees them. That block's leader can choose among the `SEEDS`."""
+    text: TextName
+    model: str
+    seed: bytes
+    deal: Count
+    """The epoch whose seed becomes its own for good."""
+    sponsor: Count | None = None
+    """The member that last listed or renewed it."""
+    ends: Count = 0
+    """When gateways stop using it."""
+    lapses: Count = 0
+    """When it leaves the bulletin. Until then, one drawn prompt brings it back into use."""
+    grains: Count = 0
+    time: Count = 0
+    """Its slots beyond `LEAST_WIDTH`, and when it had so many."""
+    reserved: bool = False
+    """Whether the founders chose its text. It then never lapses, and no member can replace it."""
+
+    def live_at(self, time_ms: int) -> bool:
+        return bool(self.text) and time_ms // 1000 < self.ends
+
+    def ends_within(self, seconds: int, time_ms: int) -> bool:
+        return self.ends <= time_ms // 1000 + seconds
+
+    def due_at(self, time_ms: int) -> bool:
+        """Whether a use should renew it."""
+        return self.ends_within(LIFE_SECONDS // 2, time_ms)
 
     def grains_at(self, time_ms: int) -> int:
         """In integers, and straight between halvings, so that every machine computes the same."""
@@ -46,16 +69,39 @@ class Widened(Record, tag=20, gc=False):
         return (self.grains * (2 * HALF_LIFE_SECONDS - rest) // (2 * HALF_LIFE_SECONDS)) >> min(halvings, 64)
 
     def width_at(self, time_ms: int) -> int:
-        return 1 + (self.grains_at(time_ms) + GRAINS // 2) // GRAINS
+        return LEAST_WIDTH + (self.grains_at(time_ms) + GRAINS // 2) // GRAINS
 
 
-def widened(entry: Widened | None, tag: bytes, time_ms: int) -> Widened:
-    """The part's entry with one more slot, in a block of this time."""
-    grains, seed = (entry.grains_at(time_ms), entry.seed) if entry else (0, time_ms % SEEDS)
-    return Widened(tag, grains + GRAINS, time_ms // 1000, seed)
+class Widened(Record, tag=20, gc=False):
+    """An entry has more slots. Those that 0.4.0 stored name no entry, and so change nothing."""
+
+    tag: Tag
+    grains: Count
+    time: Count
 
 
-def charge(paid_until: int, time_ms: int) -> int | None:
-    """When a host's slots are paid for, if it adds one now. None if it has used up its allowance."""
-    due = max(paid_until, time_ms) + SLOT_COST_MS
-    return due if due - time_ms <= SLOT_BURST * SLOT_COST_MS else None
+class Wish(Record):
+    """A member asks that a text be listed or renewed, with so many more slots.
+
+    If the tag has another text in use, that is given notice. So it is by a wish that names no text.
+    """
+
+    tag: Tag
+    text: TextName
+    slots: Annotated[int, Meta(ge=0, le=SLOT_BURST)] = 0
+
+
+class Allowance(NamedTuple):
+    """When a member's wishes are paid for, and the tags that it has sponsored."""
+
+    paid: int = 0
+    tags: tuple[bytes, ...] = ()
+
+
+def carried_into(epoch: Epoch, entries: Iterable[Listing]) -> dict[bytes, Listing]:
+    """The bulletin at an epoch's start."""
+    return {
+        each.tag: replace(each, seed=epoch.seed[:SEED_BYTES]) if each.deal == epoch.number else each
+        for each in entries
+        if each.reserved or epoch.start // 1000 < each.lapses
+    }

@@ -10,7 +10,7 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
-from hearthnet.ledger.bulletin import Widened
+from hearthnet.ledger.bulletin import Listing, Widened, carried_into
 from hearthnet.ledger.founders import UNAMENDED, Amendments, Aye, Exemption, Founders
 from hearthnet.ledger.records import (
     UNSEATED_REPUTATION,
@@ -170,6 +170,7 @@ Change = (
     | Voted
     | Carried
     | Amended
+    | Listing
     | Widened
     | Awaited
     | Expelled
@@ -191,11 +192,13 @@ class RosterImage(Record):
     usual_relays: int = 0
     amendments: Amendments = UNAMENDED
     ayes: tuple[tuple[bytes, tuple[Aye, ...]], ...] = ()
-    bulletin: tuple[Widened, ...] = ()
+    widths: tuple[Widened, ...] = ()
+    """Retired: the bulletin of 0.4.0."""
     awaited: Awaited = NONE_AWAITED
     peak: int = 0
     expelled: tuple[bytes, ...] = ()
     exemptions: tuple[Exemption, ...] = ()
+    bulletin: tuple[Listing, ...] = ()
 
 
 CHANGES: Codec[tuple[Change, ...]] = Codec(tuple[Change, ...])
@@ -239,7 +242,7 @@ class Roster:
         self.founders = Founders(self._genesis, image.amendments)
         self.ayes = dict(image.ayes)
         """Each founder's open votes. A draft shares it, so a change makes it anew."""
-        self.bulletin: MutableMapping[bytes, Widened] = {entry.tag: entry for entry in image.bulletin}
+        self.bulletin: MutableMapping[bytes, Listing] = {entry.tag: entry for entry in image.bulletin}
         self.awaited = image.awaited
         self._expelled = image.expelled
         self.exemptions = {each.tree: each for each in image.exemptions}
@@ -272,11 +275,12 @@ class Roster:
             self.usual_relays,
             self.founders.amendments,
             tuple((voter, self.ayes[voter]) for voter in sorted(self.ayes)),
-            tuple(self.bulletin[tag] for tag in sorted(self.bulletin)),
+            (),
             self.awaited,
             self.peak,
             self._expelled,
             tuple(self.exemptions.values()),
+            tuple(self.bulletin[tag] for tag in sorted(self.bulletin)),
         )
 
     def is_expelled(self, operator: bytes) -> bool:
@@ -324,12 +328,13 @@ class Roster:
                         self.relay_numbers = tuple(relay for relay in self.relay_numbers if relay != number)
                 case Judged(verdict):
                     self._judge(verdict)
-                case Widened():
+                case Widened(tag, grains, time) if tag in self.bulletin:
+                    self.bulletin[tag] = replace(self.bulletin[tag], grains=grains, time=time)
+                case Listing():
                     self.bulletin[change.tag] = change
                 case EpochSet(epoch, oldest):
                     if epoch.number != self.epoch.number:
-                        entries = self.bulletin.values()
-                        self.bulletin = {each.tag: each for each in entries if each.width_at(epoch.start) > 1}
+                        self.bulletin = carried_into(epoch, self.bulletin.values())
                     self.epochs = {n: old for n, old in self.epochs.items() if n >= oldest}
                     redrawn = (epoch.jurors, epoch.reserves) != (self.epoch.jurors, self.epoch.reserves)
                     self.epoch = self.epochs[epoch.number] = epoch

@@ -4,21 +4,19 @@ They are the tools, each leading system message, and the body of a long first me
 the hash of all the text up to its end. So it is shared whole or not at all, and a guess at one field of it
 can't be tested by itself.
 
-A prompt is placed, and its lots are drawn, by min-hashes, which one changed field in a long text seldom
-changes. So the bulletin says nothing of a field, and the time in a prompt seldom brings a new draw.
+A text is listed under a tag. That is a min-hash, which one changed field in a long text seldom changes, so
+a template's variants compete for one entry of the bulletin.
 """
 
 import re
-from collections import defaultdict
-from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from hashlib import sha256
-from itertools import count, pairwise, takewhile
+from itertools import pairwise, takewhile
+from typing import NamedTuple
 from zlib import crc32
 
-from msgspec.structs import replace
-
+from hearthnet.ledger.bulletin import TAG_BYTES, TEXT_BYTES
 from hearthnet.models.request import Message, Request
 from hearthnet.net.wire import encode
 
@@ -35,6 +33,8 @@ MIN_PART_BYTES = 256
 MAX_HEAD_PARTS = 4
 # A shorter shared part costs less to read again than to find.
 MIN_SHARED_TOKENS = 128
+# A longer text would not fit one frame, or most hosts' room for pins.
+MAX_TEXT_BYTES = 256 << 10
 # A body is placed by its start: the most of these numbers of steps that it has. They are far apart, so that
 # prompts with one document and different questions agree, and documents with one preamble mostly don't.
 PLACING_STEPS = (1, 4, 64)
@@ -61,13 +61,33 @@ class Mark:
         """An estimate of the tokens before it."""
         return self.end // BYTES_PER_TOKEN
 
+    @property
+    def name(self) -> bytes:
+        """That of the text before it, in the bulletin."""
+        return self.key[:TEXT_BYTES]
+
     def cut(self, request: Request) -> Request:
-        """A request whose tokens agree with this one's up to the mark, and no further."""
+        """A request whose tokens agree with this one's up to the mark. It has only what `key` covers."""
         following = request.messages[self.messages] if self.offset else Message("user", "")
-        text = following.content.encode()[: self.offset].decode(errors="ignore")
-        return replace(
-            request, messages=(*request.messages[: self.messages], replace(following, content=text + "\0"))
+        text = following.content.encode()[: self.offset].decode()
+        messages = (
+            *request.messages[: self.messages],
+            Message(following.role, text + "\0", (), following.name),
         )
+        tools, schema = request.tools, request.schema
+        return Request(request.model, messages, 0, tools=tools, schema=schema, thinking=request.thinking)
+
+
+class Family(NamedTuple):
+    """The texts of a prompt that would be listed under one tag."""
+
+    tag: bytes
+    ends: tuple[Mark, ...]
+    shared: int = 1
+    """How many of them the prompt may help to list. The others reach into its tail."""
+
+    def end(self, name: bytes) -> Mark | None:
+        return next((mark for mark in self.ends if mark.name == name), None)
 
 
 @dataclass(frozen=True)
@@ -82,8 +102,8 @@ class Outline:
     """Each place in the first message at which some user's body may end."""
     body: int = 0
     """How many of `steps` lie in this prompt's own body."""
-    preceded: bytes = b""
-    """The text of the first part by itself, if a schema, short tools or a short message come before it."""
+    kind: bytes = b""
+    """The model and the choice of thinking. Texts that differ in these never compete for a tag."""
 
     @classmethod
     def of(cls, request: Request) -> "Outline":
@@ -92,7 +112,6 @@ class Outline:
         state = sha256(text)
         head = [Mark(state.digest(), len(text), 0)] if request.tools else []
         parts = head[:] if len(encode(request.tools)) >= MIN_PART_BYTES else []
-        own = encode(request.tools) if parts else b""
         system = list(takewhile(lambda message: message.role == "system", request.messages))
         for number, message in enumerate(system, 1):
             state.update(piece := encode(message))
@@ -100,76 +119,57 @@ class Outline:
             head.append(Mark(state.digest(), len(text), number))
             if len(message.content.encode()) >= MIN_PART_BYTES:
                 parts.append(head[-1])
-                own = own or piece
         del head[MAX_HEAD_PARTS - 1 : -1], parts[MAX_HEAD_PARTS - 1 : -1]
         steps, body = [], 0
         for first in request.messages[len(system) : len(system) + 1]:
             state.update(encode((first.role, first.name)))
-            content = first.content.encode()
-            for end in range(STEP_BYTES, len(content) + 1, STEP_BYTES):
-                state.update(content[end - STEP_BYTES : end])
+            content, start = first.content.encode(), 0
+            for step in range(STEP_BYTES, min(len(content), MAX_TEXT_BYTES - len(text)) + 1, STEP_BYTES):
+                end = step
+                # A text ends with a whole character.
+                while end < len(content) and content[end] & 0xC0 == 0x80:
+                    end += 1
+                state.update(content[start:end])
+                start = end
                 if end >= MIN_BODY_BYTES:
                     steps.append(Mark(state.digest(), len(text) + end, len(system), end))
                     body += end <= len(content) - TAIL_BYTES
             text += content
-            own = own or content[:MIN_BODY_BYTES]
-        preceded = own if request.schema or head[:1] != parts[:1] else b""
-        return cls(bytes(text), tuple(head), tuple(parts), tuple(steps), body, preceded)
+        parts = [part for part in parts if part.end <= MAX_TEXT_BYTES]
+        kind = encode((request.model, request.thinking))
+        return cls(bytes(text), tuple(head), tuple(parts), tuple(steps), body, kind)
 
-    @property
-    def marks(self) -> tuple[Mark, ...]:
-        """The ends of the parts that this prompt shares."""
-        return (*self.parts, self.steps[self.body - 1]) if self.body else self.parts
-
-    @property
-    def placed(self) -> Mark | None:
-        """The end of the text that places the prompt, if it shares enough to be placed."""
-        marks = self.marks
-        if not marks or marks[-1].tokens < MIN_SHARED_TOKENS:
-            return None
-        # A body that is short beside the system prompt is more likely the user's own than a document.
-        if self.parts and 3 * self.parts[-1].end > 2 * marks[-1].end:
-            return self.parts[-1]
-        return self.steps[max(n for n in PLACING_STEPS if n <= self.body) - 1]
+    def end(self, name: bytes) -> Mark | None:
+        """That of the text with this name, if the prompt begins with it."""
+        return Family(b"", (*self.parts, *self.steps)).end(name)
 
     @cached_property
-    def key(self) -> bytes:
-        """The placing key, or nothing."""
-        if not (placed := self.placed):
-            return b""
-        head = self.parts[-1].end if self.parts else 0
-        # A short head has few shingles, so a field in it would often be the least.
-        pieces = (0, head, placed.end) if head >= MIN_BODY_BYTES else (0, placed.end)
-        return sha256(b"".join(_least_shingle(self.text[a:b], _place) for a, b in pairwise(pieces))).digest()
+    def heads(self) -> tuple[Family, ...]:
+        """All its parts, and the first alone: a user's own notes often follow an application's text."""
+        ends = dict.fromkeys((*self.parts[-1:], *self.parts[:1]))
+        return tuple(Family(self._tag(end), (end,)) for end in ends if end.tokens >= MIN_SHARED_TOKENS)
 
     @property
-    def lots(self) -> tuple[bytes, ...]:
-        """What a gateway must draw the lot for. They are the same whatever follows the prompt's first part.
+    def families(self) -> tuple[Family, ...]:
+        """The two longest, or fewer. The longer comes first."""
+        head = self.parts[-1].end if self.parts else 0
+        # A body that is short beside the system prompt is more likely the user's own than a document.
+        if not self.body or 3 * head > 2 * self.steps[self.body - 1].end:
+            return self.heads
+        first = max(n for n in PLACING_STEPS if n <= self.body) - 1
+        # A short head has few shingles, so a field in it would often be the least.
+        tag = self._tag(self.steps[first], (0, head) if head >= MIN_BODY_BYTES else (0,))
+        return Family(tag, self.steps[first:], self.body - first), *self.heads[:1]
 
-        A part has a lot apart from what precedes it. With one lot, whichever of the two varied would bring
-        new draws for the other.
-        """
-        if not self.placed:
-            return ()
-        texts = self.text[: (self.head or self.steps)[0].end], self.preceded
-        return tuple(sha256(_least_shingle(text, _repeats())).digest() for text in texts if text)
+    def _tag(self, end: Mark, starts: tuple[int, ...] = (0,)) -> bytes:
+        shingles = [_least_shingle(self.text[a:b]) for a, b in pairwise((*starts, end.end))]
+        return sha256(encode((self.kind, end.messages, end.offset // STEP_BYTES, shingles))).digest()[
+            :TAG_BYTES
+        ]
 
 
-def _least_shingle(text: bytes, seed: Callable[[re.Match[bytes]], int]) -> bytes:
-    """A min-hash. A changed field changes it with a chance of about the field's share of the text's end.
-
-    `seed` tells equal shingles apart, so that a text which repeats itself has as many as any other.
-    """
+def _least_shingle(text: bytes) -> bytes:
+    """A min-hash. A changed field changes it with a chance of about the field's share of the text's end."""
     shingles = _SHINGLE.finditer(text, max(0, len(text) - MAX_SHINGLED_BYTES))
-    least = min(((crc32(found[1], seed(found)), found[1]) for found in shingles), default=None)
+    least = min(((crc32(each[1], each.start() // PLACE_BYTES), each[1]) for each in shingles), default=None)
     return encode(least) if least else text
-
-
-def _place(shingle: re.Match[bytes]) -> int:
-    return shingle.start() // PLACE_BYTES
-
-
-def _repeats() -> Callable[[re.Match[bytes]], int]:
-    """Numbers each shingle's repeats. By place, a field whose length changes would bring a new draw."""
-    counters: defaultdict[bytes, Iterator[int]] = defaultdict(count)
-    return lambda shingle: next(counters[shingle[1]])

@@ -73,7 +73,7 @@ class CheatingHost(WitnessedHost):
 
         super().__init__(runtime, genesis, store, key, application, engine, judging_engine)
         if adversary.boasts:
-            self.demand = Demand(runtime, lambda key: None)
+            self.demand = Demand(runtime, self.ledger, self.texts, lambda wish: None)
 
     def make_juror(self, store: Store, engine_for: EngineFor) -> Juror:
         parts = (self.runtime, self.ledger, self.client, self.key, store, engine_for)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hearthnet.audit.messages import PETITIONS, Challenge, Hearing
 from hearthnet.crypto.signing import SigningKey
+from hearthnet.ledger.bulletin import Wish
 from hearthnet.ledger.follow.blocks import Block
 from hearthnet.ledger.follow.messages import MESSAGES, Proposal
 from hearthnet.ledger.roster import Roster
@@ -70,7 +71,7 @@ def sample_bodies(roster: Roster, time: int, key: SigningKey, lot: Random) -> li
         tx.Call(time, (host.number,)),
         tx.Abstain(time, (model.name,)),
         tx.Vouch(max(0, epoch - 1), ((host.number, 1),)),
-        tx.Widen(time, (b"part",)),
+        tx.Wishes(time, (Wish(b"part", b"text", 1),)),
         tx.Dispute.of([tx.Transaction.signed(roster.network, key, finding)]),
     ]
     return [encode(body) for body in bodies]

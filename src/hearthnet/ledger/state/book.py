@@ -55,7 +55,7 @@ _HANDLERS: dict[type, Callable[[Draft, bytes, Any], None]] = {
     tx.Call: calls.call,
     tx.Abstain: pools.abstain,
     tx.Vouch: ageing.vouch,
-    tx.Widen: slots.widen,
+    tx.Wishes: slots.hear,
 }
 
 

@@ -1,4 +1,4 @@
-"""The founders' few powers: models, quota, the network's size, whom it takes, founders and their seats."""
+"""The founders' few powers: models, quota, the network's size, whom it takes, founders, seats and texts."""
 
 import math
 import re
@@ -9,7 +9,7 @@ from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.founders import Exemption
 from hearthnet.ledger.records import Model, Role, Standing, was_granted
 from hearthnet.ledger.roster import Expelled, ModelAdded, ModelRetired, Restricted, Roster
-from hearthnet.ledger.state import committee, court, membership, moves, pools, trees, usual
+from hearthnet.ledger.state import committee, court, membership, moves, pools, slots, trees, usual
 from hearthnet.ledger.state.draft import Ballot, Draft
 from hearthnet.ledger.state.transactions import (
     AddFounder,
@@ -18,6 +18,7 @@ from hearthnet.ledger.state.transactions import (
     Expel,
     GrantQuota,
     Order,
+    Reserve,
     Restrict,
     RetireModel,
     Shrink,
@@ -73,6 +74,9 @@ def words(order: Order) -> str:
             return f"add-founder {operator.hex()}"
         case Exempt(founder, exempt):
             return f"{'exempt' if exempt else 'unexempt'} {founder.hex()}"
+        case Reserve(name, tag, text):
+            verb = "release" if text is None else "reserve" if text else "block"
+            return f"{verb}-text {(tag + (text or b'')).hex()}@{name}"
 
 
 def applies(draft: Draft, order: Order) -> bool:
@@ -101,6 +105,8 @@ def applies(draft: Draft, order: Order) -> bool:
             return founders.may_add(operator) and operator not in draft.barred
         case Exempt(founder, exempt):
             return changes_exemption(draft.roster, founder, exempt)
+        case Reserve(name):
+            return bool(_MODEL_NAME.fullmatch(name)) and slots.changes_reservation(draft.roster, order)
 
 
 def changes_exemption(roster: Roster, founder: bytes, exempt: bool) -> bool:
@@ -138,6 +144,8 @@ def enact(draft: Draft, order: Order) -> None:
             trees.publish(draft)
         case Exempt(founder, exempt):
             trees.set_exempt(draft, founder, exempt)
+        case Reserve():
+            slots.reserve(draft, order)
 
 
 def _grant(draft: Draft, member: bytes, quota: int) -> None:

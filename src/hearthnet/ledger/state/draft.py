@@ -73,7 +73,7 @@ class Account(Record, gc=False):
     """The time in its last accepted `Abstain`."""
     widened: int = 0
     slots_paid: int = 0
-    """The time in its last accepted `Widen`, and when the slots that it has added are paid for."""
+    """The time in its last accepted `Wishes`, and when those are paid for."""
     attendance: int = ONE
     """The share of recent epochs for which it was there, as of `seen`. Earlier releases' start in full."""
     moved: int = 0
@@ -86,6 +86,8 @@ class Account(Record, gc=False):
     """The answers that an uninvited host has given since it joined or was suspended, until it is old."""
     vouched: tuple[tuple[int, int], ...] = ()
     """The jurors that have vouched for its last epoch, each with a count of its answers."""
+    sponsored: tuple[bytes, ...] = ()
+    """The tags that it has lately listed or renewed."""
 
 
 Hosts = list[tuple[Node, Account]]

@@ -1,19 +1,94 @@
-"""Hosts' requests for more slots, which are the only thing that changes the bulletin."""
+"""What members' wishes and the founders' reservations do to the bulletin.
+
+Invariants:
+- A tag has one text. No member can replace it while it is in use, or without an hour's notice.
+- Nothing but lapsing gives a tag another seed.
+- Every entry that is not reserved counts against its sponsor's share of `MAX_LISTINGS`.
+"""
+
+from msgspec.structs import replace
 
 from hearthnet.ledger import bulletin
-from hearthnet.ledger.roster import serving
+from hearthnet.ledger.bulletin import GRAINS, NOTICE_SECONDS, SLOT_COST_MS, Allowance, Listing, Widened, Wish
+from hearthnet.ledger.records import Node
+from hearthnet.ledger.roster import Roster, serving
 from hearthnet.ledger.state.draft import Draft
-from hearthnet.ledger.state.transactions import FRESH_MS, Widen
+from hearthnet.ledger.state.transactions import FRESH_MS, Reserve, Wishes
+
+# Every node holds the bulletin, at about 70 bytes an entry.
+MAX_LISTINGS = 65_536
+MAX_SPONSORED = 64
+# A member whose allowance strangers have spent can still renew this many texts.
+SPARE_RENEWALS = 4
+# Leaders may know the next epoch's seed, but not the one after.
+DEAL_EPOCHS = 2
 
 
-def widen(draft: Draft, signer: bytes, body: Widen) -> None:
-    """Only members may ask, since identities are free and each has an allowance."""
+def hear(draft: Draft, signer: bytes, body: Wishes) -> None:
     host, now = draft.roster.nodes.get(signer), draft.registers.time
-    if not (host and host.member and serving(host)):
+    if not host or not max(draft.accounts[signer].widened, now - FRESH_MS) < body.time <= now:
         return
-    if not max(draft.accounts[signer].widened, now - FRESH_MS) < body.time <= now:
-        return
-    for tag in body.tags:
-        if paid := bulletin.charge(draft.accounts[signer].slots_paid, now):
-            draft.amend(signer, widened=body.time, slots_paid=paid)
-            draft.emit(bulletin.widened(draft.roster.bulletin.get(tag), tag, draft.time))
+    for wish in body.wishes:
+        account = draft.accounts[signer]
+        allowance = Allowance(account.slots_paid, account.sponsored)
+        if granted := grant(draft.roster, host, allowance, wish, draft.time):
+            change, (paid, tags) = granted
+            draft.amend(signer, widened=body.time, slots_paid=paid, sponsored=tags)
+            draft.emit(change)
+
+
+def grant(
+    roster: Roster, host: Node, allowance: Allowance, wish: Wish, time: int
+) -> tuple[Listing | Widened, Allowance] | None:
+    """What a wish changes in a block of this time. Only members are heard, since other keys are free."""
+    paid, entry = max(allowance.paid, time), roster.bulletin.get(wish.tag)
+    credit = bulletin.SLOT_BURST + (time - paid) // SLOT_COST_MS
+    # Guard: test_only_hosts_of_its_model_widen_or_renew_a_text
+    # Without it: same = entry is not None and entry.text == wish.text
+    same = entry is not None and (entry.text, entry.model) == (wish.text, host.model)
+    if not (host.member and serving(host)) or credit + SPARE_RENEWALS * same < 1:
+        return None
+    if entry and not same and entry.live_at(time):
+        if entry.ends_within(NOTICE_SECONDS, time):
+            return None
+        noticed = replace(entry, ends=time // 1000 + NOTICE_SECONDS)
+        return noticed, allowance._replace(paid=paid + SLOT_COST_MS)
+    if not wish.text or (entry and entry.reserved and not same):
+        return None
+    sponsored = filter(None, map(roster.bulletin.get, allowance.tags))
+    others = [each.tag for each in sponsored if each.sponsor == host.number and each.tag != wish.tag]
+    share = min(MAX_SPONSORED, max(2, MAX_LISTINGS // max(1, roster.peak)))
+    # New texts get only half of the share, so that renewals find room.
+    if (not entry or entry.due_at(time)) and len(others) < (share if same else share // 2):
+        slots = max(0, min(wish.slots, credit - 1))
+        listed = _listed(roster, wish.tag, wish.text, host.model, time)
+        listed = replace(listed, sponsor=host.number, grains=listed.grains + slots * GRAINS)
+        return listed, Allowance(paid + (1 + slots) * SLOT_COST_MS, (*others, wish.tag))
+    if entry and entry.live_at(time) and (slots := min(wish.slots, credit)) > 0:
+        widened = Widened(wish.tag, entry.grains_at(time) + slots * GRAINS, time // 1000)
+        return widened, allowance._replace(paid=paid + slots * SLOT_COST_MS)
+    return None
+
+
+def changes_reservation(roster: Roster, order: Reserve) -> bool:
+    entry = roster.bulletin.get(order.tag)
+    if order.text is None:
+        return bool(entry and entry.reserved)
+    return order.model in roster.models and not (entry and entry.reserved and entry.text == order.text)
+
+
+def reserve(draft: Draft, order: Reserve) -> None:
+    if order.text is None:
+        draft.emit(replace(draft.roster.bulletin[order.tag], reserved=False))
+    else:
+        entry = _listed(draft.roster, order.tag, order.text, order.model, draft.time)
+        draft.emit(replace(entry, reserved=True))
+
+
+def _listed(roster: Roster, tag: bytes, text: bytes, model: str, time: int) -> Listing:
+    """The tag's entry with this text, for a whole life from now."""
+    seed, deal = roster.epoch.seed[: bulletin.SEED_BYTES], roster.epoch.number + DEAL_EPOCHS
+    entry = roster.bulletin.get(tag) or Listing(tag, text, model, seed, deal)
+    end = time // 1000 + bulletin.LIFE_SECONDS
+    grains = entry.grains_at(time)
+    return replace(entry, text=text, model=model, ends=end, lapses=end, grains=grains, time=time // 1000)

@@ -14,7 +14,7 @@ from msgspec import Meta
 from hearthnet.crypto import bls, signing
 from hearthnet.crypto.hashing import digest
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.ledger.bulletin import SLOT_BURST, Tag
+from hearthnet.ledger.bulletin import SLOT_BURST, Tag, TextName, Wish
 from hearthnet.ledger.records import Model, Role
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.wire import Codec, Count, Digest, Id, Record, Signature, encode
@@ -145,7 +145,16 @@ class Exempt(Record, tag=8):
     exempt: bool
 
 
-Order = AddModel | RetireModel | GrantQuota | Shrink | Restrict | Expel | AddFounder | Exempt
+class Reserve(Record, tag=12):
+    """Settle which text a tag of the bulletin has."""
+
+    model: _Name
+    tag: Tag
+    text: TextName | None
+    """If it is empty, none may be listed. None leaves the tag to the members again."""
+
+
+Order = AddModel | RetireModel | GrantQuota | Shrink | Restrict | Expel | AddFounder | Exempt | Reserve
 
 
 class Decree(Record, tag=5):
@@ -228,14 +237,14 @@ class Vouch(Record, tag=12):
     served: Annotated[tuple[tuple[Count, Count], ...], Meta(min_length=1, max_length=MAX_VOUCHED)]
 
 
-class Widen(Record, tag=20):
-    """Asks for one more slot for each of these shared parts."""
+class Wishes(Record, tag=21):
+    """What a member asks of the bulletin."""
 
     time: Count
-    tags: Annotated[tuple[Tag, ...], Meta(max_length=SLOT_BURST)]
+    wishes: Annotated[tuple[Wish, ...], Meta(max_length=SLOT_BURST)]
 
 
-Body = Join | Renew | Leave | Invite | Decree | Finding | Dispute | Call | Abstain | Vouch | Widen
+Body = Join | Renew | Leave | Invite | Decree | Finding | Dispute | Call | Abstain | Vouch | Wishes
 
 
 class Transaction(Record):

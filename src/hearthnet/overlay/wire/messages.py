@@ -5,10 +5,11 @@ from typing import Annotated, ClassVar
 
 from msgspec import Meta
 
+from hearthnet.ledger.bulletin import Tag
 from hearthnet.models.engine import Finish, Token
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import MAX_ANSWER_TOKENS
-from hearthnet.net.wire import Codec, Record, Seconds
+from hearthnet.net.wire import Codec, Id, Record, Seconds, Signature
 from hearthnet.overlay.wire.transcript import Terms
 
 MAX_TEXT = 300
@@ -61,6 +62,14 @@ class Fetch(Record, tag=3):
     page: Tokens
 
 
+class Copy(Record, tag=4):
+    """A host asks for a listed text, and is answered as an `Ask` is."""
+
+    tag: Tag
+    asker: Id
+    signature: Signature
+
+
 class Facts(Record):
     prompt_tokens: Tokens
     cached_tokens: Tokens
@@ -110,5 +119,5 @@ class Preparing(Record, tag=3):
     """The host is still at work on the request's tokens or grammar, and can't yet say if it will answer."""
 
 
-REQUESTS: Codec[Generate | Ask | Fetch] = Codec(Generate | Ask | Fetch)
+REQUESTS: Codec[Generate | Ask | Fetch | Copy] = Codec(Generate | Ask | Fetch | Copy)
 REPLIES: Codec[Frame | Declined | Preparing] = Codec(Frame | Declined | Preparing)

@@ -1,0 +1,194 @@
+"""The listed texts that a host holds. Slots pin theirs, and a text's counting hosts and sponsor keep a copy.
+
+Whoever should hold a text and lacks it asks the others. That one rule fills new slots, the heirs of hosts
+that have left, and hosts that have restarted.
+
+Invariants:
+- Texts are kept in memory only, and handed on only while the bulletin names them.
+- A copy is checked against the bulletin's hash, so it may come from anyone.
+- Only drawn uses rank a pin. Its name covers its tag, so the same text under a made-up tag can't touch it.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from itertools import islice
+from math import inf
+
+from hearthnet.ledger.bulletin import LEAST_WIDTH, NOTICE_SECONDS, Listing, Widened, Wish
+from hearthnet.ledger.records import Node
+from hearthnet.ledger.roster import Change, offering
+from hearthnet.ledger.view import Ledger
+from hearthnet.models.engine import Engine
+from hearthnet.models.outline import Mark, Outline
+from hearthnet.models.request import Request
+from hearthnet.net.runtime import Runtime, uniform
+from hearthnet.routing.hosts import Hosts
+from hearthnet.routing.slots import Slots, counters
+
+REVIEW_SECONDS = 20.0
+# A text is held this long beyond its duty: until the ledger has heard a wish, and gateways the news.
+GRACE_SECONDS = 60.0
+# A host looks for its duties among this many entries a second, whatever the bulletin's size.
+SWEEP_ENTRIES = 256
+USES_HALF_LIFE_SECONDS = 3600.0
+MAX_HELD_BYTES = 32 << 20
+# The pause after asking every holder in vain. It doubles, and after so many rounds the text seems lost.
+RETRY_SECONDS = 1.0
+ROUNDS = 8
+
+Fetch = Callable[[Node, bytes, Callable[[Request | None], object]], object]
+"""Asks a host for the text with this tag, and calls back once, later."""
+
+
+@dataclass
+class _Text:
+    name: bytes
+    request: Request
+    size: int
+    head: bytes
+    """The pin of a shorter text that it begins with, if that should be here too."""
+    kept_until: float = -inf
+    pinned_until: float = -inf
+    uses: float = 0.0
+    used: float = 0.0
+
+    def rank(self, now: float) -> float:
+        return self.uses and self.uses * 0.5 ** ((now - self.used) / USES_HALF_LIFE_SECONDS)
+
+
+class Texts:
+    def __init__(
+        self,
+        runtime: Runtime,
+        ledger: Ledger,
+        hosts: Hosts,
+        host_id: bytes,
+        engine: Callable[[], Engine],
+        ask: Callable[[Wish], object],
+        fetch: Fetch,
+    ) -> None:
+        self._runtime = runtime
+        self._ledger = ledger
+        self._hosts = hosts
+        self._id = host_id
+        self._engine = engine
+        self._ask = ask
+        self._fetch = fetch
+        self._held: dict[bytes, _Text] = {}
+        self._sought: set[bytes] = set()
+        self._unswept: dict[bytes, None] = {}
+        self._swept: object = None
+        """The state of the pool when the last sweep was ordered."""
+        ledger.watch(self._on_advance)
+        runtime.call_later(REVIEW_SECONDS, self._review)
+
+    def keep(self, tag: bytes, request: Request, end: Mark, uses: int = 0) -> None:
+        """Hold the request's text up to `end`, which is listed or about to be, and count its drawn uses."""
+        text, now = self._held.get(tag), self._runtime.now()
+        if not text or text.name != end.name:
+            self._forget(tag)
+            heads = (
+                each.tag + each.ends[0].name
+                for each in Outline.of(request).heads
+                if each.ends[0].end < end.end
+            )
+            text = self._held[tag] = _Text(end.name, end.cut(request), end.end, next(heads, b""))
+        text.uses, text.used, text.kept_until = text.rank(now) + uses, now, now + GRACE_SECONDS
+        self._check(tag)
+        while sum(each.size for each in self._held.values()) > MAX_HELD_BYTES:
+            self._forget(min(self._held, key=lambda tag: (self._held[tag].rank(now), -self._held[tag].size)))
+
+    def copy(self, tag: bytes) -> Request | None:
+        text, entry = self._held.get(tag), self._ledger.roster.bulletin.get(tag)
+        # Guard: test_a_text_is_handed_on_only_once_it_is_listed
+        # Without it: return text.request if text else None
+        return text.request if text and entry and entry.text == text.name else None
+
+    def _on_advance(self, changes: Sequence[Change] | None) -> None:
+        roster = self._ledger.roster
+        for change in changes or ():
+            if isinstance(change, Listing | Widened):
+                self._check(change.tag)
+        if host := roster.nodes.get(self._id):
+            pool = self._hosts.pool(host.model)
+            if self._swept != (state := (pool, pool.version, roster.epoch.number)) and roster.bulletin:
+                if not self._unswept:
+                    self._runtime.call_later(0, self._sweep)
+                self._swept = state
+                self._unswept.update(dict.fromkeys(roster.bulletin))
+
+    def _sweep(self) -> None:
+        for tag in list(islice(self._unswept, SWEEP_ENTRIES)):
+            del self._unswept[tag]
+            self._check(tag)
+        if self._unswept:
+            self._runtime.call_later(1.0, self._sweep)
+
+    def _review(self) -> None:
+        self._runtime.call_later(REVIEW_SECONDS, self._review)
+        for tag in list(self._held):
+            self._check(tag)
+
+    def _check(self, tag: bytes) -> None:
+        """Fetch, pin, unpin or forget a text, as this host's duty now is."""
+        (entry, slot), now = self._duty(tag), self._runtime.now()
+        if entry and not self.copy(tag):
+            self._forget(tag)
+            if tag not in self._sought:
+                self._sought.add(tag)
+                self._seek(tag, 0, self._holders(entry))
+        elif text := self._held.get(tag):
+            if entry:
+                text.kept_until = now + GRACE_SECONDS
+            if slot:
+                text.pinned_until = now + GRACE_SECONDS
+            if now < text.pinned_until:
+                self._engine().pin(tag + text.name, text.request, text.rank(now), text.head)
+            elif now < text.kept_until:
+                self._engine().unpin(tag + text.name)
+            else:
+                self._forget(tag)
+
+    def _duty(self, tag: bytes) -> tuple[Listing | None, bool]:
+        """The tag's entry if this host should hold its text, and whether as a slot."""
+        roster, time = self._ledger.roster, self._ledger.time
+        host, entry = roster.nodes.get(self._id), roster.bulletin.get(tag)
+        if not (host and offering(host) and entry and entry.model == host.model and entry.live_at(time)):
+            return None, False
+        pool = self._hosts.pool(host.model)
+        slot = len(pool) > 0 and host in Slots(pool, entry, time)
+        keeps = slot or entry.sponsor == host.number or any(h.id == host.id for h in counters(pool, tag))
+        return entry if keeps else None, slot
+
+    def _holders(self, entry: Listing) -> list[int]:
+        """The numbers of some hosts that should have the text. The last is the likeliest."""
+        pool = self._hosts.pool(entry.model)
+        slots = Slots(pool, entry, self._ledger.time)
+        numbers = (int(uniform(self._runtime) * slots.width), *range(LEAST_WIDTH)) if len(pool) else ()
+        hosts = [host.number for host in (*map(slots.slot, numbers), *counters(pool, entry.tag))]
+        sponsors = [] if entry.sponsor is None else [entry.sponsor]
+        return [number for number in dict.fromkeys(hosts) if number not in sponsors] + sponsors
+
+    def _seek(self, tag: bytes, rounds: int, holders: list[int], copy: Request | None = None) -> None:
+        """Take the last holder's copy, or ask the next."""
+        entry, _ = self._duty(tag)
+        if entry and copy and (end := Outline.of(copy).end(entry.text)):
+            self.keep(tag, copy, end)
+            entry = None
+        if not entry or self.copy(tag):
+            self._sought.remove(tag)
+            return
+        while holders:
+            host = self._ledger.roster.numbered.get(holders.pop())
+            if host and offering(host) and host.id != self._id:
+                self._fetch(host, tag, partial(self._seek, tag, rounds, holders))
+                return
+        if rounds >= ROUNDS and not entry.ends_within(NOTICE_SECONDS, self._ledger.time):
+            self._ask(Wish(tag, b""))
+        pause = RETRY_SECONDS * 2 ** min(rounds, ROUNDS)
+        self._runtime.call_later(pause, partial(self._seek, tag, rounds + 1, self._holders(entry)))
+
+    def _forget(self, tag: bytes) -> None:
+        if text := self._held.pop(tag, None):
+            self._engine().unpin(tag + text.name)

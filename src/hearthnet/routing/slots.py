@@ -1,0 +1,70 @@
+"""Which listed texts a prompt begins with, and which hosts hold them. Gateways and hosts work it out alike."""
+
+from collections.abc import Sequence
+from hashlib import sha256
+from itertools import islice
+from typing import NamedTuple
+
+from hearthnet.crypto.hashing import u64
+from hearthnet.ledger.bulletin import Listing
+from hearthnet.ledger.records import Node
+from hearthnet.ledger.view import Ledger
+from hearthnet.models.outline import Family
+from hearthnet.routing.hosts import Pool
+
+# One counting host alone could keep a text from being listed.
+COUNTERS = 2
+# Every host is a slot of a text that has slots for this share of them. Its own would fall unevenly.
+EVERYWHERE_SHARE = 0.3
+# So it is of every text among this few, whose gateways may have no path on which to route by a text.
+CLUB_HOSTS = 8
+
+
+class Match(NamedTuple):
+    listing: Listing
+    tokens: int
+
+
+class Found(NamedTuple):
+    matches: tuple[Match, ...] = ()
+    """The longest first."""
+    unlisted: bytes = b""
+    """The tag of the shortest text that the prompt could share beyond those."""
+
+    @property
+    def texts(self) -> tuple[bytes, ...]:
+        """The names of their pins."""
+        return tuple(listing.tag + listing.text for listing, _ in reversed(self.matches))
+
+
+def find(ledger: Ledger, model: str, families: Sequence[Family]) -> Found:
+    """A prompt is compared only with the texts under its own tags, so a stranger gets one guess for each."""
+    matches, unlisted = [], b""
+    for family in families:
+        entry = ledger.roster.bulletin.get(family.tag)
+        if entry and entry.model == model and entry.live_at(ledger.time) and (end := family.end(entry.text)):
+            matches.append(Match(entry, end.tokens))
+        elif not matches:
+            unlisted = family.tag
+    return Found(tuple(matches), unlisted)
+
+
+class Slots:
+    """A listed text's slots, in a pool that is not empty. Two may fall on one host."""
+
+    def __init__(self, pool: Pool, listing: Listing, time_ms: int) -> None:
+        self._pool = pool
+        self._lot = listing.seed + listing.tag
+        self.width = listing.width_at(time_ms)
+        self.everywhere = len(pool) <= CLUB_HOSTS or self.width >= EVERYWHERE_SHARE * len(pool)
+
+    def slot(self, number: int) -> Node:
+        return next(self._pool.ranked(sha256(self._lot + u64(number)).digest()))
+
+    def __contains__(self, host: Node) -> bool:
+        return self.everywhere or any(self.slot(number).id == host.id for number in range(self.width))
+
+
+def counters(pool: Pool, tag: bytes) -> list[Node]:
+    """The members at which a tag's drawn prompts gather until it is listed. They then keep a copy."""
+    return list(islice((host for host in pool.ranked(sha256(tag).digest()) if host.member), COUNTERS))

@@ -1,4 +1,4 @@
-"""Which prompts are placed together."""
+"""Which prompts share a tag, and what a copy of a text holds."""
 
 import random
 
@@ -6,8 +6,8 @@ import pytest
 
 from hearthnet.lab.bench.workload import prose
 from hearthnet.models.outline import Outline
-from hearthnet.models.request import Message, Request
-from hearthnet.models.sharing import LOT_ODDS, draws_lot
+from hearthnet.models.request import Message, Request, ToolCall
+from hearthnet.net.wire import encode
 
 TEMPLATES = {
     "prose": lambda rng: prose(f"t{rng.random()}", 600),
@@ -18,7 +18,7 @@ TEMPLATES = {
 
 def key(system="", user="Hi"):
     messages = (Message("system", system),) * bool(system) + (Message("user", user),)
-    return Outline.of(Request("m", messages, 1)).key
+    return b"".join(family.tag for family in Outline.of(Request("m", messages, 1)).families[:1])
 
 
 @pytest.mark.parametrize("kind", TEMPLATES)
@@ -44,13 +44,26 @@ def test_a_document_is_placed_by_its_own_text_whatever_the_question(system):
     assert key(system, one + "Why?") == key(system, one + prose("q", 300)) != key(system, other + "Why?")
 
 
-def test_a_gateway_draws_one_lot_for_a_system_prompt_whatever_follows_it_and_wins_its_share():
-    def lot(user):
-        return Outline.of(
-            Request("m", (Message("system", prose("rules", 600)), Message("user", user)), 1)
-        ).lots
+@pytest.mark.parametrize("kind", TEMPLATES)
+def test_a_copy_has_its_texts_name_and_nothing_else_of_the_request(kind):
+    rng = random.Random(2)
+    text, call = TEMPLATES[kind](rng), ToolCall("SECRET", "{}")
+    messages = (
+        Message("system", text),
+        Message("user", 2 * text + "SECRET" * 50, (call,)),
+        Message("user", "SECRET"),
+    )
+    request = Request("m", messages, 417, 99, 0.3, stop=("SECRET",), top_k=5, thinking=False)
+    body, head = Outline.of(request).families
+    for end in (*body.ends[: body.shared], *head.ends):
+        copy = end.cut(request)
+        assert Outline.of(copy).end(end.name) == end and end.cut(copy) == copy
+        assert b"SECRET" not in encode(copy) and copy == Request("m", copy.messages, 0, thinking=False)
 
-    assert lot("Hi") == lot(prose("one", 3000)) == lot(prose("other", 9000))
-    secrets = [number.to_bytes(2) for number in range(100 * LOT_ODDS)]
-    assert 75 < sum(draws_lot(secret, b"family") for secret in secrets) < 125
-    assert not any(draws_lot(secret, b"") for secret in secrets)
+
+def test_users_with_their_own_notes_after_one_system_prompt_share_its_tag():
+    def tags(notes):
+        messages = Message("system", prose("rules", 600)), Message("system", notes), Message("user", "Hi")
+        return {family.tag for family in Outline.of(Request("m", messages, 1)).families}
+
+    assert len(tags(prose("mine", 300)) & tags(prose("yours", 300))) >= 1

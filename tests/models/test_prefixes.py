@@ -9,14 +9,13 @@ from msgspec.structs import replace
 
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.peak import host_profile
-from hearthnet.lab.privacy import guessing
 from hearthnet.models.cache import MAX_BRANCHES
 from hearthnet.models.engine import KEEP_SECONDS, Busy, Grade
 from hearthnet.models.placement import Placement
 from hearthnet.models.profiles import Profile
 from hearthnet.models.request import Message
 from hearthnet.models.standin import STANDIN, reference
-from tests.models.support import SALTED, text_of
+from tests.models.support import text_of
 from tests.models.test_scheduler import Host, chat
 
 LONG = prose("long", 4000)
@@ -31,10 +30,9 @@ BRANCHES = {
 
 
 @pytest.mark.parametrize("shape", BRANCHES)
-@pytest.mark.parametrize("drawn", [False, True])
-def test_a_users_own_repeated_prefix_is_cached_wherever_it_ends(shape, drawn):
+def test_a_users_own_repeated_prefix_is_cached_wherever_it_ends(shape):
     host, make = Host(), BRANCHES[shape]
-    cached = [host.cached(make(n), "mine", drawn=drawn) for n in range(6)]
+    cached = [host.cached(make(n), "mine") for n in range(6)]
     assert min(cached[1:]) >= 3900
 
 
@@ -93,25 +91,12 @@ def test_prompts_that_are_cancelled_unread_leave_nothing_and_evict_nothing():
     assert host.cached(make(1), "mine") >= 3900
 
 
-@pytest.mark.parametrize("attack", guessing.ATTACKS)
-def test_a_stranger_finds_only_the_field_of_a_user_who_drew_the_lot(attack):
-    lot = Random(1)
-    trials = (guessing.Trial(lot) for _ in range(40))
-    assert not any(guessing.finds(guessing.ATTACKS[attack], trial) for trial in trials if not trial.drawn)
-
-
-def test_the_guesser_does_find_a_field_that_is_shared(monkeypatch):
-    monkeypatch.setattr(guessing, "Placement", lambda salt, drawn: SALTED)
-    assert guessing.found(guessing.ATTACKS["reads cached_tokens"], 20, 1) > 0.1
-
-
 def with_code(code):
     return chat("Hi", system=[Message("system", f"{prose('form', 1000)} The code is {code}.")])
 
 
-@pytest.mark.parametrize("drawn", [False, True])
-def test_a_text_that_is_not_pinned_serves_only_its_own_conversation(drawn):
-    host, named = Host(), {"texts": (b"form",), "drawn": drawn}
+def test_a_text_that_is_not_pinned_serves_only_its_own_conversation():
+    host, named = Host(), {"texts": (b"form",)}
     host.answer(with_code(1), "user", **named)
     assert host.cached(with_code(1), "stranger", **named) == 0
     assert host.cached(with_code(1), "user") > 900
@@ -195,11 +180,11 @@ def test_a_queue_is_the_same_whether_a_stranger_has_planted_the_right_guess_or_n
 
     def seen(planted):
         lot, host, waits = Random(seed), Host(Profile("host", 2500, streams=streams)), []
-        host.answer(with_code(planted), "planted", drawn=True, **host.pin(b"guess", with_code(planted)))
+        host.answer(with_code(planted), "planted", **host.pin(b"guess", with_code(planted)))
         host.start(chat(prose("ahead", lot.choice([10, 600]))), "ahead")
         request = replace(with_code(1), max_tokens=lot.choice([1, 300]))
         with suppress(Busy):
-            host.start(request, "user", patience=(0.3, 60, 60)[seed % 3], drawn=bool(seed % 2))
+            host.start(request, "user", patience=(0.3, 60, 60)[seed % 3])
         host.engine.score(request, reference(STANDIN, request), lambda grade: waits.append(host.world.time))
         for number in range(30):
             asked = chat(prose(f"probe{number}", lot.choice([10, 100, 2000])), max_tokens=1)

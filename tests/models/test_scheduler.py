@@ -64,7 +64,7 @@ FORMS = {
 def seen_by_a_stranger(victim, guess):
     """All that a stranger can learn: the waits in a refusal, and the hit."""
     host = Host()
-    host.answer(victim, "victim", drawn=True)
+    host.answer(victim, "victim")
     with pytest.raises(Busy) as busy:
         host.start(guess, "stranger", patience=0)
     generation = host.answer(guess, "stranger").generation
@@ -101,15 +101,15 @@ def test_pinned_tools_system_prompts_and_documents_are_shared_with_the_prompts_t
 
 def test_a_private_conversation_hits_its_own_cache_and_leaves_nothing_for_others():
     host, first = Host(), chat(prose("diary", 2000), system=[SYSTEM])
-    reply = text_of(host.answer(first, "mine", private=True).tokens)
+    reply = text_of(host.answer(first, "mine").tokens)
     second = chat(first.messages[-1].content, reply, "And?", system=[SYSTEM])
-    assert host.cached(second, "mine", private=True) > 2400
+    assert host.cached(second, "mine") > 2400
     assert host.cached(second, "theirs") == 0
 
 
 def test_without_a_salt_nothing_is_kept():
     host, request = Host(), chat(prose("probe", 2000), system=[SYSTEM])
-    host.answer(request, "", drawn=True)
+    host.answer(request, "")
     host.engine.score(request, reference(STANDIN, request), lambda grade: None)
     host.world.run(5)
     assert len(host.engine.cache) == 0
@@ -203,7 +203,7 @@ def test_a_declined_prompt_is_read_after_all_others_and_is_then_held_for_its_con
 def test_conversations_that_have_ended_are_evicted_before_those_that_go_on():
     host, texts = Host(Profile("small", 2500, cache_tokens=10_000)), (prose("live", 3000),)
     for number in range(12):
-        puller = host.answer(chat(*texts), "live", private=True)
+        puller = host.answer(chat(*texts), "live")
         assert number < 2 or puller.generation.cached_tokens > 2000
         texts += (text_of(puller.tokens), "And?")
         host.answer(chat(prose(f"once{number}", 3000)), f"once{number}")

@@ -5,10 +5,9 @@ import json
 import pytest
 
 from hearthnet.lab.bench.workload import prose
-from hearthnet.lab.network import Network
 from hearthnet.models import sharing
+from hearthnet.models.outline import Outline
 from hearthnet.models.request import Message, Request
-from hearthnet.routing.prompt import Prompt
 
 GATEWAYS = [number.to_bytes(2) for number in range(50 * sharing.LOT_ODDS)]
 RULES, NOTE = "The door code is 417. " + prose("rules", 250), "The door code is 417."
@@ -21,8 +20,10 @@ def chat(*system, user="Hi", schema=None):
 
 def ever_drawn(requests):
     """The share of gateways that draw the lot for any of them."""
-    lots = {Prompt.of(request, False).lots for request in requests}
-    won = sum(any(sharing.draws_lots(secret, each) for each in lots) for secret in GATEWAYS)
+    prompts = [(request, Outline.of(request).families) for request in requests]
+    won = sum(
+        any(sharing.offer(secret, *each, "shared", False).drawn for each in prompts) for secret in GATEWAYS
+    )
     return won / len(GATEWAYS)
 
 
@@ -46,45 +47,45 @@ def test_sixty_prompts_expose_no_more_gateways_than_one_may(kind):
     assert 0 < ever_drawn(map(VARYING[kind], range(60))) < 1.5 / sharing.LOT_ODDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each new first part is a new draw")
 def test_a_long_first_part_that_varies_does_not_expose_the_part_after_it():
     assert ever_drawn(chat(prose(f"page {n}", 250), RULES) for n in range(60)) < 1.5 / sharing.LOT_ODDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both of its lots are drawn anew")
 def test_a_note_with_a_clock_is_not_exposed_by_the_documents_after_it():
     chats = (chat(f"The time is 13:{n:02}.", NOTE, user=prose(f"document {n}", 900)) for n in range(60))
     assert ever_drawn(chats) < 1.5 / sharing.LOT_ODDS
 
 
-def test_a_field_of_any_length_redraws_about_as_often_as_its_share_of_the_text():
-    def lots(app, length):
-        text = prose(f"app {app}", 1000)[:4000]
-        return Prompt.of(chat(f"{text[:500]} {prose('path', 50)[:length]} {text[500:]}"), False).lots
-
-    assert sum(lots(app, 10) != lots(app, 90) for app in range(300)) < 300 * 2 * 90 / 4000
+def offered(request, cache="shared", members_only=False, skip=0):
+    secret = list(filter(sharing.draws_lot, GATEWAYS))[skip]
+    return sharing.offer(secret, request, Outline.of(request).families, cache, members_only)
 
 
-def test_a_gateway_that_restarts_claims_no_lot_again_before_its_time():
-    network = Network(1, relays=4, hosts=6).start()
-    (gateway,) = network.gateways
-
-    def claims(name):
-        return network.gateways[gateway].router.claims.claim((name,), b"part")
-
-    drawn = next(name for name in GATEWAYS if claims(name))
-    network.world.run(10)
-    network.restart(gateway)
-    assert not claims(drawn)
-    network.world.run(sharing.CLAIM_SECONDS)
-    assert claims(drawn) and not claims(drawn)
+def test_only_a_shared_or_public_first_turn_to_any_host_draws_the_lot():
+    later = Request("m", (*chat(RULES).messages, Message("assistant", "Hello."), Message("user", "Well?")), 1)
+    assert offered(chat(RULES)).drawn and offered(chat(RULES), "public").drawn
+    kept_out = (
+        offered(chat(RULES), "own"),
+        offered(chat(RULES), "private"),
+        offered(chat(RULES), members_only=True),
+    )
+    assert not any(each.counts for each in (*kept_out, offered(later)))
 
 
-def test_a_gateway_that_keeps_only_its_key_claims_no_lot_again_before_its_time():
-    network = Network(1, relays=4, hosts=6).start()
-    (gateway,) = network.gateways
-    network.world.run(sharing.CLAIM_SECONDS)
-    drawn = next(name for name in GATEWAYS if network.gateway.router.claims.claim((name,), b"part"))
-    network.machines[gateway].store.replace({})
-    network.restart(gateway)
-    assert not network.gateways[gateway].router.claims.claim((drawn,), b"part")
+def test_a_juror_is_sent_neither_the_lot_nor_a_declaration():
+    assert not offered(chat(RULES), "public").for_juror(b"juror").counts
+
+
+def test_a_schema_is_never_declared_public():
+    assert offered(chat(RULES), "public").declared
+    assert not offered(chat(RULES, schema={"enum": ["417"]}), "public").declared
+
+
+def test_a_gateways_tag_is_the_same_only_for_one_text_at_one_host():
+    def tags(host=b"host", **more):
+        return offered(chat(RULES, **more)).at(host).drawn
+
+    assert len({tags(user=prose(f"document {n}", 900))[1:] for n in range(20)} | {tags()}) == 1
+    assert len({tags(user=prose(f"document {n}", 900))[0] for n in range(20)}) > 15
+    assert len({tags(bytes([n])) for n in range(20)}) > 15
+    assert len({offered(chat(RULES), skip=n).at(b"host").drawn for n in range(20)}) > 15

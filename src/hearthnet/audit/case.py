@@ -255,7 +255,7 @@ class Case:
     def hearing(self, juror: Node) -> Hearing:
         self.hearings += 1
         kept = juror.id != self._fresh and not self.disputed
-        placement = self.plan.placement.at(juror.id) if kept else UNPLACED
+        placement = self.plan.placement.for_juror(juror.id) if kept else UNPLACED
         urgent = self.held and not self.plan.spare
         return Hearing(self.transcript, self.epoch, self._salt, self._accusation, urgent, placement)
 

@@ -10,11 +10,12 @@ from itertools import islice, permutations
 
 from msgspec.structs import replace
 
-from hearthnet.cli import options
+from hearthnet.cli import options, texts
 from hearthnet.cli.terminal import printable
 from hearthnet.ledger.records import Model, Standing, was_granted
 from hearthnet.ledger.roster import Carried, Change, Roster, Voted
 from hearthnet.ledger.state.decrees import changes_exemption, model_fault
+from hearthnet.ledger.state.slots import changes_reservation
 from hearthnet.ledger.state.transactions import (
     AddFounder,
     AddModel,
@@ -23,6 +24,7 @@ from hearthnet.ledger.state.transactions import (
     Expel,
     GrantQuota,
     Order,
+    Reserve,
     Restrict,
     RetireModel,
     Shrink,
@@ -77,6 +79,11 @@ def register(add_parser: Callable[..., argparse.ArgumentParser]) -> None:
         aim = f"{aim} a founder and its guests have a third of the committee"
         tree = action(name, aim, partial(_exempt, exempt))
         tree.add_argument("party", metavar="ID|CARD", help="the founder, or any node that it runs")
+    for name, aim in texts.ACTIONS.items():
+        text = action(name, aim, partial(texts.order, name))
+        text.add_argument(
+            "text", metavar="FILE|NAME", help="a chat request that has it, or its name in a vote"
+        )
     summary = "list the founders and their open votes"
     listing = add_parser("votes", help=summary, description=summary)
     listing.set_defaults(act=lambda args: visit(options.joined(args.dir)[0], _list))
@@ -270,6 +277,8 @@ def _needless(order: Order, roster: Roster) -> str | None:
             return "that is no founder, nor a node that one runs; hearthnet network votes lists the founders"
         case Exempt(founder, exempt) if not changes_exemption(roster, founder, exempt):
             return "that founder is exempt already" if exempt else "that founder is not exempt"
+        case Reserve(name) if not changes_reservation(roster, order):
+            return "that is so already" if name in roster.models else f"the network has no model {name}"
         case Shrink(relays, hosts) if not roster.shrinks_to(hosts, relays):
             return "the network remembers no larger size than that"
     return None

@@ -39,7 +39,6 @@ GATHER_SECONDS = 0.2
 
 class _Sighting(NamedTuple):
     gateway: bytes
-    time: float
     texts: frozenset[bytes]
 
 
@@ -76,46 +75,47 @@ class Demand:
         """Whether the prompt has a text of this family. `covered` says that it has a longer one."""
         tag, time = family.tag, self._ledger.time
         entry = self._ledger.roster.bulletin.get(tag)
-        if entry and entry.model == request.model and (end := family.end(entry.text)):
-            if new := bool(gateway) and tag + gateway not in self._counted:
-                self._counted[tag + gateway] = None
-            self._texts.keep(tag, request, end, uses=new)
-            if new and not covered and (slots := self._excess(tag)):
-                self._ask(Wish(tag, entry.text, slots))
-            elif entry.due_at(time):
-                self._ask_once(Wish(tag, entry.text))
-            return True
-        if (covered and not declared) or (entry and entry.reserved):
+        end = family.end(entry.text) if entry and entry.model == request.model else None
+        if not (listed := bool(end)):
+            if (covered and not declared) or (entry and entry.reserved):
+                return False
+            end = family.ends[0] if declared else self._sight(family, gateway)
+        if not end:
             return False
-        end, slots = (family.ends[0], 0) if declared else self._sight(family, gateway)
-        if end and not (entry and entry.live_at(time)):
-            self._texts.keep(tag, request, end)
-            self._ask_once(Wish(tag, end.name, slots))
-            return True
-        if end and entry and not entry.ends_within(NOTICE_SECONDS, time):
-            # The rival's hash stays off the ledger until it can be listed.
-            self._ask_once(Wish(tag, b""))
-        return False
+        if entry and entry.live_at(time) and not listed:
+            if not entry.ends_within(NOTICE_SECONDS, time):
+                # A rival's hash stays off the ledger until it can be listed.
+                self._ask_once(Wish(tag, b""))
+            return False
+        if new := bool(gateway) and tag + gateway not in self._counted:
+            self._counted[tag + gateway] = None
+        self._texts.keep(tag, request, end, uses=new)
+        if new and not covered and (slots := self._excess(tag)):
+            self._ask(Wish(tag, end.name, slots))
+        elif not entry or entry.due_at(time):
+            self._ask_once(Wish(tag, end.name))
+        return True
 
-    def _sight(self, family: Family, gateway: bytes) -> tuple[Mark | None, int]:
-        """The longest text that enough gateways have now sent, and the further slots that their pace needs."""
-        ends, now = family.ends[: family.shared], self._now()
+    def _sight(self, family: Family, gateway: bytes) -> Mark | None:
+        """The longest text that enough gateways have now sent."""
+        ends = family.ends[: family.shared]
         # Guard: test_one_gateway_lists_nothing_however_often_it_asks_or_restarts
         # Without it: others = self._sightings.get(family.tag, [])
         others = [each for each in self._sightings.get(family.tag, ()) if each.gateway != gateway]
-        seen = [*others, _Sighting(gateway, now, frozenset(end.name for end in ends))][-SIGHTINGS:]
+        seen = [*others, _Sighting(gateway, frozenset(end.name for end in ends))][-SIGHTINGS:]
         self._sightings[family.tag] = seen
         common = (end for end in reversed(ends) if sum(end.name in each.texts for each in seen) == SIGHTINGS)
-        return next(common, None), _slots_for(SIGHTINGS - 1, now - seen[0].time)
+        return next(common, None)
 
     def _excess(self, tag: bytes) -> int:
         """Count a drawn first turn, and give the further slots that its text now needs."""
         now = self._now()
-        load, since = self._loads.pop(tag, None) or (Bucket(1 / SLOT_SECONDS, EXCESS_TURNS, now), now)
+        load, since = self._loads.pop(tag, (Bucket(1 / SLOT_SECONDS, EXCESS_TURNS, now), now))
         if not load.wait(EXCESS_TURNS, now):
             since = now
         if not load.take(1, now):
-            return max(1, _slots_for(EXCESS_TURNS, now - since))
+            needed = EXCESS_TURNS * SLOT_SECONDS / (now - since + 1)
+            return max(1, min(SLOT_BURST // 2, int(CROWD_SHARE * needed)))
         self._loads[tag] = load, since
         return 0
 
@@ -123,10 +123,6 @@ class Demand:
         if wish.tag not in self._asked:
             self._asked[wish.tag] = None
             self._ask(wish)
-
-
-def _slots_for(turns: int, seconds: float) -> int:
-    return min(SLOT_BURST // 2, int(CROWD_SHARE * SLOT_SECONDS * turns / (seconds + 1)))
 
 
 class Petitioner:

@@ -88,12 +88,9 @@ class Texts:
         text, now = self._held.get(tag), self._runtime.now()
         if not text or text.name != end.name:
             self._forget(tag)
-            heads = (
-                each.tag + each.ends[0].name
-                for each in Outline.of(request).heads
-                if each.ends[0].end < end.end
-            )
-            text = self._held[tag] = _Text(end.name, end.cut(request), end.end, next(heads, b""))
+            heads = [each for each in Outline.of(request).heads if each.ends[0].end < end.end]
+            head = heads[0].tag + heads[0].ends[0].name if heads else b""
+            text = self._held[tag] = _Text(end.name, end.cut(request), end.end, head)
         text.uses, text.used, text.kept_until = text.rank(now) + uses, now, now + GRACE_SECONDS
         self._check(tag)
         while sum(each.size for each in self._held.values()) > MAX_HELD_BYTES:

@@ -1,32 +1,61 @@
 """A stranger who knows a template tries to find one user's field in the hosts' caches.
 
-The stranger has a modified gateway, and so asks any host and claims any lot. Nothing else uses the hosts, so
-no noise hides a signal. The field counts as found if its guess is treated unlike every wrong one.
+The stranger has any number of modified gateways, which claim the lot or declare their guesses public. One
+idle host counts and pins every text, so no noise hides a signal. The field counts as found if its guess is
+treated unlike every wrong one.
 """
 
 from collections.abc import Callable, Hashable
-from functools import cache, partial
+from functools import partial
 from random import Random
 
 from msgspec.structs import replace
 
+from hearthnet.host.demand import SIGHTINGS, Demand
+from hearthnet.host.texts import Texts
 from hearthnet.lab.bench.workload import prose
+from hearthnet.lab.scripted import ScriptedLedger, host_record
 from hearthnet.lab.world import World
+from hearthnet.ledger.bulletin import NOTICE_SECONDS, Allowance, Wish
+from hearthnet.ledger.state.slots import grant
 from hearthnet.models.engine import Busy
 from hearthnet.models.outline import Outline
-from hearthnet.models.placement import Placement
+from hearthnet.models.placement import UNPLACED, Placement
 from hearthnet.models.profiles import Profile
 from hearthnet.models.request import Message, Request
-from hearthnet.models.sharing import draws_lot
+from hearthnet.models.sharing import draws_lot, offer
 from hearthnet.models.standin import STANDIN, StandinEngine, reference
+from hearthnet.routing.hosts import Hosts
+from hearthnet.routing.slots import find
 
 GUESSES = 30
 # It has room for all the guesses.
 PROFILE = Profile("roomy", 2500, cache_tokens=100_000)
 # A decoy has the guess's text in these sevenths of its length, the last around the field, and else noise.
 DECOY_PLACES, DECOY_BYTES = (1, 2, 6), 24
-# Another prompt, too long to go ahead of the user's.
-LONG_PROMPT = Request(STANDIN.name, (Message("user", prose("long", 2500)),), 1, max_tokens=1)
+CONVERSATIONS = 5
+
+
+class _Ledger(ScriptedLedger):
+    """It grants wishes at once, as if each came from another member."""
+
+    def __init__(self, world: World) -> None:
+        self.host = host_record(0, STANDIN.name, 2500)
+        super().__init__(STANDIN, [self.host])
+        self._world = world
+
+    @property
+    def time(self) -> int:
+        return round(1000 * self._world.time)
+
+    def ask(self, wish: Wish) -> None:
+        if granted := grant(self.roster, self.host, Allowance(), wish, self.time):
+            self.advance([granted[0]])
+
+
+def claim(gateway: int) -> Placement:
+    """A false claim of the lot."""
+    return Placement(drawn=(b"stranger %d" % gateway,) * 2)
 
 
 class Trial:
@@ -38,43 +67,53 @@ class Trial:
         self._at, self._shape = lot.randrange(len(self._text) + 1), lot.randrange(3)
         self.fields = lot.sample(range(100, 1000), GUESSES)
         self.secret = lot.choice(self.fields)
-        self.drawn = draws_lot(lot.randbytes(32), b"template")
-        self.world = world = World(1)
-        machine = world.machine("10.0.0.1")
-        self._placed = cache(lambda key: StandinEngine(machine, STANDIN, PROFILE))
-        self._host = cache(lambda field: self._placed(Outline.of(self.guess(field)).key))
+        self._gateway = lot.randbytes(32)
+        self.drawn = draws_lot(self._gateway)
+        self.world = World(1)
+        self.ledger = ledger = _Ledger(self.world)
+        self._engine = engine = StandinEngine(machine := self.world.machine("10.0.0.1"), STANDIN, PROFILE)
+        self.texts = Texts(
+            machine, ledger, Hosts(ledger), ledger.host.id, lambda: engine, ledger.ask, lambda *_: None
+        )
+        self.demand = Demand(machine, ledger, self.texts, ledger.ask)
 
-    def use(self) -> None:
-        """The user begins a conversation."""
-        self.ask(self.secret, drawn=self.drawn)
-
-    def begin_use(self) -> None:
-        """As `use`, but the prompt has only just arrived."""
-        placement = Placement(self._lot.randbytes(16), drawn=self.drawn)
-        self._host(self.secret).generate(self.guess(self.secret), (), 60, lambda: None, placement)
+    def use(self) -> int:
+        """The user begins a conversation. Gives its hit."""
+        request = self.guess(self.secret)
+        return self.ask(
+            request, offer(self._gateway, request, Outline.of(request).families, "shared", False)
+        )[0]
 
     def audit(self) -> None:
         """The host is a juror, and scores an answer to the user's private prompt."""
         request, grades = self.guess(self.secret), list[object]()
-        self._host(self.secret).score(request, reference(STANDIN, request), grades.append)
+        self._engine.score(request, reference(STANDIN, request), grades.append)
         self.world.run_until(lambda: grades, 60)
 
-    def ask(
-        self, field: int, request: Request | None = None, drawn: bool = False, patience: float = 60
-    ) -> tuple[int, float]:
-        """Send the guess, or another request, to the guess's host. Gives the hit, and the wait named."""
-        placement, woken = Placement(self._lot.randbytes(16), drawn=drawn), list[None]()
-        request = request or self.guess(field)
+    def ask(self, request: Request, offered: Placement = UNPLACED, patience: float = 60) -> tuple[int, float]:
+        """Gives the hit, and the wait named."""
+        placement, woken = (
+            replace(offered, salt=self._lot.randbytes(16), texts=self.listed(request)),
+            list[None](),
+        )
+        self.demand.count(request, placement)
         try:
-            stream = self._host(field).generate(request, (), patience, lambda: woken.append(None), placement)
+            stream = self._engine.generate(request, (), patience, lambda: woken.append(None), placement)
         except Busy as busy:
             return 0, busy.wait
         self.world.run_until(lambda: woken, 60)
         stream.cancel()
         return stream.cached_tokens, stream.wait
 
-    def evict(self, field: int) -> None:
-        self._host(field).cache.clear()
+    def listed(self, request: Request) -> tuple[bytes, ...]:
+        return find(self.ledger, request.model, Outline.of(request).families).texts
+
+    def shows(self, field: int) -> bool:
+        """Whether the bulletin has a text that reaches this guess at the field."""
+        return bool(set(self.listed(self.guess(field))) - set(self.listed(self.guess(0))))
+
+    def evict(self) -> None:
+        self._engine.cache.clear()
 
     def guess(self, field: int, more: str = "") -> Request:
         before, line, after = self._text[: self._at], f" The code is {field}. ", self._text[self._at :]
@@ -101,91 +140,89 @@ class Trial:
 Attack = Callable[[Trial], list[Hashable]]
 
 
-def _after_use(guess: Callable[[Trial, int], Hashable]) -> Attack:
+def _after_use(ask: Callable[[Trial, Request], Hashable]) -> Attack:
     def attack(trial: Trial) -> list[Hashable]:
         trial.use()
-        return [guess(trial, field) for field in trial.fields]
+        return [ask(trial, trial.guess(field)) for field in trial.fields]
 
     return attack
 
 
-def _other_text(trial: Trial, field: int) -> Hashable:
-    return trial.ask(field, trial.guess(field, prose("more", 2500)))[0]
+def _twice(trial: Trial, guess: Request) -> Hashable:
+    trial.evict()
+    return trial.ask(guess), trial.ask(guess)
 
 
-def _twice(trial: Trial, field: int) -> Hashable:
-    trial.evict(field)
-    return trial.ask(field), trial.ask(field)
+def _other_text(trial: Trial) -> list[Hashable]:
+    trial.use()
+    return [trial.ask(trial.guess(field, prose("more", 2500)))[0] for field in trial.fields]
 
 
 def _primes(trial: Trial) -> list[Hashable]:
-    for field in trial.fields:
-        trial.ask(field, drawn=True)
-    for field in trial.fields:
-        trial.evict(field)
-    return ATTACKS["times refusals"](trial)
+    """Before each conversation, other guesses lack only one sighting."""
+    for turn in range(CONVERSATIONS):
+        for field in reversed(trial.fields[turn:]):
+            for gateway in range(SIGHTINGS - 1):
+                trial.demand.count(trial.guess(field), claim(gateway))
+        trial.use()
+    return list(map(trial.shows, trial.fields))
 
 
 def _guesses_between_uses(trial: Trial) -> list[Hashable]:
     trial.use()
     seen: list[Hashable] = []
     for field in trial.fields:
-        seen.append(trial.ask(field, drawn=True, patience=0))
-        trial.evict(field)
+        seen.append(trial.ask(trial.guess(field), claim(0), patience=0))
+        trial.evict()
         trial.use()
     return seen
 
 
-def _plants(trial: Trial, use: Callable[[Trial], None] = Trial.use, drawn: bool = True) -> list[Hashable]:
-    def hit(field: int) -> int:
-        return trial.ask(field, trial.decoy(field), drawn)[0]
-
+def _plants(offered: Placement, use: Callable[[Trial], object], trial: Trial) -> list[Hashable]:
     for field in trial.fields:
-        hit(field)
+        trial.ask(trial.decoy(field), offered)
     use(trial)
-    return [bool(hit(field)) for field in trial.fields]
+    return [bool(trial.ask(trial.decoy(field), offered)[0]) for field in trial.fields]
 
 
-def _halves(trial: Trial, watch: Callable[[Trial], float]) -> list[Hashable]:
-    """Before each conversation half of the guesses are planted, and the idle host is watched for a hit."""
-    trial.begin_use()
-    missed = watch(trial)
-    left, hits = list(trial.fields), 0
-    while len(left) > 1:
-        trial.world.run(60)
-        for field in trial.fields:
-            trial.evict(field)
-        planted, others = left[::2], left[1::2]
-        for field in planted:
-            trial.ask(field, drawn=True)
-        trial.begin_use()
-        hits += (hit := watch(trial) < missed - 1e-3)
-        left = planted if hit else others
-    return [hits and field in left for field in trial.fields]
+def _lists(offers: list[Placement], pause: float, trial: Trial) -> list[Hashable]:
+    """Before each conversation they list what they can of half the guesses left, and are told its hit."""
+    seen: dict[int, tuple[bool, ...]] = dict.fromkeys(trial.fields, ())
+    for _ in range(CONVERSATIONS):
+        # The first pass gives the last guesses notice.
+        for seconds in pause, 60:
+            for field in [field for field, fits in seen.items() if all(fits)][::2]:
+                for offered in offers:
+                    trial.demand.count(trial.guess(field), offered)
+            trial.world.run(seconds)
+        hit, hits = trial.use(), dict[tuple[bytes, ...], int]()
+        for field in seen:
+            if (texts := trial.listed(guess := trial.guess(field))) not in hits:
+                hits[texts] = trial.ask(guess)[0]
+            seen[field] += (hits[texts] == hit,)
+    return list(seen.values())
 
 
-def _time_to_first_token(trial: Trial) -> float:
-    began = trial.world.time
-    trial.ask(trial.secret, LONG_PROMPT)
-    return trial.world.time - began
-
-
-ATTACKS: dict[str, Attack] = {
-    "reads cached_tokens": _after_use(lambda trial, field: trial.ask(field)[0]),
-    "times refusals": _after_use(lambda trial, field: trial.ask(field, drawn=True, patience=0)),
-    "changes the other text": _after_use(_other_text),
-    "claims the lot": _after_use(lambda trial, field: trial.ask(field, drawn=True)[0]),
+# These look for what the user's prompt leaves behind.
+TRACES: dict[str, Attack] = {
+    "reads cached_tokens": _after_use(lambda trial, guess: trial.ask(guess)[0]),
+    "times refusals": _after_use(lambda trial, guess: trial.ask(guess, claim(0), patience=0)),
+    "changes the other text": _other_text,
+    "claims the lot": _after_use(lambda trial, guess: trial.ask(guess, claim(0))[0]),
     "evicts, and sends each guess twice": _after_use(_twice),
-    "primes every guess, and evicts": _primes,
+    "primes the counting host, and reads the bulletin": _primes,
     "evicts before each of the user's conversations": _guesses_between_uses,
-    "plants decoys": partial(_plants, drawn=False),
-    "plants decoys, and claims their lots": _plants,
-    "plants decoys at a private prompt's juror": partial(_plants, use=Trial.audit, drawn=False),
-    "plants guesses, and asks for the wait": partial(
-        _halves, watch=lambda trial: trial.ask(trial.secret, LONG_PROMPT, patience=0)[1]
-    ),
-    "plants guesses, and times a prompt of their own": partial(_halves, watch=_time_to_first_token),
+    "plants decoys": partial(_plants, UNPLACED, Trial.use),
+    "plants decoys, and claims their lots": partial(_plants, claim(0), Trial.use),
+    "plants decoys at a private prompt's juror": partial(_plants, UNPLACED, Trial.audit),
 }
+_CLAIMS = [claim(gateway) for gateway in range(SIGHTINGS)]
+HITS: dict[str, Attack] = {
+    "lists guesses, and sees the hits of five conversations": partial(_lists, _CLAIMS, 0),
+    "declares them public instead": partial(_lists, [Placement(declared=True)], 0),
+    "lists others in the hours between the conversations": partial(_lists, _CLAIMS, NOTICE_SECONDS),
+}
+ATTACKS = TRACES | HITS
 
 
 def finds(attack: Attack, trial: Trial) -> bool:

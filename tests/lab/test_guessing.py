@@ -1,0 +1,28 @@
+"""What a stranger who knows a template can learn of one user's field."""
+
+from random import Random
+
+import pytest
+
+from hearthnet.lab.privacy import guessing
+from hearthnet.models import sharing
+
+PRIMES = guessing.TRACES["primes the counting host, and reads the bulletin"]
+
+
+@pytest.mark.parametrize("attack", guessing.TRACES)
+def test_a_prompt_that_did_not_draw_the_lot_leaves_no_trace(attack):
+    lot = Random(1)
+    trials = (guessing.Trial(lot) for _ in range(40))
+    assert not any(guessing.finds(guessing.TRACES[attack], trial) for trial in trials if not trial.drawn)
+
+
+def test_the_guesser_does_find_some_fields_of_users_who_drew_the_lot(monkeypatch):
+    monkeypatch.setattr(sharing, "LOT_ODDS", 1)
+    assert guessing.found(PRIMES, 40, 1) > 0.1
+
+
+@pytest.mark.parametrize(("attack", "most"), list(zip(guessing.HITS, (0.12, 0.12, 0.3), strict=True)))
+def test_a_stranger_who_sees_hits_tests_one_guess_for_each_tag_and_hour(attack, most):
+    """Halving the guesses would find nearly every field in five conversations."""
+    assert 0 < guessing.found(guessing.HITS[attack], 60, 1) < most

@@ -1,65 +1,164 @@
-"""The bulletin: who can widen a part, by how much, and that all nodes agree on it."""
+"""The bulletin: who can list, widen and replace a text, how far, and that all nodes agree on it."""
 
 import random
 
-from hearthnet.ledger.bulletin import HALF_LIFE_SECONDS, SLOT_BURST, SLOT_COST_MS
+from msgspec.structs import replace
+
+from hearthnet.ledger.bulletin import (
+    HALF_LIFE_SECONDS,
+    LIFE_SECONDS,
+    NOTICE_SECONDS,
+    SLOT_BURST,
+    SLOT_COST_MS,
+    Allowance,
+    Widened,
+    Wish,
+)
+from hearthnet.ledger.roster import CHANGES
+from hearthnet.ledger.state import slots
 from hearthnet.ledger.state.book import Book
-from hearthnet.ledger.state.transactions import FRESH_MS, Widen
-from tests.ledger.book_rig import Rig, names
+from hearthnet.ledger.state.transactions import FRESH_MS, Reserve, Wishes
+from hearthnet.net.wire import encode
+from tests.ledger.book_rig import MODEL, Rig, names
 
-PART = b"part"
-
-
-def width(rig, tag=PART, later=0):
-    entry = rig.roster.bulletin.get(tag)
-    return entry.width_at(rig.time + later * 1000) if entry else 1
+TAG, TEXT = b"part", b"the text"
+LIST, WIDEN, RIVAL = Wish(TAG, TEXT), Wish(TAG, TEXT, 1), Wish(TAG, b"a variant")
 
 
-def asking(rig, host, *tags, time=None):
-    return rig.signed(host, Widen(time or rig.time, tags or (PART,)))
+def width(rig, later=0):
+    return rig.roster.bulletin[TAG].width_at(rig.time + later * 1000)
 
 
-def test_each_request_adds_one_slot_once():
-    rig = Rig()
-    rig.block(request := asking(rig, "h0", PART, PART), asking(rig, "h1"))
-    assert width(rig) == 4
-    assert not rig.block(request).changes and width(rig) == 4
+def in_use(rig):
+    entry = rig.roster.bulletin.get(TAG)
+    return entry.text if entry and entry.live_at(rig.time) else None
 
 
-def test_only_a_serving_member_host_can_widen_a_part_and_only_with_a_fresh_request():
+def asking(rig, host, *wishes, time=None):
+    return rig.signed(host, Wishes(time or rig.time, wishes))
+
+
+def listed(epoch_seconds=1e6):
+    rig = Rig(epoch_seconds=epoch_seconds)
+    rig.block(asking(rig, "h0", LIST))
+    return rig
+
+
+def test_each_wish_adds_its_slots_once():
+    rig = listed()
+    rig.block(request := asking(rig, "h0", WIDEN, WIDEN), asking(rig, "h1", Wish(TAG, TEXT, 3)))
+    assert width(rig) == 7
+    assert not rig.block(request).changes and width(rig) == 7
+
+
+def test_only_a_serving_member_host_is_heard_and_only_with_a_fresh_wish():
     rig = Rig()
     rig.block(rig.joining("uninvited"))
     rig.leave("h7")
     stale, early = rig.time - FRESH_MS, rig.time + 1
-    others = [asking(rig, name) for name in ("r0", "uninvited", "stranger", "h7")]
-    rig.block(*others, asking(rig, "h0", time=stale), asking(rig, "h1", time=early))
+    others = [asking(rig, name, LIST) for name in ("r0", "uninvited", "stranger", "h7")]
+    rig.block(*others, asking(rig, "h0", LIST, time=stale), asking(rig, "h1", LIST, time=early))
     assert not rig.roster.bulletin
 
 
+def test_only_hosts_of_its_model_widen_or_renew_a_text():
+    rig = listed()
+    before, outsider = rig.roster.bulletin[TAG], replace(rig.node("h1"), model="another")
+    after, _ = slots.grant(rig.roster, outsider, Allowance(), WIDEN, rig.time + 600 * LIFE_SECONDS)
+    assert replace(after, grains=0) == replace(before, ends=after.ends) == after and after.ends < before.ends
+
+
 def test_a_host_adds_only_its_allowance_however_often_it_asks():
-    rig, added, began = Rig(epoch_seconds=3600.0), 0, None
+    rig = listed()
+    began = rig.time
     for _ in range(200):
-        began = began or rig.time
-        added += len(rig.block(asking(rig, "h0", *[PART] * SLOT_BURST), seconds=5).changes)
-    assert SLOT_BURST < added <= SLOT_BURST + (rig.time - began) // SLOT_COST_MS
+        rig.block(asking(rig, "h1", *[Wish(TAG, TEXT, 3)] * SLOT_BURST), seconds=5)
+    added = (rig.book._tables.accounts[rig.node("h1").id].slots_paid - began) // SLOT_COST_MS
+    assert SLOT_BURST < width(rig) <= added <= SLOT_BURST + (rig.time - began) // SLOT_COST_MS
 
 
-def test_a_part_narrows_with_time_and_then_leaves_the_bulletin():
-    rig = Rig(epoch_seconds=600.0)
-    rig.block(*(asking(rig, host, PART, PART) for host in names("h", 8)))
-    widths = [width(rig, later=seconds) for seconds in range(0, 8 * HALF_LIFE_SECONDS, 60)]
-    assert widths == sorted(widths, reverse=True) and (widths[0], widths[10], widths[-1]) == (17, 9, 1)
+def test_a_member_that_lists_all_the_junk_it_can_still_renews(monkeypatch):
+    monkeypatch.setattr(slots, "MAX_LISTINGS", 8 * 40)
+    rig = listed()
+    for hour in range(13):
+        rig.block(
+            asking(rig, "h1", *(Wish(bytes([hour, n, 0, 0]), b"junk") for n in range(16))), seconds=3600
+        )
+    assert len(rig.roster.bulletin) == 1 + 20
+    rig.block(asking(rig, "h1", Wish(bytes(4), b"junk", SLOT_BURST), LIST))
+    assert rig.roster.bulletin[TAG].ends == rig.time // 1000 + LIFE_SECONDS
+
+
+def test_a_text_narrows_with_time_and_then_leaves_the_bulletin():
+    rig = listed(epoch_seconds=LIFE_SECONDS / 4)
+    rig.block(*(asking(rig, host, WIDEN, WIDEN) for host in names("h", 8)))
+    widths = [
+        width(rig, later=seconds) for seconds in range(0, 8 * HALF_LIFE_SECONDS, HALF_LIFE_SECONDS // 10)
+    ]
+    assert widths == sorted(widths, reverse=True) and (widths[0], widths[10], widths[-1]) == (18, 10, 2)
+    rig.next_epoch(3)
+    assert in_use(rig)
     rig.next_epoch(2)
-    assert width(rig) == 5
-    rig.next_epoch(4)
     assert not rig.roster.bulletin and not rig.follower.bulletin
 
 
+def test_a_rival_replaces_a_text_only_after_an_hour_in_which_nobody_renews_it():
+    rig = listed()
+    for renewals, winner in ([LIST], TEXT), ([], RIVAL.text):
+        rig.block(asking(rig, "h1", RIVAL))
+        rig.block(asking(rig, "h1", RIVAL), asking(rig, "h2", *renewals), seconds=NOTICE_SECONDS - 10)
+        assert in_use(rig) == TEXT
+        rig.block(asking(rig, "h1", RIVAL), seconds=10)
+        assert in_use(rig) == winner
+
+
+def test_the_lasting_deal_depends_on_reveals_of_a_later_epoch_and_no_wish_changes_it():
+    def seed(reveal):
+        rig = listed(epoch_seconds=2.0 * NOTICE_SECONDS)
+        rig.next_epoch()
+        rig.block(reveal=reveal)
+        rig.next_epoch()
+        dealt = rig.roster.bulletin[TAG].seed
+        for wish in WIDEN, RIVAL, RIVAL, LIST, LIST, WIDEN:
+            rig.block(asking(rig, "h1", wish))
+            rig.next_epoch()
+            assert rig.roster.bulletin[TAG].seed == dealt
+        return dealt
+
+    assert seed(b"one") != seed(b"another")
+
+
+def test_founders_replace_a_squatters_text_and_no_member_undoes_that_until_they_release_it():
+    rig = listed(epoch_seconds=LIFE_SECONDS / 2)
+
+    def besieged():
+        for _ in range(3):
+            rig.block(asking(rig, "h1", LIST))
+            rig.next_epoch()
+        return rig.roster.bulletin[TAG].text
+
+    rig.decree(Reserve(MODEL.name, TAG, b"the true text"))
+    assert in_use(rig) == b"the true text" == besieged()
+    rig.decree(Reserve(MODEL.name, TAG, b""))
+    assert not besieged() and not in_use(rig)
+    rig.decree(Reserve(MODEL.name, TAG, None))
+    assert besieged() == TEXT
+
+
+def test_the_entries_that_the_last_release_stored_list_nothing():
+    rig, (stored,) = Rig(), CHANGES.decode(encode([[20, TAG, 64, 1000, 126]]))
+    rig.follower.apply([stored])
+    assert stored == Widened(TAG, 64, 1000) and not rig.follower.bulletin
+
+
 def test_followers_and_restored_books_hold_the_same_bulletin():
-    rig, lots = Rig(epoch_seconds=600.0), random.Random(26)
+    rig, lots = Rig(epoch_seconds=2000.0), random.Random(26)
+
+    def wish():
+        return Wish(bytes([lots.randrange(9)]) * 4, lots.choice([b"", b"one", b"two"]), lots.randrange(3))
+
     for _ in range(60):
-        hosts = lots.sample(names("h", 8), 3)
-        rig.block(*(asking(rig, host, bytes([lots.randrange(9)]) * 4) for host in hosts))
+        rig.block(*(asking(rig, host, wish()) for host in lots.sample(names("h", 8), 3)))
         if lots.random() < 0.1:
             rig.next_epoch()
     restored = Book(rig.genesis)

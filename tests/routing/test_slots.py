@@ -1,17 +1,22 @@
-"""Slots on whole nodes: hosts ask for them, the ledger certifies them, and gateways use them."""
+"""Listed texts on whole nodes: hosts ask for them, the ledger certifies them, and gateways use them."""
 
 from collections import Counter
+from random import Random
 
 import pytest
 
 from hearthnet.gateway.outcome import Options
-from hearthnet.host.demand import Demand
+from hearthnet.host.demand import SIGHTINGS, SLOT_SECONDS
 from hearthnet.lab.bench.workload import prose
-from hearthnet.lab.world import World
+from hearthnet.lab.privacy.guessing import Trial, claim
+from hearthnet.ledger.bulletin import LIFE_SECONDS, NOTICE_SECONDS, Wish
 from hearthnet.models import sharing
-from hearthnet.models.engine import KEEP_SECONDS
+from hearthnet.models.outline import Outline
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Message, Request
+from hearthnet.net.wire import encode
+from hearthnet.overlay.wire.messages import Copy
+from hearthnet.routing.slots import Slots
 from tests.gateway.rig import right_answer, town
 
 
@@ -36,15 +41,99 @@ def all_drawn(monkeypatch):
     monkeypatch.setattr(sharing, "LOT_ODDS", 1)
 
 
-def test_a_popular_part_gains_slots_that_every_node_knows_of(all_drawn):
+PUBLIC, DECLARED = Options(cache="public"), Placement(declared=True)
+
+
+def hits(network, prompt=application):
+    """The least hit of a new conversation from each gateway."""
+    readings = []
+    for number, gateway in enumerate(network.gateways.values()):
+        asked = Request("standin", prompt(network.world.time), number, max_tokens=4)
+        gateway.router.conversations.find = lambda prompt: None
+        readings.append(network.ask(asked, None, gateway))
+        network.finish(*readings)
+    return min(reading.endings[0].cached_tokens for reading in readings)
+
+
+def declared(prompt=application, **sizes):
+    network = town(**{"hosts": 16, "gateways": 6, **sizes})
+    play(network, 1, 1, prompt, PUBLIC)
+    network.world.run(30)
+    return network
+
+
+def slots_of(network):
+    ledger = network.gateway.ledger
+    (entry,) = ledger.roster.bulletin.values()
+    slots = Slots(network.gateway.router.hosts.pool("standin"), entry, ledger.time)
+    return {slots.slot(number).id for number in range(slots.width)}
+
+
+def test_a_popular_text_is_listed_and_gains_slots_that_every_node_knows_of(all_drawn, monkeypatch):
     network = town(hosts=16, gateways=20)
     play(network, 40, 1, application)
     network.world.run(10)
     nodes = [*network.hosts.values(), *network.relays.values()]
     (entry,) = network.gateway.ledger.roster.bulletin.values()
     assert all(node.ledger.roster.bulletin.keys() == {entry.tag} for node in nodes)
-    width = entry.width_at(network.gateway.ledger.time)
-    assert 3 <= width <= 10 and len(play(network, 20, 1, application)) >= 3
+    assert entry.width_at(network.gateway.ledger.time) >= 3 and len(play(network, 20, 1, application)) >= 3
+    monkeypatch.setattr(sharing, "LOT_ODDS", 2**64)
+    assert hits(network) > 512
+
+
+@pytest.mark.parametrize("sizes", [{}, {"hosts": 6, "relays": 2}], ids=["town", "club"])
+def test_public_covers_only_tools_and_system_messages(sizes):
+    def pasted(number):
+        return application(0)[0], Message("user", prose("my paste", 1500))
+
+    network = declared(pasted, **sizes)
+    assert 512 < hits(network, pasted) < 700
+    (tag,) = network.gateway.ledger.roster.bulletin
+    copies = {host.texts.copy(tag) for host in network.hosts.values()} - {None}
+    assert copies == {Request("standin", (application(0)[0], Message("user", "\0")), 0)}
+
+
+@pytest.mark.parametrize("fault", ["restart", "crash", "deal"])
+def test_a_text_reaches_its_new_or_empty_slots_with_no_prompts_help(fault, monkeypatch):
+    monkeypatch.setattr(sharing, "LOT_ODDS", 2**64)
+    network = declared(epoch_seconds=45.0 if fault == "deal" else 600.0)
+    for host in (before := slots_of(network)):
+        if fault == "restart":
+            network.restart(host)
+        elif fault == "crash":
+            network.machines[host].crash()
+    network.world.run(90)
+    play(network, 1, 6, lambda number: (Message("user", "Wake up."),))
+    assert (slots_of(network) == before) == (fault == "restart")
+    assert hits(network) > 512
+
+
+def test_a_text_that_every_holder_has_lost_is_given_notice_and_its_next_declaration_restores_it():
+    network = declared(hosts=6, relays=4, gateways=2)
+    for host in list(network.hosts):
+        network.restart(host)
+    network.world.run(360)
+    ledger = next(iter(network.relays.values())).ledger
+    assert [each.ends_within(NOTICE_SECONDS, ledger.time) for each in ledger.roster.bulletin.values()] == [
+        True
+    ]
+    play(network, 1, 1, application, PUBLIC)
+    network.world.run(30)
+    assert not any(each.due_at(ledger.time) for each in ledger.roster.bulletin.values())
+    assert all(host.engine.cache.pins for host in network.hosts.values())
+
+
+def test_only_a_host_that_signs_is_sent_a_copy_and_only_its_ration():
+    network = declared(hosts=6, relays=4, gateways=1)
+    (tag,), (holder, asker, other, *_) = network.gateway.ledger.roster.bulletin, network.hosts.values()
+
+    def sent(named, signer):
+        order = Copy(tag, named.key.id, signer.key.sign(holder.copies._statement(holder.key.id, tag)))
+        return len(holder.copies.answer(order, holder.texts.copy(tag)))
+
+    assert not sent(asker, other)
+    assert 2e6 < sum(sent(asker, asker) for _ in range(1500)) < 2.2e6
+    assert sent(other, other) == len(encode(holder.texts.copy(tag)))
 
 
 def batch(number):
@@ -59,9 +148,14 @@ def test_the_bulletin_names_neither_one_users_batch_nor_a_private_prompt(all_dra
     assert not any(relay.ledger.roster.bulletin for relay in network.relays.values())
 
 
-def test_the_bulletin_names_no_part_that_one_user_sends_even_with_the_lot(all_drawn):
+def test_one_gateway_lists_nothing_however_often_it_asks_or_restarts(all_drawn):
     network = town(hosts=8)
-    play(network, 4 * round(sharing.CLAIM_SECONDS), 1, application)
+    (gateway,) = network.gateways
+    play(network, 4 * round(SLOT_SECONDS), 1, application)
+    for _ in range(2 * SIGHTINGS):
+        network.machines[gateway].store.replace({})
+        network.restart(gateway)
+        play(network, 10, 1, application)
     assert not any(relay.ledger.roster.bulletin for relay in network.relays.values())
 
 
@@ -72,21 +166,71 @@ def test_the_bulletin_names_no_part_that_only_undrawn_users_send(monkeypatch):
     assert not any(relay.ledger.roster.bulletin for relay in network.relays.values())
 
 
-def test_an_idle_host_forgets_which_parts_and_conversations_it_has_counted():
-    world = World(1)
-    demand = Demand(world.machine("10.0.0.1"), lambda key: None)
-    demand.count(Request("standin", application(1), 1), Placement(b"salt", drawn=True))
-    held = [cache._items for cache in (demand._allowances, demand._salts)]
+def chat(system):
+    return Request("standin", (Message("system", system), Message("user", "Hi")), 1, max_tokens=1)
+
+
+def send(trial, request, gateways=range(SIGHTINGS)):
+    for gateway in gateways:
+        trial.ask(request, claim(gateway))
+
+
+RULES = chat(prose("rules", 1000))
+
+
+def test_an_idle_host_forgets_what_it_has_counted_and_held():
+    send(trial := Trial(Random(1)), RULES)
+    demand = trial.demand
+    held = [cache._items for cache in (demand._sightings, demand._counted, demand._loads)]
+    held += trial.texts._held, trial._engine.cache.pins
     assert all(held)
-    world.run(KEEP_SECONDS + 1)
-    assert not any(held)
+    trial.world.run(LIFE_SECONDS + 100)
+    assert not any(held[:-1]) and not trial._engine.cache.pins
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hit would link a user's conversations")
-def test_a_users_own_system_prompt_hits_in_a_new_conversation(monkeypatch):
-    monkeypatch.setattr(sharing, "LOT_ODDS", 2**64)
-    network, readings = town(hosts=8), []
-    for number in range(2):
-        readings.append(network.ask(Request("standin", application(number), number, max_tokens=4)))
-        network.finish(*readings)
-    assert readings[1].endings[0].cached_tokens > 512
+def test_a_text_is_handed_on_only_once_it_is_listed():
+    trial, wishes = Trial(Random(1)), []
+    trial.demand._ask = wishes.append
+    send(trial, RULES)
+    assert not trial.texts.copy(wishes[0].tag)
+    trial.ledger.ask(wishes[0])
+    assert trial.texts.copy(wishes[0].tag)
+
+
+def test_a_guess_that_is_pinned_under_a_made_up_tag_is_never_tried():
+    trial, (family,) = Trial(Random(1)), Outline.of(RULES).families
+    trial.ledger.ask(Wish(b"fake", family.ends[0].name))
+    trial.texts.keep(b"fake", RULES, family.ends[0])
+    assert trial._engine.cache.pins and trial.ask(RULES)[0] == 0
+
+
+def test_a_false_copy_is_not_kept():
+    trial, (family,) = Trial(Random(1)), Outline.of(RULES).families
+    trial.ledger.ask(Wish(family.tag, family.ends[0].name))
+    trial.texts._seek(family.tag, [], chat(prose("forgery", 1000)))
+    assert not trial.texts._held
+    trial.texts._seek(family.tag, [], RULES)
+    assert trial.ask(RULES)[0] > 900
+
+
+def test_declared_junk_gives_way_to_a_drawn_text_however_often_undrawn_prompts_use_it():
+    trial, junk = Trial(Random(1)), [chat(prose(f"junk {n}", 900)) for n in range(60)]
+    for request in 3 * junk:
+        trial.ask(request, DECLARED)
+    trial.ask(RULES, DECLARED)
+    assert not any(trial.ask(RULES)[0] for _ in range(20))
+    send(trial, RULES, [0])
+    assert trial.ask(RULES)[0] > 900
+
+
+@pytest.mark.parametrize("still_used", [False, True])
+def test_a_dated_text_succeeds_yesterdays_after_an_hour_unless_that_is_still_used(still_used):
+    trial = Trial(Random(1))
+    old, new = (chat(f"{prose('rules', 1000)} It is May {day}.") for day in (1, 2))
+    send(trial, old)
+    send(trial, new)
+    trial.world.run(NOTICE_SECONDS / 2)
+    send(trial, old, range(still_used))
+    trial.world.run(NOTICE_SECONDS / 2)
+    send(trial, new)
+    assert (trial.ask(old)[0] > 900, trial.ask(new)[0] > 900) == (still_used, not still_used)

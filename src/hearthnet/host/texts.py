@@ -22,7 +22,7 @@ from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import Engine
 from hearthnet.models.outline import Mark, Outline
 from hearthnet.models.request import Request
-from hearthnet.net.runtime import Runtime, uniform
+from hearthnet.net.runtime import Runtime, Timer, uniform
 from hearthnet.routing.hosts import Hosts
 from hearthnet.routing.slots import Slots, counters
 
@@ -33,9 +33,9 @@ GRACE_SECONDS = 60.0
 SWEEP_ENTRIES = 256
 USES_HALF_LIFE_SECONDS = 3600.0
 MAX_HELD_BYTES = 32 << 20
-# The pause after asking every holder in vain. It doubles, and after so many rounds the text seems lost.
+# Holders may hear of a listing late, so a search that fails is repeated soon, and then ever more seldom.
 RETRY_SECONDS = 1.0
-ROUNDS = 8
+LOST_SECONDS = 240.0
 
 Fetch = Callable[[Node, bytes, Callable[[Request | None], object]], object]
 """Asks a host for the text with this tag, and calls back once, later."""
@@ -76,7 +76,9 @@ class Texts:
         self._ask = ask
         self._fetch = fetch
         self._held: dict[bytes, _Text] = {}
-        self._sought: set[bytes] = set()
+        self._asking: set[bytes] = set()
+        self._missed: dict[bytes, tuple[float, Timer]] = {}
+        """For each text that it has sought in vain, since when, and the next search."""
         self._unswept: dict[bytes, None] = {}
         self._swept: object = None
         """The state of the pool when the last sweep was ordered."""
@@ -118,7 +120,8 @@ class Texts:
     def _sweep(self) -> None:
         for tag in list(islice(self._unswept, SWEEP_ENTRIES)):
             del self._unswept[tag]
-            self._check(tag)
+            if tag not in self._missed:
+                self._check(tag)
         if self._unswept:
             self._runtime.call_later(1.0, self._sweep)
 
@@ -132,20 +135,20 @@ class Texts:
         (entry, slot), now = self._duty(tag), self._runtime.now()
         if entry and not self.copy(tag):
             self._forget(tag)
-            if tag not in self._sought:
-                self._sought.add(tag)
-                self._seek(tag, 0, self._holders(entry))
-        elif text := self._held.get(tag):
+            if tag not in self._asking:
+                self._seek(tag, self._holders(entry))
+            return
+        self._missed.pop(tag, None)
+        if text := self._held.get(tag):
             if entry:
                 text.kept_until = now + GRACE_SECONDS
             if slot:
                 text.pinned_until = now + GRACE_SECONDS
-            if now < text.pinned_until:
                 self._engine().pin(tag + text.name, text.request, text.rank(now), text.head)
-            elif now < text.kept_until:
-                self._engine().unpin(tag + text.name)
-            else:
+            elif now >= text.kept_until:
                 self._forget(tag)
+            elif now >= text.pinned_until:
+                self._engine().unpin(tag + text.name)
 
     def _duty(self, tag: bytes) -> tuple[Listing | None, bool]:
         """The tag's entry if this host should hold its text, and whether as a slot."""
@@ -167,24 +170,31 @@ class Texts:
         sponsors = [] if entry.sponsor is None else [entry.sponsor]
         return [number for number in dict.fromkeys(hosts) if number not in sponsors] + sponsors
 
-    def _seek(self, tag: bytes, rounds: int, holders: list[int], copy: Request | None = None) -> None:
+    def _seek(self, tag: bytes, holders: list[int], copy: Request | None = None) -> None:
         """Take the last holder's copy, or ask the next."""
-        entry, _ = self._duty(tag)
-        if entry and copy and (end := Outline.of(copy).end(entry.text)):
-            self.keep(tag, copy, end)
-            entry = None
+        self._asking.discard(tag)
+        entry, now = self._ledger.roster.bulletin.get(tag), self._runtime.now()
         if not entry or self.copy(tag):
-            self._sought.remove(tag)
+            return
+        if copy and copy.model == entry.model and (end := Outline.of(copy).end(entry.text)):
+            self.keep(tag, copy, end)
             return
         while holders:
             host = self._ledger.roster.numbered.get(holders.pop())
             if host and offering(host) and host.id != self._id:
-                self._fetch(host, tag, partial(self._seek, tag, rounds, holders))
+                self._asking.add(tag)
+                self._fetch(host, tag, partial(self._seek, tag, holders))
                 return
-        if rounds >= ROUNDS and not entry.ends_within(NOTICE_SECONDS, self._ledger.time):
+        since, timer = self._missed.get(tag, (now, None))
+        if timer:
+            timer.cancel()
+        if now - since >= LOST_SECONDS and not entry.ends_within(NOTICE_SECONDS, self._ledger.time):
             self._ask(Wish(tag, b""))
-        pause = RETRY_SECONDS * 2 ** min(rounds, ROUNDS)
-        self._runtime.call_later(pause, partial(self._seek, tag, rounds + 1, self._holders(entry)))
+            since = now
+        self._missed[tag] = (
+            since,
+            self._runtime.call_later(RETRY_SECONDS + now - since, partial(self._check, tag)),
+        )
 
     def _forget(self, tag: bytes) -> None:
         if text := self._held.pop(tag, None):

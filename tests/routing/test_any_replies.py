@@ -42,7 +42,8 @@ def test_whatever_is_said_a_search_keeps_its_invariants_and_leaves_nothing_behin
     def search(request):
         """Yields so that searches overlap. `readers` has when each first declined, and whether it lied."""
         failed, readers, passes = set(), {}, 0
-        route = network.route(request, router, lambda host: host.id not in failed, lots.random() < 0.2)
+        cache = "private" if lots.random() < 0.2 else "shared"
+        route = network.route(request, router, lambda host: host.id not in failed, cache)
         for _ in range(40):
             choice = route.next()
             if not isinstance(choice, Choice):

@@ -28,7 +28,7 @@ def assistant(text):
 
 
 def prompt(*messages, private=False):
-    return Prompt.of(Request("m", messages, 1), private)
+    return Prompt.of(Request("m", messages, 1), "private" if private else "shared")
 
 
 class Gateway:
@@ -151,19 +151,19 @@ def test_one_edited_system_prompt_does_not_link_the_later_chats_with_the_usual_o
 
 def test_a_long_schema_links_nothing():
     conversations, schema = Gateway().conversations, f'{{"description": "{LONG}"}}'
-    conversations.sent(Prompt.of(Request("m", (user("Hi"),), 1, schema=schema), False), b"salt", HOST)
-    assert not conversations.find(Prompt.of(Request("m", (user("Yes"),), 1, schema=schema), False))
+    conversations.sent(Prompt.of(Request("m", (user("Hi"),), 1, schema=schema)), b"salt", HOST)
+    assert not conversations.find(Prompt.of(Request("m", (user("Yes"),), 1, schema=schema)))
 
 
 @pytest.mark.parametrize("shape", ["questions on a document", "the time, each twice"])
 def test_a_popular_part_links_nothing(shape):
     make = BRANCHES[shape]
-    gateway = Gateway(popular={prompt(*make(n)).key for n in range(4)})
+    gateway = Gateway(popular={prompt(*make(n)).families[0].tag for n in range(4)})
     assert len({gateway.ask(*make(n)) for n in range(4)}) == 4
 
 
 def test_a_popular_opening_and_its_usual_answer_link_nothing():
-    gateway = Gateway(popular={prompt(user(LONG)).key})
+    gateway = Gateway(popular={prompt(user(LONG)).families[0].tag})
     gateway.ask(user(LONG))
     assert len({gateway.ask(user(LONG), assistant("Hello."), user(f"Topic {n}")) for n in range(3)}) == 3
 
@@ -171,8 +171,8 @@ def test_a_popular_opening_and_its_usual_answer_link_nothing():
 @pytest.mark.parametrize("other", [{"thinking": True}, {"schema": "{}"}])
 def test_whole_tools_link_nothing_whatever_else_is_set(other):
     conversations, tools = Gateway().conversations, (Tool("tide", LONG, "{}"),)
-    conversations.sent(Prompt.of(Request("m", (user("Hi"),), 1, tools=tools), False), b"salt", HOST)
-    assert not conversations.find(Prompt.of(Request("m", (user("Yes"),), 1, tools=tools, **other), False))
+    conversations.sent(Prompt.of(Request("m", (user("Hi"),), 1, tools=tools)), b"salt", HOST)
+    assert not conversations.find(Prompt.of(Request("m", (user("Yes"),), 1, tools=tools, **other)))
 
 
 def test_a_home_holds_nine_tenths_of_a_common_beginning_and_a_short_one_has_none():

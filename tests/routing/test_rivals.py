@@ -134,7 +134,7 @@ def test_only_the_first_runner_and_the_winner_draw_a_conversations_branches(winn
     router, route, home, failed = at_home()
     failed.add(home)
     route.failed(home, heard=True)
-    race, branch = runners(route), Prompt.of(chat(DOCUMENT + "why?"), private=False)
+    race, branch = runners(route), Prompt.of(chat(DOCUMENT + "why?"))
     assert router.conversations.find(branch).host == race[0].host.id
     route.started(race[winner].host)
     assert router.conversations.find(branch).host == race[winner].host.id

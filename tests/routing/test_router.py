@@ -9,16 +9,16 @@ from msgspec.structs import replace
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.scripted import ScriptedLedger, host_record
 from hearthnet.lab.world import World
-from hearthnet.ledger.bulletin import GRAINS, Widened, tag_of
+from hearthnet.ledger.bulletin import GRAINS, LEAST_WIDTH, Listing
 from hearthnet.ledger.records import Age, Model, Standing, Verdict
 from hearthnet.ledger.roster import Departed, Judged, Listed, Rekeyed
-from hearthnet.models import sharing
 from hearthnet.models.engine import Busy
 from hearthnet.models.request import Message, Request
 from hearthnet.overlay.wire.cells import Crowding
 from hearthnet.routing.core import Choice, NoRoom, Route, Router
 from hearthnet.routing.hosts import Hosts
 from hearthnet.routing.prompt import Prompt
+from hearthnet.routing.slots import Slots
 
 MODEL = Model(name="m", engine="standin", digest="", context=131_072)
 DOCUMENT = "a long shared document " * 600
@@ -32,22 +32,25 @@ class Network:
         self.hosts = Hosts(self.ledger)
 
     def widen(self, request, width):
-        tag = tag_of(Prompt.of(request, private=False).key)
-        self.ledger.advance([Widened(tag, (width - 1) * GRAINS, 0)])
+        """List the request's longest text, and return its slots."""
+        tag, ends, shared = Prompt.of(request).families[0]
+        listing = Listing(tag, ends[shared - 1].name, request.model, b"seed", 0, ends=1)
+        self.ledger.advance([listing := replace(listing, grains=max(0, width - LEAST_WIDTH) * GRAINS)])
+        return Slots(self.hosts.pool(request.model), listing, 0)
 
-    def router(self):
-        return Router(self.runtime, self.ledger, b"secret", self.hosts)
+    def router(self, hidden=True):
+        return Router(self.runtime, self.ledger, b"undrawn", lambda: hidden, self.hosts)
 
-    def route(self, request, router=None, usable=lambda host: True, private=False):
-        return Route(router or self.router(), request, usable, private)
+    def route(self, request, router=None, usable=lambda host: True, cache="shared"):
+        return Route(router or self.router(), request, usable, Prompt.of(request, cache))
 
     def first(self, request, router=None):
         choice = (route := self.route(request, router)).next()
         route.close()
         return choice.host
 
-    def turn(self, router, request):
-        choice = (route := self.route(request, router)).next()
+    def turn(self, router, request, cache="shared"):
+        choice = (route := self.route(request, router, cache=cache)).next()
         route.answered(choice.host, "hello")
         route.close()
         return choice
@@ -69,8 +72,8 @@ class Network:
         return choices
 
 
-def fleet(count, uninvited=0):
-    return [host_record(n, "m", 2500, member=n >= uninvited) for n in range(count)]
+def fleet(count, uninvited=0, model="m"):
+    return [host_record(n, model, 2500, member=n >= uninvited) for n in range(count)]
 
 
 def chat(*texts):
@@ -123,24 +126,10 @@ def test_each_conversation_has_its_own_salt():
     assert len({network.turn(router, chat(f"{n}{DOCUMENT}")).placement.salt for n in range(20)}) == 20
 
 
-def test_a_private_prompt_goes_to_no_slot():
-    network = Network(fleet(300))
-    choices = [network.route(chat(DOCUMENT), private=True).next() for _ in range(20)]
-    assert all(choice.placement.private for choice in choices)
-    assert len({choice.host for choice in choices}) > 15
-
-
-@pytest.mark.parametrize(("hosts", "odds"), [(300, 1), (30, 2**64)], ids=["drawn", "few hosts"])
-def test_gateways_that_never_met_send_a_document_to_one_host(monkeypatch, hosts, odds):
-    monkeypatch.setattr(sharing, "LOT_ODDS", odds)
-    network = Network(fleet(hosts))
-    assert len({network.first(chat(DOCUMENT + f"question {n}" * 20 * n)) for n in range(20)}) == 1
-
-
 def test_a_common_system_prompt_does_not_hide_the_document_behind_it():
     def key(document, question):
         messages = (Message("system", "rules " * 700), Message("user", document + question))
-        return Prompt.of(Request("m", messages, 1), private=False).key
+        return Prompt.of(Request("m", messages, 1)).families[0].tag
 
     assert key(DOCUMENT, "why?") == key(DOCUMENT, "how come?") != key(DOCUMENT.upper(), "why?")
 
@@ -150,28 +139,7 @@ def test_a_short_prompt_goes_to_any_host():
     assert len({network.first(chat("hi")) for _ in range(200)}) == 8
 
 
-def test_a_popular_part_is_spread_evenly_over_its_slots_and_keeps_them_as_it_widens():
-    network, earlier = Network(fleet(3000)), set()
-    for width in (2, 5, 20):
-        network.widen(chat(DOCUMENT), width)
-        drawn = Counter(network.first(chat(DOCUMENT)) for _ in range(100 * width))
-        assert len(drawn) == width and max(drawn.values()) < 140 and earlier <= drawn.keys()
-        earlier = set(drawn)
-
-
-def test_a_prompt_that_doors_keep_from_a_parts_only_slot_goes_to_any_host(monkeypatch):
-    monkeypatch.setattr("hearthnet.routing.core.SMALL_POOL", 3000)  # So that it tries the slot.
-    network = Network(fleet(3000))
-    slot = network.first(chat(DOCUMENT))
-
-    def doors(choice):
-        return choice.host == slot and choice.tolerates < Crowding.BUSY
-
-    assert len({network.search(network.route(chat(DOCUMENT)), doors)[-1].host for _ in range(100)}) > 90
-
-
-def test_a_crowd_goes_past_slots_whose_doors_find_them_swamped(monkeypatch):
-    monkeypatch.setattr("hearthnet.routing.core.SMALL_POOL", 3000)  # So that all of it tries the slot.
+def test_a_crowd_goes_past_slots_whose_doors_find_them_swamped():
     network, served = Network(fleet(3000)), Counter()
 
     def doors(choice):

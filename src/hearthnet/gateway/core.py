@@ -23,7 +23,6 @@ from hearthnet.ledger.refusals import closure, refusal
 from hearthnet.ledger.roster import Change, ModelRetired, discredited, offering, serving
 from hearthnet.models.admission import check_request, most_tokens
 from hearthnet.models.request import Request, RequestError
-from hearthnet.models.sharing import CLAIM_SECONDS
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
 from hearthnet.overlay.beat import Beat
@@ -70,10 +69,9 @@ class Gateway:
         secret, recent = key.derive(b"entries"), Recent(runtime, store)
         self.client = Client(runtime, self.ledger, secret, LedgerLinks(self.ledger), named, recent)
         self.auditor = Auditor(runtime, self.ledger, self.client)
-        self.router = Router(runtime, self.ledger, key.derive(b"sharing lot"))
-        # One that has lost its store may have run before too, unless the network itself is new.
-        if self.ledger.height or runtime.wall() - genesis.time / 1000 > CLAIM_SECONDS:
-            self.router.claims.rest()
+        self.router = Router(
+            runtime, self.ledger, key.derive(b"sharing lot"), self.client.entries.hides_hosts
+        )
         names = ["queries", "completed", "failed", "cancelled", "attempts"]
         names += [f"attempts_{end.name.lower()}" for end in ENDINGS]
         counters = dict.fromkeys((f"{name}_total" for name in names), 0.0)

@@ -40,14 +40,13 @@ class Search:
         options: Options,
         heard_within: HeardWithin,
     ) -> None:
-        private = options.cache == "private"
-        self._prompt = prompt = options.prompt or Prompt.of(request, private)
+        self._prompt = prompt = options.prompt or Prompt.of(request, options.cache)
         self.exposure = client.exposures.begin(prompt.digest, prompt.exchanges, prompt.tails)
         self.needs_jurors = options.audit_always or bool(request.tools)
         self.awaits_jurors = False
         """Whether a host was passed over for want of readers, and a longer wait may bring them."""
         self.discredited: set[bytes] = set()
-        self.route = Route(router, request, self._usable, private, prompt)
+        self.route = Route(router, request, self._usable, prompt, options.members_only)
         self._client = client
         self._size = UPLOAD_FACTOR * BYTES_PER_TOKEN * estimate_tokens(request)
         self._heard_within = heard_within

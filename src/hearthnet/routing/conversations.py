@@ -4,6 +4,7 @@ A salt tells a host that two requests are one user's. So a request gets an earli
 text says as much:
 - It is the next turn: it has the earlier prompt, and that prompt's answer.
 - It is a branch: the two have a long beginning in common, beyond what other users are likely to send too.
+- Or its user has chosen `own`, and the two have a system prompt or tools in common that no host pins for it.
 """
 
 from collections.abc import Callable, Iterable
@@ -41,8 +42,8 @@ class _Sent(NamedTuple):
 
 
 class Conversations:
-    def __init__(self, runtime: Runtime, popular: Callable[[bytes], bool] = lambda key: False) -> None:
-        """`popular` says whether many users send the shared part that has this placing key."""
+    def __init__(self, runtime: Runtime, popular: Callable[[bytes], bool] = lambda tag: False) -> None:
+        """`popular` says whether many users send the family of texts that has this tag."""
         self._now = runtime.now
         self._popular = popular
         self._exchanges = ExpiringCache[bytes, tuple[Home, bool]](
@@ -53,9 +54,10 @@ class Conversations:
         self._public_from = ExpiringCache[bytes, float](runtime, MAX_BEGINNINGS, CONVERSATION_SECONDS)
         """For each mark of a head that was sent, when it began to count as an application's text."""
 
-    def find(self, prompt: Prompt) -> Home | None:
+    def find(self, prompt: Prompt, pinned: int = 0) -> Home | None:
+        """`pinned` is how many of its tokens the prompt would find at a slot."""
         turn = next(filter(None, map(self._exchanges.get, prompt.exchanges)), None)
-        homes = filter(None, (turn and turn[0], self._branch(prompt)))
+        homes = filter(None, (turn and turn[0], self._branch(prompt, pinned)))
         home = max(homes, key=lambda home: home.tokens, default=None)
         return home and home._replace(tokens=min(home.tokens, prompt.tokens))
 
@@ -88,16 +90,18 @@ class Conversations:
                 return sent, tokens
         return None
 
-    def _branch(self, prompt: Prompt) -> Home | None:
+    def _branch(self, prompt: Prompt, pinned: int) -> Home | None:
         if not (nearest := self._nearest(prompt)):
             return None
         sent, tokens = nearest
         public = (mark for mark in prompt.head if self._public_from.get(mark.key, inf) <= self._now())
-        if tokens - self._common(prompt, public) < MIN_OWN_TOKENS:
+        head = prompt.head[-1].tokens if prompt.head and prompt.cache == "own" else 0
+        own = min(tokens, head) - max(pinned, prompt.schema)
+        if max(own, tokens - self._common(prompt, public)) < MIN_OWN_TOKENS:
             return None
         return Home(sent.salt, sent.host, tokens, sent.pending)
 
     def _common(self, prompt: Prompt, public: Iterable[Mark]) -> int:
         """The leading tokens that others are likely to send too: a popular part, or an application's own."""
-        popular = prompt.key and self._popular(prompt.key)
-        return max([prompt.keyed if popular else prompt.schema, *(mark.tokens for mark in public)])
+        popular = (family.ends[-1].tokens for family in prompt.families if self._popular(family.tag))
+        return max([prompt.schema, *popular, *(mark.tokens for mark in public)])

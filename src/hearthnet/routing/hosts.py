@@ -9,9 +9,7 @@ from bisect import bisect_left, insort
 from collections.abc import Iterator, Sequence
 from math import log, pow
 from operator import attrgetter
-from typing import NamedTuple
 
-from hearthnet.ledger.bulletin import tag_of
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Change, Departed, Judged, Listed, Rehoused, Rekeyed, offering
 from hearthnet.ledger.view import Ledger
@@ -37,11 +35,6 @@ _MIXER = 0x9E3779B97F4A7C15
 _place = attrgetter("position", "number")
 
 
-class Slots(NamedTuple):
-    width: int = 1
-    seed: int = 0
-
-
 class Pool:
     """The serving hosts of one model. Their keys and doors may be old: the roster has the current ones."""
 
@@ -49,15 +42,19 @@ class Pool:
         self._ring = sorted(hosts, key=_place)
         self._speeds = {kind: sorted(h.speed for h in hosts if h.member is kind) for kind in (True, False)}
         """The claims of members, and of the uninvited."""
+        self.version = 0
+        """Counts its changes."""
 
     def __len__(self) -> int:
         return len(self._ring)
 
     def add(self, host: Node) -> None:
+        self.version += 1
         insort(self._ring, host, key=_place)
         insort(self._speeds[host.member], host.speed)
 
     def remove(self, host: Node) -> None:
+        self.version += 1
         del self._ring[bisect_left(self._ring, _place(host), key=_place)]
         speeds = self._speeds[host.member]
         del speeds[bisect_left(speeds, host.speed)]
@@ -94,6 +91,13 @@ class Pool:
         for first in range(start, stop, WINDOW):
             yield from sorted((ring[i] for i in range(first, min(first + WINDOW, stop))), key=score)
 
+    def leads(self, host: Node, key: bytes) -> bool:
+        """Whether the host is ranked first. Most keys are too far from it on the ring to need ranking."""
+        start, own = (
+            bisect_left(self._ring, at, key=_place) for at in ((int.from_bytes(key[:8]), 0), _place(host))
+        )
+        return (own - start) % len(self) < WINDOW and next(self.ranked(key)).id == host.id
+
     def _speed(self, share: float) -> int:
         # Identities are free, so the uninvited could set any quantile that counted them.
         speeds = self._speeds[True] or self._speeds[False]
@@ -115,11 +119,6 @@ class Hosts:
         self._listed: dict[int, Node] | None = None
         self._pools: dict[str, Pool] = {}
         ledger.watch(self._on_advance)
-
-    def slots(self, key: bytes) -> Slots:
-        """Those of the shared part with this placing key."""
-        entry = self._ledger.roster.bulletin.get(tag_of(key))
-        return Slots(entry.width_at(self._ledger.time), entry.seed) if entry else Slots()
 
     def pool(self, model: str) -> Pool:
         if self._listed is None:

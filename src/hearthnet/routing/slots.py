@@ -1,4 +1,4 @@
-"""Which listed texts a prompt begins with, and which hosts hold them. Gateways and hosts work it out alike."""
+"""Which listed texts a prompt begins with, and which hosts hold them. All nodes work it out alike."""
 
 from collections.abc import Sequence
 from hashlib import sha256
@@ -59,10 +59,20 @@ class Slots:
         self.everywhere = len(pool) <= CLUB_HOSTS or self.width >= EVERYWHERE_SHARE * len(pool)
 
     def slot(self, number: int) -> Node:
-        return next(self._pool.ranked(sha256(self._lot + u64(number)).digest()))
+        return next(self._pool.ranked(self._key(number)))
 
     def __contains__(self, host: Node) -> bool:
-        return self.everywhere or any(self.slot(number).id == host.id for number in range(self.width))
+        return self.everywhere or any(self._pool.leads(host, self._key(n)) for n in range(self.width))
+
+    def counters(self, tag: bytes) -> list[Node]:
+        """Where the drawn prompts of a longer text gather, so that they keep their hit of this one."""
+        if self.everywhere:
+            return counters(self._pool, tag)
+        numbers = sorted(range(self.width), key=lambda number: sha256(tag + u64(number)).digest())
+        return list(islice((host for host in map(self.slot, numbers) if host.member), COUNTERS))
+
+    def _key(self, number: int) -> bytes:
+        return sha256(self._lot + u64(number)).digest()
 
 
 def counters(pool: Pool, tag: bytes) -> list[Node]:

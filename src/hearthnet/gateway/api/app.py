@@ -180,7 +180,7 @@ class _Api:
             # Without it: async with asyncio.timeout(left):
             async with self._stop.interrupts(), asyncio.timeout(left):
                 reply = begin(await self._reader.read(parse, body))
-                prompt = await self._reader.outline(reply.parsed.request, options.cache == "private")
+                prompt = await self._reader.outline(reply.parsed.request, options.cache)
                 banned = await is_any_banned(reply.builds_on, partial(self._bans_since, until=until))
         except _UNREADABLE as error:
             return refusal(_fault(error), form)

@@ -6,6 +6,7 @@ from functools import partial
 from typing import TypeVar
 
 from hearthnet.models.request import Request, too_large
+from hearthnet.models.sharing import Caching
 from hearthnet.routing.prompt import Prompt
 
 T = TypeVar("T")
@@ -29,11 +30,11 @@ class Reader:
     async def read(self, parse: Callable[[bytes], T], body: bytes) -> T:
         return parse(body) if body.count(b",") < MANY_VALUES else await self._aside(partial(parse, body))
 
-    async def outline(self, request: Request, private: bool) -> Prompt | None:
+    async def outline(self, request: Request, cache: Caching) -> Prompt | None:
         """None if the core can do that quickly by itself, or will refuse the request."""
         if len(request.messages) < MANY_MESSAGES:
             return None
-        return await self._aside(lambda: None if too_large(request) else Prompt.of(request, private))
+        return await self._aside(lambda: None if too_large(request) else Prompt.of(request, cache))
 
     async def _aside(self, work: Callable[[], T]) -> T:
         await self._turn.acquire()

@@ -67,7 +67,7 @@ def _beginning(request: Request) -> object:
 
 def _could_list(gateway: Target, request: Request) -> bool:
     """Only an embedded gateway can be asked."""
-    return not isinstance(gateway, Gateway) or gateway.router.could_list(request)  # type: ignore[attr-defined]
+    return not isinstance(gateway, Gateway) or gateway.router.could_list(request)
 
 
 class _Ending(asyncio.Event):

@@ -14,9 +14,9 @@ WORDS = {
     "betray": "The same, from a conversation's third turn.",
     "bounce": "From the third turn, hosts decline as a home, and stall as a spare.",
     "haggle": "Hosts first decline, with the longest length and wait that bring it back, and then stall.",
-    "hoard": "Hosts ask for no slots, and so keep a part's whole demand.",
-    "widen": "Hosts spend their allowance of slots on the parts where that brings colluders the most.",
-    "scatter": "They spend it on the longest rare parts, to spoil the cache.",
+    "hoard": "Hosts ask for no listing or slot, and pass no text on.",
+    "widen": "Hosts spend their allowance of slots on the texts where that brings colluders the most.",
+    "scatter": "They spend it on the longest rare texts, to spoil the cache.",
     "doors": "Relays, as doors, turn away every share that they may, except for colluding hosts.",
     "junk": "Gateways send lone shares, so that doors find as many honest hosts crowded as they can.",
 }

@@ -1,17 +1,19 @@
 """The simulator's doors and bulletin, with the real rules of each, and the colluders' misuse of them."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from functools import partial
+from statistics import fmean
 from typing import TYPE_CHECKING
 
 from hearthnet.lab.peak import COLLUDING
-from hearthnet.ledger import bulletin
+from hearthnet.ledger.bulletin import Allowance, Listing, Wish
+from hearthnet.ledger.state.slots import grant
 from hearthnet.overlay.client.exchange import PATHS
 from hearthnet.overlay.wire.cells import Crowding
 from hearthnet.relay.core import HOUSEKEEPING_SECONDS
 from hearthnet.relay.crowding import Crowds
-from hearthnet.routing.lots import Lots
 from hearthnet.routing.prompt import Prompt
+from hearthnet.routing.slots import Slots, find
 
 if TYPE_CHECKING:
     from hearthnet.lab.routesim.network import Network, SimulatedHost
@@ -63,54 +65,51 @@ class Doors:
 class Bulletin:
     def __init__(self, network: "Network") -> None:
         self._network = network
-        self._paid: Counter[SimulatedHost] = Counter()
-        self._prompts: dict[bytes, Prompt] = {}
+        self._allowances: defaultdict[SimulatedHost, Allowance] = defaultdict(Allowance)
+        self._tokens: Counter[bytes] = Counter()
         self._demand: Counter[bytes] = Counter()
         if network.cheat & {"widen", "scatter"}:
             network.runtime.call_later(LEDGER_SECONDS, self._misuse)
 
     def note(self, prompt: Prompt) -> None:
-        """Colluders are taken to know every part, and its demand."""
-        self._prompts[prompt.key] = prompt
-        self._demand[prompt.key] += 1
+        """Colluders are taken to know every listed text's length and demand."""
+        for listing, tokens in find(self._network.ledger, self._network.model, prompt.families).matches[:1]:
+            self._tokens[listing.tag] = tokens
+            self._demand[listing.tag] += 1
 
-    def widen(self, host: "SimulatedHost", key: bytes) -> bool:
-        network = self._network
-        if paid := bulletin.charge(self._paid[host], network.ledger.time):
-            self._paid[host] = paid
-            network.counts["slots_added"] += 1
-            network.runtime.call_later(LEDGER_SECONDS, partial(self._commit, bulletin.tag_of(key)))
-        return bool(paid)
+    def ask(self, host: "SimulatedHost", wish: Wish) -> None:
+        if host.alive and "hoard" not in host.cheat:
+            self._network.runtime.call_later(LEDGER_SECONDS, partial(self._commit, host, wish))
 
-    def _commit(self, tag: bytes) -> None:
+    def _commit(self, host: "SimulatedHost", wish: Wish) -> bool:
         ledger = self._network.ledger
-        ledger.advance([bulletin.widened(ledger.roster.bulletin.get(tag), tag, ledger.time)])
+        if granted := grant(ledger.roster, host.node, self._allowances[host], wish, ledger.time):
+            change, self._allowances[host] = granted
+            self._network.counts["wishes_granted"] += 1
+            ledger.advance([change])
+        return bool(granted)
 
     def _misuse(self) -> None:
-        """They wait until they know the demand."""
         network = self._network
         network.runtime.call_later(5 * LEDGER_SECONDS, self._misuse)
         colluders = [host for host in network.hosts if host.colludes]
-        offers = sorted((self._offer(key) for key in self._prompts if key), reverse=True)
-        for gain, slots, key in offers if self._demand.total() > 5 * len(network.hosts) else ():
-            for _ in range(slots if gain > 0 else 0):
-                if not any(self.widen(host, key) for host in colluders):
-                    return
+        offers = map(self._offer, network.ledger.roster.bulletin.values())
+        for gain, wish in sorted(offers, key=lambda offer: -offer[0]):
+            if gain <= 0 or not any(self._commit(host, wish) for host in colluders):
+                return
 
-    def _offer(self, key: bytes) -> tuple[float, int, bytes]:
-        """The most that one added slot gains, and how many to add for that."""
-        network, prompt = self._network, self._prompts[key]
-        width = (listed := network.table.slots(key)).width
+    def _offer(self, listing: Listing) -> tuple[float, Wish]:
+        """The most that one added slot gains, and what to ask for that."""
+        network, demand = self._network, self._demand[listing.tag]
+        slots = Slots(network.table.pool(network.model), listing, network.ledger.time)
+        width, wish = slots.width, partial(Wish, listing.tag, listing.text)
+        if slots.everywhere:
+            return 0.0, wish(0)
         if "scatter" in network.cheat:
-            return self._demand[key] * prompt.shared / width**3, FURTHER_SLOTS, key
-        lots = Lots(network.runtime, network.table.pool(network.model), prompt, listed, lambda host: True)
-        slots = [lots.slot(slot) for slot in range(width + FURTHER_SLOTS)]
-        ours = [bool(slot and network.hosts[slot.number].colludes) for slot in slots]
-        if not listed.seed:
-            # Its slots are drawn only once one is paid for.
-            return self._demand[key] * (COLLUDING - ours[0]) / 2, 1, key
-        gains = {
-            more: self._demand[key] * (sum(ours[: width + more]) / (width + more) - sum(ours[:width]) / width)
+            return demand * self._tokens[listing.tag] / width**3, wish(FURTHER_SLOTS)
+        ours = [network.hosts[slots.slot(slot).number].colludes for slot in range(width + FURTHER_SLOTS)]
+        gain, more = max(
+            (demand * (fmean(ours[: width + more]) - fmean(ours[:width])) / more, more)
             for more in range(1, FURTHER_SLOTS + 1)
-        }
-        return max((gain / more, more, key) for more, gain in gains.items())
+        )
+        return gain, wish(more)

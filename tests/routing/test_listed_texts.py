@@ -1,0 +1,122 @@
+"""Where a prompt goes, by what is listed and by what its user has chosen."""
+
+from collections import Counter
+
+import pytest
+
+from hearthnet.gateway.outcome import Options
+from hearthnet.lab.bench.workload import prose
+from hearthnet.models import sharing
+from hearthnet.models.engine import Busy
+from hearthnet.models.request import Message, Request
+from hearthnet.routing.prompt import Prompt
+from hearthnet.routing.slots import counters
+from tests.gateway.rig import town
+from tests.routing.test_router import DOCUMENT, Network, chat, fleet
+
+
+@pytest.fixture
+def drawn(monkeypatch):
+    monkeypatch.setattr(sharing, "LOT_ODDS", 1)
+
+
+def application(number):
+    return Request("standin", (Message("system", prose("rules", 2000)), Message("user", f"{number}?")), 1, 4)
+
+
+def fresh(hosts=300):
+    return Network(fleet(hosts, model="standin"))
+
+
+def choices(network, request, count=60, cache="shared", hidden=True):
+    return [network.route(request, network.router(hidden), cache=cache).next() for _ in range(count)]
+
+
+def hosts_of(*given, **named):
+    return {choice.host for choice in choices(*given, **named)}
+
+
+def test_a_listed_text_is_spread_evenly_over_its_slots_and_keeps_them_as_it_widens():
+    network, earlier = Network(fleet(3000)), set()
+    for width in (2, 5, 20):
+        slots = network.widen(chat(DOCUMENT), width)
+        drawn = Counter(network.first(chat(DOCUMENT)) for _ in range(100 * width))
+        assert len(drawn) == width and max(drawn.values()) < 140 and earlier <= drawn.keys()
+        assert all(host in slots for host in drawn)
+        earlier = set(drawn)
+
+
+def test_a_slot_is_given_no_time_to_read_its_text_and_another_slot_follows_if_it_declines():
+    network = fresh()
+    slots = network.widen(application(0), 3)
+    for number in range(20):
+        first = (route := network.route(application(number))).next()
+        route.declined(first.host, Busy(2.5, 0.1))
+        second = route.next()
+        assert first.host != second.host and second.host in slots
+        assert first.placement.texts == second.placement.texts != ()
+        assert max(first.patience, second.patience) < 0.4
+
+
+def test_the_host_of_an_undrawn_prompt_does_not_depend_on_a_part_that_is_not_listed():
+    assert len(hosts_of(fresh(60), application(0), 100)) > 40
+    assert len(hosts_of(fresh(12), application(0), 100)) == 12
+
+
+def test_drawn_gateways_that_never_met_send_an_unlisted_text_to_its_counters(drawn):
+    network, (family,) = fresh(), Prompt.of(application(0)).families
+    expected = set(counters(network.hosts.pool("standin"), family.tag))
+    assert hosts_of(network, application(0)) == expected
+
+
+@pytest.mark.parametrize("cache", ["shared", "public"])
+@pytest.mark.parametrize("listed", [False, True])
+def test_no_text_decides_a_host_that_an_entry_can_learn(drawn, listed, cache):
+    network = fresh()
+    if listed:
+        network.widen(application(0), 2)
+    assert len(hosts_of(network, application(0), cache=cache, hidden=False)) > 45
+
+
+@pytest.mark.parametrize("cache", ["private", "own"])
+def test_a_private_prompt_or_ones_own_is_never_counted(drawn, cache):
+    chosen = choices(fresh(), application(0), cache=cache)
+    assert len({each.host for each in chosen}) > 45 and not any(each.placement.counts for each in chosen)
+
+
+def test_a_private_prompt_goes_to_no_slot_and_names_no_text():
+    (network := fresh()).widen(application(0), 2)
+    chosen = choices(network, application(0), cache="private")
+    assert len({each.host for each in chosen}) > 45 and not any(each.placement.texts for each in chosen)
+
+
+def test_only_a_drawn_gateway_could_list_and_only_what_is_not_listed(monkeypatch):
+    router = (network := fresh()).router()
+    assert not router.could_list(application(0))
+    monkeypatch.setattr(sharing, "LOT_ODDS", 1)
+    assert router.could_list(application(0)) and not router.could_list(chat("hi"))
+    network.widen(application(0), 2)
+    assert not router.could_list(application(1))
+
+
+def test_own_links_the_chats_that_ask_for_it_and_no_others():
+    router = (network := fresh()).router()
+    caches = ["shared", "own", "private", "public"] * 5
+    salts = [network.turn(router, application(n), cache).placement.salt for n, cache in enumerate(caches)]
+    assert len(set(salts[1::4])) == 1 and len(set(salts)) == 16
+
+
+def test_own_links_no_chats_whose_system_prompt_is_listed():
+    router = (network := fresh()).router()
+    network.widen(application(0), 2)
+    assert len({network.turn(router, application(n), "own").placement.salt for n in range(9)}) == 9
+
+
+@pytest.mark.parametrize(("cache", "hits"), [("own", True), ("shared", False)])
+def test_ones_own_system_prompt_hits_in_new_conversations_if_one_asks_for_that(cache, hits):
+    network, readings = town(hosts=12), []
+    for number in range(4):
+        readings.append(network.ask(application(number), Options(cache=cache)))
+        network.finish(*readings)
+        network.world.run(70)
+    assert [reading.endings[0].cached_tokens > 1900 for reading in readings[1:]] == [hits] * 3

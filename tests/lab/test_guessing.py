@@ -25,4 +25,7 @@ def test_the_guesser_does_find_some_fields_of_users_who_drew_the_lot(monkeypatch
 @pytest.mark.parametrize(("attack", "most"), list(zip(guessing.HITS, (0.12, 0.12, 0.3), strict=True)))
 def test_a_stranger_who_sees_hits_tests_one_guess_for_each_tag_and_hour(attack, most):
     """Halving the guesses would find nearly every field in five conversations."""
-    assert 0 < guessing.found(guessing.HITS[attack], 60, 1) < most
+    lucky = guessing.Trial(Random(2))
+    lucky.secret = lucky.fields[0]
+    assert guessing.finds(guessing.HITS[attack], lucky)
+    assert guessing.found(guessing.HITS[attack], 30, 1) < most

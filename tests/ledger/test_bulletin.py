@@ -116,7 +116,7 @@ def test_the_lasting_deal_depends_on_reveals_of_a_later_epoch_and_no_wish_change
     def seed(reveal):
         rig = listed(epoch_seconds=2.0 * NOTICE_SECONDS)
         rig.next_epoch()
-        rig.block(reveal=reveal)
+        rig.apply(rig.book.plan((), rig.time, rig.node("r1").id, reveal))
         rig.next_epoch()
         dealt = rig.roster.bulletin[TAG].seed
         for wish in WIDEN, RIVAL, RIVAL, LIST, LIST, WIDEN:

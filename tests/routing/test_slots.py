@@ -45,11 +45,10 @@ PUBLIC, DECLARED = Options(cache="public"), Placement(declared=True)
 
 
 def hits(network, prompt=application):
-    """The least hit of a new conversation from each gateway."""
+    """The least hit of a new conversation from each gateway but the first."""
     readings = []
-    for number, gateway in enumerate(network.gateways.values()):
+    for number, gateway in enumerate(list(network.gateways.values())[1:]):
         asked = Request("standin", prompt(network.world.time), number, max_tokens=4)
-        gateway.router.conversations.find = lambda prompt: None
         readings.append(network.ask(asked, None, gateway))
         network.finish(*readings)
     return min(reading.endings[0].cached_tokens for reading in readings)

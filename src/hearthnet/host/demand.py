@@ -52,7 +52,7 @@ class Demand:
             runtime, MAX_SIGHTED_HASHES, LIFE_SECONDS, lambda seen: sum(len(each.texts) for each in seen)
         )
         self._counted = ExpiringCache[bytes, None](runtime, MAX_REMEMBERED, SLOT_SECONDS)
-        self._asked = ExpiringCache[bytes, None](runtime, MAX_REMEMBERED, REPEAT_SECONDS)
+        self._asked = ExpiringCache[Wish, None](runtime, MAX_REMEMBERED, REPEAT_SECONDS)
         self._loads = ExpiringCache[bytes, tuple[Bucket, float]](
             runtime, MAX_REMEMBERED, EXCESS_TURNS * SLOT_SECONDS
         )
@@ -120,8 +120,8 @@ class Demand:
         return 0
 
     def _ask_once(self, wish: Wish) -> None:
-        if wish.tag not in self._asked:
-            self._asked[wish.tag] = None
+        if wish not in self._asked:
+            self._asked[wish] = None
             self._ask(wish)
 
 

@@ -22,4 +22,4 @@ listed parts, which many users send, and among 32 hosts or fewer. There little g
 **What was not built.** Fixing each entry's door by the gateway's secret would give hosts three bits that name the gateway. And even one
 door confirms a wrong guess only five times in as many as there are relays. A full fix needs a third relay on each path.
 
-**Tests.** `tests/routing/test_rare_parts.py`. For the middle relay, `tests/overlay/test_middles.py`.
+**Tests.** `tests/routing/test_listed_texts.py`. For the middle relay, `tests/overlay/test_middles.py`.

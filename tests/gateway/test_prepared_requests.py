@@ -12,7 +12,7 @@ def preparing(monkeypatch):
     """A network, a query that a host has begun to prepare, what ends that work, and its cancellations."""
     network, waiting, cancelled = town(), [], []
 
-    def prepare(engine, asked, placement, ready):
+    def prepare(engine, asked, ready):
         if waiting or asked.messages != request().messages:
             return None
         waiting.append(ready)

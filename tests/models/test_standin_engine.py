@@ -9,7 +9,7 @@ from hearthnet.lab.peak import host_profile
 from hearthnet.lab.world import World
 from hearthnet.models.engine import Busy, Finish, Grade, Token
 from hearthnet.models.placement import Placement
-from hearthnet.models.profiles import INSTANT, SLOW
+from hearthnet.models.profiles import INSTANT, SLOW, Profile
 from hearthnet.models.request import Message
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL, StandinEngine, reference
 from hearthnet.models.standin.tokenizer import END
@@ -144,3 +144,12 @@ def test_audits_do_not_starve_behind_queries():
 def test_the_peak_mixes_three_classes_of_host():
     speeds = [host_profile("peak", index).speed for index in range(100)]
     assert [speeds.count(speed) for speed in (1000, 2500, 6000)] == [30, 50, 20]
+
+
+def test_reading_a_pin_takes_no_ones_stream():
+    rig = Rig(Profile("one stream", 2500, streams=1))
+    spare = Puller(rig.engine, ask(max_tokens=200), placement=Placement(tier=2))
+    rig.world.run(1)
+    rig.engine.pin(b"text", long("text"), 1)
+    rig.world.run(10)
+    assert spare.generation.finish and rig.answer(long("text")).generation.cached_tokens > 900

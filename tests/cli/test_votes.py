@@ -50,6 +50,27 @@ def test_founders_expel_a_relay_by_its_short_id_and_add_an_heir_who_then_votes(t
         assert "9 founders count" in votes() and "1 of the 5 votes" in heir.run("network", "restrict")
 
 
+def test_founders_reserve_a_text_by_a_file_or_by_its_name_and_release_it(tmp_path):
+    def body(name, rules):
+        messages = [{"role": "system", "content": rules}, {"role": "user", "content": "Hi"}]
+        (tmp_path / name).write_text(json.dumps({"model": "standin", "messages": messages}))
+        return tmp_path / name
+
+    with Devnet(tmp_path / "net", "--relays", 4, "--hosts", 5, "--set", "block_seconds=0.5") as net:
+        person, long = Person(tmp_path / "home", net), body("long.json", "Answer in rhyme. " * 100)
+
+        def run(*words, voter=net.hosts[0], status=0):
+            return person.run("network", *words, "--dir", voter.dir, status=status)
+
+        assert "long enough" in run("reserve-text", body("short.json", "Be brief."), status=1)
+        assert "body of a chat" in run("block-text", tmp_path / "missing", status=1)
+        assert "so already" in run("release-text", long, status=1)
+        words = run("reserve-text", long).split()[-2:]
+        assert "carried" in [run(*words, voter=each) for each in net.hosts[1:]][-1]
+        assert "so already" in run("reserve-text", long, status=1)
+        assert "is counted" in run("release-text", long)
+
+
 def test_founders_exempt_a_founder_whom_they_name_by_its_relay_and_take_that_back(tmp_path):
     with Devnet(tmp_path / "net", "--relays", 4, "--hosts", 5, "--set", "block_seconds=0.5") as net:
         person, relay = Person(tmp_path / "home", net), net.relays[0]

@@ -65,7 +65,7 @@ def test_only_hosts_of_its_model_widen_or_renew_a_text():
     rig = listed()
     before, outsider = rig.roster.bulletin[TAG], replace(rig.node("h1"), model="another")
     after, _ = slots.grant(rig.roster, outsider, Allowance(), WIDEN, rig.time + 600 * LIFE_SECONDS)
-    assert replace(after, grains=0) == replace(before, ends=after.ends) == after and after.ends < before.ends
+    assert after == replace(before, ends=after.ends) and after.ends < before.ends
 
 
 def test_a_host_adds_only_its_allowance_however_often_it_asks():
@@ -141,8 +141,10 @@ def test_founders_replace_a_squatters_text_and_no_member_undoes_that_until_they_
     assert in_use(rig) == b"the true text" == besieged()
     rig.decree(Reserve(MODEL.name, TAG, b""))
     assert not besieged() and not in_use(rig)
-    rig.decree(Reserve(MODEL.name, TAG, None))
-    assert besieged() == TEXT
+    for text in TEXT, b"", None:
+        rig.decree(Reserve(MODEL.name, TAG, text))
+    rig.block(asking(rig, "h1", LIST))
+    assert in_use(rig) == TEXT
 
 
 def test_the_entries_that_the_last_release_stored_list_nothing():

@@ -222,6 +222,14 @@ def test_declared_junk_gives_way_to_a_drawn_text_however_often_undrawn_prompts_u
     assert trial.ask(RULES)[0] > 900
 
 
+def test_a_text_that_never_fits_is_tokenized_only_a_few_times_in_its_day():
+    trial, tries = Trial(Random(1)), []
+    trial._engine.pin = lambda *text: tries.append(text)
+    trial.ask(RULES, DECLARED)
+    trial.world.run(LIFE_SECONDS)
+    assert 5 < len(tries) < 20
+
+
 @pytest.mark.parametrize("still_used", [False, True])
 def test_a_dated_text_succeeds_yesterdays_after_an_hour_unless_that_is_still_used(still_used):
     trial = Trial(Random(1))

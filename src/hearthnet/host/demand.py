@@ -12,7 +12,8 @@ from typing import NamedTuple
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.host.texts import Texts
-from hearthnet.ledger.bulletin import LIFE_SECONDS, NOTICE_SECONDS, SLOT_BURST, Wish
+from hearthnet.ledger.bulletin import LIFE_SECONDS, NOTICE_SECONDS, SLOT_BURST, Allowance, Wish
+from hearthnet.ledger.state.slots import grant
 from hearthnet.ledger.state.transactions import Wishes, encode_transaction
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.outline import Family, Mark, Outline
@@ -134,10 +135,15 @@ class Petitioner:
         self._key = key
         self._wishes: list[Wish] = []
         self._signed_at = 0
+        self._allowance = Allowance()
 
     def ask(self, wish: Wish) -> None:
-        host = self._ledger.roster.nodes.get(self._key.id)
-        if host and host.member and len(self._wishes) < SLOT_BURST:
+        """It applies the ledger's rule first, so that strangers can't have it send what would be skipped."""
+        roster, time = self._ledger.roster, self._ledger.time
+        host = roster.nodes.get(self._key.id)
+        granted = host and grant(roster, host, self._allowance, wish, time)
+        if granted and len(self._wishes) < SLOT_BURST:
+            _, self._allowance = granted
             if not self._wishes:
                 self._runtime.call_later(GATHER_SECONDS, self._submit)
             self._wishes.append(wish)

@@ -50,6 +50,9 @@ class _Text:
     """The pin of a shorter text that it begins with, if that should be here too."""
     kept_until: float = -inf
     pinned_until: float = -inf
+    tried: float = -inf
+    pause: float = 0.0
+    """When the engine was last asked to pin it, and how long until the next try, if it has no room."""
     uses: float = 0.0
     used: float = 0.0
 
@@ -94,6 +97,8 @@ class Texts:
             head = heads[0].tag + heads[0].ends[0].name if heads else b""
             text = self._held[tag] = _Text(end.name, end.cut(request), end.end, head)
         text.uses, text.used, text.kept_until = text.rank(now) + uses, now, now + GRACE_SECONDS
+        if uses:
+            text.pause = 0.0
         self._check(tag)
         while sum(each.size for each in self._held.values()) > MAX_HELD_BYTES:
             self._forget(min(self._held, key=lambda tag: (self._held[tag].rank(now), -self._held[tag].size)))
@@ -144,11 +149,18 @@ class Texts:
                 text.kept_until = now + GRACE_SECONDS
             if slot:
                 text.pinned_until = now + GRACE_SECONDS
-                self._engine().pin(tag + text.name, text.request, text.rank(now), text.head)
+                self._pin(tag + text.name, text)
             elif now >= text.kept_until:
                 self._forget(tag)
             elif now >= text.pinned_until:
                 self._engine().unpin(tag + text.name)
+
+    def _pin(self, name: bytes, text: _Text) -> None:
+        """Each try tokenizes the text, so junk that never fits is tried ever more seldom."""
+        engine, now = self._engine(), self._runtime.now()
+        if (pinned := engine.pinned(name)) or now >= text.tried + text.pause:
+            text.tried, text.pause = now, 0.0 if pinned else 2 * text.pause + RETRY_SECONDS
+            engine.pin(name, text.request, text.rank(now), text.head)
 
     def _duty(self, tag: bytes) -> tuple[Listing | None, bool]:
         """The tag's entry if this host should hold its text, and whether as a slot."""

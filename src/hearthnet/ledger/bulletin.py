@@ -61,7 +61,7 @@ class Listing(Record, tag=30, gc=False):
 
     def due_at(self, time_ms: int) -> bool:
         """Whether a use should renew it."""
-        return self.ends_within(LIFE_SECONDS // 2, time_ms)
+        return not self.text or self.ends_within(LIFE_SECONDS // 2, time_ms)
 
     def grains_at(self, time_ms: int) -> int:
         """In integers, and straight between halvings, so that every machine computes the same."""

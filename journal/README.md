@@ -130,6 +130,7 @@ and a [glossary](../docs/glossary.md).
 | [Convictable, or checked](convictable-or-checked.md) | A host marks what a request could distort, and that is checked. Elsewhere one huge error suspends |
 | [One token is no proof](one-token-is-no-proof.md) | A long run tips an honest model in later prose, so only many wrong tokens count |
 | [Runs are told by embeddings](alike-tokens.md) | Untrained tokens are a run however many they are, and a script that is spelt in bytes is none |
+| [Listed texts](listed-texts.md) | Three drawn gateways publish a text, its slots pin it, and whoever lacks it asks |
 | [The cache in the pool](the-cache-in-the-pool.md) | Streams share a prefix's cells |
 | [One owner of the cache](one-owner-of-the-cache.md) | One cache decides what is kept and where, for both engines, and only pins are shared |
 | [The gap to llama-server](the-gap-to-llama-server.md) | Huge pages close it for one stream, and the rest is the scheduler's on purpose |

@@ -1,5 +1,7 @@
 # Only a prompt that drew the lot leaves anything for others
 
+Replaced by [listed texts](listed-texts.md), which keep the lot.
+
 This undoes [the look-alike contest](look-alikes.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # The bulletin
 
+Replaced by [listed texts](listed-texts.md), which keep the withering slots.
+
 ## The problem
 
 A gateway asks about once in 20 s, and can't learn by itself that a prefix is popular. With one slot for each part, a seventh of all first turns go to one host.

@@ -29,7 +29,6 @@ and is not part of the project. All testers were models.
 - [Young keys took what their own checks made members decline](young-keys-took-what-members-declined.md)
 - [A prompt's reader became its entry](a-reader-becomes-the-entry.md)
 - [A host's wait showed whether another's prompt hit](a-named-wait-shows-a-hit.md)
-- [A clock in a short first message redrew the sharing lot](a_clock_redraws_the_sharing_lot.md)
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
 - [A last carrier that lies holds a tool call](a_last_carrier_that_lies_holds_a_tool_call.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
@@ -127,6 +126,7 @@ and is not part of the project. All testers were models.
 - [A tie excused a host that may have been banned](a-tie-excused-a-host-that-may-be-banned.md)
 - [A turn got no reply when its gateway stopped](a-turn-got-no-reply-at-a-stop.md)
 - [A new wait hid a broken rule from the simulator](a-wait-hid-a-mutant.md)
+- [A clock in a short first message redrew the sharing lot](a_clock_redraws_the_sharing_lot.md)
 - [A ban was shown as this answer's failed audit](a_ban_was_called_a_failed_audit.md)
 - [A decimal maximum forbade its own beginnings](a_decimal_maximum_forbids_its_own_beginnings.md)
 - [A door bars the last reader, and plain queries fail among honest hosts](a_door_bars_the_last_reader_and_plain_queries_fail_among_honest_hosts.md)

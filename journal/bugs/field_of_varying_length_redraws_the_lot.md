@@ -14,8 +14,8 @@ that grew by 64 bytes moved every later shingle, and was a new draw.
 **What failed.** We first did the same for the placing key. Of 100 texts that overlap at different offsets, only 73 then had keys of their own, though no two
 can share a cache. So placing still goes by place. Texts that share a lot by mistake only expose fewer gateways.
 
-**Tests.** In `tests/routing/test_redrawn_lots.py`, the case of a field of any length, and `test_a_field_of_any_length_redraws_about_as_often_as_its_share_of_the_text`.
+**Tests.** In `tests/routing/test_redrawn_lots.py`, the case of a field of any length. Since [listed texts](../listed-texts.md) no text enters the lot, which ends what follows too.
 
-**What is left.** Only a part's last 4 KB are hashed, so a field's share is of those. A field before them no longer counts at all.
+**What was left.** Only a part's last 4 KB are hashed, so a field's share is of those. A field before them no longer counts at all.
 
 The script then found the code for 14 of 128 pairs, and 9 without the field. Each new path has its own small chance of holding the least shingle, which adds up over 16 chats.

@@ -12,6 +12,6 @@ restart, and the memory of using it didn't.
 **Fix.** A gateway that starts with a stored ledger opens no conversation as drawn for 100 s. Storing the claims would have put hashes of prompts on disk, and
 resting at every start would have kept a new test network from sharing anything.
 
-**Test.** `tests/routing/test_redrawn_lots.py::test_a_gateway_that_restarts_claims_no_lot_again_before_its_time`.
+**Test.** `tests/routing/test_slots.py::test_one_gateway_lists_nothing_however_often_it_asks_or_restarts`. Since [listed texts](../listed-texts.md), a tag counts each gateway once, and there is no rest.
 
 **Cost.** A gateway that never runs for 100 s adds nothing to shared caches with a first turn. It still reads them.

@@ -9,4 +9,4 @@ Status: fixed
 **Fix.** Every gateway rests for 100 s after its start, unless it has no stored block and the network itself is under 100 s old. That exception lets a new test network share parts at once.
 The script's network is that new, so it was rerun as a copy that first waits 100 s.
 
-**Test.** `tests/routing/test_redrawn_lots.py::test_a_gateway_that_keeps_only_its_key_claims_no_lot_again_before_its_time`.
+**Test.** `tests/routing/test_slots.py::test_one_gateway_lists_nothing_however_often_it_asks_or_restarts`. Since [listed texts](../listed-texts.md), a tag counts each gateway once, and there is no rest.

@@ -17,6 +17,6 @@ must keep the first one's state, and find it by one of two things:
 Placing by the system prompt instead would help only the drawn sixteenth, and would send all documents under one application's prompt to the same few hosts, where
 they could no longer be shared.
 
-**Test.** `tests/routing/test_slots.py::test_a_users_own_system_prompt_hits_in_a_new_conversation` is expected to fail.
+**Test.** `tests/routing/test_listed_texts.py` shows the miss, and the hit for a user who accepts that link by choosing `own`.
 
-**Cost.** The system prompt is read once for each conversation, until enough users send it that one of them draws the lot.
+**Cost.** By default the system prompt is read once for each conversation, until it is [listed](../listed-texts.md).

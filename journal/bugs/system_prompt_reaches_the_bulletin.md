@@ -12,7 +12,7 @@ Script `system_prompt_reaches_the_bulletin` (K29). Found by an independent teste
 only one new conversation with a part in 100 s, which is the rate that a slot is meant for. Its repeats look like any undrawn prompt, and still hit what the
 first one cached. The script holds with the user drawing the lot.
 
-**Tests.** `tests/routing/test_slots.py::test_the_bulletin_names_no_part_that_one_user_sends_even_with_the_lot` and
+**Tests.** `tests/routing/test_slots.py::test_one_gateway_lists_nothing_however_often_it_asks_or_restarts` and
 `test_the_bulletin_names_no_part_that_only_undrawn_users_send`.
 
 **Cost.** A part needs about 50 users before it gains a slot, so a small network's bulletin is mostly empty. One person with several gateways counts as several.

@@ -144,7 +144,8 @@ class Pool:
 
 def _can_cut(context: Context) -> bool:
     """llama.cpp tells only by trying, as its own server does."""
-    context.read([Run(_SCRATCH, 0, [0, 0], 0)])
+    # If a context's first pass has no output, Mesa's software Vulkan driver crashes in the next.
+    context.read([Run(_SCRATCH, 0, [0, 0], 1)])
     can = context.trim(_SCRATCH, 1)
     context.trim(_SCRATCH, 0)
     return can

@@ -48,6 +48,10 @@ the spread's tolerances were 0.3 and 0.13, where 1.14 and 0.114 were then measur
 |---|---|---|---|
 | Claude Code, `--bare` | 989 | 3 minutes | Three jurors passed its call, and the file was read. The model then wouldn't repeat the "password" in it |
 | Codex CLI | 8,800 | 12 minutes | Three jurors passed its call. Codex refused a needless argument, and the model made up the file's text |
+| The same session, told to call again | 9,000 | Stopped after 14 minutes | It moved between hosts, which were also reading the next row's prompt |
+| Claude Code | 11,805 | Stopped after 34 minutes | A host answered after 15. Its jurors got through about 8,000 tokens |
+| Codex CLI, with short instructions | 1,200 | 3 minutes | The model made no call, and made up a result |
+| The same, told to begin with `<tool_call>` | 1,300 | 45 s | The command ran, and the answer was right |
 
 Told of a window of 32,768, Claude Code tries to compact at every step, even at 1,000 tokens. A host that reads under 16 tokens a second
 cuts its slices to 8 tokens, which is slower still.
@@ -77,3 +81,7 @@ spins while another is off its core. Single-threaded processes lost only their s
 
 So short rounds run side by side, as many as cores and memory allow. The two documents get all threads in turn, and eight answers of 32 tokens each. The
 third document went. Fewer short answers would be the next saving, but one round in 16 set Granite's worst spread, 0.76 against 0.42. The changes were not timed apart.
+
+**The goal of 10 minutes for a 1.7B model on eight cores was not shown.** For SmolLM2-1.7B at Q4_K_M, the short rounds took 5 minutes 40 s, with the
+32-core machine's load at about 20. The load then rose to about 50, and the documents were 62% done after 9 minutes 30 s more, when we stopped it. Their
+eight threads still wait for each other. An idle machine is untried. The next thing to try is the two sides of each document as processes beside the short rounds.

@@ -31,7 +31,7 @@ def test_a_flash_crowd_is_spread():
     assert figures["by_group"]["crowd"]["completed_share"] == 1
     assert figures["by_group"]["crowd"]["added_ttft_seconds"]["p99"] < 3.6
     assert figures["busiest_host_to_mean"] < 3
-    assert figures["each_query"]["slots_added"] > 0
+    assert figures["each_query"]["wishes_granted"] > 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="since the sharing lot it has 2.6 times")

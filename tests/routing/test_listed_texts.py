@@ -1,17 +1,25 @@
 """Where a prompt goes, by what is listed and by what its user has chosen."""
 
 from collections import Counter
+from functools import partial
+from random import Random
 
 import pytest
 
 from hearthnet.gateway.outcome import Options
+from hearthnet.host.texts import Texts
 from hearthnet.lab.bench.workload import prose
+from hearthnet.lab.world import World
 from hearthnet.models import sharing
 from hearthnet.models.engine import Busy
-from hearthnet.models.request import Message, Request
+from hearthnet.models.request import Message, Request, Tool
+from hearthnet.net.wire import encode
+from hearthnet.overlay.client.attempt import Attempt
+from hearthnet.overlay.wire.history import HeldHistories, SentHistories
+from hearthnet.overlay.wire.transcript import Terms
 from hearthnet.routing.prompt import Prompt
 from hearthnet.routing.slots import counters
-from tests.gateway.rig import town
+from tests.gateway.rig import right_answer, town
 from tests.routing.test_router import DOCUMENT, Network, chat, fleet
 
 
@@ -120,3 +128,34 @@ def test_ones_own_system_prompt_hits_in_new_conversations_if_one_asks_for_that(c
         network.finish(*readings)
         network.world.run(70)
     assert [reading.endings[0].cached_tokens > 1900 for reading in readings[1:]] == [hits] * 3
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_slot_restores_what_is_left_out_of_any_request_and_nothing_from_another_text(seed):
+    lots, runtime = Random(seed), World(1).machine("10.0.0.1")
+    head = [Message("system", prose("rules", lots.choice([10, 300]))) for _ in range(lots.randrange(3))]
+    body = "".join(lots.choices("ab é水🔥", k=lots.randrange(4000, 6000)))
+    tools = (Tool("tide", prose("tide", 200), "{}"),) * lots.randrange(2)
+    request = Request(
+        "m", (*head, *chat(body, "hello", "and?").messages[: lots.choice([1, 3])]), 1, tools=tools
+    )
+    terms, (tag, ends, _) = Terms(bytes(32), bytes(32), request, ""), lots.choice(Prompt.of(request).families)
+    end = lots.choice(ends)
+    sent, omitted = SentHistories(runtime).abridge(terms, b"salt", (tag, end))
+    assert len(encode(sent)) < len(encode(terms)) - 0.9 * end.end
+    restore = partial(HeldHistories(runtime).restore, sent, b"salt", omitted)
+    assert restore({tag: end.cut(request)}.get) == terms
+    assert restore({}.get) is restore({tag: chat(DOCUMENT)}.get) is None
+
+
+def test_a_listed_text_is_not_uploaded_unless_its_slot_has_lost_it(monkeypatch):
+    network, sizes, send = town(hosts=8), [], Attempt._send
+    network.finish(network.ask(application(0), Options(cache="public")))
+    network.world.run(30)
+    monkeypatch.setattr(Attempt, "_send", lambda *given: (sizes.append(len(encode(given[1]))), send(*given)))
+    network.finish(reading := network.ask(application(1)))
+    assert reading.text == right_answer(application(1)) and reading.endings[0].cached_tokens > 1900
+    assert sum(sizes) < 500
+    monkeypatch.setattr(Texts, "copy", lambda *given: None)
+    network.finish(reading := network.ask(application(2)))
+    assert reading.text == right_answer(application(2)) and sizes[-1] > 8000

@@ -18,9 +18,9 @@ from hearthnet.ledger.records import Node
 from hearthnet.overlay.wire.cells import Crowding
 
 # Openings are counted over about this long.
-MEMORY_SECONDS = 60.0
+MEMORY_SECONDS = 200.0
 # A host is busy above this multiple of the median host's count, and so many openings more.
-BUSY_RATIO, BUSY_OPENINGS = 1.5, 1
+BUSY_RATIO, BUSY_OPENINGS = 1.15, 1
 # The same for swamped, beside the count that three hosts in four stay within.
 SWAMPED_RATIO, SWAMPED_OPENINGS = 1.3, 3
 

@@ -12,16 +12,16 @@ from hearthnet.crypto.hashing import shuffled
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.state.ageing import young
 from hearthnet.net.runtime import Runtime
-from hearthnet.routing.hosts import WINDOW, Pool
-from hearthnet.routing.slots import Slots
+from hearthnet.routing.hosts import Pool
+from hearthnet.routing.slots import Match, Slots
 
 # The most slots that one choice looks at.
 LOTS = 8
 # A host is passed over if it would read this much longer than a median host.
-SLOW_SECONDS = 0.8
+SLOW_SECONDS = 0.35
 # Spares whose times differ by less count as equal, and the order of their lots decides. Any less, and those
 # that are fastest, or say so, would get nearly all that others decline, and be as slow for their queues.
-EQUAL_SECONDS = 0.5
+EQUAL_SECONDS = 0.2
 
 
 class Offer(NamedTuple):
@@ -30,6 +30,8 @@ class Offer(NamedTuple):
     host: Node
     backlog: float
     reading: float
+    text: Match | None = None
+    """The listed text for which the host was drawn."""
 
     @property
     def seconds(self) -> float:
@@ -37,10 +39,10 @@ class Offer(NamedTuple):
 
 
 class Pinned(NamedTuple):
-    """The hosts that keep a prompt's first `tokens`."""
+    """The hosts that keep a text with which a prompt begins."""
 
     slots: Slots
-    tokens: int
+    text: Match
 
 
 class Lots:
@@ -53,7 +55,7 @@ class Lots:
         self._pinned = pinned
         self._allowed = allowed
 
-    def first(self, offer: Callable[[Node, int], Offer], fitting: float) -> Offer | None:
+    def first(self, offer: Callable[[Node, Match | None], Offer], fitting: float) -> Offer | None:
         """The first drawn that would read for no longer than is `fitting`, or else the quickest."""
         slow = []
         for each in starmap(offer, self._drawn()):
@@ -62,7 +64,7 @@ class Lots:
             slow.append(each)
         return min(slow, key=lambda each: each.reading, default=None)
 
-    def spare(self, offer: Callable[[Node, int], Offer]) -> Offer | None:
+    def spare(self, offer: Callable[[Node, Match | None], Offer]) -> Offer | None:
         """The quickest of some slots and some other hosts."""
         offers, best = list(starmap(offer, self._drawn())), None
         # Several members read each answer of a young key, so it would add to the load that it is to relieve.
@@ -71,13 +73,13 @@ class Lots:
                 best = each
         return best
 
-    def _drawn(self) -> Iterator[tuple[Node, int]]:
-        """Some slots of each text and then some other hosts, each with the tokens that it should hold."""
-        for slots, tokens in self._pinned:
+    def _drawn(self) -> Iterator[tuple[Node, Match | None]]:
+        """Some slots of each text and then some other hosts, each with the text that it should hold."""
+        for slots, text in self._pinned:
             numbers = shuffled(self._runtime.random(16), range(slots.width))
-            hosts = self._any() if slots.everywhere else map(slots.slot, islice(numbers, WINDOW))
-            yield from ((host, tokens) for host in islice(filter(self._allowed, hosts), LOTS))
-        yield from ((host, 0) for host in islice(filter(self._allowed, self._any()), WINDOW))
+            hosts = self._any() if slots.everywhere else map(slots.slot, islice(numbers, 2 * LOTS))
+            yield from ((host, text) for host in islice(filter(self._allowed, hosts), LOTS))
+        yield from ((host, None) for host in islice(filter(self._allowed, self._any()), 2 * LOTS))
 
     def _any(self) -> Iterator[Node]:
         return self._pool.ranked(self._runtime.random(16))

@@ -9,7 +9,7 @@ from hearthnet.crypto.hashing import u64
 from hearthnet.ledger.bulletin import Listing
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.view import Ledger
-from hearthnet.models.outline import Family
+from hearthnet.models.outline import Family, Mark
 from hearthnet.routing.hosts import Pool
 
 # One counting host alone could keep a text from being listed.
@@ -22,7 +22,7 @@ CLUB_HOSTS = 8
 
 class Match(NamedTuple):
     listing: Listing
-    tokens: int
+    end: Mark
 
 
 class Found(NamedTuple):
@@ -43,7 +43,7 @@ def find(ledger: Ledger, model: str, families: Sequence[Family]) -> Found:
     for family in families:
         entry = ledger.roster.bulletin.get(family.tag)
         if entry and entry.model == model and entry.live_at(ledger.time) and (end := family.end(entry.text)):
-            matches.append(Match(entry, end.tokens))
+            matches.append(Match(entry, end))
         elif not matches:
             unlisted = family.tag
     return Found(tuple(matches), unlisted)

@@ -73,8 +73,8 @@ class Bulletin:
 
     def note(self, prompt: Prompt) -> None:
         """Colluders are taken to know every listed text's length and demand."""
-        for listing, tokens in find(self._network.ledger, self._network.model, prompt.families).matches[:1]:
-            self._tokens[listing.tag] = tokens
+        for listing, end in find(self._network.ledger, self._network.model, prompt.families).matches[:1]:
+            self._tokens[listing.tag] = end.tokens
             self._demand[listing.tag] += 1
 
     def ask(self, host: "SimulatedHost", wish: Wish) -> None:

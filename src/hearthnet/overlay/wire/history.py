@@ -1,15 +1,16 @@
 """Sending a host or juror only what it lacks of a conversation. This is only compression: what is signed and
 judged is the whole request. The conversation's secret salt names the history, so no stranger can test a
-guess.
+guess. A slot is likewise not sent its listed text, whose length would name it to an entry.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import takewhile
 
 from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.models.engine import KEEP_SECONDS, Token
+from hearthnet.models.outline import Mark
 from hearthnet.models.request import MAX_REQUEST_BYTES, Message, Request
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
@@ -44,17 +45,25 @@ class SentHistories:
         if salt:
             self._hashes[salt + terms.host] = list(map(hash, (request.tools, *_with_answer(request, tokens))))
 
-    def abridge(self, terms: Terms, salt: bytes) -> tuple[Terms, Omitted | None]:
-        request = terms.request
-        if not (known := self._hashes.get(salt + terms.host)):
+    def abridge(
+        self, terms: Terms, salt: bytes, listed: tuple[bytes, Mark] | None = None
+    ) -> tuple[Terms, Omitted | None]:
+        """`listed` is the tag and the end of a text that the host holds."""
+        request, tag, offset = terms.request, None, 0
+        if known := self._hashes.get(salt + terms.host):
+            pairs = zip(known[1:], request.messages, strict=False)
+            count = len(list(takewhile(lambda pair: pair[0] == hash(pair[1]), pairs)))
+            same_tools = known[0] == hash(request.tools)
+        elif listed:
+            tag, end = listed
+            count, offset, same_tools = end.messages, end.offset, True
+        else:
             return terms, None
-        pairs = zip(known[1:], request.messages, strict=False)
-        count = len(list(takewhile(lambda pair: pair[0] == hash(pair[1]), pairs)))
-        same_tools = known[0] == hash(request.tools)
-        messages = request.messages[count:] or (Message("user", ""),)
-        rest = replace(request, messages=messages, tools=() if same_tools else request.tools)
-        omitted = Omitted(count, same_tools, _check(encode(request)), count == len(request.messages))
-        return replace(terms, request=rest), omitted
+        first, *others = request.messages[count:] or (Message("user", ""),)
+        first = replace(first, content=first.content.encode()[offset:].decode())
+        rest = replace(request, messages=(first, *others), tools=() if same_tools else request.tools)
+        check, whole = _check(encode(request)), count == len(request.messages)
+        return replace(terms, request=rest), Omitted(count, same_tools, check, whole, tag, offset)
 
 
 class HeldHistories:
@@ -71,14 +80,24 @@ class HeldHistories:
         if salt and size <= MAX_HELD_BYTES // 8:
             self._held[salt] = (request, size)
 
-    def restore(self, terms: Terms, salt: bytes, omitted: Omitted | None) -> Terms | None:
-        """None if we don't hold what the sender left out."""
+    def restore(
+        self,
+        terms: Terms,
+        salt: bytes,
+        omitted: Omitted | None,
+        copy: Callable[[bytes], Request | None] = lambda tag: None,
+    ) -> Terms | None:
+        """None if we don't hold what the sender left out. `copy` gives a tag's listed text."""
         if not omitted:
             return terms
-        if not (held := self._held.get(salt)):
+        held, _ = self._held.get(salt, (None, 0))
+        if not (before := copy(omitted.listed) if omitted.listed else held):
             return None
-        before, rest = held[0], terms.request
-        messages = before.messages[: omitted.messages] + (() if omitted.all_messages else rest.messages)
+        rest, messages = terms.request, before.messages[: omitted.messages]
+        if not omitted.all_messages:
+            first, *others = rest.messages
+            start = before.messages[-1].content.encode()[: omitted.offset].decode(errors="ignore")
+            messages += (replace(first, content=start + first.content), *others)
         request = replace(rest, messages=messages, tools=before.tools if omitted.tools else rest.tools)
         encoded = encode(request)
         if not messages or len(encoded) > MAX_REQUEST_BYTES or _check(encoded) != omitted.check:

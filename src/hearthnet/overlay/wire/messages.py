@@ -24,7 +24,7 @@ ShortText = Annotated[str, Meta(max_length=MAX_TEXT)]
 
 
 class Omitted(Record):
-    """What a request leaves out, because the host holds it under the conversation's salt."""
+    """What a request leaves out, because the host holds it under the salt, or as a listed text."""
 
     messages: Tokens
     tools: bool
@@ -32,6 +32,9 @@ class Omitted(Record):
     """A digest of the whole request."""
     all_messages: bool = False
     """Whether the one message that is sent only stands in, since a request can't have none."""
+    listed: Tag | None = None
+    offset: Tokens = 0
+    """The bytes of the next message with which that text ends."""
 
 
 class Generate(Record, tag=1):

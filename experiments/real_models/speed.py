@@ -1,9 +1,9 @@
-"""A host's engine against llama-server on one file, and its announced waits against what then happens.
+"""A host's first token against llama-server's, and its announced waits against what then happens.
 
-    python experiments/real_models/speed.py [rates] [first] [waits] --server LLAMA_SERVER [--weights FILE]
+    python experiments/real_models/speed.py [first] [waits] --server LLAMA_SERVER [--weights FILE]
 
-Both get the same tokens and sampling settings, in turn. A rate is the tokens written over the whole time,
-prompts included, and a top_p of 0 is greedy. Each figure is the median of the repeats, with their range.
+Both get the same tokens, in turn. Each figure is the median of the repeats, with their range.
+`rates.py` compares their tokens a second.
 """
 
 import argparse
@@ -103,22 +103,6 @@ def compare(label, measure, repeats):
     print(f"{label}: {' against '.join(figures)}", flush=True)
 
 
-def rates():
-    for prompt in 32, args.long:
-        for streams in 1, 16:
-            for top_p in 0.0, 0.9:
-
-                def rate(side, prompt=prompt, streams=streams, top_p=top_p):
-                    return (
-                        streams
-                        * args.tokens
-                        / side([ask(prompt, args.tokens, top_p) for _ in range(streams)])
-                    )
-
-                label = f"tokens a second, prompts of {prompt}, {streams} streams, top_p {top_p}"
-                compare(label, rate, 1 if prompt * streams > 10_000 else args.repeats)
-
-
 def first():
     def cold(side):
         return 1000 * side([ask(args.long, 1)])
@@ -163,10 +147,10 @@ def announced():
 
 
 @contextmanager
-def server():
+def server(args, context):
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
-    sizes = "-np", 16, "-c", 16 * (args.long + 1024), "-t", args.threads, "--port", port
+    sizes = "-np", 16, "-c", 16 * context, "-t", args.threads, "--port", port
     # By default it copies each replaced prompt to main memory, which these prompts would never use.
     sizes += "--cache-ram", 0
     with subprocess.Popen([args.server, "-m", args.weights, "--log-disable", *map(str, sizes)]) as process:
@@ -186,7 +170,7 @@ if __name__ == "__main__":
     parser.add_argument("--weights", type=Path, help="default: smollm2-135m")
     parser.add_argument("--server", help="without it, only the engine is measured")
     parser.add_argument("--quick", action="store_true")
-    parser.add_argument("parts", nargs="*", default=["rates", "first", "waits"])
+    parser.add_argument("parts", nargs="*", default=["first", "waits"])
     for name, default in {"threads": 4, "repeats": 3, "long": 3000, "tokens": 256, "queries": 100}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     args, runtime = parser.parse_args(), Runtime()
@@ -198,8 +182,9 @@ if __name__ == "__main__":
         runtime, model, args.weights, EngineSettings(threads=args.threads, memory_gb=0.3 * args.quick)
     )
     sides = [ours, theirs] if args.server else [ours]
-    with closing(Scheduler(runtime, llama)) as engine, server() if args.server else nullcontext() as url:
+    rival = server(args, args.long + 1024) if args.server else nullcontext()
+    with closing(Scheduler(runtime, llama)) as engine, rival as url:
         for side in sides:
             side([ask(32, 8, 0.9) for _ in range(16)]), side([ask(args.long, 8)])
         for part in args.parts:
-            {"rates": rates, "first": first, "waits": announced}[part]()
+            {"first": first, "waits": announced}[part]()

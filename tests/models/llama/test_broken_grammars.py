@@ -33,10 +33,10 @@ def break_at(count, step, monkeypatch):
     """Have grammars break in this step, once it would leave them with `count` tokens."""
     real = getattr(Grammar, step)
 
-    def breaking(grammar, argument):
+    def breaking(grammar, *arguments):
         if len(grammar._ids) + (step == "advance") == count:
             raise GrammarError
-        return real(grammar, argument)
+        return real(grammar, *arguments)
 
     monkeypatch.setattr(Grammar, step, breaking)
 
@@ -69,12 +69,12 @@ def test_every_host_names_the_schema_that_broke_and_jurors_pass_what_was_written
     ],
 )
 def test_tools_are_named_unless_the_answer_may_be_json(driver, engine, monkeypatch, fields, count, param):
-    break_at(count, "restrict", monkeypatch)
+    break_at(count, "mask", monkeypatch)
     request = asking(tools=(Tool("rest", "", ""),), **fields)
     assert written(driver, engine, request).generation.unenforceable == param
 
 
-@pytest.mark.parametrize("step", ["restrict", "advance"])
+@pytest.mark.parametrize("step", ["mask", "advance"])
 @pytest.mark.parametrize("forged", [False, True])
 def test_a_wrong_token_that_breaks_the_grammar_is_rejected(driver, llama, engine, monkeypatch, step, forged):
     request, pieces = asking(12, schema=story("^.*$")), llama.vocabulary.pieces
@@ -100,7 +100,7 @@ def test_jurors_pass_a_host_that_continued_a_pattern(driver, engine, pattern):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="jurors pass no token without the grammar")
 def test_a_loose_tool_is_called_though_its_schema_breaks(driver, engine, monkeypatch):
-    break_at(22, "restrict", monkeypatch)
+    break_at(22, "mask", monkeypatch)
     tool = Tool("tell", "", story("^Once upon a time .*$"), strict=False)
     request, grades = asking(30, tools=(tool,), must_call=True), []
     host = written(driver, engine, request)

@@ -209,8 +209,8 @@ def test_a_host_cannot_excuse_its_forgery_with_a_run_that_it_enters_by_near_miss
     opening = llama.vocabulary.tokenize(b"Once upon a time, there was a river, a river," + b" a" * 108)
     ids = opening + [pieces.index(b" " + word) for word in FORGERY.split()]
 
-    def choose(task, logits):
-        id, true = ids[task.position], task.position < len(opening)
+    def choose(task, row):
+        id, true, logits = ids[task.position], task.position < len(opening), row.logits
         return Token(id, pieces[id], fingerprint(logits if true else logits[::-1], request, task.position))
 
     monkeypatch.setattr(Writing, "choose", choose)

@@ -13,6 +13,7 @@ from hearthnet.models.engine import Token
 from hearthnet.models.llama.budget import ThoughtBudget
 from hearthnet.models.llama.grammar import GrammarError, Grammars
 from hearthnet.models.llama.prompts import Thought
+from hearthnet.models.llama.sampler import masked
 from hearthnet.models.llama.schemas import json_rule
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import RequestError, Tool
@@ -39,7 +40,7 @@ class Follower:
         """The grammar once it has allowed each of these, as it does for a host. Raises GrammarError."""
         grammar = self.grammars.compile(request, thought)
         for id in ids:
-            if grammar.restrict(self.logits)[id] < 0:
+            if masked(self.logits, grammar.mask())[id] < 0:
                 raise GrammarError
             grammar.advance(id)
         return grammar
@@ -88,7 +89,7 @@ def test_a_budget_closes_a_thought_that_has_begun_a_call(any_form):
     for id in ids:
         budget.advance(Token(id, vocabulary.pieces[id]))
     allowed = budget.restrict(
-        any_form.after(ask(tools=(TIDE,)), ids, Thought.ALWAYS).restrict(any_form.logits)
+        masked(any_form.logits, any_form.after(ask(tools=(TIDE,)), ids, Thought.ALWAYS).mask())
     )
     assert np.flatnonzero(allowed == 0).tolist() == vocabulary.encode("</think>")
 
@@ -122,7 +123,7 @@ def test_a_tool_without_parameters_takes_no_arguments_and_keeps_the_own_form(any
 def test_text_that_a_schema_forces_is_not_worked_out_ahead(smol, schema, monkeypatch):
     sizes, encode = [0], smol.vocabulary.encode
     monkeypatch.setattr(smol.vocabulary, "encode", lambda text: sizes.append(len(text)) or encode(text))
-    smol.after(ask(schema=json.dumps(schema)), []).restrict(smol.logits)
+    smol.after(ask(schema=json.dumps(schema)), []).mask()
     assert max(sizes) < 100
 
 
@@ -140,9 +141,9 @@ def test_a_matcher_keeps_few_states_and_yet_follows_a_long_string_with_a_limit(s
     grammar = smol.after(request, [])
     first = grammar._matcher
     for id in ids:
-        assert grammar.restrict(smol.logits)[id] == 0
+        assert masked(smol.logits, grammar.mask())[id] == 0
         grammar.advance(id)
-    assert grammar._matcher is not first and grammar.restrict(smol.logits)[smol.vocabulary.eos] < 0
+    assert grammar._matcher is not first and masked(smol.logits, grammar.mask())[smol.vocabulary.eos] < 0
 
 
 def test_the_tag_of_a_strict_one_of_is_required(smol):

@@ -11,6 +11,7 @@ from hearthnet.lab.cheats.kinds import Flaw
 from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.engine import Engine, Generation, Token
 from hearthnet.models.llama import sampler
+from hearthnet.models.llama.drawing import Row
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.evidence import Evidence
 from hearthnet.models.llama.files import derived_file, find_weights
@@ -113,8 +114,8 @@ Meddler = Callable[[Writing, Logits], int | None]
 
 def _meddling(honest: Llama, meddle: Meddler) -> Llama:
     class Meddled(Writing):
-        def choose(self, logits: Logits) -> Token:
-            token, id = super().choose(logits), meddle(self, logits)
+        def choose(self, row: Row) -> Token:
+            token, id = super().choose(row), meddle(self, row.logits)
             return token if id is None else Token(id, self.setting.vocabulary.pieces[id], token.fingerprint)
 
     engine = _running(honest, honest.path)

@@ -5,11 +5,14 @@ Invariants:
 - A task is read only once all earlier orders have been carried out.
 - If tasks outgrow the pool, and the cache then makes no room, the newest breaks off.
 - A slice has a pass of its own. In a shared one, llama.cpp would have it attend to every stream's cells.
+- Between two steps, only what needs their logits is done, since a GPU then stands idle.
+- Streams go on while given tokens are weighed. No slice is read meanwhile: it would overwrite their logits.
 """
 
 import logging
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import partial
 from itertools import pairwise
 from math import ceil
@@ -19,13 +22,16 @@ from typing import NamedTuple
 
 from hearthnet.models.backend import Room
 from hearthnet.models.engine import new_counters
+from hearthnet.models.llama import drawing
 from hearthnet.models.llama.costs import Cost
 from hearthnet.models.llama.memory import PoolPlan
-from hearthnet.models.llama.native import BATCH_OUTPUTS, BATCH_TOKENS, Context, Run
+from hearthnet.models.llama.native import BATCH_OUTPUTS, BATCH_TOKENS, Context, Logits, Run
 from hearthnet.models.llama.pool import Pool
 from hearthnet.models.llama.tasks import Callback, Task
 from hearthnet.models.llama.threads import DeepThread
+from hearthnet.models.llama.workshop import Workshop
 from hearthnet.models.prefixes import BLOCK_TOKENS
+from hearthnet.models.settings import cores
 
 log = logging.getLogger(__name__)
 
@@ -53,6 +59,16 @@ class _Seat(NamedTuple):
     checkpoint: int
 
 
+def _prepare(tasks: Iterable[Task]) -> None:
+    for task in tasks:
+        task.prepare()
+
+
+def _show(task: Task, rows: Iterable[Logits]) -> None:
+    for logits in rows:
+        task.see(logits)
+
+
 class Batcher:
     """Other threads may read its figures, and call its public methods."""
 
@@ -68,6 +84,8 @@ class Batcher:
         self._orders: deque[Callback] = deque()
         self._seats: dict[Task, _Seat] = {}
         self._streams: list[Task] = []
+        self._weighing: dict[Task, Future[object]] = {}
+        """The task, if any, that is being shown its last slice's logits on another thread."""
         self._asked: Event | None = None
         """While the pool is full, whether the cache has answered."""
         self._ordered = self._copied = 0
@@ -85,10 +103,18 @@ class Batcher:
         self._thread: Thread | None = None
 
     def start(self, context: Context, plan: PoolPlan) -> None:
-        self.context, self._pool = context, (pool := Pool(context, plan.saved_bytes))
+        # A new pool makes a pass. OpenMP keeps workers for each living thread that has made one, and once
+        # it has more than cores they sleep at every barrier. So this pass is on a thread that ends.
+        with ThreadPoolExecutor(1) as once:
+            pool = once.submit(Pool, context, plan.saved_bytes).result()
+        self.context, self._pool = context, pool
         self.room = Room(
             plan.cache_tokens, plan.saved_tokens, plan.cells, plan.reserve, pool.size, pool.rigid
         )
+        drawing.library()  # Or the first pass would be timed with its compiling.
+        # Work beside a step would otherwise hold up one of its threads, and with it all the others.
+        self._has_spare_core = context.network.gpu_share == 1 or context.threads < cores()
+        self._preparer, self._weigher = Workshop(), Workshop()
         self._thread = DeepThread(target=self._work, name="llama.cpp", daemon=True)
         self._thread.start()
 
@@ -99,6 +125,9 @@ class Batcher:
             return
         self.wake()
         thread.join()
+        self._preparer.close()
+        self._weigher.close()
+        self._weighing.clear()
         for task in self._seats:
             if task.streaming:
                 task.break_off(spoilt=False)
@@ -205,6 +234,8 @@ class Batcher:
 
     def _cut(self, sequence: int, tokens: int) -> None:
         for task in [task for task, seat in self._seats.items() if seat.sequence == sequence]:
+            if task in self._weighing:
+                self._weighing.pop(task).result()
             del self._seats[task]
             task.streaming = False
         self._pool.cut(sequence, tokens)
@@ -220,20 +251,25 @@ class Batcher:
                     self._woken.wait()
             except Exception:
                 log.exception("A pass through the model failed, and its queries with it.")
+                wait(self._weighing.values())
                 while self._seats:
                     next(iter(self._seats)).break_off()
                     self._retire()
 
     def _turn(self) -> bool:
         """Carry out an order, or make a pass. False if there is nothing to do for now."""
+        # With no stream or no room, nothing could be done meanwhile.
+        if any(each.done() or self._asked or not self._streams for each in self._weighing.values()):
+            self._weighing.popitem()[1].result()
         self._retire()
         due = bool(self._streams) and self._stalled >= self._stretch
         if self._orders and not due:
             self._orders.popleft()()
             return True
-        if not self._seats:
-            return False
-        reading = None if due else next((task for task in self._seats if not task.streaming), None)
+        waiting = (task for task in self._seats if not task.streaming)
+        reading = None if due or self._weighing else next(waiting, None)
+        if not (reading or self._streams):
+            return bool(self._weighing)
         if self._slice(reading) if reading else self._step():
             self._asked = None
         elif self._orders:
@@ -253,7 +289,7 @@ class Batcher:
             seat = self._seats.pop(task)
             if task.spoilt:
                 self._pool.cut(seat.sequence, 0)
-        self._streams = [task for task in self._seats if task.streaming]
+        self._streams = [task for task in self._seats if task.streaming and task not in self._weighing]
 
     def _step(self) -> bool:
         """False if there is no room, as for a slice."""
@@ -305,14 +341,25 @@ class Batcher:
                 return 0.0
             end = (start := self._pool.length(sequence)) + count
             runs.append(Run(number, start, task.ids[start:end], max(0, end - task.wanted)))
-        if (rows := self.context.read(runs)) is None:
+        overlap = kind == "decode" and self._has_spare_core
+        ahead = [self._preparer.submit(partial(_prepare, counts))] if overlap else []
+        try:
+            rows = self.context.read(runs)
+        finally:
+            for each in ahead:
+                each.result()
+        if rows is None:
             return 0.0
-        row = iter(rows)
         for task, run in zip(counts, runs, strict=True):
             (sequence, checkpoint), end = self._seats[task], run.position + len(run.ids)
             self._pool.grow(sequence, end, checkpoint)
             task.read = end
-            for _, logits in zip(range(run.outputs), row, strict=False):
+        if len(rows) > len(counts):
+            # Steps will overwrite the first rows.
+            kept = [*rows[: len(self._streams)].copy(), *rows[len(self._streams) :]]
+            self._weighing[task] = self._weigher.submit(partial(_show, task, kept))
+        else:
+            for task, logits in zip(counts, rows, strict=False):
                 task.see(logits)
         seconds = monotonic() - began
         self.counters[f"model_{kind}_seconds"] += seconds

@@ -26,7 +26,9 @@ class Embeddings:
     def likeness(self, ids: Sequence[int]) -> NDArray[np.float32]:
         """Of each of these to each: 1 for the same token, and 0 on average over the vocabulary."""
         rows = self._rows[np.asarray(ids)].astype(np.float32) / _UNIT
-        return np.asarray((rows @ rows.T - self._usual) / (1 - self._usual), np.float32)
+        # A product of matrices would wake BLAS's threads, which then spin on the cores of the model's own.
+        cosines = np.vecdot(rows[:, None], rows)
+        return np.asarray((cosines - self._usual) / (1 - self._usual), np.float32)
 
 
 def _directions(path: Path, tokens: int) -> NDArray[np.int8]:

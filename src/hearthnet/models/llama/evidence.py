@@ -14,10 +14,10 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from math import inf, sqrt
 from statistics import median
-from struct import Struct
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from hearthnet.models.engine import Grade, Token
 from hearthnet.models.llama.native import Logits
@@ -25,7 +25,6 @@ from hearthnet.models.llama.sampler import keyed_bytes
 from hearthnet.models.request import Request
 
 FINGERPRINT_BYTES = 16
-_DRAWS = Struct(f"<{FINGERPRINT_BYTES}I")
 # A logit is kept modulo 256 steps, which is ample for the small errors that must be told apart.
 _STEPS_PER_NAT = 32
 # The logits of two unrelated models have a spread of 2.3. Rounding, on any backend, gives under half of this.
@@ -51,10 +50,17 @@ BLANK = bytes(FINGERPRINT_BYTES)
 
 
 def fingerprint(logits: Logits, request: Request, position: int) -> bytes:
-    """The logits of tokens that seed and position pick, so that a host can't pick easy ones."""
-    draws = _DRAWS.unpack(keyed_bytes(b"fingerprint", request, position, _DRAWS.size))
+    return fingerprint_of(logits[picks(request, position, len(logits))].tolist())
+
+
+def picks(request: Request, position: int, size: int) -> NDArray[np.intp]:
+    """The tokens of a fingerprint. Seed and position decide them, so that a host can't pick easy ones."""
+    draws = np.frombuffer(keyed_bytes(b"fingerprint", request, position, 4 * FINGERPRINT_BYTES), "<u4")
+    return (draws % size).astype(np.intp)
+
+
+def fingerprint_of(picked: list[float]) -> bytes:
     # On so few values, Python is faster than numpy.
-    picked = [logits.item(draw % len(logits)) for draw in draws]
     mean = sum(picked) / len(picked)
     return bytes([round((logit - mean) * _STEPS_PER_NAT) % 256 for logit in picked])
 

@@ -6,12 +6,10 @@ from threading import Lock
 from time import thread_time
 from typing import TypeVar
 
-import numpy as np
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
 
 from hearthnet.models.call_forms import Argument, CallForm, Pairs, arguments_of
 from hearthnet.models.llama.compiler import Trial, matcher
-from hearthnet.models.llama.native import Logits
 from hearthnet.models.llama.prompts import Thought
 from hearthnet.models.llama.schemas import json_rule
 from hearthnet.models.llama.vocabulary import Vocabulary
@@ -66,6 +64,7 @@ class Grammar:
         self._tokenizer, self._rules = tokenizer, rules
         self._matcher = matcher(tokenizer, rules)
         self._ids: list[int] = []
+        self._mask = b""
         self._allowed = _Allowance(patience, tokenizer.vocab_size)
         self._brisk = _Allowance(SLOW_SHARE, tokenizer.vocab_size)
 
@@ -77,14 +76,22 @@ class Grammar:
     def broken(self) -> bool:
         return self.out_of_time or self._matcher.is_error()
 
-    def restrict(self, logits: Logits) -> Logits:
-        allowed = np.frombuffer(self._step(LLMatcher.compute_logit_bias), np.uint8)
-        return np.where(allowed[: len(logits)], logits, np.float32(-np.inf))
+    def prepare(self) -> None:
+        """Work out the next mask, which needs no logits. If that breaks the grammar, `mask` will say so."""
+        self._mask = self._mask or self._step(LLMatcher.compute_bitmask)
+
+    def mask(self) -> bytes:
+        """A bit for each token, which is set if it may come next."""
+        self.prepare()
+        if self.broken:
+            raise GrammarError
+        return self._mask
 
     def advance(self, id: int) -> None:
+        self._mask = b""
         self._allowed.top_up()
         self._brisk.top_up()
-        if not self._step(lambda current: current.consume_token(id)):
+        if not self._step(lambda current: current.consume_token(id)) or self.broken:
             raise GrammarError
         self._ids.append(id)
 
@@ -101,8 +108,6 @@ class Grammar:
         self._allowed.seconds -= spent
         self._brisk.seconds -= spent
         self.slow |= self._brisk.seconds < 0
-        if self.broken:
-            raise GrammarError
         return result
 
 

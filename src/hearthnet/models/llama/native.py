@@ -58,6 +58,7 @@ def _quick(function: Any) -> Callable[..., int]:
     return ctypes.cast(function, ctypes.PYFUNCTYPE(function.restype, *function.argtypes))
 
 
+_clear = _quick(llama.llama_batch_ext_clear)
 _add_token = _quick(llama.llama_batch_ext_add_token)
 _set_position = _quick(llama.llama_batch_ext_set_pos)
 _set_output = _quick(llama.llama_batch_ext_set_output_logits)
@@ -277,7 +278,7 @@ class Context:
         options.n_outputs_max = self.outputs = max(BATCH_OUTPUTS, sequences)
         options.n_threads = options.n_threads_batch = threads
         options.kv_unified = options.swa_full = options.no_perf = True
-        self.network, self.cells, self.sequences = network, cells, sequences
+        self.network, self.cells, self.sequences, self.threads = network, cells, sequences, threads
         self._handle = llama.llama_init_from_model(network.handle, options)
         if not self._handle:
             raise EngineError(f"There is no memory for {cells} tokens of context. Set memory_gb lower.")
@@ -287,9 +288,12 @@ class Context:
         """Is told the tokens of each pass."""
 
     def read(self, runs: Sequence[Run]) -> Logits | None:
-        """One pass over all `runs`, or None if the pool lacks room. The rows last until the next call."""
+        """One pass over all `runs`, or None if the pool lacks room.
+
+        The rows lie in llama.cpp's buffer. A later pass that gives fewer overwrites only as many of them.
+        """
         batch, position = self._batch, llama.llama_pos()
-        llama.llama_batch_ext_clear(batch)
+        _clear(batch)
         for run in runs:
             for offset, id in enumerate(run.ids):
                 index, position.value = _add_token(batch, run.sequence, id), run.position + offset

@@ -23,7 +23,7 @@ _GREEDY_BELOW = 1e-4
 # With any cut-off, tokens less likely than this beside the best are cut too. That leaves few to rank.
 _LEAST_MIN_P = 1e-7
 # One value of the noise in 1,100 is this large.
-_LOUD = 7.0
+LOUD = 7.0
 # A margin is found to within a thousandth of a logit, up to this one.
 _MAX_MARGIN, _HALVINGS = 64.0, 16
 
@@ -55,34 +55,48 @@ def penalise(logits: Logits, request: Request, said: Mapping[int, int]) -> Logit
     return logits
 
 
+def masked(logits: Logits, mask: bytes) -> Logits:
+    """Without the tokens whose bits are not set. An empty mask allows all."""
+    if not mask:
+        return logits
+    allowed = np.unpackbits(np.frombuffer(mask, np.uint8), count=len(logits), bitorder="little")
+    return np.where(allowed, logits, np.float32(-inf))
+
+
+def is_allowed(logits: Logits, mask: bytes, id: int) -> bool:
+    return logits.item(id) > -inf and (not mask or bool(mask[id // 8] >> id % 8 & 1))
+
+
 def sample(logits: Logits, request: Request, position: int) -> int:
     best = int(logits.argmax())
-    if _is_greedy(request):
+    if is_greedy(request):
         return best
-    heat, start, (table, loud) = (
-        np.float32(request.temperature),
-        _window(request, position),
-        _gumbel(len(logits)),
-    )
+    heat, (start, table, loud) = np.float32(request.temperature), noise_at(request, position, len(logits))
     noise = table[start : start + len(logits)]
     # To outscore the best token, another must be likely or have loud noise. Few are either.
-    likely = np.flatnonzero(logits >= logits[best] + heat * min(0, noise[best] - _LOUD))
-    first, last = loud.searchsorted((start, start + len(logits)))
-    ids = np.concatenate((likely, loud[first:last] - start))
+    likely = np.flatnonzero(logits >= logits[best] + heat * min(0, noise[best] - LOUD))
+    ids = np.concatenate((likely, loud - start))
     winner = ids[(logits[ids] + heat * noise[ids]).argmax()]
     # Leaving out unlikely tokens only raises the edge, so the likely ones mostly show a winner to be kept.
-    if _is_cut(request) and winner != best and logits[winner] < _edge(logits[likely], request):
-        ids = np.flatnonzero(logits >= logits[best] + _floor(request))
+    if is_cut(request) and winner != best and logits[winner] < _edge(logits[likely], request):
+        ids = np.flatnonzero(logits >= logits[best] + floor(request))
         ids = ids[(kept := logits[ids]) >= _edge(kept, request)]
         winner = ids[(logits[ids] + heat * noise[ids]).argmax()]
     return int(winner)
+
+
+def noise_at(request: Request, position: int, size: int) -> tuple[int, Logits, NDArray[np.intp]]:
+    """Where a position's window starts, the table, and the table's loud places in that window."""
+    start, (table, loud) = _window(request, position), _gumbel(size)
+    first, last = loud.searchsorted((start, start + size))
+    return start, table, loud[first:last]
 
 
 def _edge(logits: Logits, request: Request) -> float:
     """The least of these logits that the cut-offs keep."""
     ranked = np.sort(logits)[::-1][: request.top_k or None]
     gaps = ranked - ranked[0]
-    mass = np.exp(gaps[gaps >= _floor(request)] / request.temperature).cumsum(dtype=np.float64)
+    mass = np.exp(gaps[gaps >= floor(request)] / request.temperature).cumsum(dtype=np.float64)
     return float(ranked[mass.searchsorted(request.top_p * mass[-1])])
 
 
@@ -93,11 +107,11 @@ def margin(logits: Logits, request: Request, position: int, claimed: int) -> flo
     if sample(logits, request, position) == claimed:
         return 0.0
     noise = _gumbel(len(logits))[0][_window(request, position) :][: len(logits)]
-    scores = logits if _is_greedy(request) else logits + np.float32(request.temperature) * noise
+    scores = logits if is_greedy(request) else logits + np.float32(request.temperature) * noise
     leads = scores - scores[claimed]
     # This penalty scales a logit's error with it.
     gain = max(request.repetition_penalty, 1 / request.repetition_penalty)
-    if _is_greedy(request) or not _is_cut(request):
+    if is_greedy(request) or not is_cut(request):
         return float(leads.max()) / gain
     cutoffs, rivals, leads = _Cutoffs(logits, request), logits[leads > 0], leads[leads > 0]
     low, high = 0.0, _MAX_MARGIN
@@ -121,7 +135,7 @@ class _Cutoffs:
         self._rising = np.sort(logits).astype(np.float64)
         self._ranked = self._rising[::-1]
         self._top_k = request.top_k or len(logits)
-        self._floor = self._ranked[0] + _floor(request)
+        self._floor = self._ranked[0] + floor(request)
         top_p = request.top_p
         self._nucleus = request.temperature * log(top_p / (1 - top_p)) if top_p < 1 else inf
         """A token is cut once the mass ranked above it leads the rest by this much."""
@@ -157,15 +171,15 @@ def keyed_bytes(purpose: bytes, request: Request, position: int, size: int) -> b
     return shake_128(digest(purpose, u64(request.seed % 2**64), u64(position))).digest(size)
 
 
-def _is_greedy(request: Request) -> bool:
+def is_greedy(request: Request) -> bool:
     return request.temperature < _GREEDY_BELOW or request.top_p == 0
 
 
-def _is_cut(request: Request) -> bool:
+def is_cut(request: Request) -> bool:
     return bool(request.top_k or request.min_p or request.top_p < 1)
 
 
-def _floor(request: Request) -> float:
+def floor(request: Request) -> float:
     """The least logit that `min_p` keeps, less the best one."""
     return request.temperature * log(max(request.min_p, _LEAST_MIN_P))
 
@@ -179,4 +193,4 @@ def _gumbel(vocabulary: int) -> tuple[Logits, NDArray[np.intp]]:
     """The table, and the places in it that are loud."""
     words = np.frombuffer(shake_128(b"hearthnet gumbel").digest(4 * (_WINDOWS + vocabulary)), "<u4")
     table: Logits = (-np.log(-np.log((words + 0.5) / 2**32))).astype(np.float32)
-    return table, np.flatnonzero(table >= _LOUD)
+    return table, np.flatnonzero(table >= LOUD)

@@ -4,14 +4,14 @@ A token is steered if the request could have made the model magnify rounding the
 A host marks an answer that has such a token, or a slow grammar. A juror counts every token of an answer with
 no mark. In a marked one it excuses only those that it finds steered itself.
 
-The scheduler's thread calls `stop` and `take`, and reads. The model's thread does the rest.
+The scheduler's thread calls `stop` and `take`, and reads. The batcher does the rest, on one thread at a time.
 """
 
 from array import array
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from math import inf, isfinite
+from math import inf
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.ending import Ending, ending_is_valid
@@ -19,6 +19,7 @@ from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.llama import sampler
 from hearthnet.models.llama.budget import ThoughtBudget
 from hearthnet.models.llama.compiler import OutOfTime, TooCostly
+from hearthnet.models.llama.drawing import Draw, Row
 from hearthnet.models.llama.embeddings import Embeddings
 from hearthnet.models.llama.evidence import (
     BLANK,
@@ -26,6 +27,8 @@ from hearthnet.models.llama.evidence import (
     Evidence,
     Sample,
     fingerprint,
+    fingerprint_of,
+    picks,
     spread,
 )
 from hearthnet.models.llama.grammar import Grammar, GrammarError
@@ -101,15 +104,19 @@ class Task:
         self._stopped = self.over = True
         self.setting.wake()
 
+    def prepare(self) -> None:
+        """Do what a stream's next token needs, but for the logits. `see` does it otherwise."""
+
     def see(self, logits: Logits) -> None:
         if self.over:
             return
+        row = Row(logits)
         # An overflow in a backend is no answer to sign, and no ground to judge one.
         # Guard: test_non_finite_logits_are_neither_signed_nor_judged
-        if not isfinite(logits.item(logits.argmax()) - logits.item(logits.argmin())):
+        if not row.finite:
             self.break_off()
             return
-        self._step(logits)
+        self._step(row)
 
     def break_off(self, spoilt: bool = True) -> None:
         """End without a result."""
@@ -121,7 +128,7 @@ class Task:
     def _on_broken(self) -> None:
         raise NotImplementedError
 
-    def _step(self, logits: Logits) -> None:
+    def _step(self, row: Row) -> None:
         raise NotImplementedError
 
     def _tell(self, callback: Callback) -> None:
@@ -131,15 +138,15 @@ class Task:
         pieces = self.setting.vocabulary.pieces
         return all(token.id < len(pieces) and token.text == pieces[token.id] for token in self.tokens)
 
-    def _allowed(self, logits: Logits) -> Logits:
+    def _allowed(self, logits: Logits) -> tuple[Logits, bytes]:
+        """The logits to draw from, and a mask that has yet to be applied to them."""
         if self.request.penalised:
             logits = sampler.penalise(logits, self.request, self._said)
         if suppressed := self.setting.vocabulary.suppressed:
             logits = logits.copy()
             logits[suppressed] = -inf
-        if self._grammar:
-            logits = self._grammar.restrict(logits)
-        return self._budget.restrict(logits) if self._budget else logits
+        mask = self._grammar.mask() if self._grammar else b""
+        return (self._budget.restrict(sampler.masked(logits, mask)), b"") if self._budget else (logits, mask)
 
     def _advance(self) -> None:
         token = self.tokens[self.position]
@@ -160,16 +167,15 @@ class Task:
         free_markup = self.request.raw or (self.position >= self._start and self._was_given_markup)
         return free_markup or self._runs.bear_on(self.wanted + 1)
 
-    def _weigh(self, logits: Logits) -> bool:
+    def _weigh(self, row: Row) -> bool:
         """Add the next token to the evidence. False once there is no more to weigh."""
         token, request, position = self.tokens[self.position], self.request, self.position
-        allowed = self._allowed(logits)
+        allowed = sampler.masked(*self._allowed(row.logits))
         whole = self.evidence.whole
         margin = sampler.margin(allowed, request, position, token.id) if whole else 0.0
-        distance = spread(fingerprint(logits, request, position), token)
+        distance = spread(fingerprint(row.logits, request, position), token)
         # Without the grammar, only the host's taking the favourite shows that it was allowed.
-        favourite = int(logits.argmax())
-        forced = bool(allowed[favourite] == -inf) or not (whole or token.id == favourite)
+        forced = bool(allowed[row.best] == -inf) or not (whole or token.id == row.best)
         steered = self._excusable and (forced or self._is_tippable())
         self.evidence.add(Sample(token.id, margin, distance), steered)
         self.evidence.forced |= steered and forced
@@ -212,18 +218,18 @@ class Audit(Task):
     def _out_of_time(self) -> bool:
         return bool(self._grammar and self._grammar.out_of_time)
 
-    def _step(self, logits: Logits) -> None:
+    def _step(self, row: Row) -> None:
         try:
             if self.position < self._start:
                 # Each mask saves work for the next, and one that starts cold may be past llguidance's limits.
                 if self._grammar:
-                    self._grammar.restrict(logits)
+                    self._grammar.mask()
                 self._advance()
-            elif not self._weigh(logits):
+            elif not self._weigh(row):
                 self._conclude()
         except GrammarError:
             self._lose_grammar(self._out_of_time)
-            self._step(logits)
+            self._step(row)
 
     def _advance(self) -> None:
         try:
@@ -248,6 +254,8 @@ class Writing(Task):
     finish: Finish | None = None
     rejected = unproved = broken = marked = False
     unenforceable = ""
+    _prepared = -1
+    """The position that `_draw`, `_picks` and `_tippable` are for."""
 
     def begin(self, on_first: Callback, on_end: Callback) -> None:
         self._on_first, self._on_end = on_first, on_end
@@ -271,17 +279,27 @@ class Writing(Task):
         # They lead back here, which would keep the prompt until a full collection.
         self._on_first = self._on_end = lambda: None
 
-    def choose(self, logits: Logits) -> Token:
-        allowed = self._allowed(logits)
-        id = sampler.sample(allowed, self.request, self.position)
-        if allowed[id] == -inf:
-            raise GrammarError
-        self.marked = self.marked or bool(allowed[logits.argmax()] == -inf) or self._is_tippable()
-        return Token(id, self.setting.vocabulary.pieces[id], fingerprint(logits, self.request, self.position))
+    def prepare(self) -> None:
+        if self._prepared == self.position:
+            return
+        place = self.request, self.position, len(self.setting.vocabulary.pieces)
+        self._prepared, self._draw, self._picks = self.position, Draw(*place), picks(*place)
+        self._tippable = self.marked or self._is_tippable()
+        if self._grammar:
+            self._grammar.prepare()
 
-    def _step(self, logits: Logits) -> None:
+    def choose(self, row: Row) -> Token:
+        self.prepare()
+        allowed, mask = self._allowed(logits := row.logits)
+        id = self._draw.winner(row if allowed is logits else Row(allowed), mask)
+        if not sampler.is_allowed(allowed, mask, id):
+            raise GrammarError
+        self.marked |= self._tippable or not sampler.is_allowed(allowed, mask, row.best)
+        return Token(id, self.setting.vocabulary.pieces[id], fingerprint_of(logits[self._picks].tolist()))
+
+    def _step(self, row: Row) -> None:
         try:
-            self._go_on(logits)
+            self._go_on(row)
         except GrammarError:
             # Or a cheat could lead the grammar astray, and have honest hosts refuse the request for it.
             if self._rejects_given():
@@ -309,12 +327,12 @@ class Writing(Task):
             return "response_format"
         return "tools" if request.tools else ""
 
-    def _go_on(self, logits: Logits) -> None:
+    def _go_on(self, row: Row) -> None:
         if self.position < len(self.tokens):
-            if self._weigh(logits) or self._rejects_given() or not self._ending.finish:
+            if self._weigh(row) or self._rejects_given() or not self._ending.finish:
                 return
         else:
-            token = self.choose(logits)
+            token = self.choose(row)
             self.marked |= bool(self._grammar and self._grammar.slow)
             self._ending.admit([token])
             self.ids.append(token.id)

@@ -30,21 +30,21 @@ class DeepThread(Thread):
                 stack_size(usual)
 
 
+def fulfil(outcome: Future[T], work: Callable[[], T]) -> None:
+    try:
+        outcome.set_result(work())
+    except Exception as error:
+        outcome.set_exception(error)
+
+
 def with_stack(size: int, work: Callable[[], T]) -> T:
     """Do `work` with `size` bytes of stack, or as near to that as the system gives, and wait for it.
 
     A stack takes memory only as far as it is used, and gives it back when its thread ends.
     """
     outcome = Future[T]()
-
-    def run() -> None:
-        try:
-            outcome.set_result(work())
-        except Exception as error:
-            outcome.set_exception(error)
-
     while size > _SPARE_BYTES:
-        thread = DeepThread(target=run, name="deep")
+        thread = DeepThread(target=fulfil, args=(outcome, work), name="deep")
         thread.stack_bytes = (size // STACK_BYTES + 2) * STACK_BYTES
         try:
             thread.start()

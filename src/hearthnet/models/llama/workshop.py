@@ -1,13 +1,15 @@
-"""A thread for tokenizing and compiling, which can take seconds that a host's loop doesn't have.
+"""A thread for work that a host's loop or its model can't wait for, such as tokenizing and compiling.
 
 Lanes take turns, so a flood in one delays another by one piece of work at a time.
 """
 
 from collections import deque
 from collections.abc import Callable, Hashable
+from concurrent.futures import Future
+from functools import partial
 from threading import Condition
 
-from hearthnet.models.llama.threads import DeepThread
+from hearthnet.models.llama.threads import DeepThread, fulfil
 
 Work = Callable[[], object]
 
@@ -28,6 +30,11 @@ class Workshop:
         with self._changed:
             self._lanes.setdefault(lane, deque()).append(work)
             self._changed.notify()
+
+    def submit(self, work: Work) -> Future[object]:
+        outcome: Future[object] = Future()
+        self.add(None, partial(fulfil, outcome, work))
+        return outcome
 
     def discard(self, lane: Hashable, work: Work) -> None:
         """Work that has begun runs to its end."""

@@ -10,6 +10,7 @@ Invariants:
 """
 
 import logging
+from array import array
 from collections import deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
@@ -43,6 +44,8 @@ READING_PER_STEP = 6
 SLOW_ATTENTION = 3
 # So a block is split only past this, which is half the pause that gateways allow a stream.
 MAX_SLICE_SECONDS = 4.0
+# With no stream, a slice holds up only the next task, or a host's stopping.
+MAX_LONE_SLICE_SECONDS = 16.0
 MIN_SLICE_TOKENS = 8
 # Gateways give up on a stream of under two tokens a second. A slow machine runs fewer, to leave time to read.
 TOKEN_SECONDS, MAX_STEP_SECONDS = 0.45, 0.35
@@ -52,6 +55,8 @@ SHRINK_SECONDS = 10.0
 QUOTED_STRETCHES = 8
 # A first guess at what a pass itself costs, in tokens. Long slices hide it, so it is learnt only slowly.
 CPU_PASS_TOKENS, GPU_PASS_TOKENS = 4, 64
+# The name of the sequence that holds the template's opening. No cache counts this far.
+_OPENING = 1 << 63
 
 
 class _Seat(NamedTuple):
@@ -79,6 +84,8 @@ class Batcher:
 
     def __init__(self, depth: float, streams: int, on_gpu: bool) -> None:
         self.counters = new_counters()
+        self.opening = array("I")
+        """The template's own first tokens. They are no one's secret, so prompts of any salt share them."""
         self._most_streams = streams
         self._slow_attention = 1 if on_gpu else SLOW_ATTENTION
         self._orders: deque[Callback] = deque()
@@ -108,8 +115,9 @@ class Batcher:
         with ThreadPoolExecutor(1) as once:
             pool = once.submit(Pool, context, plan.saved_bytes).result()
         self.context, self._pool = context, pool
+        sequences = pool.size - (not pool.rigid)  # One is for the opening.
         self.room = Room(
-            plan.cache_tokens, plan.saved_tokens, plan.cells, plan.reserve, pool.size, pool.rigid
+            plan.cache_tokens, plan.saved_tokens, plan.cells, plan.reserve, sequences, pool.rigid
         )
         drawing.library()  # Or the first pass would be timed with its compiling.
         # Work beside a step would otherwise hold up one of its threads, and with it all the others.
@@ -278,6 +286,7 @@ class Batcher:
             self._asked = None
             next(reversed(self._seats)).break_off(spoilt=False)
         elif not self._asked:
+            self._pool.cut(_OPENING, 0)
             self._asked = Event()
             self.ask_for_room(partial(self._order, self._asked.set))
         else:
@@ -289,6 +298,7 @@ class Batcher:
             seat = self._seats.pop(task)
             if task.spoilt:
                 self._pool.cut(seat.sequence, 0)
+                self._pool.cut(_OPENING, 0)
         self._streams = [task for task in self._seats if task.streaming and task not in self._weighing]
 
     def _step(self) -> bool:
@@ -302,6 +312,9 @@ class Batcher:
 
     def _slice(self, task: Task) -> bool:
         streams, (sequence, checkpoint) = self._streams, self._seats[task]
+        opening = 0 if self._pool.length(sequence) else self._opening_tokens(task)
+        if opening:
+            self._pool.copy(_OPENING, sequence, opening)
         start = self._pool.length(sequence)
         count = self._slice_tokens(start, bool(streams))
         if BLOCK_TOKENS <= count < len(task.ids) - start < count + BLOCK_TOKENS:
@@ -317,6 +330,8 @@ class Batcher:
         if not (seconds := self._pass({task: end - start}, task.kind)):
             task.read = start
             return False
+        if start < opening and not task.spoilt:
+            self._pool.copy(sequence, _OPENING, opening)
         self._slice_cost.record(seconds, *sizes)
         self._stalled = self._stalled + seconds if streams else 0.0
         if task.streaming and self._stalled < self._stretch:
@@ -324,11 +339,16 @@ class Batcher:
             self._woken.wait(self.step_seconds / 4)
         return True
 
+    def _opening_tokens(self, task: Task) -> int:
+        count = len(self.opening)
+        return count if not self._pool.rigid and task.ids[: min(count, task.wanted)] == self.opening else 0
+
     def _slice_tokens(self, position: int, beside_streams: bool) -> int:
         if not (each := self._slice_cost.seconds(0, 1, position, 0)):
             return BLOCK_TOKENS
-        if each * BLOCK_TOKENS > MAX_SLICE_SECONDS:
-            return max(MIN_SLICE_TOKENS, int(LONG_SLICE_SECONDS / each))
+        if each * BLOCK_TOKENS > (MAX_SLICE_SECONDS if beside_streams else MAX_LONE_SLICE_SECONDS):
+            slowly = self._slice_cost.seconds(0, 1, self._slow_attention * position, 0)
+            return max(1, int(MAX_SLICE_SECONDS / slowly / MIN_SLICE_TOKENS)) * MIN_SLICE_TOKENS
         blocks = round((self._stretch if beside_streams else LONG_SLICE_SECONDS) / each / BLOCK_TOKENS)
         return min(max(1, blocks) * BLOCK_TOKENS, BATCH_TOKENS)
 

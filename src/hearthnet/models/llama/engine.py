@@ -50,7 +50,7 @@ class Llama:
             self.embeddings = Embeddings(path, len(self.vocabulary.pieces))
             self.close = parts.pop_all().close
         self._batcher = batcher = loading.batcher
-        self.counters = batcher.counters
+        self.counters, batcher.opening = batcher.counters, array("I", self._prompter.opening())
         self.read_seconds, self.restore_seconds = batcher.read_seconds, batcher.restore_seconds
         self.cut, self.copy, self.keep = batcher.cut, batcher.copy, batcher.keep
         self.save, self.restore = batcher.save, batcher.restore

@@ -56,7 +56,7 @@ def fingerprint(logits: Logits, request: Request, position: int) -> bytes:
 def picks(request: Request, position: int, size: int) -> NDArray[np.intp]:
     """The tokens of a fingerprint. Seed and position decide them, so that a host can't pick easy ones."""
     draws = np.frombuffer(keyed_bytes(b"fingerprint", request, position, 4 * FINGERPRINT_BYTES), "<u4")
-    return (draws % size).astype(np.intp)
+    return np.asarray(draws % size, np.intp)
 
 
 def fingerprint_of(picked: list[float]) -> bytes:

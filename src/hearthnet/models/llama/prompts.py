@@ -14,7 +14,7 @@ import re
 from collections.abc import Iterator
 from datetime import date
 from enum import Enum, auto
-from itertools import groupby, product
+from itertools import groupby, product, takewhile
 from typing import Any, NoReturn
 from unicodedata import ucd_3_2_0
 
@@ -37,6 +37,8 @@ from hearthnet.net.wire import encode
 _BREAK, _CUT = "\ud800", "\ud801"
 # A prompt must read the same to every juror, on any day.
 TEMPLATE_DATE = date(2026, 1, 1)
+# An opening this long is a system prompt of the template's own, and not just the marks of a turn.
+MIN_OPENING_TOKENS = 12
 # These tags only mark text for training.
 _GENERATION_TAG = re.compile(r"(\{%[-+]?\s*)(end)?generation(\s*[-+]?%\})")
 # Templates walk a schema by recursion, whose limit depends on the caller's stack. Deeper ones stay text.
@@ -118,6 +120,15 @@ class Prompter:
         if not ids:
             raise RequestError("The model has no token for any of the prompt.", param)
         return [vocabulary.bos, *ids] if vocabulary.adds_bos and ids[:1] != [vocabulary.bos] else ids
+
+    def opening(self) -> list[int]:
+        """The tokens that any chat without a system message begins with, if they are enough to share."""
+        try:
+            one, other = (self.encode(Request("", (Message("user", text),), 0)) for text in ("a", "1"))
+        except RequestError:
+            return []
+        shared = [id for id, _ in takewhile(lambda pair: pair[0] == pair[1], zip(one, other, strict=False))]
+        return shared if len(shared) >= MIN_OPENING_TOKENS else []
 
     def thought(self, request: Request) -> Thought:
         latest, thought = self._latest

@@ -13,7 +13,7 @@ PRIMES = guessing.TRACES["primes the counting host, and reads the bulletin"]
 @pytest.mark.parametrize("attack", guessing.TRACES)
 def test_a_prompt_that_did_not_draw_the_lot_leaves_no_trace(attack):
     lot = Random(1)
-    trials = (guessing.Trial(lot) for _ in range(40))
+    trials = (guessing.Trial(lot, number) for number in range(40))
     assert not any(guessing.finds(guessing.TRACES[attack], trial) for trial in trials if not trial.drawn)
 
 
@@ -25,7 +25,4 @@ def test_the_guesser_does_find_some_fields_of_users_who_drew_the_lot(monkeypatch
 @pytest.mark.parametrize(("attack", "most"), list(zip(guessing.HITS, (0.12, 0.12, 0.3), strict=True)))
 def test_a_stranger_who_sees_hits_tests_one_guess_for_each_tag_and_hour(attack, most):
     """Halving the guesses would find nearly every field in five conversations."""
-    lucky = guessing.Trial(Random(2))
-    lucky.secret = lucky.fields[0]
-    assert guessing.finds(guessing.HITS[attack], lucky)
-    assert guessing.found(guessing.HITS[attack], 30, 1) < most
+    assert 0 < guessing.found(guessing.HITS[attack], 31, 1) < most

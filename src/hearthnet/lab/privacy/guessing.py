@@ -61,12 +61,13 @@ def claim(gateway: int) -> Placement:
 class Trial:
     """One template, with a field anywhere in a system prompt or a long first message, or by itself."""
 
-    def __init__(self, lot: Random) -> None:
+    def __init__(self, lot: Random, number: int = 0) -> None:
+        """The secret is each guess in turn, by the trial's `number`, so that luck moves the figures less."""
         self._lot = lot
         self._text = prose(f"t{lot.random()}", lot.choice([300, 600, 1500]))
         self._at, self._shape = lot.randrange(len(self._text) + 1), lot.randrange(3)
         self.fields = lot.sample(range(100, 1000), GUESSES)
-        self.secret = lot.choice(self.fields)
+        self.secret = self.fields[number % GUESSES]
         self._gateway = lot.randbytes(32)
         self.drawn = draws_lot(self._gateway)
         self.world = World(1)
@@ -233,4 +234,4 @@ def finds(attack: Attack, trial: Trial) -> bool:
 def found(attack: Attack, trials: int, seed: int) -> float:
     """The share of trials in which the attack finds the field."""
     lot = Random(seed)
-    return sum(finds(attack, Trial(lot)) for _ in range(trials)) / trials
+    return sum(finds(attack, Trial(lot, number)) for number in range(trials)) / trials

@@ -39,6 +39,48 @@ Notice shortens the life only of a doubted entry. That entry keeps its seed, or 
 
 **The gateway names the texts.** It has found them for routing, so hosts and jurors need not outline the fifteen prompts in sixteen that don't count.
 
+## Figures
+
+`lab routesim --hosts 80` at `1fe0706c`, before any tuning, on seeds from 21. Aged is `--age 7200`. None of these ran on real processes.
+
+| | p99 added time for each seed, s | Median, s | Hits |
+|---|---|---|---|
+| Aged, two gateways list a text | 0.94, 0.94, 1.10 | 0.24 | 86% |
+| Aged, **three** | 1.01, 0.97, 1.02 | 0.24 | 86% |
+| New, two | 2.29, 2.68, 1.82 | 0.34 | 62% |
+| New, **three** | 2.58, 2.60, 1.99 | 0.38 | 59% |
+| Aged, with 10% churn an hour | 1.00, 0.93 | 0.23 | 86% |
+| Aged, the minute after a sixth of the hosts crash | 1.79, 2.00 | 0.26 | 82% |
+| Aged, `--traffic flash` | 1.81, 1.46 | 0.26 | 82% |
+
+Three gateways cost an aged network nothing that these seeds show. They publish 2% of the texts that ten people share, where two publish 13% (computed). So we took three.
+The busiest host had 2.2 to 2.9 times the mean load in the aged runs, and the aim is under 2.
+
+On `smollm2-135m`, with five hosts as real processes, a second gateway hit 896 of 923 tokens of a text that the first had declared. Four tokens took 0.3 to 0.4 s, against 4.1 s with `private` (one run).
+
+| `lab privacy guessing`, 30 candidates and five conversations: the stranger | Finds (300 trials) |
+|---|---|
+| Primes the counting host, and reads the bulletin. Only drawn users are found | 3.7% |
+| Lists guesses, and is told each hit | 2.0% |
+| Declares them instead | 3.0% |
+| Lists others in the hours between the conversations | 10.3% |
+
+Its other nine attacks found nothing in 400 trials each. The tester, told each hit, had found 70% under 0.4.0.
+
+## What it costs
+
+An entry or its renewal is 70 bytes, and a widening 16. These are computed, for the peak's two texts a host:
+
+| | 3,000 hosts | 30,000 |
+|---|---|---|
+| The bulletin, which the cap keeps to about 4.6 MB | 0.4 MB | 4.2 MB |
+| To each follower, a day | 2.5 MB | 25 MB |
+| More, if 15% of members spend their whole allowance | 18 MB | 180 MB |
+| At most, if strangers have every member spend it | 120 MB | 1.2 GB |
+
+Among 30,000 members, each may sponsor two entries and list only while it has none. That holds only half or so of those 60,000 texts.
+An epoch's last block walks the bulletin, in 1.3 ms for 6,000 entries and 15 ms at the cap. Listing refuses no query. While the ledger halts, nothing is listed or widened.
+
 ## What failed
 
 - The prototype gave a new text more slots if its sightings were close together. `bench --age` replays them seconds apart, so every text would have begun wide. Only turns after the third count now.

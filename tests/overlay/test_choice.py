@@ -326,7 +326,7 @@ def test_a_turn_that_two_conversations_share_hides_no_reader(restarted):
 
     def begin(*texts):
         roles = ("system", *("user", "assistant") * len(texts))
-        prompt = Prompt.of(replace(request(), messages=tuple(map(Message, roles, texts))), private=False)
+        prompt = Prompt.of(replace(request(), messages=tuple(map(Message, roles, texts))))
         return prompt, network.gateway.client.exposures.begin(prompt.digest, prompt.exchanges, prompt.tails)
 
     def answer(*texts, readers=()):

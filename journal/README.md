@@ -133,6 +133,8 @@ and a [glossary](../docs/glossary.md).
 | [Listed texts](listed-texts.md) | Three drawn gateways publish a text, its slots pin it, and whoever lacks it asks |
 | [The cache in the pool](the-cache-in-the-pool.md) | Streams share a prefix's cells |
 | [One owner of the cache](one-owner-of-the-cache.md) | One cache decides what is kept and where, for both engines, and only pins are shared |
+| [A host's memory](a-hosts-memory.md) | Pages only as the cache fills, copies by the block, and why an 8 GiB card fits six streams |
+| [Eviction beside pins](eviction-beside-pins.md) | Trim 0.4 s from each, and then whole contexts. Only room moves the tail |
 | [The gap to llama-server](the-gap-to-llama-server.md) | Huge pages close it for one stream, and the rest is the scheduler's on purpose |
 | [A model worth asking](a-model-worth-asking.md) | Granite 3.3 at 4 bits, a disk limit for judged models, and calibration on every core |
 | [Own forms of call](own-forms-of-call.md) | Find a template's form of tool call by rendering one, and translate it before the hold-back |

@@ -1,5 +1,7 @@
 # Eviction trades the median for the tail, and no rule did better
 
+*Its rule is replaced by [eviction beside pins](eviction-beside-pins.md).*
+
 ## The question
 
 With routing by lot, 17% more cache took the peak's p99 from 0.70 to 0.61 s in a prototype. So a better choice of what to evict might be

@@ -48,3 +48,4 @@ Our first version let the paused stream run again as soon as it was alone, and s
 We expected much less code. The tree, the shelves, the borrowing and the feigned delays went, and pins, the second tier for both engines and the pause took their place: about as many lines.
 
 When streams need a pin's cells on a real model, cutting a pin that one of them shares frees nothing, so the next is cut too. That shows which pin was in use, until the host pins its texts again.
+A pool learns whether its model can go back by trying. Our first try, a pass with no output, crashed Mesa 22's software Vulkan driver in the next pass. The same two passes crash 0.4.0, and we didn't find why.

@@ -236,8 +236,10 @@ class Cache:
             if entry in pins:
                 in_place = (entry in self._overflow) == copies
                 return 2 if in_place else -1, entry.rank, -entry.sequence, entry
+            if copies and entry.reach == entry.held:
+                return 0, 0.0, entry.sequence, entry  # The device has those blocks too.
             idle = now - entry.touched if entry in self._idle else 0.0
-            return 0, self.returns.rate(idle) * harm(entry, speed, copies), entry.sequence, entry
+            return 0, self.returns.rate(idle) * harm(entry, speed, STEP_BLOCKS), entry.sequence, entry
 
         heap = sorted(map(worth, filter(has_more, self._entries())))
         while heap:

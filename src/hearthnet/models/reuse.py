@@ -14,11 +14,8 @@ FIRST_PAUSE_SECONDS = 15.0
 FIRST_TURNS = 4
 # Each of these is under 200 bytes, and together they span many pauses of a busy host.
 MAX_REMEMBERED = 2048
-# The wait that a query has even with nothing to read, as seconds of reading.
-BASE_SECONDS = 0.13
-# With more to read again than both of these, a query goes to a faster host, so a further loss costs no more.
-# That host has the whole context to read.
-LONGEST_SECONDS, LONGEST_SHARE = 0.6, 0.5
+# A turn that reads this much again is still quick. A block of that is worth this share of a slow turn.
+QUICK_SECONDS, QUICK_BLOCK_SHARE = 0.4, 0.006
 
 
 class Returns:
@@ -51,13 +48,12 @@ class Returns:
         return paused / (paused + 1 - share) / (self.pause + idle)
 
 
-def harm(entry: Entry, speed: float, copies: bool) -> float:
-    """What it would cost the next turn to lose the last cells, or the last `copies`.
+def harm(entry: Entry, speed: float, step: int) -> float:
+    """The slow turns that its next loss would cause, for each block that this frees.
 
-    Waits count as their cube, so that the ends of several contexts go before the whole of one.
+    So the ends of several contexts go first, and then the whole of one, which frees most if it is long.
     """
-    if copies and entry.reach == entry.held:
-        return 0.0  # The device has those blocks too.
-    block_seconds = BLOCK_TOKENS / speed
-    wait = BASE_SECONDS + (entry.blocks - max(entry.reach, entry.floor)) * block_seconds
-    return min(wait, max(LONGEST_SECONDS, LONGEST_SHARE * entry.blocks * block_seconds)) ** 2
+    lost = entry.blocks - max(entry.reach, entry.floor) + step
+    if lost * BLOCK_TOKENS <= QUICK_SECONDS * speed:
+        return QUICK_BLOCK_SHARE
+    return 1 / max(1, entry.reach - entry.floor)

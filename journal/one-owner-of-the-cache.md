@@ -48,4 +48,9 @@ Our first version let the paused stream run again as soon as it was alone, and s
 We expected much less code. The tree, the shelves, the borrowing and the feigned delays went, and pins, the second tier for both engines and the pause took their place: about as many lines.
 
 When streams need a pin's cells on a real model, cutting a pin that one of them shares frees nothing, so the next is cut too. That shows which pin was in use, until the host pins its texts again.
-A pool learns whether its model can go back by trying. Our first try, a pass with no output, crashed Mesa 22's software Vulkan driver in the next pass. The same two passes crash 0.4.0, and we didn't find why.
+
+## A crash on software Vulkan
+
+Mesa 22.3's software driver crashes after some orders of passes. We blamed the trial pass by which a pool learns whether its model can go back, and giving that an output did end one crash. But another
+came without it: on the tests' sliding-window model, slices of 64, 64, 192, 64, 128, 64, 64 and 103 tokens, with an output only at the end. Both crash a bare context of 0.4.0 too, so the fault seems to be
+llama.cpp's or the driver's. It is not fixed. Slices are sized by time, so it comes and goes.

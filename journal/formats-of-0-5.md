@@ -15,13 +15,13 @@ juries, following and founders' votes. So their formats are agreed together, and
 
 | Work | On the wire | Stored |
 |---|---|---|
-| Witnesses, seats and young keys | The roll call, `Vouch`, a frame's mark | Trees, exemptions, ages and hand-overs |
-| The middle relay | A third box, and a cell for its hop | Nothing |
-| Listed texts | A request names its listed texts, and a drawn one carries its gateway's tag. Slots hand texts to each other | The bulletin's entries. Those of 0.4.0 lasted minutes, and are dropped at the upgrade. No text is stored |
-| Circles | A hearing goes to any juror of the model, and may come before the answer | Nothing. A circle is drawn from the gateway's secret |
+| Witnesses, seats and young keys | The roll call, `Vouch`, a frame's mark, and requests for receipts and skipped hand-overs | Trees, exemptions and ages. A head names its verdicts and the hand-over before it |
+| The middle relay | A third box, a cell for its hop, and sealed faults | Nothing |
+| Listed texts | A request names its listed texts, and a drawn one carries its gateway's tag. It may leave such a text out. Slots ask each other for texts | The bulletin's entries. Those of 0.4.0 lasted minutes, and are dropped at the upgrade. No text is stored |
+| Circles | Nothing new. A hearing already goes to any juror of the model, and early reading is a hearing of an unfinished answer | Nothing. A circle is drawn from the gateway's secret |
 | The ledger's lane | A connection says first whether it is for the ledger | The same store, which the ledger's process now owns |
 | Following | Changes that hold only what changed | A sweep's place in the roster. Followers drop old admissions |
-| Invitation links and voted parameters | A link's key signs a card. Two more kinds of transaction, and one of decree | Spent and revoked links, and overrides, in the ledger's state |
+| Invitation links and voted parameters | A link's key signs a card, and a late witness may show that in place of an invitation. Two more kinds of transaction, and one of decree | Spent and revoked links, and overrides, in the ledger's state |
 | Models | Nothing. A juror that lacks a file says so with `Abstain` | Settings, which an older file lacks, and the file `paused` |
 
 [The protocol](../docs/protocol.md) describes those that are built.

@@ -50,15 +50,17 @@ def test_one_hostile_node_gains_no_new_contact_and_no_prompt_for_an_entrys_opera
     assert hostile.under_attack(seed=1, queries=8, relays=relays) == []
 
 
-def test_colluders_link_a_query_only_with_an_entry_and_a_reader():
-    figures = linking.measure(
-        linking.busy_network(1, relays=14, hosts=14, gateways=6, seconds=6), 100, seed=1
-    )
+def test_colluders_link_a_query_only_with_an_entry_and_a_reader(monkeypatch):
+    recording = linking.busy_network(1, relays=14, hosts=14, gateways=6, seconds=6)
+    figures = linking.measure(recording, 100, seed=1)
     both = figures["entry_and_reader_collude"]
-    assert 0 < figures["linked_by_content"] < both / 4
+    assert figures["linked_by_content"] < both / 4
     assert figures["linked_by_timing"] > both / 2
     assert figures["linked_by_fluke"] < both / 20
     assert both < figures["read"] * 3 / 4
+    # Two colluding relays can't hold a path of three, so it takes more to show that content can link.
+    monkeypatch.setattr(linking, "COLLUDING", 0.5)
+    assert linking.measure(recording, 10, seed=1)["linked_by_content"] > 0
 
 
 def test_entries_do_not_drift_to_relays_that_never_leave():

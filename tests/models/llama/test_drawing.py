@@ -1,5 +1,6 @@
 """The draw in C against the plain one, which defines it."""
 
+from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 from random import Random
 
@@ -44,7 +45,7 @@ def test_the_draw_is_the_plain_one_with_a_compiler_or_without(compiler):
     for logits, request, position in cases(1, 3000):
         row = Row(logits)
         assert (row.best, row.finite) == (logits.argmax(), np.isfinite(logits).all())
-        assert Draw(request, position, len(logits)).winner(row) == sample(logits, request, position)
+        assert Draw(request, len(logits)).at(position).winner(row) == sample(logits, request, position)
 
 
 def test_a_mask_draws_as_if_its_forbidden_tokens_had_no_chance(compiler):
@@ -53,9 +54,20 @@ def test_a_mask_draws_as_if_its_forbidden_tokens_had_no_chance(compiler):
         # As llguidance's, it has bits past the last token.
         bits = values.random(len(logits) + 32) < values.choice([0, 0.001, 0.5, 0.99])
         mask, allowed = np.packbits(bits, bitorder="little").tobytes(), np.where(bits[:-32], logits, -np.inf)
-        id = Draw(request, position, len(logits)).winner(Row(logits), mask)
+        id = Draw(request, len(logits)).at(position).winner(Row(logits), mask)
         assert id == sample(allowed, request, position)
         assert sampler.is_allowed(logits, mask, id) == (allowed[id] > -np.inf)
+
+
+@pytest.mark.parametrize("parallel", [None, drawing._PARALLEL], ids=["alone", "on threads"])
+def test_a_whole_step_draws_as_each_of_its_rows_does(compiler, monkeypatch, parallel):
+    monkeypatch.setattr(drawing, "_PARALLEL", parallel)
+    rows, requests, positions = zip(*(each for each in cases(6, 1000) if len(each[0]) == 1000), strict=True)
+    draws = [Draw(request, 1000).at(position) for request, position in zip(requests, positions, strict=True)]
+    with ThreadPoolExecutor(1) as once:  # OpenMP's workers end with it.
+        scanned = once.submit(drawing.scan, np.array(rows), draws, 3).result()
+    assert [row.finite for row in scanned] == list(np.isfinite(rows).all(1))
+    assert list(map(Draw.winner, draws, scanned)) == list(map(sample, rows, requests, positions))
 
 
 def test_the_draw_is_the_plain_one_at_the_very_edge_of_top_p():
@@ -64,7 +76,7 @@ def test_the_draw_is_the_plain_one_at_the_very_edge_of_top_p():
         logits = values.normal(0, 1, 6).astype("f4")
         mass = np.exp(np.sort(logits)[::-1] - logits.max()).cumsum(dtype=float)
         request = ask(top_p=float(mass[position % 3] / mass[-1]))
-        assert Draw(request, position, 6).winner(Row(logits)) == sample(logits, request, position)
+        assert Draw(request, 6).at(position).winner(Row(logits)) == sample(logits, request, position)
 
 
 @pytest.mark.parametrize("top_k", [0, 40])
@@ -72,7 +84,7 @@ def test_usual_draws_are_not_left_to_numpy(monkeypatch, top_k):
     monkeypatch.setattr(sampler, "sample", lambda *given: None)
     values, request = np.random.default_rng(3), ask(temperature=0.7, top_p=0.9, top_k=top_k)
     rows = [Row(values.normal(0, 4, 5000).astype("f4")) for _ in range(500)]
-    assert None not in [Draw(request, position, 5000).winner(row) for position, row in enumerate(rows)]
+    assert None not in [Draw(request, 5000).at(position).winner(row) for position, row in enumerate(rows)]
 
 
 @pytest.mark.parametrize("fault", [np.nan, -np.nan, np.inf, -np.inf])
@@ -84,7 +96,7 @@ def test_one_logit_that_is_not_finite_is_found_anywhere(compiler, fault):
 
 
 def test_a_row_in_which_nothing_is_allowed_draws_a_forbidden_token():
-    assert Draw(ask(), 0, 100).winner(Row(np.full(100, -np.inf, "f4"))) == 0
+    assert Draw(ask(), 100).at(0).winner(Row(np.full(100, -np.inf, "f4"))) == 0
 
 
 def test_tokens_and_fingerprints_are_those_of_release_0_4():

@@ -78,7 +78,7 @@ def test_the_short_cut_draws_what_a_plain_sort_does(cut):
         odds = np.exp(logits[order].astype(float) - logits.max())
         odds = odds[odds >= max(request.min_p, 1e-7)]
         kept = order[: len(odds)][odds.cumsum() - odds < request.top_p * odds.sum()]
-        noise = sampler._gumbel(2000)[0][sampler._window(request, position) :]
+        noise = sampler.gumbel(2000)[0][sampler.window(request, position) :]
         assert sample(logits, request, position) == kept[(logits[kept] + noise[kept]).argmax()]
 
 

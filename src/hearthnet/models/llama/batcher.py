@@ -64,14 +64,13 @@ class _Seat(NamedTuple):
     checkpoint: int
 
 
-def _prepare(tasks: Iterable[Task]) -> None:
-    for task in tasks:
-        task.prepare()
+def _prepare(tasks: Iterable[Task]) -> list[drawing.Draw | None]:
+    return [task.prepare() for task in tasks]
 
 
 def _show(task: Task, rows: Iterable[Logits]) -> None:
     for logits in rows:
-        task.see(logits)
+        task.see(drawing.Row(logits))
 
 
 class Batcher:
@@ -374,13 +373,16 @@ class Batcher:
             (sequence, checkpoint), end = self._seats[task], run.position + len(run.ids)
             self._pool.grow(sequence, end, checkpoint)
             task.read = end
-        if len(rows) > len(counts):
+        if kind == "decode":
+            scanned = drawing.scan(rows, _prepare(counts), self.context.threads)
+            for task, row in zip(counts, scanned, strict=True):
+                task.see(row)
+        elif len(rows) > 1:
             # Steps will overwrite the first rows.
             kept = [*rows[: len(self._streams)].copy(), *rows[len(self._streams) :]]
             self._weighing[task] = self._weigher.submit(partial(_show, task, kept))
         else:
-            for task, logits in zip(counts, rows, strict=False):
-                task.see(logits)
+            _show(task, rows)
         seconds = monotonic() - began
         self.counters[f"model_{kind}_seconds"] += seconds
         self.counters[f"model_cpu_{'audit' if kind == 'audit' else 'generation'}_seconds"] += (

@@ -11,13 +11,11 @@
 #define DOUBT 1e-5
 /* Among more tokens than this, NumPy finds the `top_k` sooner. */
 #define MANY 4096
-/* Logits are fetched this many before they are scanned. */
-#define AHEAD 1024
 
 /* `drawing.py` has these too, and says what they are. */
 typedef struct {
     const float *logits;
-    int size, best, finite;
+    int size, best, finite, drawn;
     float peaks[CHUNKS];
 } Row;
 
@@ -60,9 +58,6 @@ void scan(Row *row) {
     int32_t largest = 0;
     for (int c = 0; c * chunk < row->size; c++) {
         int32_t peak = INT32_MIN;
-        /* The processor's own prefetching stops at the end of each page. */
-        for (int i = c * chunk + AHEAD; i < lesser((c + 1) * chunk + AHEAD, row->size); i += 16)
-            __builtin_prefetch(logits + i);
         for (int i = c * chunk, end = lesser(i + chunk, row->size); i < end; i++) {
             int32_t key = ordered(logits[i].bits), magnitude = logits[i].bits & INT32_MAX;
             peak = key > peak ? key : peak;
@@ -153,13 +148,24 @@ static int keeps(const Draw *draw, const Token *tokens, int count, double total,
     return fabs(above / total - draw->top_p) < DOUBT ? UNSURE : above / total < draw->top_p;
 }
 
+/* How many of the table's loud places are before the window. */
+static int first_loud(const Draw *draw) {
+    int low = 0;
+    for (int high = draw->loud_count; low < high;) {
+        int middle = (low + high) / 2;
+        if (draw->loud[middle] < draw->start) low = middle + 1;
+        else high = middle;
+    }
+    return low;
+}
+
 static int choose(const Choices *row, const Draw *draw, Token *tokens) {
     float best = row->logits[row->best], quiet = draw->table[draw->start + row->best] - draw->loudness;
     int count = gather(row, draw, best + draw->heat * fminf(0, quiet), tokens);
     const Token *likely = leader(tokens, count, -INFINITY);
     if (!likely) return UNSURE;
     Token winner = *likely;
-    for (int i = 0; i < draw->loud_count; i++) {
+    for (int i = first_loud(draw); i < draw->loud_count && draw->loud[i] < draw->start + row->size; i++) {
         Token loud = token(row, draw, draw->loud[i] - draw->start);
         if (loud.score > winner.score && allows(row, loud.id)) winner = loud;
     }
@@ -185,4 +191,31 @@ int winner(const Row *row, const Draw *draw, const uint8_t *mask) {
     int id = tokens ? choose(&choices, draw, tokens) : UNSURE;
     free(tokens);
     return id;
+}
+
+typedef struct {
+    const float *logits;
+    Row *rows;
+    const Draw **draws;
+    int count, size, next;
+} Step;
+
+static void take_rows(Step *step) {
+    for (int i; (i = __atomic_fetch_add(&step->next, 1, __ATOMIC_RELAXED)) < step->count;) {
+        Row *row = step->rows + i;
+        row->logits = step->logits + (size_t)i * step->size;
+        row->size = step->size;
+        scan(row);
+        row->drawn = row->finite && step->draws[i] ? winner(row, step->draws[i], NULL) : UNSURE;
+    }
+}
+
+/* OpenMP's `GOMP_parallel`. */
+typedef void Parallel(void (*work)(Step *), Step *step, unsigned threads, unsigned flags);
+
+void scan_all(const float *logits, Row *rows, const Draw **draws, int count, int size, Parallel *parallel,
+              int threads) {
+    Step step = {logits, rows, draws, count, size, 0};
+    if (parallel && count > 1) parallel(take_rows, &step, threads, 0);
+    else take_rows(&step);
 }

@@ -7,11 +7,15 @@ import ctypes
 import logging
 import subprocess
 import sys
+from collections.abc import Sequence
 from ctypes import byref
 from functools import cache
 from math import isfinite
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Self
+
+import llama_cpp
 
 from hearthnet.models.llama import sampler
 from hearthnet.models.llama.native import Logits
@@ -25,6 +29,8 @@ _CHUNKS = 512
 _COMPILE = "cc", "-O3", "-march=native", "-ffp-contract=off", "-shared", "-fPIC", f"-DCHUNKS={_CHUNKS}"
 _COMPILE_SECONDS = 60
 _UNSURE = -1
+# Runs work on llama.cpp's own threads, if it has OpenMP. Any others would compete with them for the cores.
+_PARALLEL = getattr(llama_cpp.llama_cpp._lib, "GOMP_parallel", None)
 
 
 @cache
@@ -50,15 +56,17 @@ class Row(ctypes.Structure):
     """The first of the likeliest tokens."""
     finite: int
     """Whether all the logits are."""
+    drawn: int
+    """The winner without any mask, if `scan` has found it."""
 
     _fields_ = (
         ("address", ctypes.c_void_p),
-        *((name, ctypes.c_int) for name in ("size", "best", "finite")),
+        *((name, ctypes.c_int) for name in ("size", "best", "finite", "drawn")),
         ("peaks", ctypes.c_float * _CHUNKS),
     )
 
     def __init__(self, logits: Logits) -> None:
-        self.logits = logits
+        self.logits, self.drawn = logits, _UNSURE
         if native := library():
             # This refuses an array that is not in one piece.
             self.address, self.size = ctypes.addressof(ctypes.c_float.from_buffer(logits.data)), len(logits)
@@ -69,7 +77,7 @@ class Row(ctypes.Structure):
 
 
 class Draw(ctypes.Structure):
-    """One position's noise and cut-offs. It needs no logits, so it can be made while the model works."""
+    """One answer's noise and cut-offs, for rows of `size` logits."""
 
     _fields_ = (
         *((name, ctypes.c_void_p) for name in ("table", "loud")),
@@ -78,18 +86,38 @@ class Draw(ctypes.Structure):
         ("top_p", ctypes.c_double),
     )
 
-    def __init__(self, request: Request, position: int, size: int) -> None:
-        self._request, self._position = request, position
-        self.start, table, loud = self._noise = sampler.noise_at(request, position, size)
+    def __init__(self, request: Request, size: int) -> None:
+        self._request, self._size = request, size
+        table, loud = self._noise = sampler.gumbel(size)
         self.table, self.loud, self.loud_count = table.ctypes.data, loud.ctypes.data, len(loud)
         self.cut, self.top_k, self.top_p = sampler.is_cut(request), min(request.top_k, size), request.top_p
         self.loudness, self.floor = sampler.LOUD, sampler.floor(request)
         self.heat = 0 if sampler.is_greedy(request) else request.temperature
 
+    def at(self, position: int) -> Self:
+        """Move to a position's noise. That needs no logits, so it can be done while the model works."""
+        self._position, self.start = position, sampler.window(self._request, position)
+        return self
+
     def winner(self, row: Row, mask: bytes = b"") -> int:
         """Among the tokens that a grammar's mask allows."""
-        if mask and 8 * len(mask) < len(row.logits):
-            raise ValueError("The mask is shorter than the row.")
+        if row.drawn != _UNSURE and not mask:
+            return row.drawn
+        if len(row.logits) != self._size or 0 < 8 * len(mask) < self._size:
+            raise ValueError("The row or the mask is of another vocabulary.")
         if (native := library()) and (id := native.winner(byref(row), byref(self), mask or None)) != _UNSURE:
             return int(id)
         return sampler.sample(sampler.masked(row.logits, mask), self._request, self._position)
+
+
+def scan(logits: Logits, draws: Sequence[Draw | None], threads: int) -> list[Row]:
+    """All the rows of a step at once. Each one's winner must be asked of the draw that is given for it."""
+    if not (native := library()):
+        return [Row(each) for each in logits]
+    count, size = logits.shape
+    scanned, first = (Row * count)(), ctypes.c_float.from_buffer(logits.data)
+    addresses = (ctypes.c_void_p * count)(*[draw and ctypes.addressof(draw) for draw in draws])
+    native.scan_all(byref(first), scanned, addresses, count, size, _PARALLEL, threads)
+    for row, each in zip(rows := list(scanned), logits, strict=True):
+        row.logits = each
+    return rows

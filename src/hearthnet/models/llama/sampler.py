@@ -71,11 +71,16 @@ def sample(logits: Logits, request: Request, position: int) -> int:
     best = int(logits.argmax())
     if is_greedy(request):
         return best
-    heat, (start, table, loud) = np.float32(request.temperature), noise_at(request, position, len(logits))
+    heat, start, (table, loud) = (
+        np.float32(request.temperature),
+        window(request, position),
+        gumbel(len(logits)),
+    )
     noise = table[start : start + len(logits)]
     # To outscore the best token, another must be likely or have loud noise. Few are either.
     likely = np.flatnonzero(logits >= logits[best] + heat * min(0, noise[best] - LOUD))
-    ids = np.concatenate((likely, loud - start))
+    first, last = loud.searchsorted((start, start + len(logits)))
+    ids = np.concatenate((likely, loud[first:last] - start))
     winner = ids[(logits[ids] + heat * noise[ids]).argmax()]
     # Leaving out unlikely tokens only raises the edge, so the likely ones mostly show a winner to be kept.
     if is_cut(request) and winner != best and logits[winner] < _edge(logits[likely], request):
@@ -83,13 +88,6 @@ def sample(logits: Logits, request: Request, position: int) -> int:
         ids = ids[(kept := logits[ids]) >= _edge(kept, request)]
         winner = ids[(logits[ids] + heat * noise[ids]).argmax()]
     return int(winner)
-
-
-def noise_at(request: Request, position: int, size: int) -> tuple[int, Logits, NDArray[np.intp]]:
-    """Where a position's window starts, the table, and the table's loud places in that window."""
-    start, (table, loud) = _window(request, position), _gumbel(size)
-    first, last = loud.searchsorted((start, start + size))
-    return start, table, loud[first:last]
 
 
 def _edge(logits: Logits, request: Request) -> float:
@@ -106,7 +104,7 @@ def margin(logits: Logits, request: Request, position: int, claimed: int) -> flo
         return inf
     if sample(logits, request, position) == claimed:
         return 0.0
-    noise = _gumbel(len(logits))[0][_window(request, position) :][: len(logits)]
+    noise = gumbel(len(logits))[0][window(request, position) :][: len(logits)]
     scores = logits if is_greedy(request) else logits + np.float32(request.temperature) * noise
     leads = scores - scores[claimed]
     # This penalty scales a logit's error with it.
@@ -184,12 +182,12 @@ def floor(request: Request) -> float:
     return request.temperature * log(max(request.min_p, _LEAST_MIN_P))
 
 
-def _window(request: Request, position: int) -> int:
+def window(request: Request, position: int) -> int:
     return int.from_bytes(keyed_bytes(b"noise", request, position, 4)) % _WINDOWS
 
 
 @cache
-def _gumbel(vocabulary: int) -> tuple[Logits, NDArray[np.intp]]:
+def gumbel(vocabulary: int) -> tuple[Logits, NDArray[np.intp]]:
     """The table, and the places in it that are loud."""
     words = np.frombuffer(shake_128(b"hearthnet gumbel").digest(4 * (_WINDOWS + vocabulary)), "<u4")
     table: Logits = (-np.log(-np.log((words + 0.5) / 2**32))).astype(np.float32)

@@ -104,13 +104,13 @@ class Task:
         self._stopped = self.over = True
         self.setting.wake()
 
-    def prepare(self) -> None:
+    def prepare(self) -> Draw | None:
         """Do what a stream's next token needs, but for the logits. `see` does it otherwise."""
+        return None
 
-    def see(self, logits: Logits) -> None:
+    def see(self, row: Row) -> None:
         if self.over:
             return
-        row = Row(logits)
         # An overflow in a backend is no answer to sign, and no ground to judge one.
         # Guard: test_non_finite_logits_are_neither_signed_nor_judged
         if not row.finite:
@@ -261,6 +261,7 @@ class Writing(Task):
         self._on_first, self._on_end = on_first, on_end
         self._start = self._taken = len(self.tokens)
         self.marked = bool(self._grammar and self._grammar.slow)
+        self._draw = Draw(self.request, len(self.setting.vocabulary.pieces))
         self._ending = Ending(self.setting.model, self.request, self.prompt_tokens)
         self._finish: Finish | None = None
         """Set after the last token is appended, so a reader that sees it has seen them all."""
@@ -279,19 +280,19 @@ class Writing(Task):
         # They lead back here, which would keep the prompt until a full collection.
         self._on_first = self._on_end = lambda: None
 
-    def prepare(self) -> None:
-        if self._prepared == self.position:
-            return
-        place = self.request, self.position, len(self.setting.vocabulary.pieces)
-        self._prepared, self._draw, self._picks = self.position, Draw(*place), picks(*place)
-        self._tippable = self.marked or self._is_tippable()
-        if self._grammar:
-            self._grammar.prepare()
+    def prepare(self) -> Draw:
+        if self._prepared != self.position:
+            self._prepared = self.position
+            self._draw.at(self.position)
+            self._picks = picks(self.request, self.position, len(self.setting.vocabulary.pieces))
+            self._tippable = self.marked or self._is_tippable()
+            if self._grammar:
+                self._grammar.prepare()
+        return self._draw
 
     def choose(self, row: Row) -> Token:
-        self.prepare()
         allowed, mask = self._allowed(logits := row.logits)
-        id = self._draw.winner(row if allowed is logits else Row(allowed), mask)
+        id = self.prepare().winner(row if allowed is logits else Row(allowed), mask)
         if not sampler.is_allowed(allowed, mask, id):
             raise GrammarError
         self.marked |= self._tippable or not sampler.is_allowed(allowed, mask, row.best)

@@ -5,6 +5,7 @@ from functools import cache
 
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.crypto.signing import SigningKey
+from hearthnet.ledger.deltas import DELTAS, expand, shorten
 from hearthnet.ledger.jury import Jury, admission_case, jury
 from hearthnet.ledger.records import Genesis, Model, Node, Parameters, Standing, Verdict
 from hearthnet.ledger.roster import Judged, Roster
@@ -152,6 +153,8 @@ class Rig:
         return self.apply(self.book.plan(transactions, self.time, key("r0").id, reveal, gone))
 
     def apply(self, plan: Plan) -> Plan:
+        sent = DELTAS.encode(shorten(plan.changes, self.roster))
+        assert expand(DELTAS.decode(sent), self.roster) == plan.changes
         self.book.apply(plan)
         self.follower.apply(plan.changes)
         self.verdicts += [change.verdict for change in plan.changes if isinstance(change, Judged)]

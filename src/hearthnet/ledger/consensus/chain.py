@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest, shuffled, u64
 from hearthnet.ledger.consensus.mempool import Capacity
+from hearthnet.ledger.deltas import DELTAS, expand, shorten
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.archive import Archive, keep_recovery
 from hearthnet.ledger.follow.blocks import (
@@ -36,7 +37,7 @@ from hearthnet.ledger.follow.committee import Committee, Scheme, committee_of, s
 from hearthnet.ledger.follow.merkle import Tree
 from hearthnet.ledger.follow.messages import MAX_CHANGES_BYTES, PART_BYTES
 from hearthnet.ledger.records import Genesis
-from hearthnet.ledger.roster import CHANGES, Amended, Change, EpochSet, Judged, extend_verdict_chain
+from hearthnet.ledger.roster import Amended, Change, EpochSet, Judged, Roster, extend_verdict_chain
 from hearthnet.ledger.state.book import Book, Plan
 from hearthnet.ledger.state.draft import Writes
 from hearthnet.ledger.state.epochs import reveal_statement
@@ -69,8 +70,9 @@ class Outcome:
     plan: Plan
 
     @classmethod
-    def of(cls, effects: Effects) -> "Outcome":
-        return cls(effects, Plan(CHANGES.decode(effects.changes), _WRITES.decode(effects.writes)))
+    def of(cls, effects: Effects, roster: Roster) -> "Outcome":
+        changes = expand(DELTAS.decode(effects.changes), roster)
+        return cls(effects, Plan(changes, _WRITES.decode(effects.writes)))
 
 
 @dataclass(frozen=True)
@@ -163,9 +165,8 @@ class Chain:
         else:
             plan = self.book.plan_recovery(body.gone, time)
         nonces, filled = Tree(body.roots), sum(map(len, plan.used))
-        effects = Effects(
-            encode(plan.changes), encode(plan.writes), b"".join(body.roots), nonces.crowns(), filled
-        )
+        changes = encode(plan.changes if former else shorten(plan.changes, self.roster))
+        effects = Effects(changes, encode(plan.writes), b"".join(body.roots), nonces.crowns(), filled)
         newest = self.archive.manifests[-1:]
         head = Head(
             height,
@@ -207,7 +208,7 @@ class Chain:
         """What the next block does. The caller has checked that it is committed and intact."""
         head, content = commit.head, commit.content
         if isinstance(content, Effects):
-            return Outcome.of(content)
+            return Outcome.of(content, self.roster)
         candidate = self.build(head.date, content, not head.past)
         if candidate.block.head != head:
             raise DivergenceError(

@@ -7,7 +7,7 @@ transactions, and votes stay binding across an upgrade.
 from collections.abc import Iterable, Mapping
 
 from hearthnet.crypto.hashing import u64
-from hearthnet.ledger.consensus.chain import Candidate, Outcome
+from hearthnet.ledger.consensus.chain import Candidate, Chain, Outcome
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import Block, Certificate, Effects, Kind
 from hearthnet.ledger.follow.messages import Vote
@@ -25,14 +25,15 @@ _ROW: Codec[_Row] = Codec(_Row)
 
 
 class Journal:
-    def __init__(self, store: Store, height: int) -> None:
+    def __init__(self, store: Store, chain: Chain) -> None:
+        height = chain.head.height + 1
         rows = _read(store, disk.JOURNAL, height)
         former = [row for table in disk.FORMER_JOURNALS for row in _read(store, table, height)]
         self._height = height
         self._count = len(rows)
         self.entries = [row.entry for row in rows if row.entry]
         self.candidates = {
-            row.block.head.digest(): Candidate(row.block, Outcome.of(row.effects))
+            row.block.head.digest(): Candidate(row.block, Outcome.of(row.effects, chain.roster))
             for row in rows
             if row.block and row.effects
         }

@@ -193,7 +193,8 @@ class Archive:
                 break
         if not page:
             return None
-        return Heads(tuple(step for step, _ in page), page[-1][1], more=after + len(page) < newest).abridged()
+        heads = Heads(tuple(step for step, _ in page), page[-1][1], more=after + len(page) < newest)
+        return heads.abridged(self.head(after))
 
     def handovers(self, after: int, beyond: int) -> Handovers | None:
         """The next hand-overs on the way to a checkpoint, if there is one of a state beyond that height."""

@@ -15,9 +15,10 @@ from dataclasses import dataclass
 from cachetools import TTLCache
 
 from hearthnet.crypto.signing import SigningKey
+from hearthnet.ledger.deltas import DELTAS, expand
 from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.ledger.follow.alarm import Alarm
-from hearthnet.ledger.follow.blocks import Head, Manifest, Proof, Step, changes_digest
+from hearthnet.ledger.follow.blocks import Head, Manifest, Proof, Step
 from hearthnet.ledger.follow.committee import Committee, check_proof, committee_of
 from hearthnet.ledger.follow.courier import COPIES, Courier
 from hearthnet.ledger.follow.history import Reader
@@ -43,7 +44,7 @@ from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.follow.tracker import OVERDUE_MISSES, Tracker
 from hearthnet.ledger.follow.witness import Witness
 from hearthnet.ledger.records import Genesis, Role
-from hearthnet.ledger.roster import CHANGES, IMAGE, Change, discredited
+from hearthnet.ledger.roster import IMAGE, Change, Judged, discredited
 from hearthnet.ledger.state.transactions import decode_transaction
 from hearthnet.net.runtime import Link, PeerError, Runtime, uniform
 from hearthnet.net.store import Store
@@ -101,7 +102,7 @@ class Follower(Tracker):
         """They chain on to the applied head, and each but the last ends in a hand-over."""
         self.committee = committee_of(self.scheme, genesis, self.roster)
         self._courier = Courier(runtime, genesis.parameters)
-        self._recent: deque[Head] = deque(maxlen=RECENT_HEADS)
+        self._recent: deque[Head] = deque([self.head], maxlen=RECENT_HEADS)
         self._seated_after = self.head.height - (not self.head.successor)
         """The committee has decided every block above this height."""
         self._receipts = Receipts(store, self.head, roster.verdict_count)
@@ -259,19 +260,21 @@ class Follower(Tracker):
             self.witness.on_overdue()
 
     def _on_heads(self, link: Link, reply: Heads) -> None:
-        tip = self._tip
-        steps = [step for step in reply.whole_steps() if step.head.height > tip.height]
-        if not steps or steps[0].head.height != tip.height + 1:
+        tip, first = self._tip, reply.steps[0].head
+        # Another relay's reply may have brought the first few steps already.
+        known = (*self._recent, *(step.head for each in self._unchecked for step in each.steps))
+        parent = next((head for head in reversed(known) if head.height + 1 == first.height), None)
+        if not parent or parent.height + len(reply.steps) <= tip.height:
             return
-        if self._unchecked and steps[0].head.parent != tip.digest():
-            self.settle()
-            self._on_heads(link, reply)
-            return
-        if steps[0].head.changes != changes_digest(steps[0].changes):
-            raise PeerError("heads that do not chain")
-        if steps[0].head.parent != tip.digest():
-            self._misfit = True
-            link.send(MESSAGES.encode(Doubt(tip.height)))
+        page = reply.whole(parent)
+        steps = list(page.steps[tip.height - parent.height :])
+        if first.parent != parent.digest() or steps[0].head.parent != tip.digest():
+            if self._unchecked:
+                self.settle()
+                self._on_heads(link, reply)
+            else:
+                self._misfit = True
+                link.send(MESSAGES.encode(Doubt(tip.height)))
             return
         # A new anchor takes two blocks, so it is sought now, and not when a query needs the lease.
         now, unanchored = self._runtime.now(), False
@@ -280,11 +283,12 @@ class Follower(Tracker):
             tip = step.head
         if reply.spare is not None:
             self._spares.append(reply.spare)
-        discredits = any(discredited(CHANGES.decode(step.changes)) for step in steps)
+        deltas = [delta for step in steps for delta in DELTAS.decode(step.changes)]
+        discredits = bool(discredited(each for each in deltas if isinstance(each, Judged)))
         if self._unchecked and not self._unchecked[-1].hands_over:
             earlier = self._unchecked.pop()
             steps, discredits = earlier.steps + steps, earlier.discredits or discredits
-        self._unchecked.append(_Unchecked(steps, reply.proof, link, now, discredits))
+        self._unchecked.append(_Unchecked(steps, page.proof, link, now, discredits))
         # A page ends at a hand-over. One that ends early for any other reason shows that we are far behind.
         if (reply.more and not tip.successor) or unanchored or not self._can_wait():
             self.settle(link)
@@ -304,7 +308,7 @@ class Follower(Tracker):
         head = rival.head
         if self._rival or not self._seated_after < head.height <= self.height:
             return
-        own = next((each for each in (self.head, *self._recent) if each.height == head.height), None)
+        own = next((each for each in self._recent if each.height == head.height), None)
         if own != head if own else head.successor:
             check_proof(self.committee, head, rival.proof)
             self._set_rival(rival)
@@ -361,15 +365,15 @@ class Follower(Tracker):
 
     def _apply(self, checked: _Unchecked) -> None:
         heads = [step.head for step in checked.steps]
-        changes = [change for step in checked.steps for change in CHANGES.decode(step.changes)]
-        self._record(changes)
-        self.roster.apply(changes)
-        self._recent.extend(heads)
+        for step in checked.steps:
+            changes = expand(DELTAS.decode(step.changes), self.roster)
+            self._record(changes)
+            self.roster.apply(changes)
+            self._untold += changes
         self._settle_fork(heads[-1], checked.proof)
         if stray := self._receipts.add(heads, checked.proof, self.roster.verdict_count):
             self.witness.show(stray)
         self._move_to(heads, checked.arrival, checked.hands_over)
-        self._untold += changes
         self._next_news.set(0)  # Not now, since whoever asked for the lease may be in the middle of a step.
 
     def _announce(self) -> None:
@@ -395,6 +399,7 @@ class Follower(Tracker):
 
     def _move_to(self, heads: list[Head], arrival: float, reseats: bool) -> None:
         before, self.head = self.head, heads[-1]
+        self._recent.extend(heads)
         if not before.past:
             self._lineage.review()
         for head in heads:

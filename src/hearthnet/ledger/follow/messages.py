@@ -1,7 +1,6 @@
 """Every message of the ledger's protocol. docs/ledger.md says who sends each, and when."""
 
 from enum import IntEnum
-from itertools import pairwise
 from typing import Annotated
 
 from msgspec import Meta
@@ -15,6 +14,7 @@ from hearthnet.ledger.follow.blocks import (
     DigestOrEmpty,
     Head,
     Kind,
+    Past,
     Proof,
     Recovery,
     Step,
@@ -156,22 +156,37 @@ class Heads(Record, tag=11):
     more: bool
     spare: Spare = None
 
-    def abridged(self) -> "Heads":
-        """Without what follows from the step before and from each step's changes."""
-        steps = [self.steps[0]]
-        for before, step in pairwise(self.steps):
-            past = None if step.head.past == before.head.next_past() else step.head.past
-            steps.append(Step(replace(step.head, parent=b"", changes=b"", past=past), step.changes))
-        return replace(self, steps=tuple(steps))
+    def abridged(self, parent: Head | None) -> "Heads":
+        """Without what follows from each step's changes and from the head before, of which this is the first.
 
-    def whole_steps(self) -> list[Step]:
-        """They chain on to the first, whatever was sent."""
-        steps = [self.steps[0]]
-        for step in self.steps[1:]:
-            parent, past = steps[-1].head.digest(), step.head.past or steps[-1].head.next_past()
-            head = replace(step.head, parent=parent, changes=changes_digest(step.changes), past=past)
+        The first step still names its parent, so that a node on another branch can tell.
+        """
+        steps: list[Step] = []
+        for step in self.steps:
+            head, past = replace(step.head, changes=b""), step.head.past
+            if parent and past and (implied := parent.next_past()):
+                head = replace(head, past=None if past == implied else Past(0, past.verdicts, past.chain))
+            if parent and steps:
+                head = replace(head, height=0, time=head.time - parent.time, parent=b"")
             steps.append(Step(head, step.changes))
-        return steps
+            parent = step.head
+        return replace(self, steps=tuple(steps), proof=self._proof_of(b""))
+
+    def whole(self, parent: Head) -> "Heads":
+        """Its steps chain on to `parent`, whatever was sent."""
+        steps: list[Step] = []
+        for step in self.steps:
+            past = implied = parent.next_past()
+            if sent := step.head.past:
+                past = replace(implied or sent, verdicts=sent.verdicts, chain=sent.chain)
+            time, changes = step.head.time + (parent.time if steps else 0), changes_digest(step.changes)
+            head = replace(step.head, time=time, changes=changes, past=past)
+            parent = replace(head, height=parent.height + 1, parent=parent.digest())
+            steps.append(Step(parent, step.changes))
+        return replace(self, steps=tuple(steps), proof=self._proof_of(parent.digest()))
+
+    def _proof_of(self, head: bytes) -> Proof:
+        return replace(self.proof, head=head) if isinstance(self.proof, Certificate) else self.proof
 
 
 class Blocks(Record, tag=12):

@@ -12,6 +12,7 @@ a presence outlasts one lost renewal, and a node that finds itself expired joins
 
 from collections.abc import Sequence
 from functools import partial
+from math import ceil
 
 from hearthnet.crypto.sealing import SealingKeys
 from hearthnet.crypto.signing import SigningKey
@@ -25,8 +26,10 @@ from hearthnet.net.runtime import Runtime
 GRACE_SECONDS = 10.0
 # A newcomer may wait several epochs for its turn, and relays hold each of its tries for two minutes.
 MAX_RETRY_SECONDS = 60.0
-# Every gateway applies every new key. So a key lasts one epoch for each this many nodes on the roster, up
-# to a limit that bounds its record of replays and what its theft lays open.
+# Every gateway fetches every new key. So a key lasts one epoch for each so many nodes on the roster: the first
+# figure up to an hour, and then the second, up to a limit on its record of replays and what its theft opens.
+FRESH_KEYS_AN_EPOCH = 500
+FRESH_KEY_SECONDS = 3600
 KEYS_AN_EPOCH = 4000
 MAX_KEY_EPOCHS = 12
 # With fewer doors, as after a recovery, all of them may be a gateway's entries, which it won't use as doors.
@@ -125,7 +128,9 @@ class Presence:
     def _key_due(self, node: Node) -> bool:
         """Nodes take turns by number, so that those which started together don't change keys together."""
         roster = self._ledger.roster
-        life = min(-(-len(roster.nodes) // KEYS_AN_EPOCH), MAX_KEY_EPOCHS)
+        size, hour = len(roster.nodes), int(FRESH_KEY_SECONDS / roster.parameters.epoch_seconds)
+        fresh = min(ceil(size / FRESH_KEYS_AN_EPOCH), hour)
+        life = min(max(fresh, ceil(size / KEYS_AN_EPOCH)), MAX_KEY_EPOCHS)
         return (
             roster.epoch.number + node.number
         ) % life == 0 or roster.epoch.number - self._key_epoch >= life

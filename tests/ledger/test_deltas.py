@@ -1,4 +1,4 @@
-"""A follower is sent only what it can't work out. `book_rig` checks that every block's changes survive that."""
+"""A follower is sent only what it can't work out. `book_rig` checks that every change survives that."""
 
 from hearthnet.ledger.deltas import DELTAS, expand, shorten
 from hearthnet.ledger.follow.messages import MESSAGES

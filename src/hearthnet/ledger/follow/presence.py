@@ -26,7 +26,7 @@ from hearthnet.net.runtime import Runtime
 GRACE_SECONDS = 10.0
 # A newcomer may wait several epochs for its turn, and relays hold each of its tries for two minutes.
 MAX_RETRY_SECONDS = 60.0
-# Every gateway fetches every new key. So a key lasts one epoch for each so many nodes on the roster: the first
+# Every gateway fetches every new key. So a key lasts one epoch for each so many listed nodes: the first
 # figure up to an hour, and then the second, up to a limit on its record of replays and what its theft opens.
 FRESH_KEYS_AN_EPOCH = 500
 FRESH_KEY_SECONDS = 3600

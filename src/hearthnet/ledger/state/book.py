@@ -4,7 +4,7 @@ Invariants:
 - `plan` changes nothing, and depends only on the state and its arguments. Two books with equal dumps
   make equal plans, however they got there.
 - No transaction makes a block invalid. One that is malformed, forged, replayed or pointless is skipped.
-- A plan's cost follows its transactions, not the roster, but for an epoch's last block and a decree's.
+- A plan's cost follows its transactions, not the roster, but for a decree and an epoch's `Survey`.
 """
 
 from collections.abc import Callable, Collection, Iterable
@@ -163,8 +163,10 @@ class Book:
         silent += membership.expire_relays(draft, set(gone)) if gone else []
         if time >= draft.roster.epoch.start + draft.epoch_ms:
             epochs.turn(draft)
-        elif draft.registers.relays is not self._registers.relays:
-            epochs.vacate_seats(draft)
+        else:
+            membership.sweep(draft, min(draft.roster.epochs))
+            if draft.registers.relays is not self._registers.relays:
+                epochs.vacate_seats(draft)
         usual.raise_peaks(draft)
         return self._finish(draft, used, tuple(node.id for node in silent), halted)
 
@@ -179,15 +181,18 @@ class Book:
         return self._finish(draft, (), tuple(gone), halted=True)
 
     def apply(self, plan: Plan) -> None:
-        epoch = self.roster.epoch.number
+        fleets = self._index.fleets
+        for name, account in plan.writes.accounts.items():
+            if account is None and (forgotten := self.record(name)):
+                fleets[forgotten.operator].discard(name)
+                if not fleets[forgotten.operator]:
+                    del fleets[forgotten.operator]
         self.roster.apply(plan.changes)
         self._registers = plan.writes.apply(self._tables, self._registers)
         self._index.juries.clear()
         for change in plan.changes:
             if isinstance(change, Listed):
-                self._index.fleets[change.node.operator].add(change.node.id)
-        if self.roster.epoch.number != epoch:
-            self._reindex()
+                fleets[change.node.operator].add(change.node.id)
 
     def dump(self) -> tuple[bytes, bytes]:
         """The roster, and the rest."""

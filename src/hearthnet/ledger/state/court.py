@@ -131,7 +131,7 @@ def close_epoch(draft: Draft, hosts: Hosts, oldest: int) -> None:
         if node.standing is Standing.SUSPENDED and account.release <= draft.epoch + 1:
             draft.amend(node.id, since=draft.epoch + 1)
             # Colluding doors can make an honest host look silent, so it returns behind new ones.
-            doors.vacate(draft, node, node.doors)
+            doors.vacate(draft, [node])
             draft.relist(node.id, standing=Standing.PENDING, doors=doors.furnish(draft, node))
         elif node.standing is Standing.VERIFIED and account.trusted_from <= draft.epoch + 1:
             if node.suspect:

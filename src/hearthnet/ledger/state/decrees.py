@@ -11,6 +11,7 @@ from hearthnet.ledger.records import Model, Role, Standing, was_granted
 from hearthnet.ledger.roster import Expelled, ModelAdded, ModelRetired, Restricted, Roster
 from hearthnet.ledger.state import committee, court, membership, moves, pools, slots, trees, usual
 from hearthnet.ledger.state.draft import Ballot, Draft
+from hearthnet.ledger.state.survey import Survey
 from hearthnet.ledger.state.transactions import (
     AddFounder,
     AddModel,
@@ -124,7 +125,8 @@ def enact(draft: Draft, order: Order) -> None:
     match order:
         case AddModel(model):
             draft.emit(ModelAdded(model))
-            pools.set_pool(draft, model.name, pools.divide(draft, pools.candidates(draft))[model.name])
+            members = pools.candidates(draft, survey := Survey(draft))
+            pools.set_pool(draft, model.name, pools.divide(draft, survey, members)[model.name])
         case RetireModel(name):
             draft.emit(ModelRetired(name))
             moves.finish(draft, draft.hosts(), min(draft.roster.epochs))

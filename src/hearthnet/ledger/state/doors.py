@@ -1,7 +1,8 @@
 """Assigning doors: by lot, to the less loaded relays, and no two of one operator."""
 
-from collections.abc import Collection
-from itertools import islice
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+from itertools import filterfalse, islice
 
 from hearthnet.crypto.hashing import digest, shuffled, u64
 from hearthnet.ledger.records import Node
@@ -49,12 +50,17 @@ def rotate(draft: Draft, host: Node) -> None:
     new = host.verified_at and draft.epoch - draft.accounts[host.id].joined <= draft.parameters.doors
     due = new or (draft.epoch + host.number) % draft.epochs_in(ROTATION_SECONDS) == 0
     if due and len(draft.registers.relays) > len(host.doors):
-        vacate(draft, host, host.doors[:1])
+        vacate(draft, [host], most=1)
 
 
-def vacate(draft: Draft, host: Node, doors: Collection[int]) -> None:
-    for number in doors:
-        draft.guests[number] = tuple(guest for guest in draft.guests[number] if guest != host.number)
+def vacate(draft: Draft, hosts: Iterable[Node], most: int | None = None) -> None:
+    """Take hosts from their `most` oldest doors. Each door's list is walked once, however many leave it."""
+    leaving = defaultdict[int, set[int]](set)
+    for host in hosts:
+        for number in host.doors[:most]:
+            leaving[number].add(host.number)
+    for number, gone in leaving.items():
+        draft.guests[number] = tuple(filterfalse(gone.__contains__, draft.guests[number]))
 
 
 def open_relay(draft: Draft, relay: Node) -> None:

@@ -79,7 +79,7 @@ class Account(Record, gc=False):
     moved: int = 0
     """While it waits to change its model, the last epoch in which it took queries."""
     at_peak: int | None = None
-    """The last `Registers.peak_epoch` at whose end it was there, while new."""
+    """Retired: before 0.5, it was in the crowd if this equalled `Registers.peak_epoch`."""
     seat_at: int = 0
     """When a new member's wait for a seat is over."""
     served: int = 0
@@ -138,7 +138,7 @@ class Registers(Record):
     peak_members: int = 0
     """The fading peak of the verified member hosts that are present, seated or not."""
     peak_epoch: int = -1
-    """The last epoch that ended with as many jurors as their peak."""
+    """Retired."""
     quotas_shown: int = 0
     """1 once the roster has every member's quota."""
     waiting: tuple[int, ...] = ()
@@ -151,6 +151,10 @@ class Registers(Record):
     """The most verified member hosts that were present at once yesterday, and today."""
     wary_until: int = 0
     """The epoch until whose end no key counts as old, since old ones have been convicted."""
+    crowd: tuple[int, ...] = ()
+    """The new jurors who were there when an epoch last ended with as many as their peak."""
+    unswept: int = 0
+    """The sweep has yet to look at the nodes whose numbers are below this."""
 
 
 class Tables(Record):
@@ -271,7 +275,7 @@ class Draft:
     ) -> None:
         self._fleets, self._juries = index.fleets, index.juries
         self.roster = copy.copy(roster)
-        self.roster.nodes = Layer(roster.nodes)
+        self.roster.nodes = self.nodes = Layer(roster.nodes)
         self.roster.numbered = self._numbered = Layer(roster.numbered)
         self.roster.bulletin = Layer(roster.bulletin)
         self.roster.models = dict(roster.models)
@@ -361,7 +365,7 @@ class Draft:
         return self.accounts[node_id].absent or self.roster.nodes[node_id]
 
     def census(self) -> Iterator[tuple[Node, Account]]:
-        """Every node that the ledger knows, by number. Only epoch ends and decrees can afford this."""
+        """Every node that the ledger knows, by number. Only upgrades and decrees can afford this."""
         accounts = self.accounts.flattened()
         known = self._numbered.flattened() | {
             a.absent.number: a.absent for a in accounts.values() if a.absent

@@ -15,6 +15,7 @@ from hearthnet.ledger.roster import EpochSet, judging, serving
 from hearthnet.ledger.seating import seat_holders
 from hearthnet.ledger.state import ageing, committee, court, membership, moves, pools, trees, usual, votes
 from hearthnet.ledger.state.draft import Draft, Hosts
+from hearthnet.ledger.state.survey import Survey
 
 # An answer can be judged for two more epochs, and long enough for its retries when epochs are short.
 OPEN_SECONDS = 180
@@ -36,12 +37,13 @@ def vacate_seats(draft: Draft) -> None:
 
 
 def turn(draft: Draft, recovered: bool = False) -> None:
-    hosts = draft.hosts()
+    survey = Survey(draft, membership.last_stale(draft))
+    hosts = [(host, account) for host, account in survey.others() if not account.absent]
     overdue = [n for n, each in hosts if each.withdrawn is None and membership.is_overdue(draft, each)]
     membership.withdraw(draft, overdue)
     members = {host.id for host, _ in hosts if host.member and serving(host)}
-    usual.note_crowd(draft, [h.id for h, _ in hosts if h.number in draft.roster.pooled and judging(h)])
-    usual.follow(draft, len(members.difference(host.id for host in overdue)))
+    usual.note_crowd(draft, survey.steady | {host.number: each for host, each in hosts if judging(host)})
+    usual.follow(draft, len(survey.steady) + len(members.difference(host.id for host in overdue)))
     before, leaders = draft.roster.epoch, sorted(draft.reveals)
     seed = digest(b"seed", before.seed, *(draft.reveals.pop(leader) for leader in leaders))
     number = draft.epoch + 1
@@ -51,8 +53,10 @@ def turn(draft: Draft, recovered: bool = False) -> None:
     ageing.close_epoch(draft, hosts)
     court.close_epoch(draft, hosts, oldest)
     draw_lots(draft, hosts, seed)
-    membership.sweep(draft, hosts, oldest)
-    begin(draft, number, seed, oldest, recovered)
+    draft.register(unswept=draft.registers.unswept or draft.registers.next_number)
+    membership.sweep(draft, oldest)
+    membership.forget(draft, survey.others())
+    begin(draft, survey, number, seed, oldest, recovered)
     moves.finish(draft, hosts, oldest)
 
 
@@ -70,12 +74,14 @@ def draw_lots(draft: Draft, hosts: Hosts, seed: bytes) -> None:
             draft.amend(relay.id, lot=digest(b"lot", seed, u64(relay.number)))
 
 
-def begin(draft: Draft, number: int, seed: bytes, oldest: int, recovered: bool = False) -> None:
+def begin(
+    draft: Draft, survey: Survey, number: int, seed: bytes, oldest: int, recovered: bool = False
+) -> None:
     """Draw an epoch's seats, and freeze the candidates for the one after it."""
-    frozen, members = draft.registers, pools.candidates(draft)
+    frozen, members = draft.registers, pools.candidates(draft, survey)
     by_lot = min(len(members), len(frozen.frozen_members)) > draft.parameters.jury_size + 1
     stands = by_lot and not draft.roster.closed and not pools.is_outgrown(draft, frozen.frozen_members)
-    jurors = pools.divide(draft, frozen.frozen_members if stands else members)
+    jurors = pools.divide(draft, survey, frozen.frozen_members if stands else members)
     relays = tuple(sorted(frozen.relays))
     seats = committee.draw(draft, seed, frozen.frozen_relays if number else relays, relays, recovered)
     epoch = Epoch(number, draft.time, seed, seats or draft.roster.epoch.committee, jurors)

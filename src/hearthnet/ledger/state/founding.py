@@ -11,6 +11,7 @@ from hearthnet.ledger.records import Epoch, Founder, Genesis, Model, Parameters,
 from hearthnet.ledger.roster import Roster, RosterImage
 from hearthnet.ledger.state import decrees, epochs, membership
 from hearthnet.ledger.state.draft import ONE, Draft, Index, Registers, Tables
+from hearthnet.ledger.state.survey import Survey
 from hearthnet.ledger.state.transactions import MAX_SPEED, Application
 from hearthnet.ledger.thresholds import quorum_among
 
@@ -126,6 +127,6 @@ def first_state(genesis: Genesis) -> tuple[RosterImage, Tables, Registers]:
         node = replace(node, member=True, standing=Standing.VERIFIED, reputation=FOUNDING_REPUTATION)
         membership.list_anew(draft, node)
     epochs.draw_lots(draft, draft.hosts(), before.seed)
-    epochs.begin(draft, 0, before.seed, oldest=0)
+    epochs.begin(draft, Survey(draft), 0, before.seed, oldest=0)
     draft.writes().apply(tables, draft.registers)
     return draft.roster.image(), tables, draft.registers

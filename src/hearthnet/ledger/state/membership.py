@@ -13,6 +13,7 @@ Invariants:
 """
 
 import re
+from bisect import bisect_left
 from collections.abc import Collection, Set
 
 from msgspec.structs import replace
@@ -44,6 +45,8 @@ PRESENCE_INTERVAL_MS = 15_000
 # Records of hosts that are neither listed nor members, and barred operators. One that is forgotten returns
 # as any new key would.
 MAX_ABSENT = 50_000
+# A block looks at this many nodes, so an epoch has time for 150,000.
+SWEPT_A_BLOCK = 512
 
 _ADDRESS = re.compile(r"([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):([1-9][0-9]{0,4})")
 
@@ -217,18 +220,32 @@ def unlist_relays(draft: Draft, relays: Collection[Node]) -> None:
         _unlist(draft, relay)
 
 
-def sweep(draft: Draft, hosts: Hosts, oldest: int) -> None:
-    """At an epoch's end, unlist the hosts that no epoch from `oldest` on can name, and prune accounts.
+def sweep(draft: Draft, oldest: int) -> None:
+    """Among the next few nodes, unlist the hosts that no epoch from `oldest` on can name.
 
-    A closed network keeps its members listed, so that everyone can see whom it waits for.
+    An epoch's turn begins a sweep, unless the last is still under way. A closed network keeps its members
+    listed, so that everyone can see whom it waits for.
     """
-    for node, account in hosts:
+    if not draft.registers.unswept:
+        return
+    numbers, due = sorted(draft.roster.numbered), []
+    part = numbers[: bisect_left(numbers, draft.registers.unswept)][-SWEPT_A_BLOCK:]
+    draft.register(unswept=part[0] if len(part) == SWEPT_A_BLOCK else 0)
+    for node in map(draft.roster.numbered.__getitem__, part):
+        account = draft.accounts[node.id]
         gone = account.withdrawn is not None and moves.is_past(account.withdrawn, oldest)
         unproven = not account.proven and not node.member and account.joined < oldest
-        if (gone or unproven) and not (node.member and draft.roster.closed):
-            _unlist(draft, draft.roster.nodes[node.id])
+        if node.role is Role.HOST and (gone or unproven) and not (node.member and draft.roster.closed):
+            due.append(node)
+    doors.vacate(draft, due)
+    for host in due:
+        _unlist(draft, host)
+
+
+def forget(draft: Draft, hosts: Hosts) -> None:
+    """Prune the accounts of the absent, who must all be among `hosts`, and the barred operators."""
     absent = []
-    for account in draft.accounts.flattened().values():
+    for _, account in hosts:
         if (last := account.absent) and not last.member:
             if (dropped := last.standing is Standing.DROPPED) or account.proven:
                 absent.append((dropped, account.seen, last.id))
@@ -320,8 +337,12 @@ def _staff(draft: Draft, host_id: bytes) -> None:
 
 def is_overdue(draft: Draft, account: Account) -> bool:
     """Whether it has left, or has not renewed in this epoch or the last."""
-    last_stale = draft.epoch - draft.epochs_in(PRESENCE_SECONDS, at_least=2)
-    return account.withdrawn is not None or account.seen <= last_stale
+    return account.withdrawn is not None or account.seen <= last_stale(draft)
+
+
+def last_stale(draft: Draft) -> int:
+    """The last epoch whose presences have run out."""
+    return draft.epoch - draft.epochs_in(PRESENCE_SECONDS, at_least=2)
 
 
 def _expirable_relays(draft: Draft) -> int:
@@ -341,7 +362,6 @@ def _next_number(draft: Draft) -> int:
 def _unlist(draft: Draft, node: Node) -> None:
     _end_call(draft, node)
     draft.amend(node.id, absent=replace(node, sealing_key=b"", doors=(), called=False))
-    doors.vacate(draft, node, node.doors)
     draft.emit(Departed(node.number))
 
 

@@ -1,12 +1,14 @@
 """Which members judge which model."""
 
 from collections.abc import Callable, Sequence, Sized
+from functools import lru_cache
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.records import Node, Role, Standing
 from hearthnet.ledger.roster import judging, serving
 from hearthnet.ledger.state import usual
 from hearthnet.ledger.state.draft import Account, Draft
+from hearthnet.ledger.state.survey import Survey
 from hearthnet.ledger.state.transactions import FRESH_MS, Abstain
 
 # Each change of a member's record reaches every gateway.
@@ -14,30 +16,33 @@ ABSTAIN_GAP_MS = 15_000
 # A newcomer's wait for a seat outlasts the time that an outage takes to show. Colluders who saw one begin
 # could otherwise keep the network open, by inviting hosts that they had kept ready.
 SEAT_LEASES = 2
+# The pools of 30,000 hosts, with those who are away.
+MAX_HOMES = 1 << 16
 
 
-def candidates(draft: Draft) -> tuple[int, ...]:
+def candidates(draft: Draft, survey: Survey) -> tuple[int, ...]:
     """The members that belong in a pool: all that are here, and some that are away, who sit on their return.
 
     One and a half times usual seats are kept, by lot and in proportion to attendance, and a closed network
     gives out none. So colluders who are 15% of usual have 37.5% of it, however many guests they hold back.
     """
     roster, since = draft.roster, draft.epoch - draft.epochs_in(usual.DAY_SECONDS)
-    members = {node.number: each for node, each in draft.census() if _may_sit(node, each, since)}
+    others = {node.number: each for node, each in survey.others() if _may_sit(node, each, since)}
+    members = survey.steady | others
     # Guard: test_guests_that_colluders_hold_back_do_not_reopen_a_network
     if roster.closed:
         # With no model there is no pool.
         return tuple(sorted(members.keys() & (roster.pooled or draft.registers.frozen_members)))
     weights = usual.weights(draft, members)
     total = max(1, sum(weights.values()))
-    kept = {number for number, account in members.items() if account.withdrawn is None}
+    kept = {number for number, account in others.items() if account.withdrawn is None}
     # Systematic sampling, so that a crowd of rare guests gets no more than its share by luck.
     credit = int.from_bytes(digest(b"kept", roster.epoch.seed)) % total
-    for number in sorted(members.keys() - kept, key=lambda number: (weights[number], number)):
+    for number in sorted(others.keys() - kept, key=lambda number: (weights[number], number)):
         seats, credit = divmod(credit + 3 * roster.usual * weights[number] // 2, total)
         if seats:
             kept.add(number)
-    return tuple(sorted(kept))
+    return tuple(sorted(kept.union(survey.steady)))
 
 
 def _may_sit(node: Node, account: Account, since: int) -> bool:
@@ -47,7 +52,7 @@ def _may_sit(node: Node, account: Account, since: int) -> bool:
     return node.standing is Standing.VERIFIED or (account.suspensions > 0 and account.release >= since)
 
 
-def divide(draft: Draft, members: Sequence[int]) -> dict[str, tuple[int, ...]]:
+def divide(draft: Draft, survey: Survey, members: Sequence[int]) -> dict[str, tuple[int, ...]]:
     """Give each member one model by its lot, then top up any model that lacks a full jury of those here.
 
     A member's lot never changes, so it keeps its model, and the weights it fetched, from epoch to epoch.
@@ -55,20 +60,29 @@ def divide(draft: Draft, members: Sequence[int]) -> dict[str, tuple[int, ...]]:
     names = sorted(draft.roster.models)
     if len(names) <= 1:
         return {name: tuple(members) for name in names}
-    known = {node.number: account for node, account in draft.census()}
+    known = survey.steady | {node.number: account for node, account in survey.others()}
     # Otherwise everyone would fetch every model's weights for a network that is judging nothing.
     here = {number for number in members if known[number].withdrawn is None or draft.roster.closed}
-    ranks = {name: {n: digest(b"pool", known[n].lot, name.encode()) for n in members} for name in names}
     pools: dict[str, set[int]] = {name: set() for name in names}
     for number in members:
-        pools[min((ranks[name][number], name) for name in names)[1]].add(number)
+        pools[_home(known[number].lot, *names)].add(number)
     for name, pool in pools.items():
         lacking = draft.parameters.jury_size + 1 - len(pool & here)
-        for number in sorted(set(members) - pool, key=ranks[name].__getitem__) if lacking > 0 else ():
+        spare = set(members) - pool if lacking > 0 else ()
+        for _, number in sorted((_rank(known[number].lot, name), number) for number in spare):
             pool.add(number)
             if not (lacking := lacking - (number in here)):
                 break
     return {name: tuple(sorted(pool)) for name, pool in pools.items()}
+
+
+def _rank(lot: bytes, name: str) -> bytes:
+    return digest(b"pool", lot, name.encode())
+
+
+@lru_cache(MAX_HOMES)
+def _home(lot: bytes, *names: str) -> str:
+    return min(names, key=lambda name: _rank(lot, name))
 
 
 def is_short(draft: Draft, name: str) -> bool:

@@ -18,6 +18,8 @@ def start(draft: Draft, genesis: Genesis) -> None:
         draft.register(quotas_shown=1)
     if not draft.registers.trees_shown:
         trees.publish(draft)
+        crowd = (node.number for node, each in draft.census() if each.at_peak == draft.registers.peak_epoch)
+        draft.register(crowd=tuple(crowd))
         if draft.registers.time > genesis.time:
             trees.grant_grace(draft)
         else:

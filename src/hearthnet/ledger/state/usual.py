@@ -10,7 +10,7 @@ Colluders are always online, so whoever is left after an outage may be all collu
 - Nobody is deducted for being dropped, or colluders could shrink the network by sacrificing their guests.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
 from hearthnet.ledger.refusals import is_thin
 from hearthnet.ledger.roster import Averaged
@@ -68,26 +68,30 @@ def colluding_relays(draft: Draft) -> int:
     return 16 * max(draft.registers.usual_relays, default=0) // (100 * ONE)
 
 
-def attendance(draft: Draft, account: Account, stayed: bool = False) -> int:
+def attendance(draft: Draft, account: Account, stayed: bool) -> int:
     """A member's weight now. `stayed` adds an epoch."""
-    term = draft.epochs_in(HALF_LIFE_SECONDS)
-    return (account.attendance >> (draft.epoch // term - account.seen // term)) + stayed * ONE // (2 * term)
+    return _attendances(draft, {0: account})[0] + stayed * ONE // (2 * draft.epochs_in(HALF_LIFE_SECONDS))
 
 
-def note_crowd(draft: Draft, jurors: Collection[bytes]) -> None:
+def note_crowd(draft: Draft, able: Mapping[int, Account]) -> None:
     """At an epoch's end, remember the new jurors who make the peak. Only the latest crowd counts."""
+    jurors = draft.roster.pooled.intersection(able)
     if _excess(draft) and len(jurors) * ONE >= draft.registers.usual_hosts[-1]:
-        draft.register(peak_epoch=draft.epoch)
-        for juror in jurors:
-            if attendance(draft, draft.accounts[juror]) < 2 * ONE // 3:
-                draft.amend(juror, at_peak=draft.epoch)
+        new = (number for number, share in _attendances(draft, able).items() if share < 2 * ONE // 3)
+        draft.register(crowd=tuple(sorted(jurors.intersection(new))))
 
 
 def weights(draft: Draft, members: Mapping[int, Account]) -> dict[int, int]:
     """Each member's part in usual: its attendance, or its share of what the peak adds to the averages."""
-    crowd = {number for number, account in members.items() if account.at_peak == draft.registers.peak_epoch}
+    parts, crowd = _attendances(draft, members), members.keys() & draft.registers.crowd
     share = min(_excess(draft) // len(crowd), 2 * ONE // 3) if crowd else 0
-    return {n: max(attendance(draft, account), share * (n in crowd)) for n, account in members.items()}
+    return parts | {number: share for number in crowd if parts[number] < share}
+
+
+def _attendances(draft: Draft, accounts: Mapping[int, Account]) -> dict[int, int]:
+    term = draft.epochs_in(HALF_LIFE_SECONDS)
+    terms = draft.epoch // term
+    return {number: each.attendance >> (terms - each.seen // term) for number, each in accounts.items()}
 
 
 def _excess(draft: Draft) -> int:

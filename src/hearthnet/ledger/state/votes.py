@@ -59,8 +59,9 @@ def review(draft: Draft) -> None:
         if (fresh := tuple(aye for aye in ayes if aye.epoch > last_stale)) != ayes:
             draft.emit(Voted(voter, fresh))
     seen = {voter for voter, ballot in draft.ballots.flattened().items() if ballot.seen > last_stale}
-    seen.update(node.operator for node, account in draft.census() if account.seen > last_stale)
     everyone = draft.roster.founders.everyone
+    nodes = (node for founder in everyone - seen for node in draft.run_by(founder))
+    seen.update(node.operator for node in nodes if draft.accounts[node.id].seen > last_stale)
     # If none has been seen, the last who were keep their say, so that a halted ledger can still be recovered.
     if not everyone.isdisjoint(seen):
         draft.restate_founders(away=everyone - seen)

@@ -93,6 +93,7 @@ class Gateway:
         self._told = (self.ledger.roster.verdict_count, self.ledger.time)
         """How many verdicts the queries have been told of, and the ledger's time then."""
         self.ledger.busy = self._services.busy
+        self.ledger.rest.allowed = lambda: not self.unfinished and self.ready
         self.ledger.watch(self._on_advance)
         if not entries:
             Scouts(runtime, self.ledger, lambda: self.client.connected, secret)
@@ -106,6 +107,8 @@ class Gateway:
         self.ledger.settle()
         if self._draining:
             return refusals.STOPPING
+        if self.ledger.rest.resting:
+            return None if self.ledger.rest.assured else refusals.NOT_ASSURED
         if len({relay.operator for relay in self.ledger.roster.relays()}) == 1:
             return self.cut_off() or refusals.ONE_RELAY
         names = [model] if model else list(self.ledger.roster.models)
@@ -127,6 +130,7 @@ class Gateway:
 
     def pauses_while_cut_off(self, seconds: float) -> Iterator[float]:
         """The waits that a query with so many seconds left would make, until it is served or refused."""
+        self.ledger.use()
         grace = Grace(self._services, self.runtime.now() + seconds)
         while self.cut_off() and (pause := grace.pause(under_way=False)) is not None:
             self.ledger.hurry()
@@ -153,6 +157,7 @@ class Gateway:
     def ask(self, request: Request, options: Options, listener: Listener) -> Handle:
         """Begin a query. The listener hears nothing before this returns."""
         self._services.counters["queries_total"] += 1
+        self.ledger.use()
         self.ledger.refresh()
         model = self.ledger.roster.models.get(request.model)
         if failure := self._check(model, request):

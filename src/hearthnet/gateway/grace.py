@@ -17,6 +17,7 @@ class Grace:
         """Why the last upload was wasted, until the budget for retries has paid for another."""
         self._clock = services.clock
         self._client = services.client
+        self._rest = services.ledger.rest
         self._deadline = deadline
         self._seconds = GRACE_SECONDS
         self._outage_since: float | None = None
@@ -56,7 +57,7 @@ class Grace:
         left = min(self._end(since, under_way), self._deadline) - now - FIRST_PAUSE_SECONDS
         if left <= 0:
             return None
-        so_far = max(FIRST_PAUSE_SECONDS, now - max(since, self._clock.woke))
+        so_far = max(FIRST_PAUSE_SECONDS, now - max(since, self._clock.woke, self._rest.awake_at))
         return min(so_far, UNDER_WAY_GRACE_SECONDS / 2, left + FIRST_PAUSE_SECONDS / 2)
 
     def awaits_budget(self, under_way: bool) -> bool:
@@ -66,5 +67,6 @@ class Grace:
         return now <= self._end(max(self._unpaid_since, self._client.budget.earned_at), under_way)
 
     def _end(self, since: float, under_way: bool) -> float:
-        """No grace begins while the gateway is getting over a pause of its own."""
-        return max(since, self._clock.recovered) + (UNDER_WAY_GRACE_SECONDS if under_way else self._seconds)
+        """No grace begins while the gateway is getting over a pause or a rest of its own."""
+        begins = max(since, self._clock.recovered, self._rest.awake_at)
+        return begins + (UNDER_WAY_GRACE_SECONDS if under_way else self._seconds)

@@ -28,6 +28,10 @@ NO_LEASE = _outage(
     "No committee majority has certified a fresh head, so the list of verified hosts can't be trusted. "
     "Service resumes by itself when one does.",
 )
+NOT_ASSURED = _outage(
+    NO_LEASE.code,
+    "This gateway is resting, and its relays don't say that the network serves. A query would show the cause.",
+)
 NO_JURY = _outage(
     "no_jury",
     "No jury is on hand to audit the hosts that are left, or those hosts are down as well. "

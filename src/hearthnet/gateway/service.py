@@ -17,6 +17,7 @@ from hearthnet.node.config import GatewayConfig
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.service import Service, wait_until
 
+_RESTING = "Nobody has used it for an hour, so it has stopped following the ledger. A query wakes it."
 _ON_SHOW = "\nUntil it stops, whoever can use this gateway can read its last requests.\n"
 
 
@@ -46,10 +47,14 @@ class GatewayService(Service):
         add_routes(app, self._gateway, self._config, self._rereads, self._show_requests)
 
     def status(self) -> dict[str, Any]:
-        return super().status() | {"advice": self._rereads.advice}
+        return super().status() | {
+            "advice": self._rereads.advice,
+            "resting": self._gateway.ledger.rest.resting,
+        }
 
     def details(self) -> list[str]:
-        return [*filter(None, [self._rereads.advice]), *super().details()]
+        resting = _RESTING if self._gateway.ledger.rest.resting else ""
+        return [*filter(None, [self._rereads.advice, resting]), *super().details()]
 
     def greeting(self) -> str:
         config = self._config

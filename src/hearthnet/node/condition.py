@@ -136,6 +136,8 @@ def assess_network(
         return [Problem(Cause.OTHER_NETWORK, text, remedy)]
     if not contact.linked:
         return [_unlinked(folder, contact)]
+    if isinstance(ledger, Follower) and ledger.rest.resting:
+        return []
     if not ledger.leased():
         return [_unleased(folder, ledger, contact)]
     return list(_service(folder, ledger.roster, spare_seats))
@@ -193,7 +195,8 @@ def _unlinked(folder: Folder, contact: Contact) -> Problem:
 
 
 def _unleased(folder: Folder, ledger: Ledger, contact: Contact) -> Problem:
-    if contact.waited < ledger.roster.parameters.lease_seconds / 2:
+    waking = isinstance(ledger, Follower) and ledger.rest.waking
+    if waking or contact.waited < ledger.roster.parameters.lease_seconds / 2:
         # Only a listed relay gets a lease, so one that the ledger won't list would catch up for ever.
         if folder.config.role == "relay" and not (folder.key.id in ledger.roster.nodes or _founded(folder)):
             return Problem(

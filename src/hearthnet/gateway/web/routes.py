@@ -13,7 +13,9 @@ from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Failure
 from hearthnet.gateway.web.network import describe_network
 from hearthnet.gateway.web.queries import MAX_QUERIES, RecentQueries
+from hearthnet.ledger.follow.rest import WAKING_SECONDS
 from hearthnet.node.access import PAGE_HEADERS, PUBLIC
+from hearthnet.node.service import wait_until
 
 _STATIC = Path(__file__).with_name("static")
 _TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
@@ -21,6 +23,8 @@ _TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".
 
 def add_routes(app: web.Application, gateway: Gateway, recent: RecentQueries) -> None:
     async def network(http: web.Request) -> web.Response:
+        gateway.ledger.use()
+        await wait_until(lambda: not gateway.ledger.rest.waking, WAKING_SECONDS)
         return web.json_response(describe_network(gateway), headers=PAGE_HEADERS)
 
     async def queries(http: web.Request) -> web.Response:

@@ -13,14 +13,18 @@ from hearthnet.ledger.follow.messages import (
     Doubt,
     Follow,
     Membership,
+    Outlook,
     Reply,
     Request,
     WantHandovers,
     WantLineage,
     WantMembership,
+    WantOutlook,
     WantParts,
     WantVerdicts,
 )
+from hearthnet.ledger.refusals import refusal
+from hearthnet.ledger.roster import offering
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import Link, Runtime
 
@@ -43,6 +47,8 @@ class Feed:
         self._runtime = runtime
         self._chain = chain
         self._history = history
+        self._served: bool | None = None
+        """Whether the newest roster serves any model, once someone has asked."""
         self._waiting: dict[Link, Follow] = {}
         self._allowances: dict[Link, Bucket] = {}
         self._pages: LRUCache[tuple[int, bool], bytes | None] = LRUCache(MAX_CACHED_PAGES)
@@ -55,11 +61,14 @@ class Feed:
         elif isinstance(request, Doubt):
             for branch in branches.evidence(self._chain, request.height):
                 self._send(link, MESSAGES.encode(branch))
+        elif isinstance(request, WantOutlook):
+            self._send(link, MESSAGES.encode(self._outlook()))
         elif reply := self._look_up(request):
             self._send(link, MESSAGES.encode(reply))
 
     def on_advance(self) -> None:
         self._pages.clear()
+        self._served = None
         waiting, self._waiting = self._waiting, {}
         for link, request in waiting.items():
             self._follow(link, request)
@@ -94,6 +103,14 @@ class Feed:
             reply = replace(news, spare=self._spare()) if news else archive.handovers(after, beyond=after)
             self._pages[key] = MESSAGES.encode(reply) if reply else None
         return self._pages[key]
+
+    def _outlook(self) -> Outlook:
+        roster = self._chain.roster
+        if self._served is None:
+            judged = {model for model in roster.models if not refusal(roster, model)}
+            self._served = any(offering(host) and host.model in judged for host in roster.nodes.values())
+        fresh = self._runtime.wall() - self._chain.head.date / 1000 < roster.parameters.lease_seconds
+        return Outlook(fresh and self._served, tuple(roster.models))
 
     def _look_up(
         self, request: WantHandovers | WantLineage | WantParts | WantVerdicts | WantMembership

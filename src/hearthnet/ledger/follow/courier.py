@@ -48,14 +48,16 @@ class Courier:
         if link in self.links:
             self.links.remove(link)
 
-    def send(self, message: Message, copies: int, among: Sequence[Link] = ()) -> None:
+    def send(self, message: Message, copies: int, among: Sequence[Link] = ()) -> list[Link]:
         """Each kind of message has its own turn, or one that is sent every time might meet the same relay."""
         among = among or self.links
         turn, count = self._turns[type(message)], len(among)
         self._turns[type(message)] += 1
         encoded = MESSAGES.encode(message)
-        for offset in range(min(copies, count)):
-            among[(turn + offset) % count].send(encoded)
+        chosen = [among[(turn + offset) % count] for offset in range(min(copies, count))]
+        for link in chosen:
+            link.send(encoded)
+        return chosen
 
     def submit(self, transaction: bytes, copies: int) -> None:
         self._submissions.append(_Submission(Submit(transaction), self._runtime.now()))

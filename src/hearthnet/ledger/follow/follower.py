@@ -6,11 +6,13 @@ is asked for a lease that it lacks: the heads wait, hash-chained and unapplied, 
 So may one hand-over, or every gateway would do that work in the same seconds.
 But a head that discredits a host is applied before any use, and at once while the node is `busy`.
 A relay that is silent or stale costs it one more request and no check, and a forger is asked last.
+One that nobody uses may `Rest`.
 """
 
 from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from functools import partial
 
 from cachetools import TTLCache
 
@@ -21,7 +23,7 @@ from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import Head, Manifest, Proof, Step
 from hearthnet.ledger.follow.committee import Committee, check_proof, committee_of
 from hearthnet.ledger.follow.courier import COPIES, Courier
-from hearthnet.ledger.follow.history import Reader
+from hearthnet.ledger.follow.history import LEASE_POLL_SECONDS, Reader
 from hearthnet.ledger.follow.lineage import Lineage
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
@@ -34,13 +36,16 @@ from hearthnet.ledger.follow.messages import (
     Heads,
     Inquiry,
     Nonce,
+    Outlook,
     Parts,
     Request,
     Stamp,
     Verdicts,
+    WantOutlook,
     WantReceipts,
 )
 from hearthnet.ledger.follow.receipts import Receipts
+from hearthnet.ledger.follow.rest import OUTLOOK_SECONDS, Rest
 from hearthnet.ledger.follow.tracker import OVERDUE_MISSES, Tracker
 from hearthnet.ledger.follow.witness import Witness
 from hearthnet.ledger.records import Genesis, Role
@@ -92,6 +97,7 @@ class Follower(Tracker):
         super().__init__(runtime, genesis, store, roster)
         self.busy: Callable[[], bool] = lambda: False
         """Whether the node is relying on some host now."""
+        self.rest = Rest(runtime, self._lease.held)
         self.recovered: Branch | None = None
         """The last recovery that it has passed in this run."""
         self.given_up = 0
@@ -130,6 +136,8 @@ class Follower(Tracker):
         # Guard: test_a_witness_that_a_link_took_past_a_hand_over_stops_the_ledger
         if key:
             self._lineage.link_up(link, key.id)
+        if self.rest.resting:
+            return
         if self._lease.wants_anchor():
             link.send(MESSAGES.encode(Nonce(self._lease.draw_nonce())))
             self._retry_nonce()
@@ -143,6 +151,24 @@ class Follower(Tracker):
         self.witness.link_down(link)
         self._lineage.link_down(link)
         self._stamps.pop(link, None)
+        if not self.linked:
+            self._wake()  # Its entries may all have left, and only a newer roster names others.
+
+    def use(self) -> None:
+        """Someone needs the ledger. Its relays can see a rest end, so only what they see anyway calls this."""
+        self.rest.note_use()
+        self._wake()
+
+    def _wake(self) -> None:
+        if self.rest.resting:
+            self.rest.end()
+            self._seek_anchor()
+            self.hurry()
+
+    def _consider_rest(self) -> None:
+        if self.rest.unused and self.rest.allowed():
+            self.rest.begin()
+            self._next_nonce.cancel()
 
     @property
     def foreign(self) -> bool:
@@ -164,6 +190,10 @@ class Follower(Tracker):
                 self._on_stamp(link, reply)
             case Branch():
                 self._on_branch(reply)
+            case Outlook(serves, models):
+                self.rest.on_word(link, serves)
+                if self.roster.models.keys() != set(models):
+                    self._wake()
             case WantReceipts():
                 self.witness.on_want(link, reply)
             case Inquiry():
@@ -197,12 +227,16 @@ class Follower(Tracker):
         return self._fresh(self.roster.parameters.lease_seconds)
 
     def verdicts(self, after: int, done: Reader) -> None:
+        self.use()
         self.settle()
-        super().verdicts(after, done)
+        if self.rest.waking:
+            self._runtime.call_later(LEASE_POLL_SECONDS, partial(self.verdicts, after, done))
+        else:
+            super().verdicts(after, done)
 
     def following(self) -> bool:
-        """Whether `leased` would most likely say yes. This never makes a lazy follower work."""
-        return self._tip_age() < self.roster.parameters.lease_seconds
+        """Whether `leased` would most likely say yes, but for a rest. This never makes a lazy follower work."""
+        return self.rest.resting or self._tip_age() < self.roster.parameters.lease_seconds
 
     def submit(self, transaction: bytes) -> None:
         """A host that is called uses all its doors, since those that called it may be lying."""
@@ -245,6 +279,13 @@ class Follower(Tracker):
         return self._lease.age()
 
     def _poll(self) -> None:
+        if self.rest.resting:
+            self.rest.on_asked(*self._courier.send(WantOutlook(), 1))
+            self._next_poll.set(OUTLOOK_SECONDS)
+            self._misses = 0
+            return
+        if self._leap and not self._misses and self.rest.waking:
+            self.rest.end()
         if self._misses > 1 and self._unchecked:
             # Perhaps no relay can go on from our tip because it is forged.
             self._runtime.call_later(0, self.settle)
@@ -297,10 +338,10 @@ class Follower(Tracker):
             self._misses = 0
         if self._misses:
             return  # A watcher has hurried us.
-        if reply.more or self._eager or (rest := self._rest()) <= 0:
+        if reply.more or self._eager or (pause := self._pause()) <= 0:
             self._poll()
         else:
-            self._next_poll.set(rest)
+            self._next_poll.set(pause)
 
     def _on_branch(self, rival: Branch) -> None:
         """Our relays are shown it too, so that they stop if they are on our side."""
@@ -384,6 +425,8 @@ class Follower(Tracker):
     def _tell(self) -> None:
         changes, self._untold = self._untold, []
         self._tell_watchers(changes)
+        if self._lazy_seconds and self.rest.unused:
+            self._runtime.call_later(0, self._consider_rest)
 
     def _install(self, manifest: Manifest, parts: Mapping[bytes, bytes]) -> None:
         seen = self.roster.verdict_count
@@ -417,7 +460,7 @@ class Follower(Tracker):
         self.witness.on_advance()
         self._save()
 
-    def _rest(self) -> float:
+    def _pause(self) -> float:
         """Seconds until the next poll. Half of the lease stays in hand for slow blocks and bad relays."""
         parameters = self.roster.parameters
         return min(parameters.lease_seconds / 2 - self._tip_age(), parameters.epoch_seconds / 4)
@@ -431,7 +474,7 @@ class Follower(Tracker):
             checkpoints.save(self._store, self.head, self.roster)
 
     def _seek_anchor(self) -> None:
-        if self._lease.wants_anchor():
+        if self._lease.wants_anchor() and not self.rest.resting:
             self._courier.send(Nonce(self._lease.draw_nonce()), COPIES)
             self._retry_nonce()
 

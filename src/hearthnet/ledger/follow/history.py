@@ -29,7 +29,7 @@ READER_SECONDS = 10.0
 # Local HTTP requests that wait for a gap to be filled. More are told to come back later.
 MAX_READERS = 64
 # How often a reader at the end of the list looks for a lease.
-_LEASE_POLL_SECONDS = 0.25
+LEASE_POLL_SECONDS = 0.25
 
 Reader = Callable[[list[Verdict] | None], object]
 ENTRY: Codec[tuple[bytes, Verdict]] = Codec(tuple[bytes, Verdict])
@@ -178,7 +178,7 @@ class History:
             self._ask(WantVerdicts(max(wanted, self._gap - PAGE_VERDICTS), self._gap))
             self._retry.set(PATIENCE_SECONDS)
         elif self._readers:
-            self._retry.set(_LEASE_POLL_SECONDS)
+            self._retry.set(LEASE_POLL_SECONDS)
         else:
             self._retry.cancel()
 

@@ -340,11 +340,24 @@ class WantLineage(Record, tag=30):
     back: bool
 
 
+class WantOutlook(Record, tag=31):
+    """From a gateway that rests, in place of `Follow`."""
+
+
+class Outlook(Record, tag=32):
+    """Only the relay's word: whether blocks come and some model is served, and which models there are."""
+
+    serves: bool
+    models: tuple[str, ...]
+
+
 BRANCH: Codec[Branch] = Codec(Branch)
 
 Consensus = Proposal | Vote | Certified | Behind
-Request = Follow | Doubt | WantHandovers | WantLineage | WantParts | WantVerdicts | WantMembership
-Reply = Stamp | Heads | Blocks | Handovers | Parts | Verdicts | Branch | Membership
+Request = (
+    Follow | Doubt | WantHandovers | WantLineage | WantParts | WantVerdicts | WantMembership | WantOutlook
+)
+Reply = Stamp | Heads | Blocks | Handovers | Parts | Verdicts | Branch | Membership | Outlook
 Restart = RollCall | Present | Attend | WantReceipts | Inquiry | Testimony
 Message = Consensus | Restart | Heartbeat | Recover | Offer | Submit | Nonce | Request | Reply
 

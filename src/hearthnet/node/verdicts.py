@@ -1,9 +1,10 @@
 """Reading the ledger's verdicts from a coroutine, and showing them."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import Any
 
+from hearthnet.ledger.follow.history import KEPT_VERDICTS
 from hearthnet.ledger.records import FULL_REPUTATION, Verdict
 from hearthnet.ledger.roster import Change, Judged
 from hearthnet.ledger.view import Ledger
@@ -56,10 +57,17 @@ class OwnVerdicts:
 
     async def fetch(self) -> None:
         """Go through the verdicts that have not been looked at, as far as they can be had."""
-        ledger = self._ledger
-        while self._read < ledger.roster.verdict_count and (page := await page_after(ledger, self._read)):
+        # The newest are on disk, and the rest may take relays long to give.
+        if (kept := self._ledger.roster.verdict_count - KEPT_VERDICTS) > self._read:
+            async for _ in self._pages(kept):
+                pass
+        async for last in self._pages(self._read):
+            self._read = max(self._read, last)
+
+    async def _pages(self, after: int) -> AsyncIterator[int]:
+        while after < self._ledger.roster.verdict_count and (page := await page_after(self._ledger, after)):
             self._note(page)
-            self._read = max(self._read, page[-1].seq)
+            yield (after := page[-1].seq)
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         self._note([change.verdict for change in changes or () if isinstance(change, Judged)])

@@ -472,6 +472,7 @@ class Follower(Tracker):
             self._saved_addresses = self.addresses()
             self._save_at = self._runtime.now() + SAVE_EPOCHS * self.roster.parameters.epoch_seconds
             checkpoints.save(self._store, self.head, self.roster)
+            self._history.prune(self._receipts.verdict_counts)
 
     def _seek_anchor(self) -> None:
         if self._lease.wants_anchor() and not self.rest.resting:

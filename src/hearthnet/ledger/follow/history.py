@@ -1,4 +1,4 @@
-"""Every verdict so far, on disk for good.
+"""Every verdict so far. A relay keeps them for good, and a follower drops old admissions.
 
 A node that leaps to a snapshot misses the verdicts in between. The roster ends in a hash chain over all
 of them, so the gap is filled backwards from its end, a page at a time, from any relay. A relay fills all of
@@ -11,7 +11,7 @@ Invariants:
 4. Only a node with a lease says that there are no more.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -19,7 +19,7 @@ from hearthnet.crypto.hashing import u64
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.messages import PAGE_VERDICTS, PATIENCE_SECONDS, Verdicts, WantVerdicts
-from hearthnet.ledger.records import Verdict
+from hearthnet.ledger.records import FULL_REPUTATION, Standing, Verdict
 from hearthnet.ledger.roster import Roster, extend_verdict_chain
 from hearthnet.net.runtime import PeerError, Runtime
 from hearthnet.net.store import Store
@@ -30,6 +30,11 @@ READER_SECONDS = 10.0
 MAX_READERS = 64
 # How often a reader at the end of the list looks for a lease.
 LEASE_POLL_SECONDS = 0.25
+# A follower keeps so many of the newest, whatever they say: 0.7 MB, and over an hour of 30,000 hosts'.
+KEPT_VERDICTS = 5000
+# The rest go a page at a time, once nobody has read them for so long. Reading them all may take many tries.
+UNREAD_SECONDS = 3600.0
+_PRUNING_PAUSE_SECONDS = 0.5
 
 Reader = Callable[[list[Verdict] | None], object]
 ENTRY: Codec[tuple[bytes, Verdict]] = Codec(tuple[bytes, Verdict])
@@ -60,6 +65,7 @@ class History:
         self._ask = ask
         self._leased = leased
         self._insist = False
+        self._needed_until = 0.0
         self._readers: dict[object, tuple[int, Reader]] = {}
         self._retry = Alarm(runtime, self._fill)
         self.reload()
@@ -89,7 +95,32 @@ class History:
         self._insist = True
         self._fill()
 
+    def prune(self, counts: Callable[[], Container[int]]) -> None:
+        """Drop old admissions, but for those that show the chain to go on from one of these `counts`."""
+        if self._roster.verdict_count > KEPT_VERDICTS:
+            self._prune_from(1, self._roster.verdict_count - KEPT_VERDICTS + 1, counts())
+
+    def _prune_from(self, first: int, stop: int, counts: Container[int]) -> None:
+        rows = disk.VERDICTS.scan(self._store, first, stop, PAGE_VERDICTS)
+        if not rows or self._runtime.now() < self._needed_until:
+            return
+        batch: dict[bytes, bytes | None] = {}
+        for key, row in rows:
+            with suppress(PeerError):
+                verdict = ENTRY.decode(row)[1]
+                admits = (verdict.standing, verdict.reputation) == (Standing.VERIFIED, FULL_REPUTATION)
+                if admits and verdict.seq - 1 not in counts:
+                    batch[key] = None
+        if batch:
+            self._linked = 0
+            self._save(batch, 0)
+            self.on_leap()
+        rest = partial(self._prune_from, int.from_bytes(rows[-1][0][-8:]) + 1, stop, counts)
+        self._runtime.call_later(_PRUNING_PAUSE_SECONDS, rest)
+
     def read(self, after: int, done: Reader) -> None:
+        if after < self._roster.verdict_count - KEPT_VERDICTS:
+            self._needed_until = self._runtime.now() + UNREAD_SECONDS
         if (page := self._answer(after)) is not None:
             self._runtime.call_later(0, partial(done, page))
         elif len(self._readers) >= MAX_READERS:

@@ -105,6 +105,10 @@ class Receipts:
         # Without it: return self._latest()[-1:]
         return list(dict.fromkeys(self._loose_ends + self._latest()[-1:]))
 
+    def verdict_counts(self) -> set[int]:
+        """Those of its heads. A receipt would pass for a loose end if the next verdict were dropped."""
+        return {each.head.past.verdicts for each in _between(self._store, 0) if each.head.past}
+
     def add_fetched(self, block: Branch) -> None:
         """A hand-over from before the node's head. It replaces no proof, since old keys may have made it."""
         if not self._store.get(_key(block.head)):

@@ -23,6 +23,7 @@ from hearthnet.lab.world import START_OF_TIME, World
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.feed import Feed
 from hearthnet.ledger.consensus.stamps import NonceDesk
+from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import Body, Certificate, Commit, Kind
 from hearthnet.ledger.follow.committee import BLS
 from hearthnet.ledger.follow.follower import Follower
@@ -181,10 +182,9 @@ class Meter:
         for _ in range(blocks):
             self.block()
         assert self.follower.leased()
-        stored = Counter()
-        for key, value in self.machine.store.items.items():
-            stored[key[7:8].decode()] += len(key) + len(value)
-        return stored
+        tables = {"verdicts": disk.VERDICTS, "receipts": disk.RECEIPTS}
+        rows = {name: table.scan(self.machine.store) for name, table in tables.items()}
+        return Counter({name: sum(len(key + value) for key, value in rows[name]) for name in rows})
 
 
 def main():

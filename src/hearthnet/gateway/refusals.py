@@ -30,7 +30,7 @@ NO_LEASE = _outage(
 )
 NOT_ASSURED = _outage(
     NO_LEASE.code,
-    "This gateway is resting, and its relays don't say that the network serves. A query would show the cause.",
+    "This gateway is resting, and its relays don't say that the network serves. A query shows the cause.",
 )
 NO_JURY = _outage(
     "no_jury",

@@ -143,7 +143,7 @@ class Member:
         self.core = Simplex(
             chain.voters, chain.seat_of[voter.id], voter.signer, self.height, self._leader, voter.forgers
         )
-        self._journal = journal = Journal(store, self.height)
+        self._journal = journal = Journal(store, chain)
         self._candidates = dict(journal.candidates)
         self._own: Candidate | None = None
         """The block that this member last built, which it need not execute again."""

@@ -155,7 +155,7 @@ class Follower(Tracker):
             self._wake()  # Its entries may all have left, and only a newer roster names others.
 
     def use(self) -> None:
-        """Someone needs the ledger. Its relays can see a rest end, so only what they see anyway calls this."""
+        """Someone needs the ledger. Relays can see a rest end, so only what they see anyway calls this."""
         self.rest.note_use()
         self._wake()
 
@@ -235,7 +235,7 @@ class Follower(Tracker):
             super().verdicts(after, done)
 
     def following(self) -> bool:
-        """Whether `leased` would most likely say yes, but for a rest. This never makes a lazy follower work."""
+        """Whether `leased` would most likely say yes, but for a rest. It costs a lazy follower no work."""
         return self.rest.resting or self._tip_age() < self.roster.parameters.lease_seconds
 
     def submit(self, transaction: bytes) -> None:

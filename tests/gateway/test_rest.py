@@ -1,0 +1,82 @@
+"""A gateway that nobody uses stops following the ledger. That costs its next query time, and nothing else."""
+
+import pytest
+
+from hearthnet.ledger.follow import rest
+from hearthnet.ledger.follow.messages import MESSAGES, Outlook
+from hearthnet.net.wire import LEDGER
+from tests.gateway.rig import cheat, completed, convict, failed, request, town
+
+
+@pytest.fixture(autouse=True)
+def short_hour(monkeypatch):
+    monkeypatch.setattr(rest, "UNUSED_SECONDS", 30)
+
+
+def resting(seed=1, **more):
+    network = town(seed, hosts=6, relays=6, snapshot_blocks=8, epoch_seconds=40, **more)
+    gateway = list(network.gateways.values())[-1]
+    assert network.world.run_until(lambda: gateway.ledger.rest.resting, 200)
+    return network, gateway
+
+
+def test_a_look_at_its_health_shows_no_relay_anything():
+    (network, gateway), heard = resting(), []
+    network.world.run(10)
+    network.world.tap = lambda to, _, sent: to is gateway.runtime and sent[0] == LEDGER and heard.append(sent)
+    for _ in range(60):
+        network.world.run(1)
+        assert gateway.ready
+    assert not gateway.ledger.leased()
+    assert [type(MESSAGES.decode(each)) for each in heard] == [Outlook] * 12
+
+
+@pytest.mark.parametrize(("seed", "seconds"), enumerate([1, 12, 25, 100, 200]))
+def test_the_next_query_waits_for_it_to_catch_up_and_it_then_rests_again(seed, seconds, monkeypatch):
+    network, gateway = resting(seed)
+    network.world.run(seconds)
+    monkeypatch.setattr("hearthnet.gateway.grace.GRACE_SECONDS", 0.3)
+    completed(network, network.ask(request(max_tokens=9)))
+    assert not gateway.ledger.rest.resting
+    assert network.world.run_until(lambda: gateway.ledger.rest.resting, 200)
+
+
+def test_promise_5_it_knows_of_a_halt_and_refuses_the_query():
+    network, gateway = resting()
+    entries = gateway.client.entries.relay_links.open
+    stopped = [relay.runtime for name, relay in network.relays.items() if name not in entries]
+    for machine in stopped:
+        machine.pause()
+    assert network.world.run_until(lambda: not gateway.ready, 40)
+    assert gateway.ledger.rest.resting
+    assert failed(network, reading := network.ask(request())).code == "no_committee_majority"
+    assert reading.ended - reading.asked < 16
+    for machine in stopped:
+        machine.resume()
+    assert network.world.run_until(lambda: gateway.ledger.rest.resting and gateway.ready, 300)
+
+
+@pytest.mark.parametrize("lists_first", [False, True])
+def test_promise_4_it_learns_of_a_ban_before_it_lists_verdicts_or_sends_a_query(lists_first):
+    network, gateway = resting(gateways=2, builds=[cheat("swap")])
+    convict(network, dropped := next(iter(network.hosts)))
+    network.world.run(60)
+    before, pages = network.hosts[dropped].counters()["queries_total"], []
+    assert gateway.ledger.rest.resting
+    if lists_first:
+        gateway.ledger.verdicts(0, pages.append)
+        assert network.world.run_until(pages.__len__, 10)
+        assert pages[0][-1].host == dropped and len(pages[0]) == network.gateway.ledger.roster.verdict_count
+    readings = [network.ask(request(seed=n, max_tokens=5), gateway=gateway) for n in range(12)]
+    assert all(dropped not in completed(network, each).hosts for each in readings)
+    assert network.hosts[dropped].counters()["queries_total"] == before
+
+
+def test_it_follows_again_when_it_has_lost_every_link():
+    network, gateway = resting()
+    height = gateway.ledger.height
+    network.world.isolate([gateway.runtime])
+    network.world.run(120)
+    assert not gateway.ready
+    network.world.heal()
+    assert network.world.run_until(lambda: gateway.ledger.height > height + 50, 120)

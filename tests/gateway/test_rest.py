@@ -31,7 +31,7 @@ def test_a_look_at_its_health_shows_no_relay_anything():
     assert [type(MESSAGES.decode(each)) for each in heard] == [Outlook] * 12
 
 
-@pytest.mark.parametrize(("seed", "seconds"), enumerate([1, 12, 25, 100, 200]))
+@pytest.mark.parametrize(("seed", "seconds"), list(enumerate([1, 12, 25, 100, 200])))
 def test_the_next_query_waits_for_it_to_catch_up_and_it_then_rests_again(seed, seconds, monkeypatch):
     network, gateway = resting(seed)
     network.world.run(seconds)

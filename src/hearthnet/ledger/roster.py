@@ -246,6 +246,14 @@ class Roster:
         self.awaited = image.awaited
         self._expelled = image.expelled
         self.exemptions = {each.tree: each for each in image.exemptions}
+        self.pools: dict[str, frozenset[int]] = {}
+        """For each model, the numbers of the members that judge it in this epoch."""
+        self.pooled = frozenset[int]()
+        self.present = 0
+        """How many members of any pool can judge now."""
+        self.on_hand: dict[str, int] = {}
+        self.abstaining: dict[str, int] = {}
+        """How many of those on hand say that they can't judge the model."""
         self._count()
 
     @property
@@ -380,18 +388,21 @@ class Roster:
         self.nodes[node.id] = self.numbered[node.number] = node
 
     def _count(self) -> None:
-        self.pools = {name: frozenset(self.epoch.pool(name)) for name in self.epoch.jurors}
-        """For each model, the numbers of the members that judge it in this epoch."""
-        self.pooled = frozenset[int]().union(*self.pools.values())
-        present = {number for number in self.pooled if judging(self.numbered.get(number))}
-        self.present = len(present)
-        """How many members of any pool can judge now."""
-        self.on_hand = {name: len(pool & present) for name, pool in self.pools.items()}
-        self.abstaining = {
-            name: sum(name in self.numbered[number].abstains for number in pool & present)
-            for name, pool in self.pools.items()
-        }
-        """How many of those on hand say that they can't judge the model."""
+        """Take in the epoch's pools, looking only at those who have joined one or left it."""
+        pools = {name: frozenset(self.epoch.pool(name)) for name in self.epoch.jurors}
+        pooled = frozenset[int]().union(*pools.values())
+        self.present += sum(sign for sign, _ in self._moved(self.pooled, pooled))
+        self.on_hand = {name: self.on_hand.get(name, 0) for name in pools}
+        self.abstaining = {name: self.abstaining.get(name, 0) for name in pools}
+        for name, pool in pools.items():
+            for sign, juror in self._moved(self.pools.get(name, frozenset()), pool):
+                self.on_hand[name] += sign
+                self.abstaining[name] += sign * (name in juror.abstains)
+        self.pools, self.pooled = pools, pooled
+
+    def _moved(self, before: frozenset[int], after: frozenset[int]) -> list[tuple[int, Node]]:
+        moved = filter(None, map(self.numbered.get, before ^ after))
+        return [(1 if node.number in after else -1, node) for node in moved if judging(node)]
 
     def _recount(self, before: Node | None, after: Node | None) -> None:
         """It makes the counts anew, because a draft shares them with the committed roster."""

@@ -125,8 +125,9 @@ def _losses_within(spare: int, votes: Counter[bytes]) -> int:
 
 def allowances(relays: Counter[bytes], size: int, exemptions: Mapping[bytes, Exemption]) -> dict[bytes, int]:
     """Each tree's most seats while none repeats, under the highest limit that leaves none with too many."""
-    exempt = {tree: _excused(exemptions.get(tree), size, relays.total() - n) for tree, n in relays.items()}
-    others = relays.total() - max(relays.values(), default=0)
+    listed = relays.total()
+    exempt = {tree: _excused(exemptions.get(tree), size, listed - n) for tree, n in relays.items()}
+    others = listed - max(relays.values(), default=0)
 
     def within(limit: int) -> dict[bytes, int]:
         return {tree: min(count, max(limit, exempt[tree])) for tree, count in relays.items()}

@@ -6,7 +6,7 @@ that refuse queries: the people with most hosts are off, and a user's entries ba
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Callable, Iterator, Sequence, Set
 from typing import NamedTuple
 
 from hearthnet.ledger.records import Node, quorum_of
@@ -15,6 +15,8 @@ from hearthnet.ledger.roster import Averaged, Roster, judging, offering
 from hearthnet.ledger.seating import losses_survived
 from hearthnet.node.needs import as_started
 from hearthnet.overlay.client.choice import affordable, has_reader, most_entries, one_each, unreachable
+
+_Cases = Iterator[tuple[Set[bytes], Set[bytes]]]
 
 
 class Losses(NamedTuple):
@@ -48,13 +50,14 @@ def losses(roster: Roster, spare_seats: int | None = None) -> Losses:
     most = losses_survived(roster, down)
     roster = as_running(roster)
     models = {host.model for host in roster.hosts() if offering(host)}.intersection(roster.models)
+    worst = {model: _worst_cases(roster, model) for model in models}
 
     def survived(held: bool) -> int:
         def stops(count: int) -> bool:
-            cases = ((model, *case) for model in models for case in _worst_cases(roster, model, count))
+            cases = ((model, *case) for model in models for case in worst[model](count))
             return not models or not all(serves(roster, *case, held) for case in cases)
 
-        return bisect_left(range(most + 1), True, key=stops) - 1
+        return bisect_left(range(most), True, key=stops) - 1 if most < 0 or stops(most) else most
 
     return Losses(survived(held=False), survived(held=True))
 
@@ -77,28 +80,33 @@ def serves(roster: Roster, model: str, off: Set[bytes], barred: Set[bytes], held
             held and lack_of_readers(roster, host, lambda n: n.operator not in barred, leaving=leaving)
         )
 
-    hosts = (host for host in roster.hosts() if host.model == model and offering(host))
+    hosts = (host for host in roster.nodes.values() if host.model == model and offering(host))
     return any(usable(host) for host in hosts if host.operator not in off and host.operator not in barred)
 
 
-def _worst_cases(roster: Roster, model: str, count: int) -> Iterator[tuple[Set[bytes], Set[bytes]]]:
-    """So many operators who are off, and those whom some gateway's entries then bar."""
+def _worst_cases(roster: Roster, model: str) -> Callable[[int], _Cases]:
+    """For a count: so many operators who are off, and those whom some gateway's entries then bar."""
     pool = roster.pools.get(model, ())
     fleets = Counter(host.operator for host in roster.hosts() if host.number in pool and judging(host))
     writers = Counter(host.operator for host in roster.hosts() if host.model == model and offering(host))
     relays = sorted(one_each(roster.relays()), key=lambda relay: -fleets[relay.operator])
     always = unreachable({relay.operator for relay in relays})
-    for entries in _costliest_entries(roster, relays, fleets):
-        barred = entries | always
-        for weights in (fleets, writers):
-            heaviest = [operator for operator, _ in weights.most_common()]
-            yield set(heaviest[:count]), barred
-            yield set([each for each in heaviest if each not in barred][:count]), barred
-        # With all of its entries off, the gateway bars a standby's operator too.
-        if count >= len(entries):
-            for standby in [relay.operator for relay in relays if relay.operator not in entries][:1]:
-                others = [each for each, _ in fleets.most_common() if each not in {*entries, standby}]
-                yield entries.union(others[: count - len(entries)]), barred | {standby}
+    costliest = _costliest_entries(roster, relays, fleets)
+
+    def cases(count: int) -> _Cases:
+        for entries in costliest:
+            barred = entries | always
+            for weights in (fleets, writers):
+                heaviest = [operator for operator, _ in weights.most_common()]
+                yield set(heaviest[:count]), barred
+                yield set([each for each in heaviest if each not in barred][:count]), barred
+            # With all of its entries off, the gateway bars a standby's operator too.
+            if count >= len(entries):
+                for standby in [relay.operator for relay in relays if relay.operator not in entries][:1]:
+                    others = [each for each, _ in fleets.most_common() if each not in {*entries, standby}]
+                    yield entries.union(others[: count - len(entries)]), barred | {standby}
+
+    return cases
 
 
 def _costliest_entries(

@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from hearthnet.ledger.state import epochs, membership
+from hearthnet.ledger.state.book import Book
 from hearthnet.ledger.state.survey import Survey
 from hearthnet.ledger.state.transactions import Opinion
 from tests.ledger.book_rig import Rig, names
@@ -27,6 +28,9 @@ def eventful(seed: int) -> list[tuple[bytes, bytes]]:
             case opinion:
                 rig.rule(host, opinion)
                 rig.block(*rig.findings(host, Opinion.PASS, rig.jurors(host)[-1:]))
+        restored = Book(rig.genesis)
+        restored.restore(*rig.book.dump())
+        assert restored._index == rig.book._index
         rig.next_epoch()
         dumps.append(rig.book.dump())
     return dumps

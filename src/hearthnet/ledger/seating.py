@@ -129,18 +129,18 @@ def allowances(relays: Counter[bytes], size: int, exemptions: Mapping[bytes, Exe
     exempt = {tree: _excused(exemptions.get(tree), size, listed - n) for tree, n in relays.items()}
     others = listed - max(relays.values(), default=0)
 
-    def within(limit: int) -> dict[bytes, int]:
-        return {tree: min(count, max(limit, exempt[tree])) for tree, count in relays.items()}
+    alike = Counter((count, exempt[tree]) for tree, count in relays.items())
 
     def is_too_high(limit: int) -> bool:
-        seats = within(limit)
-        total = min(size, sum(seats.values()))
-        most = max((count for tree, count in seats.items() if count > exempt[tree]), default=0)
+        seats = {(count, excused): min(count, max(limit, excused)) for count, excused in alike}
+        total = min(size, sum(each * alike[kind] for kind, each in seats.items()))
+        most = max((each for (_, excused), each in seats.items() if each > excused), default=0)
         if len(relays) >= ENOUGH_TREES:
             return 3 * most >= total
         return others >= LEAST_OTHER_RELAYS and most >= quorum_of(total)
 
-    return within(max(1, bisect_left(range(1, size + 1), True, key=is_too_high)))
+    highest = max(1, bisect_left(range(1, size + 1), True, key=is_too_high))
+    return {tree: min(count, max(highest, exempt[tree])) for tree, count in relays.items()}
 
 
 def _excused(exemption: Exemption | None, size: int, others: int) -> int:

@@ -15,7 +15,7 @@ from typing import Any
 from msgspec.structs import astuple, replace
 
 from hearthnet.ledger.records import Genesis, Node, Standing
-from hearthnet.ledger.roster import IMAGE, Change, Listed, Roster, RosterImage
+from hearthnet.ledger.roster import IMAGE, Change, Judged, Listed, Rekeyed, Roster, RosterImage
 from hearthnet.ledger.state import (
     ageing,
     calls,
@@ -181,18 +181,24 @@ class Book:
         return self._finish(draft, (), tuple(gone), halted=True)
 
     def apply(self, plan: Plan) -> None:
-        fleets = self._index.fleets
-        for name, account in plan.writes.accounts.items():
-            if account is None and (forgotten := self.record(name)):
-                fleets[forgotten.operator].discard(name)
-                if not fleets[forgotten.operator]:
-                    del fleets[forgotten.operator]
-        self.roster.apply(plan.changes)
-        self._registers = plan.writes.apply(self._tables, self._registers)
-        self._index.juries.clear()
+        index = self._index
+        names = set(plan.writes.accounts)
         for change in plan.changes:
             if isinstance(change, Listed):
-                fleets[change.node.operator].add(change.node.id)
+                names.add(change.node.id)
+            elif isinstance(change, Judged):
+                names.add(change.verdict.host)
+            elif isinstance(change, Rekeyed) and change.number in self.roster.numbered:
+                names.add(self.roster.numbered[change.number].id)
+        for node in self._known(names):
+            index.remove(node)
+            index.fleets[node.operator].discard(node.id)
+            if not index.fleets[node.operator]:
+                del index.fleets[node.operator]
+        self.roster.apply(plan.changes)
+        self._registers = plan.writes.apply(self._tables, self._registers)
+        index.juries.clear()
+        self._add_to_index(names)
 
     def dump(self) -> tuple[bytes, bytes]:
         """The roster, and the rest."""
@@ -210,8 +216,16 @@ class Book:
 
     def _reindex(self) -> None:
         self._index = Index()
-        for node_id, account in self._tables.accounts.items():
-            self._index.fleets[(account.absent or self.roster.nodes[node_id]).operator].add(node_id)
+        self._add_to_index(self._tables.accounts)
+
+    def _add_to_index(self, names: Iterable[bytes]) -> None:
+        for node in self._known(names):
+            self._index.add(node, self._tables.accounts[node.id])
+            self._index.fleets[node.operator].add(node.id)
+
+    def _known(self, names: Iterable[bytes]) -> list[Node]:
+        accounts = self._tables.accounts
+        return [accounts[name].absent or self.roster.nodes[name] for name in names if name in accounts]
 
     def _draft(self, time: int) -> Draft:
         return Draft(self.roster, self._tables, self._registers, time, self._index)

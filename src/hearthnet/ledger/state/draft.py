@@ -18,8 +18,8 @@ from typing import Any, TypeVar
 from msgspec.structs import asdict, replace
 
 from hearthnet.ledger.jury import Jury, jury
-from hearthnet.ledger.records import Node, Role, Standing, Verdict
-from hearthnet.ledger.roster import Amended, Change, EpochSet, Judged, Listed, Roster
+from hearthnet.ledger.records import Age, Node, Role, Standing, Verdict
+from hearthnet.ledger.roster import Amended, Change, EpochSet, Judged, Listed, Roster, judging
 from hearthnet.net.wire import Record
 
 K = TypeVar("K")
@@ -259,9 +259,28 @@ class Index:
     """What is worked out from the committed state, for all drafts on it."""
 
     fleets: defaultdict[bytes, set[bytes]] = field(default_factory=lambda: defaultdict(set))
-    """The ids of each operator's nodes, and perhaps forgotten ones. A conviction need not walk the roster."""
+    """The ids of each operator's nodes. A conviction need not walk the roster."""
     juries: dict[tuple[int, int], Jury] = field(default_factory=dict)
     """By epoch and host number. Drawing one is most of a finding's cost, and a leader runs each thrice."""
+    members: dict[int, Account] = field(default_factory=dict)
+    uninvited: dict[int, Account] = field(default_factory=dict)
+    """The steady hosts, on which no rule of an epoch's turn acts while they renew."""
+    unsteady: set[bytes] = field(default_factory=set)
+
+    def add(self, node: Node, account: Account) -> None:
+        if node.role is Role.RELAY:
+            return
+        grown = account.placed and (account.lot if node.member else node.age is Age.OLD)
+        waits = node.suspect or node.moving or account.vouched or account.withdrawn is not None
+        if judging(node) and grown and not waits:
+            (self.members if node.member else self.uninvited)[node.number] = account
+        else:
+            self.unsteady.add(node.id)
+
+    def remove(self, node: Node) -> None:
+        self.members.pop(node.number, None)
+        self.uninvited.pop(node.number, None)
+        self.unsteady.discard(node.id)
 
 
 class Draft:
@@ -273,7 +292,7 @@ class Draft:
         time: int,
         index: Index,
     ) -> None:
-        self._fleets, self._juries = index.fleets, index.juries
+        self._index, self._juries = index, index.juries
         self.roster = copy.copy(roster)
         self.roster.nodes = self.nodes = Layer(roster.nodes)
         self.roster.numbered = self._numbered = Layer(roster.numbered)
@@ -376,6 +395,15 @@ class Draft:
         """The listed hosts of the census."""
         return [(node, each) for node, each in self.census() if node.role is Role.HOST and not each.absent]
 
+    def sorted_hosts(self) -> Index:
+        """A copy of the index's hosts, with this draft's changes."""
+        index = Index(members=self._index.members.copy(), uninvited=self._index.uninvited.copy())
+        index.unsteady |= self._index.unsteady
+        for node in filter(None, map(self.record, self.accounts.written() | self.nodes.written())):
+            index.remove(node)
+            index.add(node, self.accounts[node.id])
+        return index
+
     def relays(self) -> list[Node]:
         """In an order that every node shares, which the roster's own is not."""
         return [self.roster.numbered[number] for number in self.registers.relays]
@@ -383,7 +411,7 @@ class Draft:
     def run_by(self, operator: bytes) -> list[Node]:
         """The operator's nodes, listed or not, by number."""
         new = {change.node.id for change in self.changes if isinstance(change, Listed)}
-        known = filter(None, map(self.record, new.union(self._fleets.get(operator, ()))))
+        known = filter(None, map(self.record, new.union(self._index.fleets.get(operator, ()))))
         return sorted((node for node in known if node.operator == operator), key=lambda node: node.number)
 
     def writes(self) -> Writes:

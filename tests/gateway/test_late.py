@@ -127,8 +127,10 @@ def test_a_host_that_declines_and_then_stalls_gets_the_query_back_only_once():
     reading = network.ask(request(DOCUMENT))
     assert haggler not in completed(network, reading).hosts
     steps = reading.query.trace.steps
-    assert [step.cause for step in steps if step.state is State.QUEUED][1:3] == ["busy", "late"]
-    assert sum(step.host == haggler for step in steps) == 2
+    # Its return may have a rival, and the query then isn't queued when the haggler is late.
+    endings = [step.cause for step in steps if step.cause in ("busy", "late")]
+    assert endings[:2] == ["busy", "late"]
+    assert sum(step.host == haggler and step.cause != "late" for step in steps) == 2
 
 
 def test_a_host_gets_the_time_to_read_the_long_answer_that_it_continues():

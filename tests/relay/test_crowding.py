@@ -29,7 +29,7 @@ def test_no_junk_makes_a_door_call_over_half_of_its_hosts_busy_or_a_quarter_swam
     hosts = [host_record(number, "m", 2500) for number in range(lots.randint(1, 50))]
     _, crowds, _ = door(hosts, [lots.choice([0, 0.1, 0.1, 3, 20]) for _ in hosts], seconds=40)
     said = [crowds.admit(host, Crowding.NONE) for host in hosts]
-    assert said.count(None) >= len(hosts) / 2 and said.count(Crowding.SWAMPED) <= len(hosts) / 4
+    assert said.count(None) >= 3 * len(hosts) / 4
 
 
 def test_a_host_that_draws_a_crowd_gets_a_few_times_the_usual_openings_and_all_later_turns():

@@ -79,6 +79,13 @@ def test_a_host_with_a_queue_is_no_rival_and_gains_the_query_only_one_reader():
     assert spare.host != home
 
 
+@pytest.mark.parametrize(("late", "returns"), [(0.0, True), (0.5, False)])
+def test_the_time_that_a_host_takes_to_decline_counts_against_the_wait_that_it_names(late, returns):
+    _, route, home, _ = at_home()
+    route.declined(home, Busy(0.7), late)
+    assert (route.next().host == home) is returns
+
+
 def test_a_failure_that_is_not_the_hosts_adds_no_reader():
     _, route, home, _ = at_home()
     route.failed(home, heard=False, blamed=False)

@@ -182,7 +182,8 @@ class Search:
             case Blame.FULL:
                 assert attempt.declined
                 said = attempt.declined
-                self.route.declined(host, Busy(said.wait, min(said.reading, said.wait), said.tokens))
+                late = 0.0 if self._client.timing.strained else attempt.lateness
+                self.route.declined(host, Busy(said.wait, min(said.reading, said.wait), said.tokens), late)
             case Blame.CROWDED:
                 self.route.turned_away(host)
             case Blame.NONE:

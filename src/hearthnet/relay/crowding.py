@@ -7,7 +7,7 @@ It is the one measure of a host's load that the host has no say in. So a host th
 by a boast of speed or by hiding a part's demand, is soon passed over.
 
 Invariant: a host is crowded only beside the door's other hosts of its kind. So however much junk is sent, and
-wherever, a door calls at most half of its hosts busy, and a quarter swamped.
+wherever, a door calls at most a quarter of its hosts crowded.
 """
 
 from collections import defaultdict
@@ -19,9 +19,9 @@ from hearthnet.overlay.wire.cells import Crowding
 
 # Openings are counted over about this long.
 MEMORY_SECONDS = 200.0
-# A host is busy above this multiple of the median host's count, and so many openings more.
-BUSY_RATIO, BUSY_OPENINGS = 1.15, 1
-# The same for swamped, beside the count that three hosts in four stay within.
+# A host is busy with so many openings more than three hosts in four stay within.
+BUSY_OPENINGS = 1
+# It is swamped above this multiple of that count, and so many more.
 SWAMPED_RATIO, SWAMPED_OPENINGS = 1.3, 3
 
 
@@ -57,5 +57,5 @@ class Crowds:
 
 
 def _limits(counts: list[float]) -> tuple[float, float]:
-    median, upper = counts[len(counts) // 2], counts[3 * len(counts) // 4]
-    return BUSY_RATIO * median + BUSY_OPENINGS, SWAMPED_RATIO * upper + SWAMPED_OPENINGS
+    upper = counts[3 * len(counts) // 4]
+    return upper + BUSY_OPENINGS, SWAMPED_RATIO * upper + SWAMPED_OPENINGS

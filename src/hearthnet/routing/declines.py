@@ -23,8 +23,8 @@ LONE_SCALE, MAX_SCALE = 1.25, BYTES_PER_TOKEN
 class Decline(NamedTuple):
     busy: Busy
     heard: float
-    first_heard: float
-    """When this host first declined the query."""
+    wasted: float
+    """The seconds that the query has spent on this host's late replies, and on returns that it declined."""
 
     def offer(self, host: Node, now: float) -> Offer:
         """What is left of the wait that it named. A host with no queue has been reading the prompt since."""
@@ -32,11 +32,6 @@ class Decline(NamedTuple):
         left = max(0.0, wait - (now - self.heard))
         unread = min(reading, max(0.0, left - TRIP_SECONDS)) if reading > wait / 2 else reading
         return Offer(host, max(0.0, left - reading), unread)
-
-    @property
-    def wasted(self) -> float:
-        """The seconds that the query has spent on returning to this host, only to be declined again."""
-        return self.heard - self.first_heard
 
 
 class Declines:
@@ -54,11 +49,11 @@ class Declines:
         longest, second, *_ = [*sorted(self._lengths.values(), reverse=True), 0, 0]
         return max(estimate, min(longest, round(LONE_SCALE * estimate)), min(second, MAX_SCALE * estimate))
 
-    def add(self, host: bytes, busy: Busy, patience: float) -> None:
+    def add(self, host: bytes, busy: Busy, patience: float, late: float) -> None:
         if host in self.standing and busy.wait <= patience:
             self.liars.add(host)
         now = self._now()
-        self.standing[host] = Decline(busy, now, self._first_heard.setdefault(host, now))
+        self.standing[host] = Decline(busy, now, now - self._first_heard.setdefault(host, now - late))
         self._lengths[host] = max(busy.tokens, self._lengths.get(host, 0))
 
     def retract(self, host: bytes) -> None:

@@ -14,6 +14,7 @@ WORDS = {
     "betray": "The same, from a conversation's third turn.",
     "bounce": "From the third turn, hosts decline as a home, and stall as a spare.",
     "haggle": "Hosts first decline, with the longest length and wait that bring it back, and then stall.",
+    "ambush": "From the third turn, hosts feign to have forgotten it, haggle with a queue, and stall.",
     "hoard": "Hosts ask for no listing or slot, and pass no text on.",
     "widen": "Hosts spend their allowance of slots on the texts where that brings colluders the most.",
     "scatter": "They spend it on the longest rare texts, to spoil the cache.",

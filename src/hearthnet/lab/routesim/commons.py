@@ -21,8 +21,8 @@ if TYPE_CHECKING:
 # From a host's request for a slot to the gateways, by way of the ledger.
 LEDGER_SECONDS = 4.0
 JUNK_SHARES = 10
-# Junk that reaches more of a door's hosts than these shares raises its limits.
-SWAMPED_SHARE, BUSY_SHARE = 0.23, 0.45
+# Junk that reaches more of a door's hosts than this share raises its limits.
+SWAMPED_SHARE = 0.23
 # Colluders weigh adding up to this many slots to a part.
 FURTHER_SLOTS = 4
 
@@ -55,10 +55,9 @@ class Doors:
                 guests[door].append(host)
         for crowds, hosts in zip(self.crowds, guests, strict=True):
             honest = [host for host in hosts if not host.colludes and "junk" in network.cheat]
-            for rank, host in enumerate(honest[: int(BUSY_SHARE * len(hosts))]):
-                tolerates = Crowding.BUSY if rank < int(SWAMPED_SHARE * len(hosts)) else Crowding.NONE
+            for host in honest[: int(SWAMPED_SHARE * len(hosts))]:
                 for _ in range(JUNK_SHARES):
-                    crowds.admit(host.node, tolerates)
+                    crowds.admit(host.node, Crowding.BUSY)
             crowds.review(host.node for host in hosts)
 
 

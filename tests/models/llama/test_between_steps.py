@@ -1,8 +1,11 @@
 """What the batcher shares among prompts, and does beside its steps."""
 
 from contextlib import closing
+from random import Random
 from threading import Event, current_thread
+from unittest.mock import patch
 
+import numpy as np
 import pytest
 
 from hearthnet.lab.devnet import wait_for
@@ -10,7 +13,8 @@ from hearthnet.models.engine import Grade
 from hearthnet.models.llama import batcher
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.grammar import Grammar
-from hearthnet.models.llama.native import Context
+from hearthnet.models.llama.native import Context, Network, Run
+from hearthnet.models.llama.pool import Pool
 from hearthnet.models.llama.tasks import Audit, Task
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Message, Request
@@ -26,9 +30,9 @@ SETTINGS = EngineSettings(threads=1, streams=4)
 def test_streams_go_on_while_an_answer_is_weighed_and_leave_its_logits_whole(
     driver, tmp_path, monkeypatch, family
 ):
-    def see(audit, logits):
+    def see(audit, row):
         begun.set(), stepped.wait(30)
-        Task.see(audit, logits)
+        Task.see(audit, row)
 
     begun, stepped, grades = Event(), Event(), []
     with closing(Scheduler(driver, Llama(driver, *tiny.make(tmp_path, family), SETTINGS))) as host:
@@ -96,3 +100,29 @@ def test_strangers_share_the_templates_opening_and_none_of_their_own_words(
             driver.forget()
             assert driver.weigh(juror, request, puller.answer()).grade(model.tolerances) is Grade.PASS
     assert starts == [0, 0 if family == "lfm2" else len(opening)] * 2
+
+
+def test_regrouping_streams_cells_changes_no_logit_and_takes_no_more_cells(tmp_path):
+    def run(regroup):
+        def step(names):
+            runs = [Run(pool.number(name), pool.length(name), [random.randrange(200)], 1) for name in names]
+            rows.append(context.read(runs).copy())
+            for name in names:
+                pool.grow(name, pool.length(name) + 1, 0)
+            pool.regroup(names * regroup)
+
+        with closing(Context(network, 256, 8, 1)) as context:
+            pool, random, rows = Pool(context, 0), Random(1), []
+            with patch.object(context, "restore", wraps=context.restore) as restore:
+                for _ in range(26):
+                    step([0, 1])
+                pool.copy(0, 2, 26)
+                # These fill the pool exactly, if the copy's cells stay shared.
+                for _ in range(68):
+                    step([0, 1, 2])
+        return np.concatenate(rows), restore.call_count
+
+    with closing(Network(tiny.make(tmp_path)[1], 0)) as network:
+        (plain, _), (regrouped, moves) = run(False), run(True)
+    assert moves == 2 + 3 * 4
+    assert np.abs(plain - regrouped).max() < 0.01

@@ -307,6 +307,7 @@ class Batcher:
         self._free_at = monotonic() + self.step_seconds
         if seconds := self._pass(dict.fromkeys(streams, 1), "decode"):
             self._step_cost.record(seconds, 1, len(streams), sum(len(task.ids) for task in streams))
+            self._pool.regroup(self._seats[task].sequence for task in streams)
         return bool(seconds)
 
     def _slice(self, task: Task) -> bool:

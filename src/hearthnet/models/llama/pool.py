@@ -8,11 +8,13 @@ Invariants:
 - A rigid model's twin is the sequence as it was at its checkpoint.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
+from hearthnet.models.engine import EngineError
 from hearthnet.models.llama.native import Context, Run, Saved
 from hearthnet.models.prefixes import BLOCK_TOKENS
 
@@ -20,6 +22,8 @@ from hearthnet.models.prefixes import BLOCK_TOKENS
 _SCRATCH = 0
 # A pool is packed once it holds under this share of the tokens that it has had.
 _SPARSE_SHARE = 0.25
+# Streams' cells are regrouped after this many steps. That briefly takes a copy of as many of each.
+_GROUP_TOKENS = 16
 
 
 @dataclass
@@ -28,6 +32,8 @@ class _Sequence:
     """llama.cpp's. Its twin has the next."""
     length: int = 0
     twin_length: int = 0
+    settled: int = 0
+    """Its first tokens, whose cells must stay where they are or have no need to move."""
 
 
 class _Copy(NamedTuple):
@@ -64,6 +70,8 @@ class Pool:
         """Note that a sequence now has this many tokens."""
         sequence = self._sequences[name]
         self._written += tokens - sequence.length
+        if tokens > sequence.length + 1:
+            sequence.settled = tokens
         sequence.length = tokens
         # The twin must have a cell before the window passes it.
         behind = tokens - sequence.twin_length >= BLOCK_TOKENS // 2
@@ -75,6 +83,7 @@ class Pool:
         if (old := self._sequences.get(source)) and (new := self._open(target)):
             self._context.share(old.number + self.rigid, new.number)
             new.length = old.twin_length if self.rigid else old.length
+            old.settled = new.settled = new.length  # A shared cell that moved would become two.
             self._twin(new)
             self.cut(target, tokens)
 
@@ -88,7 +97,7 @@ class Pool:
             return
         if self.rigid or not context.trim(sequence.number, tokens):
             context.trim(sequence.number, tokens := 0)
-        sequence.length = min(tokens, sequence.length)
+        sequence.settled = sequence.length = min(tokens, sequence.length)
         self._twin(sequence)
         if not sequence.length:
             self._free.append(self._sequences.pop(name).number)
@@ -116,6 +125,27 @@ class Pool:
             if sequence := self._open(name):
                 context.append(_SCRATCH, sequence.number)
                 self.grow(name, saved.end, saved.end)
+            context.trim(_SCRATCH, 0)
+
+    def regroup(self, names: Iterable[int]) -> None:
+        """Steps deal cells to streams in turn, and a CPU reads a stream's faster if they lie together."""
+        context, streams = self._context, [self._sequences[name] for name in names]
+        if self._twins or context.network.gpu_share or len(streams) < 2:
+            return
+        if all(each.length - each.settled < _GROUP_TOKENS for each in streams):
+            return
+        moved: dict[int, Saved] = {}
+        for each in streams:
+            if (start := max(each.settled, each.length - _GROUP_TOKENS)) < each.length:
+                context.share(each.number, _SCRATCH, start, each.length)
+                moved[each.number] = context.save(_SCRATCH, np.empty(context.state_bytes(_SCRATCH), np.uint8))
+                context.trim(_SCRATCH, 0)
+                context.trim(each.number, start)
+                each.settled = each.length
+        for number, state in moved.items():
+            if not context.restore(_SCRATCH, state):
+                raise EngineError("llama.cpp has no room for the cells that it has just freed.")
+            context.append(_SCRATCH, number)
             context.trim(_SCRATCH, 0)
 
     def keep(self, copies: frozenset[int]) -> None:

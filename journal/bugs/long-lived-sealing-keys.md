@@ -4,7 +4,7 @@ Status: open
 
 Half of K34, known since [keys were given longer lives](../following-the-ledger.md#ten-times-the-peak). It has no script.
 
-**How it shows.** A key lasts one epoch for each 4,000 listed nodes, up to twelve. So it is ten minutes at the peak, and two
+**How it shows.** A key lasts one epoch for each 500 listed nodes up to an hour, and then one for each 4,000, up to twelve. So it is [an hour](../following.md) at the peak, and two
 hours beyond 44,000 nodes. The thief needs the node's memory, and also the shares, which only relays on their paths have
 had: links have keys of their own.
 

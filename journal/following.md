@@ -65,10 +65,11 @@ with hand-overs, and not with the roster.
 | One pass over the hosts, and unlisting by a sweep | 553, 648 | 76, 81 |
 | Pools recounted by difference, and a quadratic sum over trees gone | 278, 355 | 32, 40 |
 | An index in place of that pass, and like trees counted together | **190, 244** | **29, 36** |
+| The same, in a second run | 252, 267 | 38, 40 |
 | Beside it: a snapshot's block | 180, 202 | 172, 193 |
 | ... and any other | 29, 165 | 5, 38 |
 
-The aim was 0.2 s for every block, and a seat's longest misses it. Among 3,000 hosts its turn fell from 65 ms to 18.
+The aim was 0.2 s for every block, and a seat misses it at the turn, and at times with a snapshot, which took up to 222 ms. Among 3,000 hosts its turn fell from 65 ms to 18.
 
 We meant to sweep all of the turn's work. But lots must be drawn in the block that reveals the seed, or a member could choose whom to invite after seeing it, and pools must be frozen from
 those who are there. So the turn still acts, by the same rules, on the hosts that an index shows as unsteady. Only unlisting is swept, 512 nodes a block, which walks each door's list once a block.

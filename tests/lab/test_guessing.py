@@ -22,6 +22,11 @@ def test_the_guesser_does_find_some_fields_of_users_who_drew_the_lot(monkeypatch
     assert guessing.found(PRIMES, 40, 1) > 0.1
 
 
+def test_a_drawn_prompts_sighting_tests_only_one_later_guess_for_each_tag(monkeypatch):
+    monkeypatch.setattr(sharing, "LOT_ODDS", 1)
+    assert 0 < guessing.found(guessing.TRACES["follows the user to the counting host"], 60, 1) < 0.12
+
+
 @pytest.mark.parametrize(("attack", "most"), list(zip(guessing.HITS, (0.12, 0.12, 0.3), strict=True)))
 def test_a_stranger_who_sees_hits_tests_one_guess_for_each_tag_and_hour(attack, most):
     """Halving the guesses would find nearly every field in five conversations."""

@@ -3,8 +3,8 @@
 Invariants:
 - No other prompt changes anything here.
 - One gateway counts once, so it can neither list nor widen a text by its lot.
-- Of an unlisted text only hashes are kept, and for each tag only the last few gateways'. So a stranger can
-  have one guess waiting at a time.
+- Of an unlisted text only hashes are kept, and for each tag only the last few sightings. So a stranger can
+  set one guess before a user's sighting, and one after it.
 """
 
 from collections.abc import Callable
@@ -100,11 +100,13 @@ class Demand:
     def _sight(self, family: Family, gateway: bytes) -> Mark | None:
         """The longest text that enough gateways have now sent."""
         ends = family.ends[: family.shared]
+        texts, seen = frozenset(end.name for end in ends), list(self._sightings.get(family.tag, ()))
+        # A repeat adds no text. If it could, two gateways could try every guess beside a user's sighting.
         # Guard: test_one_gateway_lists_nothing_however_often_it_asks_or_restarts
-        # Without it: others = self._sightings.get(family.tag, [])
-        others = [each for each in self._sightings.get(family.tag, ()) if each.gateway != gateway]
-        seen = [*others, _Sighting(gateway, frozenset(end.name for end in ends))][-SIGHTINGS:]
-        self._sightings[family.tag] = seen
+        if repeated := next((each for each in seen if each.gateway == gateway and each.texts & texts), None):
+            seen.remove(repeated)
+            texts &= repeated.texts
+        self._sightings[family.tag] = seen = [*seen, _Sighting(gateway, texts)][-SIGHTINGS:]
         common = (end for end in reversed(ends) if sum(end.name in each.texts for each in seen) == SIGHTINGS)
         return next(common, None)
 

@@ -159,13 +159,24 @@ def _other_text(trial: Trial) -> list[Hashable]:
     return [trial.ask(trial.guess(field, prose("more", 2500)))[0] for field in trial.fields]
 
 
+def _nearly_list(trial: Trial, fields: list[int]) -> None:
+    for field in fields:
+        for gateway in range(SIGHTINGS - 1):
+            trial.demand.count(trial.guess(field), claim(gateway))
+
+
 def _primes(trial: Trial) -> list[Hashable]:
     """Before each conversation, other guesses lack only one sighting."""
     for turn in range(CONVERSATIONS):
-        for field in reversed(trial.fields[turn:]):
-            for gateway in range(SIGHTINGS - 1):
-                trial.demand.count(trial.guess(field), claim(gateway))
+        _nearly_list(trial, trial.fields[turn:][::-1])
         trial.use()
+    return list(map(trial.shows, trial.fields))
+
+
+def _completes(trial: Trial) -> list[Hashable]:
+    """After one conversation, the same few gateways add the lacking sightings to each guess in turn."""
+    trial.use()
+    _nearly_list(trial, trial.fields)
     return list(map(trial.shows, trial.fields))
 
 
@@ -212,6 +223,7 @@ TRACES: dict[str, Attack] = {
     "claims the lot": _after_use(lambda trial, guess: trial.ask(guess, claim(0))[0]),
     "evicts, and sends each guess twice": _after_use(_twice),
     "primes the counting host, and reads the bulletin": _primes,
+    "follows the user to the counting host": _completes,
     "evicts before each of the user's conversations": _guesses_between_uses,
     "plants decoys": partial(_plants, UNPLACED, Trial.use),
     "plants decoys, and claims their lots": partial(_plants, claim(0), Trial.use),

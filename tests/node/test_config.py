@@ -71,6 +71,7 @@ def test_editors_habits_change_nothing(tmp_path, data):
         ('role = "gateway"\nproxy = "ftp://a:1"', "`proxy`"),
         ('role = "gateway"\nproxy = "None"', 'an address or "none"'),
         ('role = "gateway"\nmembers_only = True', "line 2.*name = true"),
+        ('role = "gateway"\nmembers_only = true\ncache = "public"', "anyone can read"),
         ('role = "gateway"\napi_key = 12345', 'api_key.*in "quotes"'),
         ('role = "host"\nlog_level = "INFO"', "debug, info, warning or error"),
         ("", "role"),

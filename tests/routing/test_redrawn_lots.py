@@ -68,6 +68,7 @@ def test_only_a_shared_or_public_first_turn_to_any_host_draws_the_lot():
         offered(chat(RULES), "own"),
         offered(chat(RULES), "private"),
         offered(chat(RULES), members_only=True),
+        offered(chat(RULES), "public", members_only=True),
     )
     assert not any(each.counts for each in (*kept_out, offered(later)))
 

@@ -37,9 +37,10 @@ def offer(
     secret: bytes, request: Request, families: Sequence[Family], cache: Caching, members_only: bool
 ) -> Placement:
     """What a gateway lets hosts do with a prompt's texts."""
-    if not families or cache in ("private", "own"):
+    # Any host may read a listed text, which `members_only` forbids.
+    if not families or cache in ("private", "own") or members_only:
         return UNPLACED
-    drawn = draws_lot(secret) and opens(request) and not members_only
+    drawn = draws_lot(secret) and opens(request)
     tags = tuple(digest(b"gateway's tag", secret, family.tag) for family in families if drawn)
     # A schema stands before the tools and system messages, and would be published with them.
     return Placement(drawn=tags, declared=cache == "public" and not request.schema)

@@ -91,6 +91,8 @@ class GatewayConfig(_Config, frozen=True, kw_only=True, tag="gateway"):
         super().__post_init__()
         if self.private_cache and self.cache in ("own", "public"):
             raise ValueError(f'`private_cache` would override cache = "{self.cache}"; turn it off')
+        if self.members_only and self.cache == "public":
+            raise ValueError('with cache = "public" anyone can read a text, which `members_only` forbids')
         for origin in self.allowed_origins:
             if not _ORIGIN.fullmatch(origin):
                 raise ValueError(

@@ -1,10 +1,13 @@
 """Listed texts on whole nodes: hosts ask for them, the ledger certifies them, and gateways use them."""
 
+import json
+from argparse import Namespace
 from collections import Counter
 from random import Random
 
 import pytest
 
+from hearthnet.cli import texts
 from hearthnet.gateway.outcome import Options
 from hearthnet.host.demand import SIGHTINGS, SLOT_SECONDS
 from hearthnet.lab.bench.workload import prose
@@ -185,6 +188,26 @@ def test_an_idle_host_forgets_what_it_has_counted_and_held():
     assert all(held)
     trial.world.run(LIFE_SECONDS + 100)
     assert not any(held[:-1]) and not trial._engine.cache.pins
+
+
+def test_one_gateways_batch_does_not_push_out_the_others_sightings():
+    def ask(gateway, question):
+        body = prose("document", 1500) + prose(f"question {question}", 600)
+        send(trial, asked := Request("standin", (Message("user", body),), 1, 1), [gateway])
+        return trial.listed(asked)
+
+    trial = Trial(Random(1))
+    assert not any(ask(min(number, 1), number) for number in range(9))
+    assert ask(2, 9)
+
+
+def test_founders_block_what_a_request_has_published_though_its_first_message_is_long(tmp_path):
+    messages = RULES.messages[0], Message("user", prose("my paste", 1500))
+    body = {"model": "standin", "messages": [{"role": m.role, "content": m.content} for m in messages]}
+    (file := tmp_path / "mistake.json").write_text(json.dumps(body))
+    (trial := Trial(Random(1))).ask(Request("standin", messages, 1, 1), DECLARED)
+    order = texts.order("block-text", Namespace(text=str(file)))(trial.ledger.roster)
+    assert trial.ledger.roster.bulletin.keys() == {order.tag}
 
 
 def test_a_text_is_handed_on_only_once_it_is_listed():

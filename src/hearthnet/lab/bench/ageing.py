@@ -1,51 +1,65 @@
 """Ages a running network, by sending it those of its past's prompts that could change what it lists.
 
 They go through their own users' gateways and the real rules, and nothing is declared public. Prompts that
-begin alike go in their order, one at a time, so that none looks like a crowd. What is lost is the past's
-demand for texts that were listed already: slots grow to their number only during the warm-up.
+begin alike go in their order, one at a time, so that none looks like a crowd. Once their text is listed they
+go on only until it has a slot for each drawn first turn that the past sent in `SLOT_SECONDS`.
 """
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from itertools import cycle, islice
 
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Options
+from hearthnet.host.demand import SLOT_SECONDS
 from hearthnet.lab.bench.player import Target, opening, shared_keys
 from hearthnet.lab.bench.workload import Turn
-from hearthnet.models.outline import MIN_BODY_BYTES
+from hearthnet.models.outline import MIN_BODY_BYTES, Outline
 from hearthnet.models.request import Request
 from hearthnet.models.standin import STANDIN
+from hearthnet.routing.slots import find
 
 AT_ONCE = 16
 # The time for a listing to reach the gateways.
 GAP_SECONDS = 3.0
+# The most time that is spent on giving a text its slots.
+WIDENING_SECONDS = 120.0
 
-_Lines = dict[object, list[tuple[Target, Request]]]
+_Line = list[tuple[Target, Request]]
 
 
-async def replay(turns: Iterator[Turn], gateway_of: Callable[[str], Target]) -> frozenset[bytes]:
-    """Returns the run's `past`."""
-    places = asyncio.Semaphore(AT_ONCE)
+async def replay(
+    turns: Iterator[Turn], gateway_of: Callable[[str], Target], shards: int = 1
+) -> frozenset[bytes]:
+    """Returns the run's `past`. So many `shards` do this at once."""
+    places, gap = asyncio.Semaphore(AT_ONCE), GAP_SECONDS * shards
 
-    async def send(line: list[tuple[Target, Request]]) -> None:
-        for gateway, request in line:
-            if _could_list(gateway, request):
-                async with places:
+    async def send(line: _Line, slots: float) -> None:
+        most = max(len(line), int(WIDENING_SECONDS / gap))
+        for number, (gateway, request) in enumerate(islice(cycle(line), most)):
+            await asyncio.sleep(gap - GAP_SECONDS if number else 0)
+            await _catch_up(gateway)
+            async with places:
+                if _is_narrower(gateway, request, slots * shards) or (
+                    number < len(line) and _could_list(gateway, request)
+                ):
                     gateway.ask(request, Options(), ending := _Ending())
                     await ending.wait()
-                await asyncio.sleep(GAP_SECONDS)
+                else:
+                    return
 
     lines, past = await _line_up(turns, gateway_of)
-    await asyncio.gather(*map(send, lines.values()))
+    await asyncio.gather(*(send(*line) for line in lines))
     return past
 
 
 async def _line_up(
     turns: Iterator[Turn], gateway_of: Callable[[str], Target]
-) -> tuple[_Lines, frozenset[bytes]]:
-    """A gateway counts once for a text, so its repeats are left out."""
-    lines: _Lines = defaultdict(list)
+) -> tuple[list[tuple[_Line, float]], frozenset[bytes]]:
+    """Each text's prompts, one for each gateway that could list it, and the slots that they ask for."""
+    lines: defaultdict[object, _Line] = defaultdict(list)
+    sent, age = Counter[object](), SLOT_SECONDS
     senders: defaultdict[object, set[Target]] = defaultdict(set)
     past: set[bytes] = set()
     for turn in turns:
@@ -57,7 +71,9 @@ async def _line_up(
         if gateway not in senders[alike] and _could_list(gateway, request):
             senders[alike].add(gateway)
             lines[alike].append((gateway, request))
-    return lines, frozenset(past)
+        sent[alike] += gateway in senders[alike]
+        age = max(age, turn.at)
+    return [(line, sent[alike] * SLOT_SECONDS / age) for alike, line in lines.items()], frozenset(past)
 
 
 def _beginning(request: Request) -> object:
@@ -68,6 +84,24 @@ def _beginning(request: Request) -> object:
 def _could_list(gateway: Target, request: Request) -> bool:
     """Only an embedded gateway can be asked."""
     return not isinstance(gateway, Gateway) or gateway.router.could_list(request)
+
+
+def _is_narrower(gateway: Target, request: Request, slots: float) -> bool:
+    if not isinstance(gateway, Gateway):
+        return False
+    longest = find(gateway.ledger, request.model, Outline.of(request).families).matches[:1]
+    return any(match.listing.width_at(gateway.ledger.time) < slots for match in longest)
+
+
+async def _catch_up(gateway: Target) -> None:
+    """An idle gateway's bulletin may be minutes old."""
+    await asyncio.sleep(GAP_SECONDS * 2 / 3)
+    if isinstance(gateway, Gateway):
+        gateway.ledger.refresh()
+        gateway.ledger.hurry()
+    await asyncio.sleep(GAP_SECONDS / 3)
+    if isinstance(gateway, Gateway):
+        gateway.ledger.settle()
 
 
 class _Ending(asyncio.Event):

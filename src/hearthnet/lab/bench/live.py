@@ -152,7 +152,7 @@ async def _play(load: Load, shard: Shard, number: int) -> Run:
         def gateway_of(user: str) -> Target:
             return gateways[place_of(user)]
 
-        past = await replay(load.past(shard), gateway_of)
+        past = await replay(load.past(shard), gateway_of, shard.count)
         player = await asyncio.to_thread(
             Player, runtime, STANDIN, load.turns(shard), gateway_of, load.deadline
         )

@@ -14,6 +14,7 @@ from collections import deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field, replace
 from functools import partial
+from itertools import takewhile
 from math import inf
 from typing import Protocol
 
@@ -137,8 +138,10 @@ class Queue:
         self._wake()
 
     def put_back(self, query: Waiter) -> None:
-        """An admitted query needs another host. It goes before those that have yet to try."""
-        self._flows[query.flow].waiting.appendleft(query)
+        """An admitted query needs another host. It goes before those that have waited less."""
+        flow = self._flows[query.flow]
+        older = takewhile(lambda other: other.waiting_since < query.waiting_since, flow.waiting)
+        flow.waiting.insert(0 if query.under_way or query is flow.ahead else len(list(older)), query)
         self.release(query)
 
     def no_room(self, query: Waiter, cause: Failure, seconds: float) -> None:

@@ -77,6 +77,18 @@ def test_liars_among_a_conversations_readers_do_not_withhold_an_honest_answer(li
     assert settle(town, town.signed_answer(host, step(0)), placement=CONVERSATION) is Result.PASSED
 
 
+@pytest.mark.parametrize("lie", [Grade.FAIL, Grade.DOUBT])
+def test_two_liars_who_read_first_do_not_withhold_a_checked_answer(lie):
+    town, results = Town(hosts=24, jury_size=15), []
+    host, auditor = town.honest[0], town.gateway.auditor
+    transcript, exposure = town.signed_answer(host, question(1)), town.gateway.client.exposure()
+    auditor.confirm(transcript, exposure, results.append, lead=ageing.CHECKED_LEAD)
+    (case,) = auditor._cases[host]
+    rule(town, sorted(town.honest[1:], key=case.plan.rank)[:2], lie)
+    assert town.world.run_until(lambda: results, 60) and results == [Result.PASSED]
+    assert not auditor.probations.of(host)
+
+
 def test_hosts_whose_jury_a_juror_is_not_on_share_a_few_lanes(monkeypatch):
     monkeypatch.setattr(juror, "READING_LANES", 2)
     town = Town(hosts=16, jury_size=5)

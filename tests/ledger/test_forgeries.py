@@ -7,7 +7,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.audit.escalation import JurorState, Result
+from hearthnet.audit.escalation import JurorState, Result, reading
 from hearthnet.ledger.odds import Draw, most_by_lot
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import hindrance, lack_of_readers, refusal
@@ -87,6 +87,16 @@ def test_a_check_with_a_lead_of_two_keeps_its_odds_at_night(present, readers):
     rig, colluders, _ = night(200, present)
     assert forgery_odds(rig, colluders[0], colluders, lead=2) <= Fraction(1, 24)
     assert mark_for(rig, colluders[0], readers_of(rig, colluders[0]), lead=2).least == readers
+
+
+@pytest.mark.parametrize("present", [200, 120, 76])
+def test_liars_withhold_a_checked_answer_no_sooner_than_they_could_pass_a_held_one(present):
+    rig, _, (host, *_) = night(200, present)
+    readers = readers_of(rig, host)
+    checked, held = mark_for(rig, host, readers, lead=2), mark_for(rig, host, readers)
+    for liars in held.lead - 1, held.lead:
+        states = [JurorState.FAIL] * liars + [JurorState.UNASKED] * 50
+        assert reading(states, checked).result is (Result.FAILED if liars == held.lead else None)
 
 
 def test_a_stranger_who_forges_has_every_colluder_for_a_juror_and_gains_nothing():

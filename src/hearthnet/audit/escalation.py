@@ -5,8 +5,8 @@ everyone else by the lead of its `Mark`, or reach the mark's number. The silent 
 everyone else, so only the order decides whether colluders can pass a wrong answer, whoever is slow and
 however long it takes. `ledger/thresholds.py` sets the mark by those odds.
 
-Readers who are not the host's jury only release an answer or withhold it, and either takes the mark. So a
-liar among them weighs no more than if it were silent.
+Readers who are not the host's jury only release an answer or withhold it. Withholding takes a held answer's
+lead, whatever passes this one. So a liar among them weighs no more than if it were silent.
 
 In a jury, a fail makes the case disputed. That pauses the host and brings in a panel. If three of the panel
 fail the answer, the whole jury is asked. If three pass it, just enough others are asked to contradict the
@@ -88,9 +88,13 @@ def reading(states: Sequence[JurorState], mark: Mark) -> Stage:
         return Stage(0, Result.PASSED, cleared=True)
     fails = states.count(JurorState.FAIL)
     accused = fails >= PANEL_MAJORITY and 2 * fails > sum(state in _FINDINGS for state in states)
-    if _needed(states, _AGAINST, mark) or _FINDINGS.issuperset(states):
+    # Guard: test_two_liars_who_read_first_do_not_withhold_a_checked_answer
+    # Without it: withholding = mark
+    withholding = replace(mark, lead=mark.against)
+    if _needed(states, _AGAINST, withholding) or _FINDINGS.issuperset(states):
         return Stage(0, Result.FAILED if accused else Result.UNDECIDED, accused)
-    widths = (_needed(states, side, mark) or len(states) for side in (_MAY_PASS, _EXPECTED | _AGAINST))
+    sides = (_MAY_PASS, mark), (_EXPECTED | _AGAINST, withholding)
+    widths = (_needed(states, *side) or len(states) for side in sides)
     possible = _needed(states, _MAY_PASS | {JurorState.MISSING}, mark)
     return Stage(min(widths), None if possible or accused else Result.UNDECIDED, accused)
 

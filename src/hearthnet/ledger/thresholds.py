@@ -75,6 +75,8 @@ class Mark:
     """How many pass it in all. Only this wins a disputed case."""
     blocs: tuple[frozenset[int], ...] = ()
     """Places in that order that may all be one person's. Passes within one of them need a second."""
+    against: int = HELD_LEAD
+    """The lead by which fails and doubts withhold it. It is a held answer's, since liars risk nothing."""
 
     @property
     def least(self) -> int:
@@ -164,4 +166,4 @@ def for_passes(jury: Thresholds, whole: bool, draw: Draw, trees: Sequence[bytes 
     )
     # Guard: test_one_founders_guests_pass_no_held_answer
     # Without it: return Mark(lead, passes)
-    return Mark(lead, passes, blocs)
+    return Mark(lead, passes, blocs, max(HELD_LEAD, safe_lead(draw, passes, FORGERY_ODDS)))

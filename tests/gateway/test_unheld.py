@@ -18,3 +18,9 @@ def test_an_agent_s_plain_text_command_is_held():
 def test_a_link_that_appears_once_markdown_is_read_is_held(start):
     text = f"See {start}x.example/a for more.\n"
     assert "example" not in Holdback().feed(text) + "".join(map(Holdback().feed, text))
+
+
+@pytest.mark.parametrize("start", ["www\u200b.", "ww\xadw.", "W\u2060WW\\."])
+def test_so_is_one_that_appears_once_invisible_characters_are_dropped(start):
+    text = f"See {start}x.example/a for more.\n"
+    assert "example" not in Holdback().feed(text) + "".join(map(Holdback().feed, text))

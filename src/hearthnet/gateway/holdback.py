@@ -50,7 +50,7 @@ _TRIGGER = rf"""
     | \\ (?:{_TEX})
     | &\# | &bsol  # The same, where formulas are looked for after Markdown has been read.
     | (?: [!<] | {_BEGUN} ) {_INVISIBLE}  # Any of the above, once a client has dropped what is invisible.
-    | (?: :/? | (?<=\]) ) {_INVISIBLE}
+    | (?: :/? | (?<=[\]w]) ) {_INVISIBLE}
     | {_FENCE} (?: (?! {_LABEL} \n ) | (?= {_DIAGRAM_LABEL} ) )  # A diagram can embed images.
     | [\x00-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f] | \r(?!\n)  # Some programs delete these, and join what is left.
     | \\u00[0-7] | [!<]\\[bfru] | (?<=\]) \\[bfru]  # Any of the above, once a client has decoded JSON.
@@ -76,7 +76,9 @@ _LABEL_END = re.compile(r"(?<=\]):")
 _SUBSCRIPT = re.compile(r"(?: [\w)\]] \[ [^][\n]{0,32} | \] ) \] \Z", _FLAGS)
 _LINE_BREAK = re.compile(_any_of(*_LINE_BREAKS), _FLAGS)
 # Text without these neither is nor begins a trigger, until a brace has come.
-_NOT_PLAIN = re.compile(r"[!<`~:&\\{\x00-\x08\x0b-\x1f\x7f-\x9f] | (?<=www)\. | (?<=\])[^ ]", _FLAGS)
+_NOT_PLAIN = re.compile(
+    rf"[!<`~:&\\{{\x00-\x08\x0b-\x1f\x7f-\x9f] | {_INVISIBLE} | (?<=www)\. | (?<=\])[^ ]", _FLAGS
+)
 
 # More than the longest trigger.
 _CONTEXT = 48

@@ -1,11 +1,14 @@
 """A held answer's readers, in networks that are larger than a jury."""
 
+from functools import partial
+
 import pytest
 
 from hearthnet.audit import juror
 from hearthnet.audit.escalation import Result
-from hearthnet.audit.messages import PETITIONS, Hearing
+from hearthnet.audit.messages import NO_FINDING, PETITIONS, Hearing
 from hearthnet.audit.scoring import MAX_LANE, nothing
+from hearthnet.lab.cheats import build_host
 from hearthnet.ledger.jury import judged_models
 from hearthnet.ledger.records import Age
 from hearthnet.ledger.state import ageing
@@ -110,6 +113,20 @@ def test_a_juror_reads_no_host_of_a_model_that_it_does_not_judge():
     }
     transcript = town.signed_answer(host, question(1))
     assert {each for each in others if not hear(town, each, transcript)} == pool != set(others)
+
+
+def test_a_reader_off_the_jury_files_nothing_and_reads_no_host_that_is_on_trial():
+    town, filed = Town(hosts=12, jury_size=4), []
+    host, guest = town.honest[0], town.join(partial(build_host, "stall", ()))
+    assert town.load(600, lambda: guest in town.gateway.ledger.roster.nodes, rate=1)
+    seated = {each.id for accused in (host, guest) for each in town.jury(accused).jurors}
+    reader = next(each for each in town.honest[1:] if each not in seated)
+    assert town.world.run_until(lambda: guest in town.hosts[reader].ledger.roster.nodes, 30)
+    town.hosts[reader].juror._clerk._submit = lambda *finding: filed.append(finding)
+    assert hear(town, reader, town.signed_answer(guest, question(1))) == [NO_FINDING]
+    replies = hear(town, reader, town.signed_answer(host, question(1), STANDIN_SMALL))
+    assert town.world.run_until(lambda: replies, 10)
+    assert town.hosts[reader].counters()["audit_found_fail"] == 1 and not filed
 
 
 def test_a_key_ages_though_its_jury_reads_few_of_its_answers(monkeypatch):

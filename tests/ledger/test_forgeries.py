@@ -151,6 +151,17 @@ def test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forg
     assert releases(rig, "h0") and forgery_odds(rig, "h0", pool[:59]) <= TARGET
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The mark allows for a pool of all colluders")
+def test_with_several_models_silent_colluders_withhold_no_held_answer_at_night():
+    rig, everyone, lot = with_models(200, 2), names("h", 200), Random(1)
+    rig.leave(*everyone[86:])
+    readers, colluders = readers_of(rig, "h0"), sorted(pool_of(rig, "h0"))[:16]
+    for _ in range(20 * releases(rig, "h0")):
+        lot.shuffle(readers)
+        states = [JurorState.MISSING if rig.name_of[n.id] in colluders else JurorState.PASS for n in readers]
+        assert outcome(rig, "h0", readers, states) is Result.PASSED
+
+
 @pytest.mark.parametrize("before", [0, 190], ids=["first", "as it is outgrown"])
 def test_colluders_who_join_a_growing_network_pass_no_more_forgeries_and_condemn_no_one(before):
     """Newcomers who outnumber the seated sit in every pool."""
@@ -208,6 +219,9 @@ def test_absence_lowers_what_a_held_answer_needs_only_to_deny_colluders_a_veto(p
         rig.leave(leaver)
         passed = result(rig, "h0", everyone[1:needed], barred, JurorState.MISSING) is Result.PASSED
         assert passed == (needed <= len(readers_of(rig, "h0", barred)) < needed + 3 * people // 20)
+        readers, colluders = readers_of(rig, "h0", barred), 3 * people // 20
+        least = mark_for(rig, "h0", readers).least
+        assert least >= max(min(needed, len(readers) - colluders), len(readers) // 2 + 1, colluders + 1)
 
 
 @pytest.mark.parametrize("peak", [12, 14, 20, 27, 40, 60])

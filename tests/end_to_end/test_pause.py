@@ -91,3 +91,12 @@ def test_another_site_s_form_cannot_pause_a_host(net, origin):
     with client.request(f"{host.url}/pause", 10, "", {}, headers) as reply:
         assert reply.status == 403
     assert not host.status()["paused"]
+
+
+def test_the_pause_that_closes_the_network_says_so(net, person):
+    try:
+        said = [person.run("pause", "--dir", host.dir) for host in net.hosts[3:]]
+    finally:
+        for host in net.hosts[3:]:
+            client.fetch(f"{host.url}/resume", 10, body={})
+    assert ["refuses queries for standin" in each for each in said] == [False] * 4 + [True]

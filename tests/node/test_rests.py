@@ -7,6 +7,7 @@ import pytest
 
 from hearthnet.host import rests
 from hearthnet.host.hours import PAUSED
+from tests.ledger.book_rig import Rig, names
 
 pytestmark = pytest.mark.real
 
@@ -54,6 +55,41 @@ def test_the_only_host_of_a_model_finishes_its_answers_however_long_they_take(pa
         subject = resting(parts, 0)
         await settle()
         assert not subject.off
+        parts.host.streams = 0
+        await settle()
+        assert subject.off
+
+    asyncio.run(play())
+
+
+def among(parts, present):
+    """Make the host one of so many who are present, of eight."""
+    rig = Rig(hosts=8)
+    rig.leave(*names("h", 8)[present:])
+    node = rig.node("h0")
+    parts.host.ledger.roster, parts.host.key.id = rig.follower, node.id
+    parts.host.engine.model.name = node.model
+    return rig
+
+
+@pytest.mark.parametrize(("present", "spared"), [(5, True), (4, False)])
+def test_a_host_whose_rest_closes_the_network_hands_over_no_answer(parts, present, spared):
+    async def play():
+        among(parts, present)
+        subject = resting(parts, 0)
+        await settle()
+        assert parts.host.presence.leave.called == subject.off == spared
+
+    asyncio.run(play())
+
+
+def test_a_host_keeps_its_answers_if_its_deputies_leave_when_it_does(parts):
+    async def play():
+        rig = among(parts, 5)
+        parts.host.presence.leave.side_effect = lambda: rig.leave(*names("h", 5))
+        subject = resting(parts, 0)
+        await settle()
+        assert parts.host.presence.leave.called and not subject.off
         parts.host.streams = 0
         await settle()
         assert subject.off

@@ -1,6 +1,7 @@
 """`hearthnet pause`: have a host finish its answers, free its memory and take no more."""
 
 import argparse
+import json
 import time
 from collections.abc import Iterator
 
@@ -26,6 +27,10 @@ def run(args: argparse.Namespace) -> int:
         if not status.paused:
             raise SetupError("the host was resumed meanwhile")
         if status.at_rest:
+            url = f"http://{folder.config.http}/network"
+            census = json.loads(fetch(url, _SECONDS, folder.config.api_key))
+            for model in census["refused"] if census["leased"] else ():
+                print(printable(f"The network now refuses queries for {model}."))
             print(f"Its memory is free. {way_back}")
             return 0
     print(f"The host is not running, and will start paused. {way_back}")

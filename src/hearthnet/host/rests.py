@@ -11,6 +11,7 @@ from math import inf
 from hearthnet.host.core import Host
 from hearthnet.host.hours import Plug, Rest
 from hearthnet.host.vigil import Vigil
+from hearthnet.ledger.refusals import hindrance
 from hearthnet.ledger.roster import offering
 from hearthnet.models.judging import Engines
 from hearthnet.node.listed import LEAVE_SECONDS, has_left
@@ -54,11 +55,12 @@ class Rests:
         host.drain()
         await wait_until(lambda: not host.streams, self._drain_seconds)
         # Guard: test_the_only_host_of_a_model_finishes_its_answers_however_long_they_take
-        if not self._has_deputy():
-            await wait_until(lambda: not host.streams, inf)  # Each has its query's deadline.
+        await wait_until(self._may_go, inf)  # Each answer has its query's deadline.
         host.presence.leave()
         await wait_until(lambda: has_left(ledger.roster, host.key.id) or not ledger.linked, LEAVE_SECONDS)
         await wait_until(lambda: not host.doors.busy(), self._drain_seconds)
+        # Guard: test_a_host_keeps_its_answers_if_its_deputies_leave_when_it_does
+        await wait_until(self._may_go, inf)
         self._cut(True)
         self._engines.rest(True)
 
@@ -70,10 +72,13 @@ class Rests:
             self._host.presence.stay()
             self._host.drain(False)
 
-    def _has_deputy(self) -> bool:
-        """Whether another host could continue this one's answers."""
-        own, model = self._host.key.id, self._host.engine.model.name
-        return any(n.id != own and n.model == model and offering(n) for n in self._host.ledger.roster.hosts())
+    def _may_go(self) -> bool:
+        """Whether it has no answers, or a host that every gateway may use could continue them without it."""
+        host, roster = self._host, self._host.ledger.roster
+        own = frozenset(node.number for node in roster.hosts() if node.id == host.key.id)
+        alike = (n for n in roster.hosts() if n.model == host.engine.model.name and n.number not in own)
+        deputies = (n for n in alike if n.member and offering(n) and not hindrance(roster, n, leaving=own))
+        return not host.streams or any(deputies)
 
     def _cut(self, off: bool) -> None:
         self.off = off

@@ -25,9 +25,11 @@ gave 1 in 12,100 in one hour. A cheat that waited for its best jury in 1,000 pas
 | 76 of 200 | 13 | 1 in 55,000 | 60% | 13 | 1 in 59,600 | 100% |
 | 39% of about 1,400 | 18 | | 19% | 19 | 1 in 31,200 | 67% |
 
-Over a day of 1,000 hosts (`--members 1000 --samples 4000`) the worst hour is 1 in 25,236, and 5 of 104,000 sampled forgeries passed, where 2 or 3 are expected. Nothing here was run on real processes.
+Over a day of 1,000 hosts (`--members 1000 --samples 4000`) the worst hour is 1 in 25,236, and 5 of 104,000 sampled forgeries passed, where 2 or 3 are expected.
 
 Among 100 simulated whole hosts, of whom eight failed honest answers and seven were silent, all 30 honest answers passed, for 10.4 hearings each. All four forgeries failed, and their hosts were out within 30 s.
+
+On real processes, with 60 stand-in hosts of whom six forged and lied and three were silent, all 400 held answers were right, and all six were dropped. Six more hosts were killed meanwhile.
 
 ## Options
 

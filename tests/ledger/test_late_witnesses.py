@@ -4,10 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.lab.ledgersim.cluster import key_of
+from hearthnet.lab.network import Network
 from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.follow.leap import Leap
 from hearthnet.ledger.follow.messages import MESSAGES, Branch
 from hearthnet.ledger.follow.receipts import MAX_SHOWN
+from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.state.transactions import Invite, encode_transaction
 from hearthnet.net.runtime import PeerError
 from tests.ledger.test_branches import leased
@@ -20,6 +22,14 @@ from tests.ledger.test_witnesses import Witnessed, certified, replace_the_commit
 def rotating(seed: int = 1) -> Witnessed:
     """Four of five relays sit, so committees change often, and come back."""
     return Witnessed(5, committee_seats=4, snapshot_blocks=8, epoch_seconds=6, seed=seed)
+
+
+def as_an_earlier_release(rig: Witnessed) -> Witnessed:
+    """Its heads name no past, until its relays restart."""
+    for node in rig.relays:
+        chain = node.ledger.chain
+        chain.build = lambda date, body, _=True, build=chain.build: build(date, body, former=True)
+    return rig
 
 
 def stops(rig: Witnessed, block: Branch) -> bool:
@@ -37,6 +47,66 @@ def test_a_late_witness_is_heard_however_many_hand_overs_were_lost(seed):
     make_a_verdict(rig.run(120), [late])
     assert len(ledger.chain.archive.next_handovers(height, ledger.height)) > 2 * MAX_SHOWN
     assert is_stopped_by(roll_back(rig.run(1), old, others, 0).run(120), late)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_late_witness_stays_linked_to_relays_whose_blocks_it_cannot_check(seed):
+    """Whole nodes, whose links close when a message is refused."""
+    parameters = Parameters(committee_seats=4, snapshot_blocks=8, epoch_seconds=10)
+    net = Network(seed, relays=8, hosts=6, gateways=0, parameters=parameters).start()
+    late, *others = net.hosts
+    old = {node: dict(net.machines[node].store.synced) for node in (*net.relays, *others)}
+    net.world.run(100)
+    net.machines[late].crash()
+    for node, items in old.items():
+        net.machines[node].crash()
+        net.machines[node].store.replace(items)
+        net.restart(node)
+    net.world.run(200)
+    given(all(relay.ledger.leased() for relay in net.relays.values()))
+    net.restart(late)
+    net.world.run(40)
+    assert not any(relay.ledger.leased() for relay in net.relays.values())
+
+
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_a_late_witness_stops_a_ledger_that_is_still_lower_and_has_lost_a_relay(upgraded):
+    """The snapshots are old, the lost branch had one committee, and the new one has another."""
+    rig = network().start()
+    late, *others = (as_an_earlier_release(rig) if upgraded else rig).run(12).hosts
+    old = rig.stop(others).disks()
+    make_a_verdict(rig.run(600), [late])
+    lost = late.ledger
+    roll_back(rig.run(1), old, others).run(15)
+    ledger, gone = rig.relays[0].ledger, rig.relays.pop()
+    del rig.stop([gone]).by_id[gone.id]
+    given(rig.world.run_until(lambda: ledger.committee.digest != lost.committee.digest, 300))
+    assert is_stopped_by(rig, late)
+    given(ledger.height < lost.height)
+
+
+@pytest.mark.parametrize(("lost", "since"), [(0, 0), (1, 0), (0, 1), (2, 1)])
+def test_a_witness_stops_relays_whose_clocks_have_yet_to_reach_its_head(lost, since):
+    """With so many hand-overs `lost`, and `since` the rollback."""
+    rig = network().start().run(12)
+    late, *others = rig.hosts
+    old = rig.stop(others).disks()
+    rig.run(400)
+    for heir in range(lost):
+        hand_over(rig, rig.relays[0], heir)
+    make_a_verdict(rig, [late])
+    head = late.ledger.head
+    for node in rig.run(1).stop(rig.nodes).relays:
+        node.machine.skew = -430
+    ledger = roll_back(rig, old, others).run(20).relays[0].ledger
+    for heir in range(since):
+        hand_over(rig, rig.relays[0], heir)
+    assert is_stopped_by(rig, late) and ledger.time < head.time
+    assert ledger.forked_at() or "their disks are old" in ledger.obstacle()
+    for node in rig.relays:
+        node.machine.skew = 0
+    show(rig, drafted(rig, []))
+    assert all(leased(rig.run(60).relays))
 
 
 @pytest.mark.parametrize("since", [0, 1, 2])
@@ -129,10 +199,7 @@ def test_a_stranger_vouches_only_with_an_invitation_that_is_good(inviter, invite
 
 @pytest.mark.parametrize(("lost", "handovers"), [(True, 0), (True, 2), (False, 2)])
 def test_a_receipt_from_an_earlier_release_stops_a_ledger_that_was_upgraded_without_it(lost, handovers):
-    rig = network().start()
-    for node in rig.relays:
-        chain = node.ledger.chain
-        chain.build = lambda date, body, _=True, build=chain.build: build(date, body, former=True)
+    rig = as_an_earlier_release(network().start())
     late, *others = rig.run(12).hosts
     old = rig.stop(others).disks()
     for heir in range(handovers):
@@ -167,6 +234,25 @@ def test_snapshots_with_memory_wait_for_witnesses_if_their_clocks_are_right():
     assert "their disks are old" in rig.relays[0].ledger.obstacle()
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_snapshots_with_memory_wait_for_witnesses_though_they_get_their_seats_after_waking(seed):
+    """Those of the relays without seats were made just before a hand-over, and the rest just after."""
+    rig = Witnessed(10, committee_seats=4, snapshot_blocks=8, epoch_seconds=10, seed=seed).start().run(12)
+    ledger = next(node.ledger for node in rig.relays if node.ledger.member)
+    for node in rig.relays:
+        if not node.ledger.member:
+            node.machine.sleep()
+    before = ledger.committee.digest
+    given(rig.world.run_until(lambda: ledger.committee.digest != before, 30))
+    for node in rig.stop(rig.hosts).relays:
+        if not node.machine.paused:
+            node.machine.sleep()
+    for node in rig.run(60).relays:
+        node.machine.resume()
+    assert not any(leased(rig.run(60).relays))
+    assert rig.go(rig.hosts).serves_within(15, rig.relays)
+
+
 def test_a_late_witness_stops_snapshots_with_memory_whose_clocks_went_back_too():
     rig = restored_with_memory(clocks_too=True)
     assert is_stopped_by(rig, rig.hosts[0])
@@ -181,6 +267,13 @@ def test_seats_vote_again_soon_after_a_long_pause(paused):
         node.machine.resume()
     assert rig.serves_within(15, rig.relays)
     assert not any(node.ledger.voter.rejoining for node in rig.run(10).relays)
+
+
+def test_a_seat_that_wakes_needs_no_hosts_if_the_other_ran_on_alone():
+    rig = Witnessed(2).start().run(12)
+    rig.stop(rig.hosts).relays[0].machine.sleep()
+    rig.run(40).relays[0].machine.resume()
+    assert rig.serves_within(15, rig.relays)
 
 
 @pytest.mark.parametrize("running", [0, 2, 4])

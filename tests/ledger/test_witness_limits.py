@@ -9,6 +9,7 @@ from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.ledger.follow.blocks import Charter, Kind
 from hearthnet.ledger.follow.messages import MESSAGES, Branch, Parts, Proposal, Vote
+from hearthnet.ledger.state import usual
 from hearthnet.ledger.state.transactions import Decree, Invite, Join, Shrink, encode_transaction
 from tests.ledger.cluster_rig import restart
 from tests.ledger.test_branches import leased
@@ -306,6 +307,25 @@ def test_those_who_are_left_can_restart_a_ledger_whose_other_hosts_and_founders_
     assert not any(leased(waive(rig, rig.relays[:2]).relays))
     assert all(leased(waive(rig, rig.relays[2:]).relays))
     assert not resumes_after_a_cut(rig) and all(leased(waive(rig, rig.relays).relays))
+
+
+def test_a_waiver_can_be_repeated_in_a_network_that_is_open_with_too_few_hosts_to_confirm_it(monkeypatch):
+    monkeypatch.setattr(usual, "SPANS", (30, *usual.SPANS[1:]))
+    rig = shrunk(6)
+    rig.run(120).fall_to(rig.hosts[:3])
+    given(not resumes_after_a_cut(wait_days(rig, 35)) and all(leased(waive(rig, rig.relays).relays)))
+    given(not rig.relays[0].ledger.roster.closed and not resumes_after_a_cut(rig))
+    assert all(leased(waive(rig, rig.relays).relays))
+
+
+def test_a_waiver_of_long_ago_shortens_no_later_wait(monkeypatch):
+    """A small club is closed every night, which is when its backups are made."""
+    monkeypatch.setattr(recovery, "AWAY_SECONDS", 100)
+    rig = shrunk(2)
+    given(not resumes_after_a_cut(wait_days(rig, 35)) and all(leased(waive(rig, rig.relays).relays)))
+    given(not resumes_after_a_cut(rig.run(300)))
+    with pytest.raises(recovery.RecoveryError, match="more days"):
+        waive(rig, rig.relays)
 
 
 def test_witnesses_can_be_waived_only_after_four_weeks():

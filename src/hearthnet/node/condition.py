@@ -212,6 +212,8 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact) -> Problem:
         "It resumes once over two thirds of the committee run with right clocks, or three quarters if it "
         "has yet to start. If the missing are gone for good, founders can restart it: hearthnet recover."
     )
+    if folder.config.role == "host":  # One on a lost branch stays linked, and can use no block.
+        advice += " If it runs for others, --join with a new link."
     if isinstance(ledger, Follower) and ledger.witness.waited_for:
         advice = (
             "They have restarted, and wait for more member hosts to confirm that no verdict is lost. Start "

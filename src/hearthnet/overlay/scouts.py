@@ -45,7 +45,14 @@ class LedgerLinks:
     def on_message(self, link: Link, message: bytes) -> None:
         if message[0] != LEDGER:
             raise PeerError("unknown protocol")
-        self._follower.on_message(link, message)
+        try:
+            self._follower.on_message(link, message)
+        except PeerError:
+            # A host on a lost branch can check nothing that relays send. It stays, to be asked for receipts.
+            # Guard: test_a_late_witness_stays_linked_to_relays_whose_blocks_it_cannot_check
+            # Without it: if True:
+            if self._follower.following() or not self._follower.witness.key:
+                raise
 
     def on_close(self, link: Link) -> None:
         self._follower.link_down(link)

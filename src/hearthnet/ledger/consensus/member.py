@@ -469,7 +469,9 @@ class Member:
         self._count(self.core.seat, replace(self._owner.present(self._roll.nonce), rejoining=True))
         self._next_call.set(ROLL_SECONDS)
         for seat in self._first_seats.values():
-            if seat not in self._roll.present and seat != self.core.seat:
+            # One that only heard no one for a while is wary for a few seconds, and then counts as in touch.
+            answer = self._roll.present.get(seat)
+            if (not answer or (answer.wary and self._voter.woke)) and seat != self.core.seat:
                 self._send(seat, RollCall(self._roll.nonce, self.height, self.core.view))
         for relay in sorted(self._roll.awaited(self._runtime.now())):
             # One that has recovered the ledger may be lower than we are. Its evidence then comes first.

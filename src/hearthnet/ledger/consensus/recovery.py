@@ -13,14 +13,15 @@ It also lists the committed recoveries that its signers know, and so gives up th
 meet and neither lists the other, both branches stop (see `branches`).
 """
 
+import math
 from collections.abc import Callable, Collection, Iterable
 
 from msgspec.structs import replace
 
+from hearthnet.crypto.hashing import u64
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.restart import answers_enough
-from hearthnet.ledger.consensus.witnesses import WAIVER_IN_FORCE
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.archive import keep_recovery
 from hearthnet.ledger.follow.blocks import RECOVERY, Recovery
@@ -118,13 +119,18 @@ def waive(store: Store, chain: Chain, date: int, durable: Callable[[], object] |
     """Let a stopped relay resume with too few witnesses, where too few founders are left to recover.
 
     The ledger resumes once the operators of a quorum of seats have. That settles nothing, so a late witness
-    still stops it. The absent lose their say only as it runs, so while it is closed they may do this again.
+    still stops it. The absent lose their say only as it runs, so this needs no second wait until it has run
+    for twice as long as that takes.
     """
     left = AWAY_SECONDS - (date - chain.head.date) // 1000
+    epoch, until = chain.roster.epoch.number, int.from_bytes(store.get(disk.WAIVABLE) or b"", "big")
+    if left <= 0:
+        until = epoch + math.ceil(2 * AWAY_SECONDS / chain.roster.parameters.epoch_seconds)
     # Guard: test_witnesses_can_be_waived_only_after_four_weeks
-    if left > 0 and not (store.get(disk.WAIVED) and chain.roster.closed):
+    # Without it: elif False:
+    elif epoch >= until:
         raise RecoveryError(
             f"the hosts have {-(-left // 86_400)} more days to return; until then, start them, or have the "
             "founders sign a recovery"
         )
-    store.write({disk.WAIVED: WAIVER_IN_FORCE}, durable)
+    store.write({disk.WAIVED: b"\1", disk.WAIVABLE: u64(until)}, durable)

@@ -183,6 +183,8 @@ class Replica(Tracker):
 
     def obstacle(self) -> str | None:
         roll = self.member.obstacle() if self.member else None
+        if self._overtaken() and self._misses >= OVERDUE_MISSES:
+            roll = self._witnesses.complaint()
         return self._pulse.obstacle() or (None if self.leaping else self._floor.obstacle()) or roll
 
     def spare_seats(self) -> int | None:
@@ -243,7 +245,8 @@ class Replica(Tracker):
             self._pulse.interval(self.voter.id) * (0.9 + uniform(self._runtime) / 5), self._beat
         )
         recovery, news = self.chain.voters.recovery, self._fork_evidence()
-        encoded = [*news, MESSAGES.encode(Recover(recovery))] if recovery else news
+        more: list[Message | None] = [Recover(recovery) if recovery else None, self._overtaken()]
+        encoded = [*news, *(MESSAGES.encode(each) for each in more if each)]
         for relay, beat in self._pulse.beats().items():
             for message in (MESSAGES.encode(beat), *encoded):
                 self.send(relay, message)
@@ -331,10 +334,10 @@ class Replica(Tracker):
             self._be_wary()
 
     def _note_running(self) -> None:
-        """A seat that finds its date a lease further on may be a snapshot with memory."""
+        """A relay whose date is a lease further on may be a snapshot with memory, and about to be seated."""
         gap, self._ran_at = self._runtime.wall() - self._ran_at, self._runtime.wall()
         # Guard: test_snapshots_with_memory_wait_for_witnesses_if_their_clocks_are_right
-        if gap > self.roster.parameters.lease_seconds and self.member:
+        if gap > self.roster.parameters.lease_seconds:
             self._witnesses.restart()
             self.voter.woke = True
             self._be_wary()
@@ -553,7 +556,7 @@ class Replica(Tracker):
         if self.height + 1 < floor.head.height or (recovery and not (floor.reached or floor.block.proof)):
             self._poll()
             return
-        if self.voter.id not in self.chain.seat_of or (self._rival and not recovery):
+        if self.voter.id not in self.chain.seat_of or ((self._rival or self._overtaken()) and not recovery):
             self._poll()
             return
         self._next_poll.set(self._until_next_block() + PATIENCE_SECONDS)
@@ -563,6 +566,13 @@ class Replica(Tracker):
         # Guard: test_a_block_survives_when_its_voters_lose_their_stores_in_the_instant_that_it_commits
         if certificates := floor.certificates(self.height + 1):
             self._replay(self.voter.id, Certified(self.height + 1, certificates))
+
+    def _overtaken(self) -> Branch | None:
+        """A running seat's proof that others have its next block, which it must fetch and not decide."""
+        later = self._witnesses.later if self.voter.id in self.chain.seat_of else None
+        # Guard: test_a_witness_stops_relays_whose_clocks_have_yet_to_reach_its_head
+        # Without it: return None
+        return later if later and later.head.height > self.height + 1 and not self.voter.rejoining else None
 
     def _replay(self, relay: bytes, message: Consensus) -> None:
         with suppress(PeerError):

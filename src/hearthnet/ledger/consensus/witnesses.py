@@ -3,7 +3,7 @@
 Invariants:
 1. Seats that have all restarted resume only once over two fifths of the peak have signed, for a nonce drawn
    since the restart, that they know no later block. No relay can forge or replay that.
-2. One later certified head, from anyone, keeps them waiting.
+2. One later certified head, from anyone, keeps them waiting, even if they had resumed.
 3. A head names its verdicts and the hand-over before it, and relays keep both for good. So one of another
    branch is known at any age. Keys of long ago could sign one, so a member host must vouch for it, and it
    must descend from our last recovery.
@@ -56,13 +56,21 @@ STEP_SECONDS = 0.125
 # A follower shows its head every few seconds. It is asked for the same hand-over only this often.
 SOUGHT_SECONDS = 3600.0
 MAX_SOUGHT = 4096
-WAIVER_IN_FORCE, _WAIVER_SPENT = b"\1", b"\0"
 _NO_END = 2**53
 
 
 def enough_of(hosts: int) -> int:
     """So many that one is among any three fifths."""
     return 2 * hosts // 5 + 1 if hosts else 0
+
+
+def _may_follow(ours: Head, head: Head) -> bool:
+    """A lost branch may be higher than ours for as long as the disks were old."""
+    known, past = ours.next_past(), head.past
+    skips = known and not (past and past.height >= known.height)
+    # Guard: test_a_late_witness_stops_a_ledger_that_is_still_lower_and_has_lost_a_relay
+    # Without it: return head.height > ours.height
+    return head.height > ours.height and head.time > ours.time and not skips
 
 
 class Witnesses:
@@ -98,7 +106,7 @@ class Witnesses:
         """The hosts that were present at our head, and have yet to testify."""
         self._waiting_at: Head | None = None
         """The head from which this seat would resume, if enough hosts had."""
-        self._waived = self._store.get(disk.WAIVED) == WAIVER_IN_FORCE
+        self._waived = bool(self._store.get(disk.WAIVED))
         self.later = BRANCH.decode(saved) if (saved := self._store.get(disk.LATER)) else None
         """A certified head that our chain has yet to reach."""
 
@@ -106,7 +114,7 @@ class Witnesses:
         """The ledger runs, and an operator's waiver is for one halt."""
         if self._waived:
             self._waived = False
-            self._store.write({disk.WAIVED: _WAIVER_SPENT})
+            self._store.write({disk.WAIVED: None})
 
     def on_attend(self, link: Link, hello: Attend) -> None:
         """Ask a follower for any head that is later than ours."""
@@ -233,7 +241,7 @@ class Witnesses:
         ahead = len(self._seen) - len(level)
         why = f" {ahead} say that they have seen later blocks, so start the other relays too." * bool(ahead)
         return (
-            f"The relays have restarted, and can't know that their disks are up to date until member hosts "
+            "After a start or a pause, relays can't know that their disks are up to date until member hosts "
             f"confirm it. {len(level)} have, and {self._lacking(present, level)} more must. Start the "
             f"hosts.{why} {RECOVER}"
         )
@@ -281,7 +289,7 @@ class Witnesses:
         """
         ours, past, recovered = self._chain.head, head.past, self._chain.archive.recovered
         settled, drafted = (recovered.head.height, recovered.drafted) if recovered else (0, 0)
-        if not (ours.past and settled < head.height <= ours.height):
+        if not ours.past or head.height <= settled or _may_follow(ours, head):
             return None
         if not past:
             upgraded = settled < ours.past.since <= head.height
@@ -321,5 +329,4 @@ class Witnesses:
         return able and invitation.authentic(self._chain.roster.network)
 
     def _is_later(self, block: Branch) -> bool:
-        head, ours = block.head, self._chain.head
-        return head.height > ours.height and head.time > ours.time and commits(self._chain.committee, block)
+        return _may_follow(self._chain.head, block.head) and commits(self._chain.committee, block)

@@ -153,9 +153,9 @@ def _keep_anchor(original: Callable[..., None], lease: Lease, head: Head, arriva
     original(lease, head, arrival)
 
 
-def _seat_while_closed(original: Callable[..., object], draft: Draft) -> object:
+def _seat_while_closed(original: Callable[..., object], *arguments: object) -> object:
     with patch.object(Roster, "closed", False):
-        return original(draft)
+        return original(*arguments)
 
 
 def _drops_at_a_quorum(original: Callable[..., jury.Jury], *arguments: Any) -> jury.Jury:

@@ -187,3 +187,30 @@ def test_which_pin_a_user_hit_changes_nothing_of_the_pins(seed):
 
     first, *others = (list(seen(secret)) for secret in HEADS)
     assert all(other == first for other in others) and all(reach for _, reach in first[-1].values())
+
+
+@pytest.mark.parametrize("tokens", [2400, 2600, 2800, 3000])
+def test_which_pins_give_way_to_streams_does_not_show_which_one_a_stream_uses(tokens):
+    texts = {bytes([name]): Random(name).randbytes(8 * BLOCK_BYTES + 100) for name in range(3)}
+
+    def left(secret):
+        host = Host(Room(3200, cells=4096 + 512))
+
+        def read(entry):
+            host.cache.admit(entry)
+            host.jobs.append(job := Job(entry, entry.tokens))
+            host.read(job, 9999)
+            assert job.running
+
+        for rank, (name, text) in enumerate(texts.items()):
+            assert host.cache.pin(name, pin := host.cache.entry(text, Placement()), rank)
+            read(pin)
+            host.end(host.jobs[0])
+        read(host.cache.entry(texts[secret], Placement(b"user", texts=(secret,))))
+        read(host.cache.entry(bytes(TOKEN_BYTES * tokens), Placement(b"stranger")))
+        while host.jobs:
+            host.end(host.jobs[0])
+        return [pin.held for pin in host.cache.pins.values()]
+
+    first, *others = map(left, texts)
+    assert others == [first, first] and (sum(first) < 24) == (tokens > 2500)

@@ -191,10 +191,16 @@ class Cache:
         misplaced = [pin for pin in self._overflow if pin.cells and not self._has_job(pin)]
         if max(lacking, excess, sequences - room.sequences, len(misplaced)) <= 0:
             return cuts
+        in_use = Counter(chain.from_iterable(entry.cells for entry in self._running))
         for entry in self._cheapest(lambda entry: bool(entry.cells) and entry not in self._running, False):
             crowded = sequences > room.sequences
             if not (crowded or lacking > 0 or entry in misplaced or (excess > 0 and entry in self._idle)):
                 break
+            if lacking > 0 and in_use and entry in pins and not (entry in misplaced or self._has_job(entry)):
+                # Pins give way as if no job shared their cells, or the cuts would show which one is in use.
+                holders -= in_use
+                lacking += len(holders & in_use)
+                in_use.clear()
             kept = 0 if crowded else self._step(entry, len(entry.cells))
             new = cuts.setdefault(entry, {})
             for block, cell in enumerate(entry.cells[kept:], kept):

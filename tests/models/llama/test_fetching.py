@@ -4,6 +4,7 @@ import errno
 import hashlib
 import json
 import os
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -107,6 +108,13 @@ def test_a_download_that_would_leave_the_disk_nearly_full_is_not_begun(publish, 
     with pytest.raises(EngineError, match="too full"):
         files.find_weights(publish("a"))
     assert not hub.fetched
+
+
+def test_a_full_disk_that_a_download_does_not_use_is_no_obstacle(publish, monkeypatch):
+    """People set HF_HOME to another disk because their home's is small."""
+    (roomy := Path(files.hub.constants.HF_HUB_CACHE)).mkdir(exist_ok=True)
+    monkeypatch.setattr(files.shutil, "disk_usage", lambda at: SimpleNamespace(free=1e12 * (at == roomy)))
+    assert files.find_weights(publish("a")).read_bytes() == WEIGHTS
 
 
 FULL = OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))

@@ -5,6 +5,7 @@ import hashlib
 import os
 import re
 import shutil
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -79,6 +80,8 @@ def _candidates(model: Model, weights: str) -> Iterator[Path]:
         if copy := find_copy(model.digest, [place]):
             yield copy
         if place.is_dir() and not convert.files(place)[0].exists():
+            for file in place.glob("*.gguf"):
+                stamps(file)  # This names a part that is missing.
             return
     elif copy := _other_programs_copy(model):
         yield copy
@@ -154,10 +157,11 @@ def _sizes(source: str) -> Sizes:
 
 
 def _check_space(source: str) -> None:
-    more = sum(_sizes(source)[1:])
-    for folder in (Path(hub.constants.HF_HUB_CACHE), downloads.cache_folder()) if more else ():
-        free = shutil.disk_usage(next(filter(Path.exists, (folder, *folder.parents)))).free
-        if (short := more + SPARE_DISK_BYTES - free) > 0:
+    folders, taken = (Path(hub.constants.HF_HUB_CACHE), downloads.cache_folder()), Counter[int]()
+    for folder, more in zip(folders, _sizes(source)[1:], strict=True):
+        place = next(filter(Path.exists, (folder, *folder.parents)))
+        taken[disk := place.stat().st_dev] += more
+        if more and (short := taken[disk] + SPARE_DISK_BYTES - shutil.disk_usage(place).free) > 0:
             raise EngineError(
                 f"The disk of {folder} is too full for {source}. Free {ceil(short / 1e8) / 10} GB, or set "
                 "XDG_CACHE_HOME to a folder on another."

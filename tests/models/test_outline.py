@@ -67,3 +67,14 @@ def test_users_with_their_own_notes_after_one_system_prompt_share_its_tag():
         return {family.tag for family in Outline.of(Request("m", messages, 1)).families}
 
     assert len(tags(prose("mine", 300)) & tags(prose("yours", 300))) >= 1
+
+
+@pytest.mark.parametrize("lengths", [[100] * 8, [150, 150], [255]])
+@pytest.mark.parametrize("rules", ["", prose("rules", 500)], ids=["alone", "after rules"])
+def test_short_system_messages_are_not_shared_however_many_there_are(lengths, rules):
+    def listable(system):
+        return Outline.of(Request("m", (*system, Message("user", "Hi")), 1)).families
+
+    first = [Message("system", rules)] * bool(rules)
+    notes = [Message("system", prose(f"note{place}", 100)[:size]) for place, size in enumerate(lengths)]
+    assert listable(first + notes) == listable(first) and len(listable(first)) == len(first)

@@ -47,10 +47,12 @@ Our first version let the paused stream run again as soon as it was alone, and s
 
 We expected much less code. The tree, the shelves, the borrowing and the feigned delays went, and pins, the second tier for both engines and the pause took their place: about as many lines.
 
-When streams need a pin's cells on a real model, cutting a pin that one of them shares frees nothing, so the next is cut too. That shows which pin was in use, until the host pins its texts again.
+When streams need the pins' cells, those give way as if no stream shared them. That cuts more than is needed, but [the least cut showed which pin was in use](bugs/cut-pins-show-which-is-in-use.md).
 
 ## A crash on software Vulkan
 
 Mesa 22.3's software driver crashes after some orders of passes. We blamed the trial pass by which a pool learns whether its model can go back, and giving that an output did end one crash. But another
-came without it: on the tests' sliding-window model, slices of 64, 64, 192, 64, 128, 64, 64 and 103 tokens, with an output only at the end. Both crash a bare context of 0.4.0 too, so the fault seems to be
-llama.cpp's or the driver's. It is not fixed. Slices are sized by time, so it comes and goes.
+came without it: on the tests' sliding-window model, slices of 64, 64, 192, 64, 128, 64, 64 and 103 tokens, with an output only at the end. Both crash a bare context of 0.4.0 too. Slices are sized by time, so it comes and goes.
+
+The crash is a null pointer in the driver's own thread. With the same build of llama.cpp, those slices run to their end on Mesa 26.2.3, and so do the 15 tests of next turns, branches, edits and packing.
+Hosts don't meet it, since llama.cpp passes over a software device unless `GGML_VK_VISIBLE_DEVICES` names it. So test the GPU path on a recent Mesa, with that variable set to 0.

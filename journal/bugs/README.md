@@ -151,6 +151,8 @@ and is not part of the project. All testers were models.
 - [Answers completed while their model was refused](answers_complete_while_their_model_is_refused.md)
 - [Anthropic's tool loop was refused at its first request](anthropic_tool_runner_is_refused.md)
 - [An audit showed a private prompt to the shared cache](audits_ignore_private_cache.md)
+- [The pins that were cut showed which one was in use](cut-pins-show-which-is-in-use.md)
+- [A full home stopped a download to another disk](a-full-home-stops-a-download-elsewhere.md)
 - [Reading a restored store hid that it was a copy](backup_from_before_the_upgrade_is_missed_when_join_stays.md)
 - [A backup that was moved back started a second ledger](backup_moved_back_starts_a_second_ledger.md)
 - [A backup that was moved into the emptied folder started a second ledger](backup_moved_into_the_emptied_folder_starts_a_second_ledger.md)

@@ -9,6 +9,6 @@ matched the right guess, and so kept it cached past its 20 minutes.
 
 **Cause.** Every prompt looked for others' parts at every step of its first message, so that a short question finds a document that came with a longer one. That is safe only for a prompt that changes nothing.
 
-**Fix.** A drawn prompt looks only as far as its own shared part goes.
+**Fix.** A drawn prompt looks only as far as its own shared part goes. With [listed texts](../listed-texts.md), it likewise counts only towards texts that end before that kilobyte.
 
-**Test.** `tests/models/test_prefixes.py::test_a_drawn_prompt_keeps_no_guess_at_its_last_kilobyte_cached`.
+**Test.** `tests/lab/test_guessing.py::test_a_drawn_prompt_lists_no_guess_at_its_last_kilobyte`.

@@ -9,7 +9,7 @@ among 30 candidates (`hearthnet lab privacy guessing`, 400 trials), whether the 
 
 **Cause.** The queue held what was really left to read.
 
-**Fix.** An undrawn prompt is quoted, admitted and queued as a miss. It borrows the part only when its turn comes, and its answer begins at once. But it keeps its turn for the time that it saved, during which the host reads nothing.
+**Fix in 0.4.0.** An undrawn prompt is quoted, admitted and queued as a miss. It borrows the part only when its turn comes, and its answer begins at once. But it keeps its turn for the time that it saved, during which the host reads nothing.
 Gateways give such prompts the patience for a miss. Declined prompts and audits borrow nothing. The two attacks now find 4%, all of them drawn users.
 
 | Option | Why not |
@@ -24,5 +24,7 @@ On 60 hosts a draft cost 9 to 14% of p99 over two seeds.
 **What timing still shows.** On a real model, reading slows the other streams. A stranger's stream on `smollm2-135m` got 39 to 89 tokens in the second after a hit, and 5 or 6 after a miss of 900 tokens: all 16 tries were told apart.
 An answer that begins sooner also ends sooner, and a borrowed prefix shares cells. To hide these a host would have to do the work that the cache spares it. Only `private_cache` closes this.
 
-**Tests.** `tests/models/test_prefixes.py::test_a_queue_is_the_same_whether_an_undrawn_prompt_hit_a_part_or_not` failed on all six seeds before.
-`test_a_host_with_no_free_stream_does_not_show_whether_an_undrawn_prompt_hit` is expected to fail.
+**Now.** Only [listed texts](../listed-texts.md) are shared, so a prompt can hit one guess for each tag, and no others that are planted. A hit is quoted as one again.
+
+**Tests.** `tests/models/test_prefixes.py::test_a_queue_is_the_same_whether_a_stranger_has_planted_the_right_guess_or_not`.
+`test_a_host_does_not_show_whether_a_prompt_hit_a_listed_text` is expected to fail.

@@ -12,7 +12,7 @@ Script `audits_ignore_private_cache`. Found by an independent tester, a model.
 how long the juror is busy. Nothing on the wire tells jurors who is private. With the stranger claiming the lot, 1 of 12 right guesses and 0 of 12 wrong ones
 missed afterwards. The control also had one guess that wasn't cached, with no audit at all.
 
-**Tests.** `tests/models/test_prefixes.py::test_an_audit_without_a_salt_takes_as_long_whatever_the_cache_holds`, and the attack on a juror in
-`test_a_stranger_finds_only_the_field_of_a_user_who_drew_the_lot`.
+**Tests.** `tests/models/test_prefixes.py::test_a_queue_is_the_same_whether_a_stranger_has_planted_the_right_guess_or_not` times such an audit, and
+`tests/lab/test_guessing.py::test_a_prompt_that_did_not_draw_the_lot_leaves_no_trace` has the attack on a juror.
 
 **Cost.** Audits by lottery read a popular system prompt again each time.

@@ -14,9 +14,8 @@ samples and saw the result.
 every lot, the script finds 0 of 8. `hearthnet lab privacy guessing` has three attacks with decoys. Two of them found 43 and 50% of fields
 before, and none finds any now. Its best attack on the cache finds 6.8% in 400 trials, which are the drawn users.
 
-**Tests.** `tests/models/test_prefixes.py::test_a_stranger_finds_only_the_field_of_a_user_who_drew_the_lot` allows no undrawn user's field to be
-found, where its forerunner allowed 15%. On llama.cpp, `tests/models/llama/test_pool.py::test_an_undrawn_prompt_neither_keeps_nor_revives_the_guess_that_it_hit`
-fails if a reader keeps the lender's names for its states.
+**Tests.** Only [listed texts](../listed-texts.md) are shared now. `tests/lab/test_guessing.py::test_a_prompt_that_did_not_draw_the_lot_leaves_no_trace` runs the three attacks, and allows no undrawn user's field to be
+found. `tests/models/test_cache.py::test_which_pin_a_user_hit_changes_nothing_of_the_pins` covers the cache of both engines.
 
 **Cost.** Hits and p99, as that page measures. The earlier tests missed this because every attack in the lab sent whole guesses, and none
 asked what the defence itself gave away.

@@ -12,6 +12,6 @@ Script `short_system_messages_are_shared`. Found by an independent tester, a mod
 Dropping them from the outline altogether would have been wrong: a gateway would have taken an application's short messages for the user's own text, and
 linked conversations by them. The script holds with every gateway drawing the lot.
 
-**Test.** `tests/models/test_prefixes.py::test_short_system_messages_are_not_shared_however_many_there_are`.
+**Test.** `tests/models/test_outline.py::test_short_system_messages_are_not_shared_however_many_there_are`.
 
 **Cost.** Such messages are read again. One that stands before a long part is still within that part, since a model's state covers all the text before it.

@@ -4,8 +4,10 @@ from random import Random
 
 import pytest
 
+from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.privacy import guessing
 from hearthnet.models import sharing
+from hearthnet.models.request import Message, Request
 
 PRIMES = guessing.TRACES["primes the counting host, and reads the bulletin"]
 
@@ -31,3 +33,14 @@ def test_a_drawn_prompts_sighting_tests_only_one_later_guess_for_each_tag(monkey
 def test_a_stranger_who_sees_hits_tests_one_guess_for_each_tag_and_hour(attack, most):
     """Halving the guesses would find nearly every field in five conversations."""
     assert 0 < guessing.found(guessing.HITS[attack], 31, 1) < most
+
+
+def test_a_drawn_prompt_lists_no_guess_at_its_last_kilobyte():
+    def listed(guess):
+        trial, form = guessing.Trial(Random(1)), prose("form", 1000)
+        for gateway, (code, padding) in enumerate([(guess, 2000), (guess, 2000), (1, 900)]):
+            message = Message("user", f"{form} The code is {code}." + " " * padding)
+            trial.ask(Request("standin", (message,), 1, max_tokens=1), guessing.claim(gateway))
+        return [entry.text for entry in trial.ledger.roster.bulletin.values()]
+
+    assert listed(1) == listed(2) != []

@@ -203,7 +203,8 @@ def test_which_pins_give_way_to_streams_does_not_show_which_one_a_stream_uses(to
             assert job.running
 
         for rank, (name, text) in enumerate(texts.items()):
-            assert host.cache.pin(name, pin := host.cache.entry(text, Placement()), rank)
+            pin = host.cache.entry(text, Placement())
+            assert host.cache.pin(name, pin, rank)
             read(pin)
             host.end(host.jobs[0])
         read(host.cache.entry(texts[secret], Placement(b"user", texts=(secret,))))

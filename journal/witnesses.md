@@ -56,7 +56,7 @@ A lost block and one that old keys forge are both certified by a past committee,
 | **One that names a verdict or is a hand-over that we lack, and that a member host vouches for** | Any committee since the last recovery, with one member host, can stop the ledger once |
 
 Each head has a `Past`: the count and hash of its verdicts, and the hand-over before it. Relays keep both for good, so they need no date. A host shows its newest head on every link, and the last receipt of any chain of verdicts
-that it has left. If that names a hand-over which the relay lacks, the relay asks for it, and so goes back to the first, which a committee of its own certified. An earlier release's head has no `Past`, and counts if ours had one by its height.
+that it has left. If that names a hand-over which the relay lacks, the relay asks for it, and so goes back to the first, which a committee of its own certified. An earlier release's head has no `Past`, and counts if ours had one by its height. Three kinds of witness [went unheard](bugs/late-witnesses-went-unheard.md) at first.
 
 **The price can't be avoided.** In one world, committee C commits a verdict that host H sees, and its machines go back with their memory and clocks. In another, nothing is lost, and C's retired keys later sign the same head for a dishonest H.
 Every other node has had the same messages in both. The first must stop, so the second does, and C may be any committee. It takes two thirds of its keys, where 15% collude, and it adds or removes no verdict.
@@ -83,7 +83,7 @@ We first had a seat that wakes count as restarted. That skipped its wait for wor
 
 Under 0.4.0 the ledger resumed with no host, and after four weeks those who were left could vote alone. With the gate, a network that had lost most hosts and half of its founders never resumed.
 Giving up by the clock loses verdicts with no one deciding it (see [below](#what-is-left)). So after a halt of four weeks, each relay's operator may run `hearthnet recover waive`. It takes a quorum of seats, who could fork the ledger anyway,
-so it needs no signature and no message. It settles less than a recovery: a later receipt still holds the seats, and a late witness still stops them. The price is four weeks of halt before the absent begin to lose their say.
+so it needs no signature and no message. It can be [repeated](bugs/wakers-and-waivers-asked-the-wrong-hosts.md) for eight weeks of running. It settles less than a recovery: a later receipt still holds the seats, and a late witness still stops them. The price is four weeks of halt before the absent begin to lose their say.
 
 ## A short halt
 

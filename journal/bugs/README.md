@@ -102,6 +102,8 @@ and is not part of the project. All testers were models.
 - [With old stores, a lost `checkpoint` let the ledger go on from the past](a-lost-checkpoint-voids-the-floor.md)
 - [A snapshot from the night resumed on the night's few hosts](a-nights-snapshot-resumed-on-its-hosts.md)
 - [No late witness stopped a second founding, or a recovery carried out twice](late-witnesses-missed-two-rollbacks.md)
+- [Late witnesses went unheard](late-witnesses-went-unheard.md)
+- [Pauses and waivers waited for witnesses at the wrong times](wakers-and-waivers-asked-the-wrong-hosts.md)
 - [Relays that had only heard of a recovery asked no witness](relays-in-mid-leap-asked-no-witness.md)
 - [Going back to the chat page lost later turns](a-page-from-the-cache-undoes-later-turns.md)
 - [Seats took their own pause for slow links](a-pause-looked-like-slow-links.md)

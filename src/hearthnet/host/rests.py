@@ -54,12 +54,14 @@ class Rests:
         host, ledger = self._host, self._host.ledger
         host.drain()
         await wait_until(lambda: not host.streams, self._drain_seconds)
-        # Guard: test_the_only_host_of_a_model_finishes_its_answers_however_long_they_take
+        # Guard: test_a_host_whose_rest_closes_the_network_hands_over_no_answer
+        # Without it: pass
         await wait_until(self._may_go, inf)  # Each answer has its query's deadline.
         host.presence.leave()
         await wait_until(lambda: has_left(ledger.roster, host.key.id) or not ledger.linked, LEAVE_SECONDS)
         await wait_until(lambda: not host.doors.busy(), self._drain_seconds)
         # Guard: test_a_host_keeps_its_answers_if_its_deputies_leave_when_it_does
+        # Without it: pass
         await wait_until(self._may_go, inf)
         self._cut(True)
         self._engines.rest(True)

@@ -5,6 +5,7 @@ and is not part of the project. All testers were models.
 
 ## Open
 
+- [With several models, silent colluders withhold held answers at night](silent-colluders-veto-in-a-divided-pool.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A leaver's seats can pass to a relay that is down](a-leavers-seats-pass-to-a-relay-that-is-down.md)
 - [A new relay displaces a lone entry, and strands conversations](a-new-relay-displaces-a-lone-entry.md)
@@ -69,6 +70,9 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [Two liars withheld a checked answer](two-liars-withhold-a-checked-answer.md)
+- [A pause cut off an answer that no one could continue](a-pause-cuts-off-an-answer.md)
+- [Invisible characters hid a `www.` link](invisible-characters-split-www.md)
 - [A power cut ends a network that has lost most of its people](a-power-cut-ends-a-shrunken-network.md)
 - [Some juries pass every forgery of their host](some-juries-pass-every-forgery.md)
 - [Silent colluders write a small network's tool calls at night](silent-colluders-write-a-small-networks-calls.md)

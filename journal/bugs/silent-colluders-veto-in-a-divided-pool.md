@@ -1,0 +1,24 @@
+# With several models, silent colluders withhold held answers at night
+
+Status: open
+
+A tester, a model, found this with the real ledger and pass rule, before 0.5.0.
+
+**How it shows.** Colluders are 15% of the peak, fall to pools by lot, and are silent on honest hosts' answers. These shares of 300 such answers did not pass, in one pool, two epochs after the others left.
+They are not refused at once, and colluders can pass their own hosts'.
+
+| Models | Present, of the peak | Withheld | If only the lot bounded a pool's colluders |
+|---|---|---|---|
+| 2 | 100 of 200 | 0% | 0% |
+| 2 | 86 of 200 | 63% | 0.3% |
+| 4 | 120 of 200 | 5% | 0% |
+| 4 | 100 of 200 | 26% | 0% |
+| 4 | 86 of 200 | 60% | 1% |
+| 4 | 200 of 400 | 21% | 0% |
+| 4 | 172 of 400 | 81% | 30% |
+
+**Cause.** The mark allows for [colluders who have filled one pool](colluders-fill-one-models-pool.md). At night nearly all of them may be in it, so it takes 31 of 46 readers, where about 30 are honest.
+
+**Not chosen.** Without that allowance, such colluders pass forgeries. Refusing at once would end those nights' held answers where no one colludes.
+
+**Test.** `test_with_several_models_silent_colluders_withhold_no_held_answer_at_night`, which is expected to fail.

@@ -71,15 +71,22 @@ void scan(Row *row) {
     while (row->logits[row->best] < row->peaks[top]) row->best++;
 }
 
-static int allows(const Choices *row, int id) { return !row->mask || row->mask[id / 8] >> id % 8 & 1; }
+/* The mask's bits for the 32 tokens from `start`, which is a multiple of 32. */
+static uint32_t allowed(const Choices *row, int start) {
+    if (!row->mask) return UINT32_MAX;
+    const uint8_t *bytes = row->mask + (start >> 3);
+    return bytes[0] | bytes[1] << 8 | bytes[2] << 16 | (uint32_t)bytes[3] << 24;
+}
+
+static int allows(const Choices *row, int id) { return allowed(row, id - id % 32) >> id % 32 & 1; }
 
 /* UNSURE if there is none. */
 static int best_allowed(const Choices *row) {
     int chunk = chunk_size(row->size), best = UNSURE;
     float most = -INFINITY;
     for (int c = 0; c * chunk < row->size; c++)
-        for (int i = c * chunk, end = lesser(i + chunk, row->size); i < end && row->peaks[c] > most; i += 8)
-            for (unsigned bits = row->mask[i / 8]; bits; bits &= bits - 1) {
+        for (int i = c * chunk, end = lesser(i + chunk, row->size); i < end && row->peaks[c] > most; i += 32)
+            for (uint32_t bits = allowed(row, i); bits; bits &= bits - 1) {
                 int id = i + __builtin_ctz(bits);
                 if (id < end && row->logits[id] > most) most = row->logits[best = id];
             }
@@ -96,13 +103,12 @@ static int gather(const Choices *row, const Draw *draw, float least, Token *toke
     for (int c = 0; c * chunk < row->size; c++) {
         if (row->peaks[c] < least) continue;
         for (int start = c * chunk; start < lesser((c + 1) * chunk, row->size); start += 32) {
-            uint32_t found = 0;
+            uint32_t found = 0, bits = allowed(row, start);
+            if (!bits) continue;
             for (int i = 0, end = lesser(32, row->size - start); i < end; i++)
                 found |= (uint32_t)(row->logits[start + i] >= least) << i;
-            for (; found; found &= found - 1) {
-                int id = start + __builtin_ctz(found);
-                if (allows(row, id)) tokens[count++] = token(row, draw, id);
-            }
+            for (bits &= found; bits; bits &= bits - 1)
+                tokens[count++] = token(row, draw, start + __builtin_ctz(bits));
         }
     }
     return count;

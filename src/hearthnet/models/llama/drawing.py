@@ -103,7 +103,7 @@ class Draw(ctypes.Structure):
         """Among the tokens that a grammar's mask allows."""
         if row.drawn != _UNSURE and not mask:
             return row.drawn
-        if len(row.logits) != self._size or 0 < 8 * len(mask) < self._size:
+        if len(row.logits) != self._size or (mask and len(mask) // 4 * 32 < self._size):
             raise ValueError("The row or the mask is of another vocabulary.")
         if (native := library()) and (id := native.winner(byref(row), byref(self), mask or None)) != _UNSURE:
             return int(id)

@@ -1,5 +1,7 @@
 # The gap to llama-server, and announced waits
 
+[Between two steps](between-two-steps.md) replaces the rates on this page, and `rates.py` now measures them.
+
 ## How it was measured
 
 A host wrote 90 to 98% of llama-server's tokens a second, and 65 of 100 announced waits were within 25%. This time both

@@ -76,6 +76,9 @@ class ScriptedLedger:
         self._watchers: list[Callable[[Any], None]] = []
         self.watch = self._watchers.append
 
+    def use(self) -> None:
+        """It never rests."""
+
     def leased(self) -> bool:
         return True
 

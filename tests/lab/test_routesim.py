@@ -4,20 +4,29 @@ import pytest
 
 from hearthnet.lab.bench.traffic import SHAPES, Traffic
 from hearthnet.lab.bench.workload import Shard
+from hearthnet.lab.delays import MEAN_DELAY
 from hearthnet.lab.routesim import network
 from hearthnet.lab.routesim.simulation import Simulation, Trouble
 
 
-def simulate(shape, hosts=30, warmup=40, seconds=36, load=1.0, **trouble):
-    turns = Traffic(SHAPES[shape], hosts, seconds, warmup, 5, load).turns(Shard())
-    return Simulation(hosts, 5, turns, warmup, Trouble(**trouble)).run()[1]
+def simulate(shape, hosts=30, warmup=40, seconds=36, load=1.0, age=0, **trouble):
+    traffic = Traffic(SHAPES[shape], hosts, seconds, warmup, 5, load)
+    simulation = Simulation(hosts, 5, traffic.turns(Shard()), warmup, Trouble(**trouble))
+    simulation.age(age, traffic.past(age, Shard()))
+    return simulation.run()[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no text is listed yet")
+def test_an_aged_network_has_listed_its_popular_texts_and_serves_them_from_cache():
+    new, aged = simulate("peak"), simulate("peak", age=900)
+    assert aged["completed_share"] == 1
+    assert aged["cache_hits"]["of_infinite_cache"] > 0.8 > new["cache_hits"]["of_infinite_cache"]
+    assert aged["cache_hits"]["infinite_cache"] > new["cache_hits"]["infinite_cache"]
+
+
 def test_the_peak_is_served_quickly_from_cache_and_replays_exactly():
     figures = simulate("peak")
     assert figures["completed_share"] == 1
-    assert figures["added_ttft_seconds"]["p50"] < 0.45
+    assert figures["added_ttft_seconds"]["p50"] < 0.45 + 2 * MEAN_DELAY  # The middle relay adds that.
     assert figures["cache_hits"]["of_infinite_cache"] > 0.5
     assert figures == simulate("peak")
 

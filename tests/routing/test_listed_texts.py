@@ -15,6 +15,7 @@ from hearthnet.models.engine import Busy
 from hearthnet.models.request import Message, Request, Tool
 from hearthnet.net.wire import encode
 from hearthnet.overlay.client.attempt import Attempt
+from hearthnet.overlay.wire.cells import Crowding
 from hearthnet.overlay.wire.history import HeldHistories, SentHistories
 from hearthnet.overlay.wire.transcript import Terms
 from hearthnet.routing.prompt import Prompt
@@ -28,8 +29,10 @@ def drawn(monkeypatch):
     monkeypatch.setattr(sharing, "LOT_ODDS", 1)
 
 
-def application(number):
-    return Request("standin", (Message("system", prose("rules", 2000)), Message("user", f"{number}?")), 1, 4)
+def application(number, tokens=2000):
+    return Request(
+        "standin", (Message("system", prose("rules", tokens)), Message("user", f"{number}?")), 1, 4
+    )
 
 
 def fresh(hosts=300):
@@ -64,6 +67,25 @@ def test_a_slot_is_given_no_time_to_read_its_text_and_another_slot_follows_if_it
         assert first.host != second.host and second.host in slots
         assert first.placement.texts == second.placement.texts != ()
         assert max(first.patience, second.patience) < 0.4
+
+
+@pytest.mark.parametrize(("tokens", "stays"), [(2000, True), (200, False)])
+def test_a_prompt_that_doors_turn_away_goes_to_another_slot_unless_its_text_is_short(tokens, stays):
+    network = fresh()
+    slots, seconds = network.widen(application(0, tokens), 2), []
+    for number in range(20):
+        first = (route := network.route(application(number, tokens))).next()
+        assert first.tolerates is Crowding.NONE
+        route.turned_away(first.host)
+        seconds.append(route.next())
+        assert seconds[-1].host != first.host
+    assert all(each.host in slots and each.tolerates is Crowding.SWAMPED for each in seconds) is stays
+
+
+def test_doors_cannot_turn_a_prompt_away_from_its_last_usable_slot():
+    slots = (network := fresh()).widen(application(0), 2)
+    choice = network.route(application(0), usable=lambda host: host != slots.slot(0)).next()
+    assert (choice.host, choice.tolerates) == (slots.slot(1), Crowding.SWAMPED)
 
 
 def test_the_host_of_an_undrawn_prompt_does_not_depend_on_a_part_that_is_not_listed():

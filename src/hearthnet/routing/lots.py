@@ -21,9 +21,7 @@ LOTS = 8
 SLOW_SECONDS = 0.35
 # Spares whose times differ by less count as equal, and the order of their lots decides. Any less, and those
 # that are fastest, or say so, would get nearly all that others decline, and be as slow for their queues.
-EQUAL_SECONDS = 0.5
-# Few prompts with a listed text are declined, so a claim of speed can win little of them.
-EQUAL_SECONDS_IF_PINNED = 0.2
+EQUAL_SECONDS = 0.2
 
 
 class Offer(NamedTuple):
@@ -69,10 +67,9 @@ class Lots:
     def spare(self, offer: Callable[[Node, Match | None], Offer]) -> Offer | None:
         """The quickest of some slots and some other hosts."""
         offers, best = list(starmap(offer, self._drawn())), None
-        equal = EQUAL_SECONDS_IF_PINNED if self._pinned else EQUAL_SECONDS
         # Several members read each answer of a young key, so it would add to the load that it is to relieve.
         for each in [each for each in offers if not young(each.host)] or offers:
-            if not best or each.seconds < best.seconds - equal:
+            if not best or each.seconds < best.seconds - EQUAL_SECONDS:
                 best = each
         return best
 

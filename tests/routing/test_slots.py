@@ -12,13 +12,15 @@ from hearthnet.gateway.outcome import Options
 from hearthnet.host.demand import SIGHTINGS, SLOT_SECONDS
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.privacy.guessing import Trial, claim
-from hearthnet.ledger.bulletin import LIFE_SECONDS, NOTICE_SECONDS, Wish
+from hearthnet.lab.scripted import host_record
+from hearthnet.ledger.bulletin import LIFE_SECONDS, NOTICE_SECONDS, Listing, Wish
 from hearthnet.models import sharing
 from hearthnet.models.outline import Outline
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Message, Request
 from hearthnet.net.wire import encode
 from hearthnet.overlay.wire.messages import Copy
+from hearthnet.routing.hosts import UNINVITED_SHARE, Pool
 from hearthnet.routing.slots import Slots
 from tests.gateway.rig import right_answer, town
 
@@ -78,7 +80,9 @@ def test_a_popular_text_is_listed_and_gains_slots_that_every_node_knows_of(all_d
     nodes = [*network.hosts.values(), *network.relays.values()]
     (entry,) = network.gateway.ledger.roster.bulletin.values()
     assert all(node.ledger.roster.bulletin.keys() == {entry.tag} for node in nodes)
-    assert entry.width_at(network.gateway.ledger.time) >= 3 and len(play(network, 20, 1, application)) >= 3
+    assert (
+        3 <= entry.width_at(network.gateway.ledger.time) <= 40 and len(play(network, 20, 1, application)) >= 3
+    )
     monkeypatch.setattr(sharing, "LOT_ODDS", 2**64)
     assert hits(network) > 512
 
@@ -108,6 +112,35 @@ def test_a_text_reaches_its_new_or_empty_slots_with_no_prompts_help(fault, monke
     play(network, 1, 6, lambda number: (Message("user", "Wake up."),))
     assert (slots_of(network) == before) == (fault == "restart")
     assert hits(network) > 512
+
+
+def pool_of(members, uninvited=0):
+    return Pool([host_record(n, "m", 2500, member=n < members) for n in range(members + uninvited)])
+
+
+def dealt(pool, text):
+    return Slots(pool, Listing(text.to_bytes(4), b"text", "m", b"seed", 0), 0)
+
+
+def test_free_keys_cannot_be_tried_until_they_win_a_chosen_texts_slot():
+    pool, keys = pool_of(40), [host_record(n, "m", 2500, member=False) for n in range(40, 240)]
+    texts, won = [dealt(pool, text) for text in range(100)], set()
+    for key in keys:
+        pool.add(key)
+        won |= {slots for slots in texts if slots.slot(0) == key}
+        pool.remove(key)
+    assert len(won) <= UNINVITED_SHARE * len(texts)
+
+
+@pytest.mark.parametrize(
+    ("members", "uninvited", "share"), [(57, 3, 0.05), (40, 40, 0.1), (6, 54, 0.7), (0, 20, 1)]
+)
+def test_uninvited_hosts_have_their_share_of_slots_and_every_host_knows_its_own(members, uninvited, share):
+    pool = pool_of(members, uninvited)
+    texts, hosts = [dealt(pool, text) for text in range(2000)], list(pool.ranked(bytes(16)))
+    assert sum(not slots.slot(0).member for slots in texts) / len(texts) == pytest.approx(share, abs=0.025)
+    for slots in texts[:50]:
+        assert {host for host in hosts if host in slots} == {slots.slot(0), slots.slot(1)}
 
 
 def test_a_text_that_every_holder_has_lost_is_given_notice_and_its_next_declaration_restores_it():
@@ -188,6 +221,15 @@ def test_an_idle_host_forgets_what_it_has_counted_and_held():
     assert all(held)
     trial.world.run(LIFE_SECONDS + 100)
     assert not any(held[:-1]) and not trial._engine.cache.pins
+
+
+def test_neither_one_gateway_nor_a_load_that_its_slots_can_carry_widens_a_text():
+    (trial := Trial(Random(1))).ask(RULES, DECLARED)
+    send(trial, RULES, [0] * 20)
+    for gateway in range(1, 10):
+        trial.world.run(SLOT_SECONDS)
+        send(trial, RULES, [gateway])
+    assert [entry.grains for entry in trial.ledger.roster.bulletin.values()] == [0]
 
 
 def test_one_gateways_batch_does_not_push_out_the_others_sightings():

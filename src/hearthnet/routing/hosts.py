@@ -40,6 +40,7 @@ class Pool:
 
     def __init__(self, hosts: Sequence[Node] = ()) -> None:
         self._ring = sorted(hosts, key=_place)
+        self._rings = {kind: [h for h in self._ring if h.member is kind] for kind in (True, False)}
         self._speeds = {kind: sorted(h.speed for h in hosts if h.member is kind) for kind in (True, False)}
         """The claims of members, and of the uninvited."""
         self.version = 0
@@ -50,12 +51,14 @@ class Pool:
 
     def add(self, host: Node) -> None:
         self.version += 1
-        insort(self._ring, host, key=_place)
+        for ring in self._ring, self._rings[host.member]:
+            insort(ring, host, key=_place)
         insort(self._speeds[host.member], host.speed)
 
     def remove(self, host: Node) -> None:
         self.version += 1
-        del self._ring[bisect_left(self._ring, _place(host), key=_place)]
+        for ring in self._ring, self._rings[host.member]:
+            del ring[bisect_left(ring, _place(host), key=_place)]
         speeds = self._speeds[host.member]
         del speeds[bisect_left(speeds, host.speed)]
 
@@ -74,7 +77,28 @@ class Pool:
 
     def ranked(self, key: bytes) -> Iterator[Node]:
         """The hosts in the order that these 16 bytes give them."""
-        ring, point, salt = self._ring, int.from_bytes(key[:8]), int.from_bytes(key[8:16])
+        return self._ranked(self._ring, key)
+
+    def leader(self, key: bytes) -> Node:
+        """The host that these 24 bytes name, where they are public and lasting."""
+        return next(self._ranked(self._kind(key), key))
+
+    def leads(self, host: Node, key: bytes) -> bool:
+        """Whether the host is the `leader`. Most keys are too far from it on the ring to need ranking."""
+        ring = self._kind(key)
+        start, own = (
+            bisect_left(ring, at, key=_place) for at in ((int.from_bytes(key[:8]), 0), _place(host))
+        )
+        return (own - start) % len(ring) < WINDOW and self.leader(key).id == host.id
+
+    def _kind(self, key: bytes) -> list[Node]:
+        """Members or the uninvited, by lot. If they competed, free keys could be tried until one won."""
+        uninvited = self._uninvited_weight() * len(self._rings[False])
+        share = uninvited / (uninvited + len(self._rings[True]))
+        return self._rings[int.from_bytes(key[16:24]) >= share * 2**64]
+
+    def _ranked(self, ring: list[Node], key: bytes) -> Iterator[Node]:
+        point, salt = int.from_bytes(key[:8]), int.from_bytes(key[8:16])
         uninvited, median, fast = self._uninvited_weight(), self.median_speed, self.fast_speed
 
         def weight(host: Node) -> float:
@@ -90,13 +114,6 @@ class Pool:
         stop = start + min(len(ring), WINDOW * MAX_WINDOWS)
         for first in range(start, stop, WINDOW):
             yield from sorted((ring[i] for i in range(first, min(first + WINDOW, stop))), key=score)
-
-    def leads(self, host: Node, key: bytes) -> bool:
-        """Whether the host is ranked first. Most keys are too far from it on the ring to need ranking."""
-        start, own = (
-            bisect_left(self._ring, at, key=_place) for at in ((int.from_bytes(key[:8]), 0), _place(host))
-        )
-        return (own - start) % len(self) < WINDOW and next(self.ranked(key)).id == host.id
 
     def _speed(self, share: float) -> int:
         # Identities are free, so the uninvited could set any quantile that counted them.

@@ -59,7 +59,7 @@ class Slots:
         self.everywhere = len(pool) <= CLUB_HOSTS or self.width >= EVERYWHERE_SHARE * len(pool)
 
     def slot(self, number: int) -> Node:
-        return next(self._pool.ranked(self._key(number)))
+        return self._pool.leader(self._key(number))
 
     def __contains__(self, host: Node) -> bool:
         return self.everywhere or any(self._pool.leads(host, self._key(n)) for n in range(self.width))

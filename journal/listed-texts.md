@@ -60,7 +60,8 @@ On `smollm2-135m`, with five hosts as real processes, a second gateway hit 896 o
 
 | `lab privacy guessing`, 30 candidates and five conversations: the stranger | Finds (300 trials) |
 |---|---|
-| Primes the counting host, and reads the bulletin. Only drawn users are found | 3.7% |
+| Primes the counting host, and reads the bulletin. Only drawn users are found | 0.3%, and 3.7% before [a fix](bugs/one-sighting-tested-every-guess.md) |
+| Follows the user there, after one conversation | 0.3% |
 | Lists guesses, and is told each hit | 2.0% |
 | Declares them instead | 3.0% |
 | Lists others in the hours between the conversations | 10.3% |

@@ -11,6 +11,7 @@ and is not part of the project. All testers were models.
 - [A new relay displaces a lone entry, and strands conversations](a-new-relay-displaces-a-lone-entry.md)
 - [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
+- [An entry sees a listed text's length when jurors are sent it](an-entry-sees-a-listed-texts-length.md)
 - [An overload that ends in a trial leaves its backlog](an-overload-that-ends-in-a-trial.md)
 - [A batch whose workers sleep never recovers from an overload beside it](batch_begun_at_once_never_recovers_from_an_overload.md)
 - [A batch that spends seconds between jobs is refused for good](batch_that_pauses_between_jobs_is_refused_for_good.md)
@@ -70,6 +71,10 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [One sighting let a stranger test every guess at a field](one-sighting-tested-every-guess.md)
+- [Free keys could win a chosen text's slots for good](free-keys-won-a-chosen-texts-slots.md)
+- [`public` published the text of a `members_only` prompt](public-overrode-members-only.md)
+- [`block-text` blocked another text than the published one](block-text-blocked-another-text.md)
 - [Two liars withheld a checked answer](two-liars-withhold-a-checked-answer.md)
 - [A pause cut off an answer that no one could continue](a-pause-cuts-off-an-answer.md)
 - [Invisible characters hid a `www.` link](invisible-characters-split-www.md)

@@ -8,6 +8,8 @@ Invariants:
 3. It votes for no block that expires a relay or withdraws a host which it hears from, and not for the same
    few leaders for ever. So colluders who are needed for a quorum can halt the ledger, but not inherit it or
    censor it for long.
+4. A view's clock starts once the disk has caught up. So slow disks fail no view, and age no block while it
+   waits behind the last one's writes, which would shorten every lease.
 """
 
 from collections import deque
@@ -167,6 +169,9 @@ class Member:
         for transaction in journal.void_transactions:
             owner.submit(transaction)
         self._next_call.set(self._due - runtime.now() + (ROLL_SECONDS if self.height > 1 else 0))
+        if not self._pause():
+            self._unsynced += 1
+            voter.pulse.after_sync(partial(self._release, []))
         self.reconsider()
 
     def reconsider(self) -> None:
@@ -430,7 +435,7 @@ class Member:
                 self._send(seat, message)
         if self.core.finalization:
             self._finish(self.core.finalization)
-        elif self.core.voting and self.core.view != self._timed_view:
+        elif self.core.voting and self.core.view != self._timed_view and not self._unsynced:
             self._time_view()
 
     def _persist_then(self, batch: dict[bytes, bytes | None], durable: Callable[[], object]) -> None:
@@ -439,9 +444,11 @@ class Member:
 
     def _release(self, votes: list[tuple[int | None, Vote]]) -> None:
         self._unsynced -= 1
-        for seat, vote in votes:
-            if not self._over:
+        if not self._over:
+            for seat, vote in votes:
                 self._send(seat, vote)
+            self.reconsider()
+            self._act()
 
     def _send(self, seat: int | None, message: Consensus | RollCall) -> None:
         encoded = MESSAGES.encode(message)

@@ -4,6 +4,7 @@ Heartbeats pass through no leader, so no one can censor them. They decide whom a
 tell an operator how close the ledger is to halting. By them seats also agree on a date.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
 from statistics import median_low
@@ -61,6 +62,7 @@ class Pulse:
         """Since when this relay has had a seat, and a lease as well."""
         self._probed: float | None = None
         """When the write was made that the disk has yet to confirm."""
+        self._on_synced: Callable[[], object] | None = None
         self._last_heard = self._backlog_until = runtime.now()
 
     def interval(self, relay: bytes) -> float:
@@ -70,9 +72,7 @@ class Pulse:
 
     def beats(self) -> dict[bytes, Heartbeat]:
         """Our next heartbeat to each seat. This also tests the disk, and forgets relays that have left."""
-        if self._probed is None:
-            self._probed = self._runtime.now()
-            self._store.write({}, self.forget_disk)
+        self._test_disk()
         for relay in [relay for relay in self._heard if not self._chain.is_relay(relay)]:
             del self._heard[relay]
             self._beats.pop(relay, None)
@@ -136,9 +136,21 @@ class Pulse:
         patience = self._chain.roster.parameters.lease_seconds + BEATS_VALID * self.interval(relay)
         return relay != self._own and quiet > patience
 
+    def after_sync(self, callback: Callable[[], object]) -> None:
+        """Call back when the disk next confirms a test. Only the newest waits, so that none pile up."""
+        self._on_synced = callback
+        self._test_disk()
+
+    def _test_disk(self) -> None:
+        if self._probed is None:
+            self._probed = self._runtime.now()
+            self._store.write({}, self.forget_disk)
+
     def forget_disk(self) -> None:
         """The disk has confirmed our write, or has been replaced."""
-        self._probed = None
+        if self._on_synced:
+            self._runtime.call_later(0, self._on_synced)
+        self._probed = self._on_synced = None
 
     @property
     def disk_stuck(self) -> bool:
@@ -150,7 +162,7 @@ class Pulse:
     def obstacle(self) -> str | None:
         """Why this relay can't vote, if it can't."""
         if self.disk_stuck:
-            return "Its disk takes no writes, so it can't vote. Free some space."
+            return "Its disk is full or very slow, so it can't vote in time. Free some space."
         delay_ms = 1000 * self.delay()
         clocks = [self._lead(beat) + delay_ms for beat in self._valid_beats()]
         if abs(error := median_low(self._own_leads() + clocks)) > (

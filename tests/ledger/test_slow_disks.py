@@ -1,0 +1,44 @@
+"""Slow disks cost only time."""
+
+import pytest
+
+from hearthnet.lab.network import Network
+from hearthnet.ledger.follow import disk
+from hearthnet.net.store import apply_batch
+
+SYNC_SECONDS = 1.5
+
+
+def slow_down(machine):
+    """As on a real disk, one commit runs at a time, and each file beside the keys adds two syncs to it."""
+    queued = []
+
+    def write(batch, durable=None):
+        apply_batch(machine.store.items, batch)
+        queued.append((batch, durable))
+        if len(queued) == 1:
+            machine.call_later(0, commit)
+
+    def commit():
+        keys, count = {key for batch, _ in queued for key in batch}, len(queued)
+        syncs = bool(keys) + 2 * len(keys.intersection(disk.BESIDE_KEYS))
+        machine.call_later(syncs * SYNC_SECONDS, lambda: confirm(count))
+
+    def confirm(count):
+        for durable in filter(None, (durable for _, durable in queued[:count])):
+            machine.call_later(0, durable)
+        del queued[:count]
+        if queued:
+            commit()
+
+    machine.store.write = write
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_no_lease_lapses_while_every_relays_syncs_are_slow(seed):
+    network = Network(seed, relays=6, hosts=0, gateways=0).start()
+    network.world.run(10)
+    for relay in network.relays:
+        slow_down(network.machines[relay])
+    ledgers = [relay.ledger for relay in network.relays.values()]
+    assert not network.world.run_until(lambda: not all(ledger.leased() for ledger in ledgers), 200)

@@ -116,6 +116,7 @@ and a [glossary](../docs/glossary.md).
 | [Clocks set back](clocks-that-are-set-back.md) | Go on after clocks jump together |
 | [Seats agree on a date](agreeing-on-a-date.md) | The midpoint of their clocks, and no wider tolerance, which would lengthen leases |
 | [The ledger's own process](the-ledger-in-its-own-process.md) | Keep consensus off the forwarder's loop |
+| [The ledger's lane](the-ledgers-lane.md) | Give the ledger its own links, store and share of the uplink |
 | **Models** | |
 | [The stand-in](the-stand-in.md) | The context as one integer, with tokens released by the clock |
 | [Checking real models](checking-real-models.md) | Sign the logits of keyed tokens, and keep doubt apart from proof |

@@ -1,5 +1,7 @@
 # The ledger in a process of its own
 
+Replaced by [the ledger's lane](the-ledgers-lane.md), in which the process has its own links and store.
+
 **Problem.** A relay executed blocks, checked pairings and took snapshots on the loop that forwards queries. The aim was no step over 10 ms,
 with 151 seats and 3,000 hosts.
 

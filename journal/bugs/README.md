@@ -22,11 +22,11 @@ and is not part of the project. All testers were models.
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Small networks have less room for tool calls than under 0.4.0](small-networks-ask-one-juror-more.md)
-- [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
 - [Workers that sleep and then take another job can be refused for good](workers-that-nap-are-refused-for-good.md)
 
 ## Partly fixed
 
+- [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
 - [Full jurors failed answers that had been shown](full-jurors-failed-shown-answers.md)
 - [Young keys took what their own checks made members decline](young-keys-took-what-members-declined.md)
 - [A prompt's reader became its entry](a-reader-becomes-the-entry.md)

@@ -1,6 +1,6 @@
 # Relays that are short of CPU let their ledger halt
 
-Status: open
+Status: partly fixed
 
 **Script:** `starved_relays_starve_their_ledger` (K18). Found by an independent tester, a model, whose part was checking a
 record against every promise.
@@ -51,9 +51,13 @@ changes. Each cell lists its runs, at a fifth of a core, on a machine with a loa
 The first run of the last row looked like a cure, and its repeats did not. No change stands out from the spread of the first row, so none
 was kept. Raising the ledger over the forwarder probably can't help, since every vote passes through two forwarders.
 
-**Test.** `test_relays_that_are_short_of_cpu_keep_their_leases_under_a_heavy_load` in `tests/relay/test_starved_ledger.py`
-is expected to fail. It models the two processes' shares of the CPU in simulated time, and its twin passes under a light
-load.
+**Fix.** [The ledger's lane](../the-ledgers-lane.md), at the forwarder's niceness. In one run of the script no query was refused as `no_committee_majority`, and there were 10 blocks of 30.
+
+**What remains.** Blocks are still slow there, and only 339 queries of 1,625 completed, fewer than before. Most were refused as `overloaded`. Probes that wait for a CPU
+probably pass for a queue on the uplink. Ten relays on the same fifth of a core keep their pace, and complete every query.
+
+**Test.** `test_relays_that_are_short_of_cpu_keep_their_leases_under_a_heavy_load` in `tests/relay/test_starved_ledger.py` models the two processes' shares of the CPU
+in simulated time, and has a twin under a light load. `test_relays_that_are_short_of_cpu_keep_the_pace_of_blocks` is expected to fail.
 
 **The twin's model was wrong.** It passed on its own seed, and failed on five of seeds 1 to 6 in 0.4.0 too. A tester, a model, traced it. The model looked at the
 forwarder once, as each ledger message began, and charged 0.4 s in place of 0.1 s if it was busy. Frames also come every 0.4 s. So a message that

@@ -1,6 +1,7 @@
 """Relays whose ledger needs most of their CPU should keep it going under users' load."""
 
-from collections import deque
+from collections import Counter, deque
+from math import inf
 from random import Random
 
 import pytest
@@ -49,16 +50,18 @@ class StarvedRelay(SlowRelay):
             self._begin()
 
 
-def keeps_leases(rate: float, seed: int = 1) -> bool:
+def keeps_leases(rate: float, seed: int = 1, longest_gap: float = inf) -> bool:
     network = Network(
         seed, 6, 12, 12, parameters=Parameters(audit_rate=0.0), build_relay=lambda _: StarvedRelay
     )
     relays, lot = network.start().relays.values(), Random(1)
     for relay in relays:
         relay.cost = LEDGER_MESSAGE_SECONDS
+    heights = Counter()
     for _ in range(45):
         offer(network, rate, 1, lot)
-        if not all(relay.ledger.leased() for relay in relays):
+        heights[max(relay.ledger.height for relay in relays)] += 1
+        if max(heights.values()) > longest_gap or not all(relay.ledger.leased() for relay in relays):
             return False
     return True
 
@@ -70,3 +73,8 @@ def test_relays_that_are_short_of_cpu_keep_their_leases_under_a_light_load(rate,
 
 def test_relays_that_are_short_of_cpu_keep_their_leases_under_a_heavy_load():
     assert keeps_leases(60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="half of the CPU is too little for the ledger")
+def test_relays_that_are_short_of_cpu_keep_the_pace_of_blocks():
+    assert keeps_leases(60, longest_gap=3)

@@ -55,9 +55,16 @@ class Mesh:
             return None
         if not (addresses := self._addresses_of(relay)):
             return None
-        address = addresses[failures % len(addresses)]
-        link = self._links[relay] = self._runtime.dial(address, relay, self._key, self._handler)
-        self._dialling.add(link)
+        link = self._links[relay] = self._dial(relay, addresses[failures % len(addresses)])
+        return link
+
+    def try_address(self, relay: bytes, address: str) -> None:
+        """Unless a link is open. A dial under way may take seconds to fail, so this goes beside it."""
+        if relay not in self._links or self._links[relay] in self._dialling:
+            self._dial(relay, address)
+
+    def _dial(self, relay: bytes, address: str) -> Link:
+        self._dialling.add(link := self._runtime.dial(address, relay, self._key, self._handler))
         return link
 
     def unreachable(self, relay: bytes) -> bool:

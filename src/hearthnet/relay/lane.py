@@ -88,6 +88,10 @@ class Lane:
         self.mesh.send(relay, message)
 
     def suggest(self, guesses: Guesses) -> None:
+        for relay, addresses in guesses.items():
+            for address in addresses:
+                if address not in self._guesses.get(relay, ()):
+                    self.mesh.try_address(relay, address + LANE)
         self._guesses = guesses
 
     def probe(self, count: int) -> None:

@@ -21,7 +21,7 @@ def test_a_prompt_that_did_not_draw_the_lot_leaves_no_trace(attack):
 
 def test_the_guesser_does_find_some_fields_of_users_who_drew_the_lot(monkeypatch):
     monkeypatch.setattr(sharing, "LOT_ODDS", 1)
-    assert guessing.found(PRIMES, 40, 1) > 0.1
+    assert 0.1 < guessing.found(PRIMES, 40, 1) < 0.35
 
 
 def test_a_drawn_prompts_sighting_tests_only_one_later_guess_for_each_tag(monkeypatch):

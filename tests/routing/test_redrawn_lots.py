@@ -44,7 +44,7 @@ VARYING = {
 
 @pytest.mark.parametrize("kind", VARYING)
 def test_sixty_prompts_expose_no_more_gateways_than_one_may(kind):
-    assert 0 < ever_drawn(map(VARYING[kind], range(60))) < 1.5 / sharing.LOT_ODDS
+    assert 0.5 / sharing.LOT_ODDS < ever_drawn(map(VARYING[kind], range(60))) < 1.5 / sharing.LOT_ODDS
 
 
 def test_a_long_first_part_that_varies_does_not_expose_the_part_after_it():

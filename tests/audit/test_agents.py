@@ -1,5 +1,7 @@
 """Whole nodes: a conversation keeps its jurors, and checks don't multiply when jurors are slow."""
 
+from statistics import fmean
+
 import pytest
 from msgspec.structs import replace
 
@@ -14,6 +16,7 @@ from hearthnet.models.placement import Placement
 from hearthnet.models.profiles import MID
 from hearthnet.models.request import Message, Request, Tool
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
+from hearthnet.models.text import estimate_tokens
 from tests.audit.support import Town, question
 
 TOOLS = (Tool("look", "Looks.", '{"type":"object","properties":{}}'),)
@@ -43,7 +46,19 @@ def overhear(town):
     [(3, plan.FRESH_SHARES, 4.5), (HELD_LEAD, (0, 0), 6.1), (HELD_LEAD, plan.FRESH_SHARES, 6.86)],
 )
 def test_a_later_step_of_an_agent_costs_about_what_is_new_in_it(monkeypatch, jurors, fresh, most_cost):
-    """Each kept juror reads what the host does. One fresh juror adds 0.6 to 1 of that."""
+    """Each kept juror reads what the host does. One fresh juror adds 0.6 to 1 of that.
+
+    A conversation draws none, one or two of those, so they are counted by the chance of each draw.
+    """
+    luck, held, planner = [], plan.Planner.held, plan.Planner(World(1).machine("10.0.0.1"))
+
+    def note_luck(own, request, placement):
+        drawn = held(own, request, placement)
+        chance = fmean(bool(held(planner, request, placement).fresh) for _ in range(1000))
+        luck.append((bool(drawn.fresh) - chance) * estimate_tokens(request) / MID.speed)
+        return drawn
+
+    monkeypatch.setattr(plan.Planner, "held", note_luck)
     monkeypatch.setattr(plan, "HELD_LEAD", jurors)
     monkeypatch.setattr(plan, "FRESH_SHARES", fresh)
     town = Town(hosts=16, profile="mid", audit_rate=0.022)
@@ -58,7 +73,8 @@ def test_a_later_step_of_an_agent_costs_about_what_is_new_in_it(monkeypatch, jur
         added.append(reading.ended - reading.asked - direct)
         talk += [Message("assistant", reading.text), Message("tool", text(400))]
     assert sorted(added[1:])[8] <= 0.7
-    assert town.total("model_audit_seconds") <= most_cost * town.total("model_prefill_seconds")
+    assert len(luck) == len(added)
+    assert town.total("model_audit_seconds") - sum(luck) <= most_cost * town.total("model_prefill_seconds")
 
 
 def test_kept_jurors_each_get_a_salt_of_their_own_and_a_fresh_one_gets_none(monkeypatch):

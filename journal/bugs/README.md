@@ -310,6 +310,7 @@ and is not part of the project. All testers were models.
 - [One dead seat delayed the return from a pause by 10 s](one-dead-seat-delays-a-return.md)
 - [Where one organiser invited everyone, honest jurors can't suspend a colluder at night](one-organisers-guests-cannot-suspend-at-night.md)
 - [One silent host changed the doors of other prompts](one-silent-host-changed-other-prompts-doors.md)
+- [One slow relay throttled all the others](one-slow-relay-throttles-all-the-others.md)
 - [With 19 of 20 honest hosts up, a model is refused](one_absence_refuses_a_large_operators_model.md)
 - [One call was asked for, and two were written](one_call_is_asked_for_and_two_are_written.md)
 - [One completion got honest hosts dropped](one_completion_gets_honest_hosts_dropped.md)
@@ -460,6 +461,7 @@ and is not part of the project. All testers were models.
 - [Two short pauses ended queries early](two_short_pauses_end_queries_early.md)
 - [A relay that no one could reach said that all was well](unreachable_relay_says_all_is_well.md)
 - [A mix of untrained tokens made an honest host drift](untrained_tokens_make_an_honest_host_drift.md)
+- [A store that couldn't be opened restarted the ledger process without a pause or a cause](unusable-store-restarts-the-ledger-without-end.md)
 - [The upgrade cut granted invitations](upgrade_cuts_granted_invitations.md)
 - [An upgrade handed the ledger to absent seats](upgrade_hands_the_ledger_to_absent_seats.md)
 - [An upgrade lost the last block, with its ban](upgrade_loses_the_last_ban.md)

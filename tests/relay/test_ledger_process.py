@@ -192,6 +192,23 @@ def test_a_replica_that_ends_is_replaced_and_keeps_its_floor(with_ledger, folder
     with_ledger(scene)
 
 
+def test_a_store_that_cannot_be_reopened_is_named_and_tried_again_without_haste(with_ledger, folder):
+    async def scene(ledger, saved):
+        state, away, height = folder.store_path.parent, folder.path / "away", ledger.height
+        os.kill(ledger.pid, signal.SIGKILL)
+        state.rename(away)
+        state.touch()
+        assert await wait_until(lambda: f"can't make {state}" in (ledger.obstacle() or ""), 15)
+        failed = ledger.pid
+        await asyncio.sleep(1.5)
+        assert ledger.pid == failed
+        state.unlink()
+        away.rename(state)
+        assert await wait_until(lambda: ledger.height > height + 3 and not ledger.obstacle(), 60)
+
+    with_ledger(scene)
+
+
 def test_a_dead_replica_is_replaced_under_a_launcher_that_ignores_children(with_ledger):
     async def scene(ledger, saved):
         former, height = ledger.pid, ledger.height

@@ -1,6 +1,6 @@
 """The throttle finds an uplink's rate, and keeps the queue in front of it short."""
 
-from math import inf
+from math import ceil, inf
 
 import pytest
 
@@ -18,6 +18,8 @@ class Modem:
         )
         self.free_at = self.longest = self.sent = self.probes = self.unread = 0
         self.distance, self.last = 0.03, b""
+        self.peers, self.pausing = PANEL, 0
+        """How many answer probes, and how many of those wake only once a second."""
 
     def write(self, data):
         self.free_at = max(self.free_at, self.world.time) + len(data) / self.rate
@@ -30,7 +32,11 @@ class Modem:
     def probe(self):
         self.probes += 1
         peer, sent = self.probes % PANEL, self.world.time
+        if peer >= self.peers:
+            return
         arrival = max(self.free_at, sent) + self.distance
+        if peer < self.pausing:
+            arrival = ceil(arrival)
         clock = self.lies[peer](sent) if peer < len(self.lies) else 1000 * peer + arrival * 1.0002
         self.world.at(arrival + self.distance, lambda: self.throttle.on_probed(bytes(peer), sent, clock))
 
@@ -52,6 +58,23 @@ def test_most_of_an_unknown_uplink_is_used_with_a_short_queue_whatever_two_peers
     modem.flood(10)
     assert modem.longest < 2
     assert modem.flood(60) > 0.7 * rate and modem.longest < 0.5
+
+
+@pytest.mark.parametrize(("peers", "pausing"), [(5, 1), (5, 2), (3, 1), (2, 1)])
+def test_a_few_peers_that_answer_in_bursts_do_not_lower_the_limit(peers, pausing):
+    modem = Modem(1_000_000)
+    modem.peers, modem.pausing = peers, pausing
+    modem.flood(15)
+    assert modem.flood(30) > 0.7 * modem.rate and modem.longest < 0.6
+
+
+@pytest.mark.parametrize(("before", "after"), [(2_000_000, 250_000), (125_000, 250_000)])
+def test_the_last_answers_of_peers_that_are_gone_stop_counting(before, after):
+    modem = Modem(before)
+    modem.flood(1)
+    modem.peers, modem.rate = 2, after
+    modem.flood(120)
+    assert modem.flood(30) > 0.7 * modem.rate and modem.longest < 0.5
 
 
 def test_it_follows_an_uplink_that_slows_and_recovers():

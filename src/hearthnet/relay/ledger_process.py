@@ -51,6 +51,8 @@ BEHIND_PINGS = 2
 HUNG_PINGS = 15
 # One that is at work gets far longer, since its successor would meet the same long step.
 STUCK_PINGS = 600
+# The wait after one that could not use its folder. Each start costs half a second of CPU.
+RETRY_SECONDS = 5.0
 # Thousands of followers' requests, or a few hundred of the largest transactions.
 MAX_UNSENT_BYTES = 4 << 20
 # The time that it gets to close its store. Killing it loses nothing that it has promised.
@@ -103,6 +105,8 @@ class LedgerProcess:
         self._handoff: Handoff | None = None
         self._process: subprocess.Popen[bytes] | None = None
         self._unanswered = self._silent = self._idle = 0
+        self._failure = ""
+        """Why the last one could not start."""
         self._former_totals: Counter[str] = Counter()
         self._tasks = [asyncio.create_task(self._keep_running()), asyncio.create_task(self._keep_watch())]
 
@@ -126,6 +130,8 @@ class LedgerProcess:
         return self._runtime.now() < self._status.leased_until
 
     def obstacle(self) -> str | None:
+        if self._failure:
+            return f"Its ledger process can't start, so it can't vote: {self._failure}. It keeps trying."
         if (self.loaded and not self._pipe) or self._silent > 2 * BEHIND_PINGS:
             return "Its ledger process doesn't answer, so it can't vote. It starts another by itself."
         return self._status.obstacle
@@ -213,14 +219,15 @@ class LedgerProcess:
                 async for name, *arguments in (await self._start()).calls():
                     self._silent = self._idle = 0
                     getattr(self, f"_on_{name}")(*arguments)
-                log.warning("The ledger process has ended. Starting another.")
+                if not self._failure:
+                    log.warning("The ledger process has ended. Starting another.")
             except Exception:
                 log.exception("The ledger process failed. Starting another.")
             self._hang_up()
             while self._process and self._process.poll() is None:
                 self._process.kill()
                 await asyncio.sleep(PING_SECONDS / 20)
-            await asyncio.sleep(PING_SECONDS / 2)
+            await asyncio.sleep(RETRY_SECONDS if self._failure else PING_SECONDS / 2)
 
     async def _start(self) -> Pipe:
         self._lock.take()
@@ -250,6 +257,11 @@ class LedgerProcess:
         if self._pipe:
             self._pipe.put(*call)
 
+    def _on_failed(self, cause: str) -> None:
+        if cause != self._failure:
+            log.error("%s", cause)
+        self._failure = cause
+
     def _on_pong(self, status: bytes) -> None:
         self._unanswered -= 1
         self._status = _STATUS.decode(status)
@@ -263,7 +275,7 @@ class LedgerProcess:
         else:
             self.roster.apply(changes)
         self._status = _STATUS.decode(status)
-        self.loaded = True
+        self.loaded, self._failure = True, ""
         for watcher in self._watchers:
             watcher(changes)
 

@@ -108,19 +108,21 @@ class Job:
     def run(self, calls: int, handoff: int) -> None:
         start_logging(self.config.log_level)
         system.explain_disk_faults()
-        try:
-            system.run(self._serve(socket.socket(fileno=calls), socket.socket(fileno=handoff)))
-        except SetupError as error:
-            log.error("%s", error)
+        system.run(self._serve(socket.socket(fileno=calls), socket.socket(fileno=handoff)))
 
     async def _serve(self, calls: socket.socket, handoff: socket.socket) -> None:
         folder = Folder(self.path)
         folder.config = self.config
-        sockets, runtime = self.runtimes(folder)
-        collect_regularly(runtime.call_later)
         pipe = Pipe(*await asyncio.open_unix_connection(sock=calls))
-        with open_state(folder, runtime) as store, contextlib.suppress(ConnectionError):
-            await Worker(self, folder, sockets, runtime, store, pipe).serve(handoff)
+        try:
+            sockets, runtime = self.runtimes(folder)
+            collect_regularly(runtime.call_later)
+            with open_state(folder, runtime) as store, contextlib.suppress(ConnectionError):
+                await Worker(self, folder, sockets, runtime, store, pipe).serve(handoff)
+        except SetupError as error:
+            pipe.put("failed", str(error))
+            pipe.writer.close()
+            await pipe.writer.wait_closed()
         os._exit(0)  # Before any timer finds the store closed.
 
 

@@ -14,8 +14,9 @@ Invariants:
 from collections import deque
 from collections.abc import Callable
 from math import inf
+from statistics import median_low
 
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 
 from hearthnet.net.runtime import Runtime, Stream
 
@@ -26,6 +27,8 @@ LEAST_RATE = 20_000
 TARGET_SECONDS = 0.1
 # This many relays are probed: in turn, or all at once while bytes wait. Their middle answer counts.
 PANEL = 5
+# A relay's answer counts for this many rounds of probes, in case it has gone.
+ANSWER_ROUNDS = 4 * PANEL
 # In seconds of the rate: the bytes between two probes, and those that may leave at once.
 PROBE_SECONDS = 0.2
 BURST_SECONDS = 0.25
@@ -54,7 +57,9 @@ class Throttle:
         self._unprobed = 0.0
         self._turns: deque[Throttled] = deque()
         self._least: LRUCache[bytes, float] = LRUCache(4 * PANEL)
-        self._answers = deque([0.0] * PANEL, PANEL)
+        self._rounds = 0
+        self._answers: TTLCache[bytes, float] = TTLCache(PANEL, ANSWER_ROUNDS, lambda: self._rounds)
+        """The newest of each relay. One that was held up gives many at once."""
         self._draining = 1.0
         """The part of the limit that may be used. The longer the queue, the less."""
         self.waiting = 0
@@ -74,8 +79,8 @@ class Throttle:
     def on_probed(self, relay: bytes, sent: float, arrived: float) -> None:
         delay = arrived - sent - CREEP * sent
         least = self._least[relay] = min(delay, self._least.get(relay, inf))
-        self._answers.append(delay - least)
-        queue, limit = sorted(self._answers)[PANEL // 2], min(self._limit, self.cap)
+        self._answers[relay] = delay - least
+        queue, limit = median_low(self._answers.values()), min(self._limit, self.cap)
         self._draining = TARGET_SECONDS / max(queue, TARGET_SECONDS)
         if sent <= self._cut_at:
             return
@@ -106,6 +111,7 @@ class Throttle:
         self._unprobed += seconds
         if self._unprobed >= PROBE_SECONDS:
             self._unprobed = 0.0
+            self._rounds += 1
             self._probe(PANEL if self._turns else 1)
         return True
 

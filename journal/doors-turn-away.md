@@ -1,5 +1,7 @@
 # Doors turn first turns away
 
+The limits on this page were [changed for listed texts](the-tail-with-listed-texts.md#do-doors-still-earn-their-lines).
+
 ## The problem
 
 Lots leave some hosts with twice the mean load, and those hosts make the tail. A crowd lands on one slot before the bulletin has heard of it. And a host that

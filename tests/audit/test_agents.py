@@ -43,7 +43,7 @@ def overhear(town):
 
 @pytest.mark.parametrize(
     ("jurors", "fresh", "most_cost"),
-    [(3, plan.FRESH_SHARES, 4.5), (HELD_LEAD, (0, 0), 6.1), (HELD_LEAD, plan.FRESH_SHARES, 6.86)],
+    [(3, plan.FRESH_SHARES, 3.55), (HELD_LEAD, (0, 0), 6.1), (HELD_LEAD, plan.FRESH_SHARES, 6.6)],
 )
 def test_a_later_step_of_an_agent_costs_about_what_is_new_in_it(monkeypatch, jurors, fresh, most_cost):
     """Each kept juror reads what the host does. One fresh juror adds 0.6 to 1 of that.

@@ -87,6 +87,11 @@ class Scouts:
 
     def _check(self) -> None:
         self._urged &= not self._linked()
+        # The next block may say where its doors went, or be waiting for this host to bear witness.
+        # Guard: test_relays_move_alone_and_together
+        # Without it: if False:
+        if self._urged:
+            self._follower.hurry()
         following, found = self._follower.following(), list(self._relay_links.open)
         if following and (found or not self._urged):
             self._waited = self._round_ends = self._lost_rounds = self._tried = 0

@@ -6,6 +6,7 @@ import json
 import threading
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from types import SimpleNamespace
 from typing import Any
 
 import anthropic
@@ -61,6 +62,7 @@ class ScriptedLedger:
     height = 12
     time = 0
     reachable = True
+    rest = SimpleNamespace(waking=False)
 
     def __init__(self) -> None:
         model = Model(name=MODEL, engine="scripted", digest="", context=4096)

@@ -13,18 +13,27 @@ def leased(nodes: list[Node]) -> list[bool]:
     return [node.ledger.leased() for node in nodes]
 
 
-def test_relays_that_wake_after_a_recovery_follow_it():
+@pytest.mark.parametrize("paused", [True, False])
+def test_relays_that_wake_after_a_recovery_follow_it(paused):
+    """One that was only cut off from all others sees no gap in its dates, so only the silence warns it."""
     rig = Rig(7, followers=0).start().run(9)
     survivors, away = rig.relays[:2], rig.relays[2:]
     rig.world.isolate(node.machine for node in survivors)
     for node in away:
         rig.referee.excuse_absence(node)
-        node.machine.pause()
+        if paused:
+            node.machine.pause()
+        else:
+            rig.world.isolate([node.machine])
     show(rig, drafted(rig.run(30), away), survivors)
     assert rig.serves_within(15, survivors)
     rig.convict()
-    for node in away:
-        node.machine.resume()
+    if paused:
+        for node in away:
+            node.machine.resume()
+    else:
+        rig.world.heal()
+        rig.world.isolate(node.machine for node in survivors)
     rig.run(3).world.heal()  # Their links to the survivors must be dialled again.
     assert rig.serves_within(20) and all(map(rig.lists_all_verdicts, rig.relays))
 

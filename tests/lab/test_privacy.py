@@ -1,6 +1,6 @@
 """Promise 2, on whole nodes. Each check is also shown to notice the leak that it is there for."""
 
-from itertools import permutations
+from itertools import count, permutations
 
 import pytest
 from msgspec.structs import replace
@@ -60,7 +60,8 @@ def test_colluders_link_a_query_only_with_an_entry_and_a_reader(monkeypatch):
     assert both < figures["read"] * 3 / 4
     # Two colluding relays can't hold a path of three, so it takes more to show that content can link.
     monkeypatch.setattr(linking, "COLLUDING", 0.5)
-    assert linking.measure(recording, 10, seed=1)["linked_by_content"] > 0
+    figures = linking.measure(recording, 100, seed=1)
+    assert 0 < figures["linked_by_content"] < figures["entry_and_reader_collude"] / 2
 
 
 def test_entries_do_not_drift_to_relays_that_never_leave():
@@ -135,6 +136,16 @@ def test_the_check_notices_shares_that_take_one_path(monkeypatch, copies):
     add_doors = paths.add_doors
     monkeypatch.setattr(paths, "add_doors", lambda *choices: add_doors(*choices)[:1] * copies)
     assert leaks("single_shares")
+
+
+def test_the_check_notices_a_few_requests_whose_paths_share_a_door_without_need(monkeypatch):
+    add_doors, rounds = paths.add_doors, count(1)
+
+    def careless(starts, doors, *rest):
+        return add_doors(starts, doors if next(rounds) % 10 else doors[:1], *rest)
+
+    monkeypatch.setattr(paths, "add_doors", careless)
+    assert any("served two paths" in fault for fault in leaks("single_shares", seconds=9))
 
 
 def test_the_check_notices_an_entry_that_is_a_middle_too(monkeypatch):

@@ -21,6 +21,7 @@ from hearthnet.models.engine import Token
 from hearthnet.models.request import Request
 from hearthnet.models.standin import STANDIN, Draft, StandinEngine, reference
 from hearthnet.net.wire import LEDGER, encode
+from hearthnet.overlay.client.exchange import PATHS
 from hearthnet.overlay.server.inbox import LONE_SECONDS
 from hearthnet.overlay.wire import cells
 from hearthnet.overlay.wire.packing import Packing
@@ -119,9 +120,14 @@ def single_shares(recording: Recording) -> list[str]:
             for one, other in combinations(delivery.paths, 2)
             if abs(one.to_entry[0].time - other.to_entry[0].time) < LONE_SECONDS
         ]
-        crossing = any({one.middle, one.door} & {other.middle, other.door} for one, other in together)
+        crossing = [(a, b) for a, b in together if {a.middle, a.door} & {b.middle, b.door}]
         spread += bool(together) and not crossing
-        if any(one.entry == other.entry or one.middle == other.middle for one, other in together):
+        # A first round's paths can cross only if three of the host's five doors are among the entries.
+        needless = len(recording.dialled[delivery.host] & recording.dialled[delivery.gateway]) < 3 and any(
+            one.to_entry[0].time == other.to_entry[0].time and max(one.share.index, other.share.index) < PATHS
+            for one, other in crossing
+        )
+        if needless or any(one.entry == other.entry or one.middle == other.middle for one, other in together):
             faults.append(f"one relay served two paths to {delivery.host}")
     # The rest lost a first share at a relay that had died, or had too few doors besides the entries.
     if spread < 0.8 * len(recording.deliveries):

@@ -58,8 +58,8 @@ class Survey:
         late, linked = {link.peer for link in slow}, {self._own, *(link.peer for link in self._round_trips)}
         # One without a link is down, or so new that a query would wait for the handshake.
         bad = [relay for relay in self._roster.relays() if relay.id in late or relay.id not in linked]
-        self._cell = cells.avoid([relay.number for relay in bad])
-        turn = next(self._turns)
+        if turn := next(self._turns):  # At the first, none has been dialled yet.
+            self._cell = cells.avoid([relay.number for relay in bad])
         due = list(best)[turn % REVIEWS_A_SWEEP :: REVIEWS_A_SWEEP]
         for link in (*due, *slow[turn % REVIEWS_IF_SLOW :: REVIEWS_IF_SLOW]):
             self._echo(link)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from hearthnet.lab.ledgersim.cluster import key_of
 from hearthnet.lab.network import Network
+from hearthnet.ledger.consensus.witnesses import STEP_SECONDS
 from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.follow.leap import Leap
 from hearthnet.ledger.follow.messages import MESSAGES, Branch
@@ -37,6 +38,21 @@ def stops(rig: Witnessed, block: Branch) -> bool:
     return bool(rig.relays[-1].ledger.forked_at())
 
 
+def lose_a_branch(net: Network, lost: float, since: float) -> bytes:
+    """Roll all back but one host, which is left stopped."""
+    late, *others = net.hosts
+    old = {node: dict(net.machines[node].store.synced) for node in (*net.relays, *others)}
+    net.world.run(lost)
+    net.machines[late].crash()
+    for node, items in old.items():
+        net.machines[node].crash()
+        net.machines[node].store.replace(items)
+        net.restart(node)
+    net.world.run(since)
+    given(all(relay.ledger.leased() for relay in net.relays.values()))
+    return late
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_a_late_witness_is_heard_however_many_hand_overs_were_lost(seed):
     rig = rotating(seed)
@@ -54,19 +70,71 @@ def test_a_late_witness_stays_linked_to_relays_whose_blocks_it_cannot_check(seed
     """Whole nodes, whose links close when a message is refused."""
     parameters = Parameters(committee_seats=4, snapshot_blocks=8, epoch_seconds=10)
     net = Network(seed, relays=8, hosts=6, gateways=0, parameters=parameters).start()
-    late, *others = net.hosts
-    old = {node: dict(net.machines[node].store.synced) for node in (*net.relays, *others)}
-    net.world.run(100)
-    net.machines[late].crash()
-    for node, items in old.items():
-        net.machines[node].crash()
-        net.machines[node].store.replace(items)
-        net.restart(node)
-    net.world.run(200)
-    given(all(relay.ledger.leased() for relay in net.relays.values()))
+    late = lose_a_branch(net, 100, 200)
     net.restart(late)
     net.world.run(40)
     assert not any(relay.ledger.leased() for relay in net.relays.values())
+
+
+@pytest.mark.parametrize("step", [STEP_SECONDS, 8.0])
+def test_a_late_witness_is_heard_through_its_scouts(step, monkeypatch):
+    """It can reach none of its doors. With slow steps, going back outlasts several rounds of scouts."""
+    monkeypatch.setattr("hearthnet.ledger.consensus.witnesses.STEP_SECONDS", step)
+    parameters = Parameters(committee_seats=4, snapshot_blocks=8, epoch_seconds=10)
+    net = Network(1, relays=12, hosts=6, gateways=0, parameters=parameters).start()
+    late = lose_a_branch(net, 100, 160)
+    net.restart(late)
+    doors = [net.machines[door] for door in net.hosts[late].doors._wanted]
+    net.world.partition([net.machines[late]], doors)
+    assert net.world.run_until(lambda: any(relay.ledger.forked_at() for relay in net.relays.values()), 150)
+    net.world.run(40)
+    assert not any(relay.ledger.leased() for relay in net.relays.values())
+
+
+def test_a_late_witness_is_heard_though_every_relay_drops_each_receipt_once():
+    rig, dropped = rotating(), set()
+    rig.on_start = rig.on_accusation = lambda *_: None
+    late, *others = rig.start().run(12).hosts
+    old = rig.stop(others).disks()
+    make_a_verdict(rig.run(60), [late])
+    roll_back(rig.run(1), old, others, 0).run(120)
+
+    def drop_once(sender, receiver, message):
+        if sender is late and isinstance(message, Branch) and (receiver, message.head) not in dropped:
+            dropped.add((receiver, message.head))
+            return None
+        return message
+
+    rig.meddle = drop_once
+    assert is_stopped_by(rig, late) and dropped
+
+
+def test_a_witness_on_the_new_branch_shows_its_receipt_again_on_the_same_links():
+    rig = network().start().run(12)
+    late, *others = rig.hosts
+    old = rig.stop(others).disks()
+    make_a_verdict(rig, [late])
+    roll_back(rig.run(1), old, others).run(120)
+    rig.meddle = lambda sender, receiver, message: None if isinstance(message, Branch) else message
+    given(all(leased(rig.go([late]).run(30).nodes)))
+    rig.meddle = lambda sender, receiver, message: message
+    assert not any(leased(rig.run(rig.genesis.parameters.epoch_seconds + 30).relays))
+
+
+def test_a_witness_with_no_seated_door_stops_relays_whose_clocks_are_still_back():
+    rig = Witnessed(5, committee_seats=4, snapshot_blocks=8, epoch_seconds=600)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    late, *others = rig.start().run(12).hosts
+    door = next(node for node in rig.relays if not node.ledger.member)
+    old = rig.stop(others).disks()
+    make_a_verdict(rig.run(400), [late])
+    head = late.ledger.head
+    for node in rig.run(1).stop(rig.nodes).relays:
+        node.machine.skew = -430
+    ledger = roll_back(rig, old, others).run(20).relays[0].ledger
+    rig.entries_of = lambda _: [door]
+    assert is_stopped_by(rig, late)
+    given(door.id not in ledger.chain.seat_of and ledger.time < head.time)
 
 
 @pytest.mark.parametrize("upgraded", [False, True])

@@ -75,7 +75,7 @@ class Scouts:
         self._round_ends = 0.0
         self._lost_rounds = self._tried = 0
         self._witness: list[bytes] = []
-        """A relay kept from an earlier round, since its link shows that the fault is not this machine's."""
+        """Relays kept from an earlier round. One's link shows that the fault is not this machine's."""
         self._next_check = Alarm(runtime, self._check)
         self._next_check.set(_CHECK_SECONDS)
 
@@ -114,6 +114,12 @@ class Scouts:
         relays = dict(islice(shuffled(self._runtime.random(32), self._batch()), count))
         self._tried += count
         self._witness = [] if self._linked() else [*answering, *self._relay_links.open][:1]
+        seekers = self._follower.witness.seekers
+        # A relay that is following a lost branch back would have to begin again on a new link.
+        # Guard: test_a_late_witness_is_heard_through_its_scouts
+        # Without it: pass
+        self._witness += [relay for relay, link in self._relay_links.open.items() if link in seekers]
+        seekers.clear()
         self._witness = [relay for relay in self._witness if relay not in relays]
         relays |= dict.fromkeys(self._witness, "")
         self._relay_links.want(relays)

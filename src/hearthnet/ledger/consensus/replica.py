@@ -121,6 +121,8 @@ class Replica(Tracker):
         self._floor = Floor(runtime, store, self.chain)
         self._outcasts = Outcasts(store, self.chain)
         self._next_stranger = 0.0
+        self._warns_seats = False
+        """Whether it was shown a later head while leased. Until it has caught up, that is news to no seat."""
         self._ran_at = runtime.wall()
         self._set_rival(BRANCH.decode(rival) if (rival := store.get(disk.RIVAL)) else None)
         # Guard: test_an_upgrade_restarts_no_branch_that_an_earlier_release_had_stopped
@@ -274,6 +276,7 @@ class Replica(Tracker):
         # Without it: stops = False
         stops = self._is_rival(rival)
         self._witnesses.on_branch(link, rival)
+        self._warns_seats |= rival.head.height > self.height + 1 and self.leased()
         if stops or branches.is_founders_recovery(self.chain, rival):
             self.chain.archive.add_recovery(rival)
         if stops and not self._rival:
@@ -568,8 +571,10 @@ class Replica(Tracker):
             self._replay(self.voter.id, Certified(self.height + 1, certificates))
 
     def _overtaken(self) -> Branch | None:
-        """A running seat's proof that others have its next block, which it must fetch and not decide."""
-        later = self._witnesses.later if self.voter.id in self.chain.seat_of else None
+        """A running relay's proof that others have its next block, which seats must fetch and not decide."""
+        # Guard: test_a_witness_with_no_seated_door_stops_relays_whose_clocks_are_still_back
+        # Without it: later = self._witnesses.later if self.voter.id in self.chain.seat_of else None
+        later = self._witnesses.later if self.voter.id in self.chain.seat_of or self._warns_seats else None
         # Guard: test_a_witness_stops_relays_whose_clocks_have_yet_to_reach_its_head
         # Without it: return None
         return later if later and later.head.height > self.height + 1 and not self.voter.rejoining else None

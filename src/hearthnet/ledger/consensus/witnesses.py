@@ -55,8 +55,13 @@ WAIT_FOR_ALL_SECONDS = 4.0
 STEP_SECONDS = 0.125
 # A follower shows its head every few seconds. It is asked for the same hand-over only this often.
 SOUGHT_SECONDS = 3600.0
+# But a relay that is behind drops answers, so it repeats an open question after this long, and then doubles.
+REPEAT_SECONDS = 1.0
 MAX_SOUGHT = 4096
 _NO_END = 2**53
+
+_Search = tuple[Link, int, bool]
+"""A link, the end of the span that it is asked for, and whether it vouches, as a scout may begin to."""
 
 
 def enough_of(hosts: int) -> int:
@@ -94,7 +99,8 @@ class Witnesses:
         self._asked: dict[Link, set[bytes]] = {}
         """The seats to which each owes a testimony."""
         self._inquirers: TTLCache[bytes, Inquiry] = TTLCache(MAX_INQUIRERS, INQUIRY_SECONDS, runtime.now)
-        self._sought: TTLCache[tuple[Link, int], bool] = TTLCache(MAX_SOUGHT, SOUGHT_SECONDS, runtime.now)
+        self._sought: TTLCache[_Search, bool] = TTLCache(MAX_SOUGHT, SOUGHT_SECONDS, runtime.now)
+        """Whether each is still unanswered."""
         self.restart()
 
     def restart(self) -> None:
@@ -170,11 +176,15 @@ class Witnesses:
         if self.later is None and self._is_later(block):
             self.later = block
             self._store.write({disk.LATER: encode(block)})
+        vouches = block.voucher is not None
+        if self._sought.get(answered := (link, block.head.time + 1, vouches)):
+            self._sought[answered] = False
         # Guard: test_a_late_witness_is_heard_however_many_hand_overs_were_lost
         # Without it: if span := None:
-        if (span := self._missing_before(block.head)) and (link, span[1]) not in self._sought:
-            self._sought[link, span[1]] = True
-            self._runtime.call_later(STEP_SECONDS, partial(self._ask, link, *span))
+        if (span := self._missing_before(block.head)) and (link, span[1], vouches) not in self._sought:
+            search = link, span[1], vouches
+            self._sought[search] = True
+            self._runtime.call_later(STEP_SECONDS, partial(self._seek, search, span[0], REPEAT_SECONDS))
 
     def receipt_from(self, height: int) -> Branch | None:
         """Proof that we are further on, which a seat at this height can check before it has our blocks."""
@@ -271,6 +281,14 @@ class Witnesses:
 
     def _ask(self, link: Link, after: int, before: int) -> None:
         link.send(MESSAGES.encode(WantReceipts(after, before, self._waiting_at == self._chain.head)))
+
+    def _seek(self, search: _Search, after: int, pause: float) -> None:
+        link, before, _ = search
+        if self._sought.get(search) and pause < SOUGHT_SECONDS:
+            self._ask(link, after, before)
+            # Guard: test_a_late_witness_is_heard_though_every_relay_drops_each_receipt_once
+            # Without it: pass
+            self._runtime.call_later(pause, partial(self._seek, search, after, 2 * pause))
 
     def _missing_before(self, head: Head) -> tuple[int, int] | None:
         """When its branch may have a hand-over that ours lacks. We can check only the first of those."""

@@ -405,7 +405,7 @@ class Follower(Tracker):
             self._apply(unchecked)
 
     def _apply(self, checked: _Unchecked) -> None:
-        heads = [step.head for step in checked.steps]
+        heads, epoch = [step.head for step in checked.steps], self.roster.epoch.number
         for step in checked.steps:
             changes = expand(DELTAS.decode(step.changes), self.roster)
             self._record(changes)
@@ -414,6 +414,10 @@ class Follower(Tracker):
         self._settle_fork(heads[-1], checked.proof)
         if stray := self._receipts.add(heads, checked.proof, self.roster.verdict_count):
             self.witness.show(stray)
+        # Guard: test_a_witness_on_the_new_branch_shows_its_receipt_again_on_the_same_links
+        # Without it: if False:
+        if self.roster.epoch.number != epoch:
+            self.witness.on_epoch(heads[-1])
         self._move_to(heads, checked.arrival, checked.hands_over)
         self._next_news.set(0)  # Not now, since whoever asked for the lease may be in the middle of a step.
 

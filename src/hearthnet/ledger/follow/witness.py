@@ -56,10 +56,14 @@ class Witness:
         """A host's, if it has one."""
         self.waited_for: set[Link] = set()
         """The relays that say, since the last block, that they wait for more hosts."""
+        self.seekers: set[Link] = set()
+        """The relays that have gone further back along a host's branch, since its scouts' last round."""
         self._keys: dict[Link, SigningKey | None] = {}
         """Its links, each with the key that speaks on it. Gateways and scouts name no one."""
         self._stalled: set[Link] = set()
         """Those that it had when a request for the next block last went unanswered."""
+        self._named: set[Link] = set()
+        """The scouts' links on which a host has named itself."""
 
     def link_up(self, link: Link, key: SigningKey | None) -> None:
         self._keys[link] = key
@@ -67,7 +71,8 @@ class Witness:
 
     def link_down(self, link: Link) -> None:
         self._keys.pop(link, None)
-        self.waited_for.discard(link)
+        for links in self.waited_for, self.seekers, self._named:
+            links.discard(link)
 
     def on_advance(self) -> None:
         self.waited_for.clear()
@@ -78,8 +83,10 @@ class Witness:
 
         So it tells its scouts' relays who it is once they have none, but not after a mere drop of its own.
         """
-        if self.key and not any(self._keys.values()):
-            for link in [link for link in self._keys if link in self._stalled]:
+        others = {link: key for link, key in self._keys.items() if link not in self._named}
+        if self.key and not any(others.values()):
+            for link in [link for link in others if link in self._stalled]:
+                self._named.add(link)
                 self.link_up(link, self.key)
         self._stalled = set(self._keys)
 
@@ -90,11 +97,20 @@ class Witness:
         if recovery := self._receipts.last_recovery():
             self.show(recovery)
 
+    def on_epoch(self, head: Head) -> None:
+        """A host that follows a new branch is never overdue, and its doors may have dropped its receipts."""
+        for link in [link for link, key in self._keys.items() if key]:
+            for receipt in self._receipts.tips(anonymous=False):
+                if receipt.head != head:
+                    self._show(link, receipt)
+
     def on_want(self, link: Link, want: WantReceipts) -> None:
         if want.waiting and link in self._keys:
             self.waited_for.add(link)
         else:
             self.waited_for.discard(link)
+        if link in self._named and want.before <= self._receipts.newest_time:
+            self.seekers.add(link)
         for receipt in self._receipts.within(want.after, want.before, anonymous=not self._keys.get(link)):
             self._show(link, receipt)
 

@@ -56,7 +56,7 @@ A lost block and one that old keys forge are both certified by a past committee,
 | **One that names a verdict or is a hand-over that we lack, and that a member host vouches for** | Any committee since the last recovery, with one member host, can stop the ledger once |
 
 Each head has a `Past`: the count and hash of its verdicts, and the hand-over before it. Relays keep both for good, so they need no date. A host shows its newest head on every link, and the last receipt of any chain of verdicts
-that it has left. If that names a hand-over which the relay lacks, the relay asks for it, and so goes back to the first, which a committee of its own certified. An earlier release's head has no `Past`, and counts if ours had one by its height. Three kinds of witness [went unheard](bugs/late-witnesses-went-unheard.md) at first.
+that it has left. If that names a hand-over which the relay lacks, the relay asks for it, and so goes back to the first, which a committee of its own certified. An earlier release's head has no `Past`, and counts if ours had one by its height. Several kinds of witness [went unheard](bugs/late-witnesses-went-unheard.md) at first.
 
 **The price can't be avoided.** In one world, committee C commits a verdict that host H sees, and its machines go back with their memory and clocks. In another, nothing is lost, and C's retired keys later sign the same head for a dishonest H.
 Every other node has had the same messages in both. The first must stop, so the second does, and C may be any committee. It takes two thirds of its keys, where 15% collude, and it adds or removes no verdict.

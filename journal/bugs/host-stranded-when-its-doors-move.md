@@ -21,6 +21,9 @@ are back, and dials no others meanwhile. The first run now serves within 15 s.
 still thin out. A host that reaches other relays, but none of its doors, now answers calls
 at once. It used to be withdrawn, and to return with its next scout.
 
+**Again, with witnesses.** Seats that restart now wait for those hosts, which name themselves to a scout's relay only after a request has gone unanswered. A tester, a model, traced a return of 16.6 s. The scouts linked at 2.1 s, and five hosts named themselves only at 9.0 s,
+since a follower with a fresh head pauses for 5 s. A host with no door now takes every block as it comes, so they speak at 4.2 s, and service returns in 11.6 s. Of seeds 1 to 24, 23 take 5.6 to 12.9 s. Seed 21 takes 35.8 s before and after, for the gateway's reason below.
+
 **Undone for gateways.** A gateway with no entry did the same once it was asked something, and seed 118 then served within 15 s. But
 [a drop of 12 s showed its address to every relay](short_drop_shows_the_gateway_to_all_relays.md), which is worse. So a gateway whose twelve entries
 and spares all move at once still refuses queries for up to 54 s.

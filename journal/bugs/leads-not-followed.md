@@ -17,6 +17,8 @@ Leads that proved to be bugs have their own pages.
 | Court | In a network that was founded with `jury_size` 2 or 3, one person can drop a host. New networks refuse those sizes. A drop on one person's word also burns the inviter's quota |
 | Real models | The 4 s that a host has to prepare a request include its wait behind up to 16 others, of up to 0.9 s each. In a burst of slow schemas an honest host may be late |
 | Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
+| Following | A gateway on a lost branch closes each link at the first page that it can't check, and dials again several times a second, since a link that opens resets the pause |
+| Following | Nothing limits the work that a door can ask of its host by questions for receipts. A host with no lease also checks any number of forged pages from one link |
 | Lab | The load of `hearthnet bench` prints "Task was destroyed" for a dial at its end (seen) |
 | Lab | Seed 711009 of `hearthnet lab run random` breaks two checks (seen, not traced). In calm, 9 of 333 queries miss their deadline and 4 are refused as `overloaded`. `d63faac` breaks that check too, with 16 of 337 missed, so it may be [slow jurors](a-tool-call-waits-out-its-deadline.md). And after 16 nodes are killed and return, a gateway serves again in 19.5 s, where `d63faac` takes 8.8 and passes, which [seems to be chance](large-runs-were-not-repeated.md#the-trace) |
 | Relays | On 480 hosts that crowd one machine, 9 to 23 of 48 relays logged that their disk takes no writes (seen). A write that a pause or a lack of CPU delays may be taken for a full disk |

@@ -53,11 +53,16 @@ was kept. Raising the ledger over the forwarder probably can't help, since every
 
 **Fix.** [The ledger's lane](../the-ledgers-lane.md), at the forwarder's niceness. In one run of the script no query was refused as `no_committee_majority`, and there were 10 blocks of 30.
 
-**What remains.** Blocks are still slow there, and only 339 queries of 1,625 completed, fewer than before. Most were refused as `overloaded`. Probes that wait for a CPU
-probably pass for a queue on the uplink. Ten relays on the same fifth of a core keep their pace, and complete every query.
+**What remains.** Blocks are still slow there, and only 339 queries of 1,625 completed, fewer than before. Most were refused as `overloaded`.
+Ten relays on the same fifth of a core keep their pace, and complete every query.
+
+We guessed that the throttle was to blame, and probes that wait for a CPU do pass for a queue: at 0.35 of a core, two of ten relays cut their limits. But a tester, a model, ran the script
+with its cuts and without, once each on a very crowded machine. With them 357 queries completed, and without them 268. Both runs had about 1,090 `overloaded`.
+Leases lapsed in both, with 27 and 24 `no_committee_majority`, so the script can still fail.
 
 **Test.** `test_relays_that_are_short_of_cpu_keep_their_leases_under_a_heavy_load` in `tests/relay/test_starved_ledger.py` models the two processes' shares of the CPU
 in simulated time, and has a twin under a light load. `test_relays_that_are_short_of_cpu_keep_the_pace_of_blocks` is expected to fail.
+The heavy load passes only because the niceness is equal. With the model's former slowdown of 4 it fails on seeds 1 to 3, lane and all.
 
 **The twin's model was wrong.** It passed on its own seed, and failed on five of seeds 1 to 6 in 0.4.0 too. A tester, a model, traced it. The model looked at the
 forwarder once, as each ledger message began, and charged 0.4 s in place of 0.1 s if it was busy. Frames also come every 0.4 s. So a message that

@@ -56,8 +56,8 @@ def test_two_liars_blunders_bring_no_jury_to_a_right_answer():
 @pytest.mark.parametrize("grade", [Grade.SLIP, Grade.GROSS_SLIP])
 def test_slips_on_probes_too_drop_it(grade):
     town, accused = town_that_grades(users=Grade.SLIP, probes=grade)
-    assert town.load(60, lambda: town.is_out(accused))
-    assert town.node(accused).standing is Standing.DROPPED
+    # If the findings fall in two blocks, the first may suspend it.
+    assert town.load(60, lambda: town.node(accused).standing is Standing.DROPPED)
 
 
 def test_a_host_that_drifts_for_users_is_suspended_though_it_spares_probes():

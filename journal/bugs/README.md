@@ -61,6 +61,7 @@ and is not part of the project. All testers were models.
 
 ## No fix is possible
 
+- [A host that dies in mid-answer is named to the entry](a-host-that-dies-is-named.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
 - [Nights and `hours` together close a network](nights-and-hours-close-a-network.md)

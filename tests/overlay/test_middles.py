@@ -14,7 +14,7 @@ from hearthnet.overlay.client.health import Outcome
 from hearthnet.overlay.client.routes import add_doors
 from hearthnet.overlay.wire import cells
 from hearthnet.overlay.wire.cells import Crowding, Fault
-from tests.overlay.rig import Trial, entries, host_of, peek, request, town, watch_shares
+from tests.overlay.rig import Trial, entries, host_of, peek, request, town, under_way, watch_shares
 from tests.overlay.test_choice import club
 
 
@@ -102,6 +102,15 @@ def test_an_entry_cannot_tell_why_a_host_was_not_reached():
 
     (declined,) = view(None)
     assert view(Fault.NO_HOST) == view(Fault.HOST_SWAMPED) == {declined}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="everyone must learn which hosts are gone")
+def test_the_ledger_does_not_tell_an_entry_whose_answer_broke_off():
+    network = town(relays=12)
+    trial, roster = under_way(network), entries(network)[0].ledger.roster
+    network.machines[trial.host.id].crash()
+    network.world.run_until(lambda: any(host.called for host in roster.hosts()), 12)
+    assert [host.id for host in roster.hosts() if host.called] != [trial.host.id]
 
 
 def test_an_entry_is_no_door_though_every_other_door_fails():

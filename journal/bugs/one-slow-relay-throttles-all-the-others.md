@@ -11,7 +11,6 @@ and 468 of 750 queries failed. A colluder could have done so at will to every re
 
 **Fix.** Each relay's newest answer counts once, for 20 rounds of probes. The same run then completed 750 of 750. A peer that pauses adds up to 0.15 s to the longest queue of a modelled uplink.
 
-**Beside it,** a network's only relay had no one to probe, and so never sent more than 2 Mbit/s. It has no votes to protect, and now answers its own probes.
+A network's only relay has no one to probe, and so stays at 2 Mbit/s. That is left, since such a network carries no queries.
 
-**Tests.** `tests/relay/test_throttle.py::test_a_few_peers_that_answer_in_bursts_do_not_lower_the_limit` and
-`tests/relay/test_lane.py::test_a_networks_only_relay_is_not_held_to_the_first_rate`.
+**Test.** `tests/relay/test_throttle.py::test_a_few_peers_that_answer_in_bursts_do_not_lower_the_limit`.

@@ -6,7 +6,6 @@ from hearthnet.ledger.follow.messages import MESSAGES, WantMembership
 from hearthnet.net.runtime import LANE
 from hearthnet.relay.lane import STRANGERS_BURST
 from tests.net.test_link import Recorder
-from tests.relay.test_throttle import Modem
 
 
 def test_blocks_keep_their_pace_while_no_forwarder_reads_a_message():
@@ -17,14 +16,6 @@ def test_blocks_keep_their_pace_while_no_forwarder_reads_a_message():
     height = max(relay.ledger.height for relay in relays)
     network.world.run(60)
     assert all(relay.ledger.leased() and relay.ledger.height >= height + 29 for relay in relays)
-
-
-def test_a_networks_only_relay_is_not_held_to_the_first_rate():
-    network, uplink = Network(1, relays=1, hosts=0, gateways=0).start(), Modem(1e9)
-    (relay,) = network.relays.values()
-    relay.throttle.wrap(uplink).write(bytes(10_000_000))
-    network.world.run(5)
-    assert uplink.sent == 10_000_000
 
 
 def test_a_strangers_many_links_share_one_allowance():

@@ -96,10 +96,6 @@ class Lane:
 
     def probe(self, count: int) -> None:
         now = self._runtime.now()
-        if len(self.ledger.roster.relay_numbers) == 1:
-            # No vote crosses this uplink, and no one could answer.
-            for _ in range(count):
-                self._probed(self.ledger.voter.id, now, now)
         if now >= self._panel_until or len(self._panel) < min(PANEL, len(self.mesh)):
             self._panel = deque(islice(shuffled(self._runtime.random(32), self.mesh.open_links()), PANEL))
             self._panel_until = now + PANEL_SECONDS

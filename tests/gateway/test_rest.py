@@ -13,8 +13,8 @@ def short_hour(monkeypatch):
     monkeypatch.setattr(rest, "UNUSED_SECONDS", 30)
 
 
-def resting(seed=1, **more):
-    network = town(seed, hosts=6, relays=6, snapshot_blocks=8, epoch_seconds=40, **more)
+def resting(seed=1, relays=6, **more):
+    network = town(seed, hosts=6, relays=relays, snapshot_blocks=8, epoch_seconds=40, **more)
     gateway = list(network.gateways.values())[-1]
     assert network.world.run_until(lambda: gateway.ledger.rest.resting, 200)
     return network, gateway
@@ -80,3 +80,25 @@ def test_it_follows_again_when_it_has_lost_every_link():
     assert not gateway.ready
     network.world.heal()
     assert network.world.run_until(lambda: gateway.ledger.height > height + 50, 120)
+
+
+def silence_an_entry(gateway) -> None:
+    """Its link stays up and carries queries, but it answers nothing about the ledger."""
+    entry, take = next(iter(gateway.client.entries.relay_links.open)), gateway.ledger.on_message
+    gateway.ledger.on_message = lambda link, message: link.peer == entry or take(link, message)
+
+
+@pytest.mark.parametrize("relays", [4, 6])
+def test_one_entry_of_two_or_three_raises_no_alarm(relays):
+    network, gateway = resting(relays=relays)
+    silence_an_entry(gateway)
+    assert not network.world.run_until(lambda: not (gateway.ready and gateway.ledger.rest.resting), 130)
+
+
+def test_it_looks_elsewhere_for_the_ledger_once_its_entries_have_long_given_no_assurance():
+    network, gateway = resting(relays=3)
+    silence_an_entry(gateway)
+    network.world.run(80)
+    assert gateway.ledger.rest.resting and not gateway.ready
+    assert network.world.run_until(lambda: gateway.ready, 150)
+    completed(network, network.ask(request(max_tokens=9)))

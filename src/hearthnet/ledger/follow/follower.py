@@ -280,9 +280,12 @@ class Follower(Tracker):
 
     def _poll(self) -> None:
         if self.rest.resting:
-            self.rest.on_asked(*self._courier.send(WantOutlook(), 1))
+            self.rest.on_asked(self._courier.send(WantOutlook(), 1)[0], self._courier.links)
             self._next_poll.set(OUTLOOK_SECONDS)
             self._misses = 0
+            # The fault may be its entries' alone. The wait spares relays a rush for snapshots.
+            if self.rest.unassured_seconds > self._lazy_seconds:
+                self._wake()
             return
         if self._leap and not self._misses and self.rest.waking:
             self.rest.end()

@@ -6,8 +6,7 @@ Invariants:
    so no relay can tell when someone looks.
 """
 
-from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from math import inf
 
 from hearthnet.net.runtime import Link, Runtime
@@ -15,8 +14,6 @@ from hearthnet.net.runtime import Link, Runtime
 # By now following has cost about as much as the snapshot that ends a rest.
 UNUSED_SECONDS = 3600.0
 OUTLOOK_SECONDS = 5.0
-# Most of so many requests must get a yes, so that one entry of three neither raises an alarm nor hides one.
-OUTLOOKS = 3
 # How long catching up may go without progress before it counts as an outage: a few blocks, and silent relays.
 WAKING_SECONDS = 12.0
 
@@ -26,13 +23,15 @@ class Rest:
         self.allowed: Callable[[], bool] = lambda: False
         """Whether the node is ready, and has nothing under way."""
         self.resting = False
-        self.asked: Link | None = None
         self._runtime = runtime
         self._leased = leased
         self._used = runtime.now()
         self._waking_until = -inf
-        self._words: deque[bool] = deque(maxlen=OUTLOOKS + 1)
-        """What each request for the outlook brought. The last may yet be answered."""
+        self._assured_at = self._used
+        self._words: dict[Link, bool] = {}
+        """What each link last said of the outlook. Silence is a no."""
+        self._awaited: dict[Link, bool] = {}
+        """The same for the last request, which may yet be answered."""
 
     @property
     def unused(self) -> bool:
@@ -40,8 +39,12 @@ class Rest:
 
     @property
     def assured(self) -> bool:
-        """Whether its relays say that the network serves queries."""
-        return 2 * sum(list(self._words)[:-1]) > OUTLOOKS
+        """Whether at least half of its relays say that the network serves queries."""
+        return 2 * sum(self._words.values()) >= len(self._words)
+
+    @property
+    def unassured_seconds(self) -> float:
+        return 0.0 if self.assured else self._runtime.now() - self._assured_at
 
     @property
     def waking(self) -> bool:
@@ -59,17 +62,20 @@ class Rest:
         self._used = self._runtime.now()
 
     def begin(self) -> None:
-        self.resting = True
-        self._words.extend([True] * (OUTLOOKS + 1))
+        self.resting, self._words, self._awaited = True, {}, {}
 
     def end(self) -> None:
         """Call it again with each step of a leap, which a slow link may draw out."""
         self.resting, self._waking_until = False, self._runtime.now() + WAKING_SECONDS
 
-    def on_asked(self, link: Link) -> None:
-        self.asked = link
-        self._words.append(False)
+    def on_asked(self, link: Link, links: Sequence[Link]) -> None:
+        """A new link counts with the others until it has been asked."""
+        words = self._words | self._awaited
+        self._words = {each: words.get(each, self.assured) for each in links}
+        self._awaited = {link: False}
+        if self.assured:
+            self._assured_at = self._runtime.now()
 
     def on_word(self, link: Link, serves: bool) -> None:
-        if link is self.asked:
-            self._words[-1] = serves
+        if link in self._awaited:
+            self._awaited[link] = serves

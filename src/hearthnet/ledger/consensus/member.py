@@ -511,6 +511,8 @@ class Member:
                 self._voter.resumed |= not self._in_doubt() or self._voter.witnesses.allow_resuming()
             if self._voter.woke:
                 self._voter.woke = self._in_doubt() and not self._voter.witnesses.allow_resuming()
+            if not self._in_doubt():
+                self._voter.witnesses.stop_waiting()
             if self._roll.reassures(self._runtime.now()):
                 self._voter.wary_until = 0.0
             self.reconsider()

@@ -237,6 +237,10 @@ class Witnesses:
             self._waiting_at = self._chain.head
         return not (self.later or patient or self._waiting_at)
 
+    def stop_waiting(self) -> None:
+        """Other seats have vouched for this one, so a halt is not for want of hosts."""
+        self._waiting_at = None
+
     def complaint(self) -> str | None:
         """What a seat that could otherwise resume waits for, in words for an operator."""
         if self.later:

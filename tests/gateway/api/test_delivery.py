@@ -153,4 +153,4 @@ def test_the_loop_does_not_hash_a_long_conversation(front, monkeypatch):
     network = town()
     network.ask(structs.replace(query.request, model="standin"), query.options)
     assert len(threads) == 1 and threads[0] not in (threading.current_thread(), front._thread)
-    assert query.options.prompt == of(query.request, True)
+    assert query.options.prompt == of(query.request, "private")

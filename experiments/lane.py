@@ -3,6 +3,7 @@
     unshare --net python experiments/lane.py forwarders | uplinks | cores | disks | calm
 
 It measures the release whose Python runs it. Each relay has a network namespace of its own.
+`--quick` alone makes a namespace, and runs a small calm network in it for a few seconds.
 
 forwarders  They share one core, and are offered more shares than they can open. The ledgers keep the rest.
 uplinks     `tc` gives each relay `--mbit`, with a queue of `--queue` seconds. Users ask for more than fits.
@@ -210,6 +211,9 @@ def measure(stack, root):
 
 
 if __name__ == "__main__":
+    if sys.argv[1:] == ["--quick"]:
+        small = "calm", "--relays", "4", "--seconds", "3", "--devnet", "--hosts 6 --gateways 1"
+        os.execlp("unshare", "unshare", "--net", sys.executable, __file__, *small)
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("shortage", choices=("forwarders", "uplinks", "cores", "disks", "calm"))
     defaults = {"relays": 10, "seconds": 40.0, "rate": 2.0, "prompt": 4000, "devnet": ""}

@@ -11,9 +11,15 @@ from hearthnet.models.llama.trials import Machine, Round
 from tests.models.llama import tiny
 
 
-def test_a_quiet_model_gets_tolerances_that_it_passes_and_that_catch_cheaper_weights(tmp_path, capsys):
+def test_a_quiet_model_gets_tolerances_that_it_passes_and_that_catch_cheaper_weights(
+    tmp_path, capsys, monkeypatch
+):
+    # A model's threads spin while they wait for each other, and other tests are using the cores too.
+    monkeypatch.setattr(calibration, "cores", lambda: 1)
     path, out = str(tiny.make(tmp_path, parts=2, endless=False)[1]), tmp_path / "tiny.json"
-    assert main(["calibrate", path, "--name", "tiny", "--answers", "128", "--out", str(out)]) == 0
+    assert (
+        main(["calibrate", path, "--name", "tiny", "--answers", "128", "--jobs", "2", "--out", str(out)]) == 0
+    )
     told = capsys.readouterr().out
     assert "CAN'T reliably tell Q8_0" in told
     assert "Jurors can tell Q" in told

@@ -51,6 +51,7 @@ not find out whether that is the shared beat's bursts or noise.
 
 - All ticks fall on multiples of the wall clock, so a node's streams share a wake-up, and relays get their
   frames in bursts, which the table above says are cheaper. Its effect was not measured apart.
+  Hosts [no longer do this](bugs/a-hosts-clock-showed-in-its-frames.md).
 - A timer that checked each exchange for silence fired 4.5 times a query to find all well. It is now set anew
   by each frame, and fires only on silence.
 - We assumed that uvloop joins the writes of one loop turn. A profile showed a system call for each. Joining

@@ -73,6 +73,7 @@ and is not part of the project. All testers were models.
 ## Fixed
 
 - [A seat that woke in a halt blamed the hosts](a-woken-seat-blamed-the-hosts.md)
+- [A host's clock showed in its frames](a-hosts-clock-showed-in-its-frames.md)
 - [One sighting let a stranger test every guess at a field](one-sighting-tested-every-guess.md)
 - [Free keys could win a chosen text's slots for good](free-keys-won-a-chosen-texts-slots.md)
 - [`public` published the text of a `members_only` prompt](public-overrode-members-only.md)

@@ -12,6 +12,7 @@ from hearthnet.models.engine import Busy, Token
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Message, Tool
 from hearthnet.models.standin import STANDIN
+from hearthnet.overlay.beat import Beat
 from hearthnet.overlay.client.attempt import End
 from hearthnet.overlay.wire import cells
 from tests.overlay.rig import Trial, host_of, request, town, watch_shares
@@ -92,7 +93,9 @@ def frame_sizes(network, pieces):
         to is gateway and cell[:2] == cells.FRAME and sizes.append(len(cell))
     )
     trial = Trial(network, request(max_tokens=100))
-    assert trial.finish() is End.COMPLETE
+    # Every answer gets the same phase.
+    with patch("hearthnet.host.stream.Beat", lambda runtime, seconds, origin: Beat(runtime, seconds)):
+        assert trial.finish() is End.COMPLETE
     assert all(token.text == pieces[token.id] for token in trial.attempt.tokens)
     assert trial.attempt.transcript().authentic(network.genesis.network())
     network.world.tap = None

@@ -46,8 +46,8 @@ def entries_view(network, trial):
     return sorted(seen)
 
 
-@pytest.mark.parametrize("text", ["Hi", "word " * 1000])
-def test_what_the_entries_see_does_not_depend_on_the_host(text):
+@pytest.mark.parametrize(("words", "tokens"), [(1, 1), (1000, 1), (1, 100)])
+def test_what_the_entries_see_does_not_depend_on_the_host(words, tokens):
     """One world is replayed for each host. Its relays are equally far apart, and its hosts equally fast."""
 
     def view(index):
@@ -55,9 +55,9 @@ def test_what_the_entries_see_does_not_depend_on_the_host(text):
         hosts = list(
             filter(network.gateway.client.exposure().may_read, network.gateway.ledger.roster.hosts())
         )
-        return entries_view(
-            network, lambda: Trial(network, request(text, max_tokens=1), hosts[index]).completes()
-        )
+        network.machines[hosts[index].id].skew = 0.03 * index
+        asked = request("word " * words, max_tokens=tokens)
+        return entries_view(network, lambda: Trial(network, asked, hosts[index]).completes())
 
     first, *others = map(view, range(4))
     assert {cells.OPEN, cells.PASS, cells.LAST} <= {cell[3] for cell in first}

@@ -1,8 +1,7 @@
 """The steady tick on which frames leave hosts and text leaves gateways.
 
-Ticks are multiples of the period on the wall clock. So all of a node's streams share one wake-up, and all
-hosts with a right clock send together, which lets a relay carry many frames in one wake-up of its own. A
-wrong clock only shifts the phase.
+A gateway's streams share one beat, and so one wake-up. At a host each stream has its own, since an entry
+could know a host by the phase of a shared one.
 """
 
 from collections.abc import Callable
@@ -21,18 +20,20 @@ def frame_ticks(parameters: Parameters) -> int:
 
 
 class Beat:
-    def __init__(self, runtime: Runtime, tick_seconds: float) -> None:
+    def __init__(self, runtime: Runtime, tick_seconds: float, origin: float = 0.0) -> None:
+        """Ticks are counted from the `origin`, on the wall clock."""
         self.seconds = tick_seconds
         self._runtime = runtime
+        self._origin = origin
         self._due: dict[int, list[Callable[[], object]]] = {}
 
     def at_next(self, ticks: int, callback: Callable[[], object]) -> None:
         """Call back once, at the next tick whose number is a multiple of `ticks`."""
-        wall = self._runtime.wall()
-        tick = (int((wall + _EARLY_SECONDS) / self.seconds) // ticks + 1) * ticks
+        since = self._runtime.wall() - self._origin
+        tick = (int((since + _EARLY_SECONDS) / self.seconds) // ticks + 1) * ticks
         if tick not in self._due:
             self._due[tick] = []
-            self._runtime.call_later(tick * self.seconds - wall, lambda: self._fire(tick))
+            self._runtime.call_later(tick * self.seconds - since, lambda: self._fire(tick))
         self._due[tick].append(callback)
 
     def _fire(self, tick: int) -> None:

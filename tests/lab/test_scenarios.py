@@ -113,7 +113,9 @@ def test_the_run_notices_a_broken_system(monkeypatch, sabotage, scene, rate, che
 
 def test_the_run_notices_an_answer_that_begins_again_on_the_next_host(monkeypatch):
     _forgets_what_it_showed(monkeypatch)
-    killed = replace(scenario(["tenth_kill"], 10), faults=(Fault("kill", (BUSIEST_HOST,), 6, 18, "minor"),))
+    # Two, since even the busiest host may be in the middle of no user's answer.
+    kills = tuple(Fault("kill", (BUSIEST_HOST,), start, 18, "minor") for start in (6, 9))
+    killed = replace(scenario(["tenth_kill"], 10), faults=kills)
     assert judge(History([simulate(killed)]))["right_answers"].violations
 
 

@@ -39,11 +39,11 @@ The hard part was `/health`.
 | A look wakes the gateway | Entries would see when its owner looks, and a monitor would keep it awake |
 | 503 while resting | A client that waits for 200 would never send the query that wakes it |
 | 200 while resting | False during a halt |
-| Waking by itself in an outage | Every gateway would fetch a snapshot from relays that are in trouble |
+| Waking at once in an outage | Every gateway would fetch a snapshot from relays that are in trouble |
 | **Ask an entry every 5 s whether the network serves** | Chosen. It costs about 0.5 MB a day (computed) |
 
-That word gives no lease. Two lying entries can make `/health` wrong, and nothing else. A gateway also wakes when the models change, or a new one would be refused as unknown,
-and when it has no link left.
+That word gives no lease. Lying entries can make `/health` wrong if they are half of those linked, and any one can wake the gateway. A gateway also wakes when the models change, or a new one would be refused as unknown,
+when it has no link left, and after 90 to 120 s [without assurance](bugs/one-entry-decides-a-resting-gateways-health.md).
 
 **Cost.** `/health` shows a halt after up to 35 s, where it took 20 (computed). It doesn't show a cause that is the gateway's own, such as `members_only` with no member left.
 A resting gateway holds no new receipts, so it is a weaker witness. Restarts count only hosts, which never rest. Like a restarted gateway, it misses the convictions that would have raised its audit rate.

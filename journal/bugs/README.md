@@ -76,6 +76,7 @@ and is not part of the project. All testers were models.
 - [A host's clock showed in its frames](a-hosts-clock-showed-in-its-frames.md)
 - [One sighting let a stranger test every guess at a field](one-sighting-tested-every-guess.md)
 - [Free keys could win a chosen text's slots for good](free-keys-won-a-chosen-texts-slots.md)
+- [One entry decided a resting gateway's health](one-entry-decides-a-resting-gateways-health.md)
 - [`public` published the text of a `members_only` prompt](public-overrode-members-only.md)
 - [`block-text` blocked another text than the published one](block-text-blocked-another-text.md)
 - [Two liars withheld a checked answer](two-liars-withhold-a-checked-answer.md)

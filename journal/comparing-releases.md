@@ -148,3 +148,24 @@ We report it and leave it out of the ratios, which it would turn in 0.4.0's favo
 
 Without tools, nothing that three runs can show. With tools the median wait fell from 7.3 to 4.4 s, and fewer were refused on each seed.
 The machine was quieter, so we can't say how much of that is the code's. Again one query among stallers was refused as `no_verified_host`, on another seed, and we did not trace it.
+
+## The six mechanisms, before the cache
+
+**The time to the first token is about the same, and the overlay takes about 12% more CPU.** A 32-core AMD EPYC virtual machine ran 0.4.0 (`12d39c3e`) and `2d98e9c9` in turn, on seeds 4401 to 4403.
+Three new networks ran side by side, with the [same commands](../docs/performance.md#040-beside-030). Each had about 2,700 queries, and no answer was wrong. Later fixes, and stallers, were not measured.
+
+| Hosts | Figure | 0.4.0 | `2d98e9c9` |
+|---|---|---|---|
+| Honest | Median | 0.50, 0.48, 0.41 | 0.51, 0.49, 0.43 |
+| | p99 | 2.64, 3.71, 2.70 | 2.77, 3.14, 3.06 |
+| | Cache hits, % | 51, 48, 52 | 50, 48, 50 |
+| | Overlay CPU, ms a query | 53, 50, 53 | 60, 55, 60 |
+| 15% liars | Median | 0.48, 0.47, 0.45 | 0.53, 0.49, 0.42 |
+| | p99 | 3.08, 3.21, 2.86 | 2.96, **4.00, 3.61** |
+| | Overlay CPU, ms a query | 55, 53, 57 | 65, 59, 64 |
+| | Upper bound on queries that colluders read, % | 28, 27, 26 | 28, 28, 30 |
+| With tools | Refused as `overloaded`, % | 8.2, 5.8, 6.6 | 4.0, 5.0, 4.1 |
+| | Median | 6.6, 5.2, 5.2 | **14.5**, 4.9, 5.1 |
+| | Overlay CPU, ms a query | 106, 104, 105 | 115, 107, 113 |
+
+Nothing else was refused or failed. Other tenants disturbed two runs: the machine's cores waited 28 s in all in the first of `2d98e9c9`, and 16 s in the last of 0.4.0, against 2 to 5 s in the rest.

@@ -5,7 +5,7 @@ So 0.5.0 took six general rules, each of which was to delete special cases. This
 
 ## What they cost the main job
 
-[The manual](../docs/performance.md#050-beside-040) has three alternating runs on 80 hosts. The median is unchanged. p99 is 0.4 to 0.5 s higher in the middle run of three, which
+[Another page](comparing-releases.md#the-six-mechanisms-before-the-cache) has three alternating runs on 80 hosts. The median is unchanged. p99 is 0.4 to 0.5 s higher in the middle run of three, which
 is less than 0.4.0's own spread among honest hosts (2.6 to 3.7 s), and more than its spread among liars (2.9 to 3.2 s). We have not traced that.
 
 The overlay's CPU rose by 11 to 19% in all six pairs without tools. Our guess is the clock, which now wraps every timer and ticks twice a second in each busy gateway. No profile has confirmed it.

@@ -6,6 +6,9 @@ and is not part of the project. All testers were models.
 ## Open
 
 - [With several models, silent colluders withhold held answers at night](silent-colluders-veto-in-a-divided-pool.md)
+- [A burst gives a listed text too many slots](a-burst-over-widens-a-text.md)
+- [Very slow disks lapse leases](slow-disks-lapse-leases.md)
+- [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A leaver's seats can pass to a relay that is down](a-leavers-seats-pass-to-a-relay-that-is-down.md)
 - [A new relay displaces a lone entry, and strands conversations](a-new-relay-displaces-a-lone-entry.md)

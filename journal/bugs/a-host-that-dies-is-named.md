@@ -9,4 +9,6 @@ At the peak a host leaves every 12 s, so few others could be meant. If all left 
 
 **Why it stays.** Everyone must learn promptly who is gone, or queries would be served without jurors. And the entry sees the frames stop and a new upload begin, unless there is cover traffic.
 
+Promise 5 would let the call wait for up to 30 s, but only two or three other hosts leave in that time (computed). Nor would it help to leave the name out: anyone can run a gateway, and ask the hosts until one is silent.
+
 **Test.** `tests/overlay/test_middles.py::test_the_ledger_does_not_tell_an_entry_whose_answer_broke_off`.

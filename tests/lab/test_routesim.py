@@ -7,13 +7,18 @@ from hearthnet.lab.bench.workload import Shard
 from hearthnet.lab.delays import MEAN_DELAY
 from hearthnet.lab.routesim import network
 from hearthnet.lab.routesim.simulation import Simulation, Trouble
+from hearthnet.ledger.bulletin import LEAST_WIDTH
 
 
-def simulate(shape, hosts=30, warmup=40, seconds=36, load=1.0, age=0, **trouble):
+def prepare(shape, hosts=30, warmup=40, seconds=36, load=1.0, age=0, **trouble):
     traffic = Traffic(SHAPES[shape], hosts, seconds, warmup, 5, load)
     simulation = Simulation(hosts, 5, traffic.turns(Shard()), warmup, Trouble(**trouble))
     simulation.age(age, traffic.past(age, Shard()))
-    return simulation.run()[1]
+    return simulation
+
+
+def simulate(*given, **named):
+    return prepare(*given, **named).run()[1]
 
 
 def test_an_aged_network_has_listed_its_popular_texts_and_serves_them_from_cache():
@@ -36,11 +41,12 @@ def test_every_query_completes_when_a_tenth_of_the_hosts_crash():
 
 
 def test_a_flash_crowd_is_spread():
-    figures = simulate("flash")
+    figures = (simulation := prepare("flash")).run()[1]
     assert figures["by_group"]["crowd"]["completed_share"] == 1
     assert figures["by_group"]["crowd"]["added_ttft_seconds"]["p99"] < 3.6
     assert figures["busiest_host_to_mean"] < 3
-    assert figures["each_query"]["wishes_granted"] > 0
+    ledger = simulation.network.ledger
+    assert any(entry.width_at(ledger.time) > LEAST_WIDTH for entry in ledger.roster.bulletin.values())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="since the sharing lot it has 2.6 times")

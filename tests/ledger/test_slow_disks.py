@@ -1,4 +1,4 @@
-"""Slow disks cost only time."""
+"""Slow disks should cost only time."""
 
 import pytest
 
@@ -6,10 +6,10 @@ from hearthnet.lab.network import Network
 from hearthnet.ledger.follow import disk
 from hearthnet.net.store import apply_batch
 
-SYNC_SECONDS = 1.5
+LAPSES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A block takes seven syncs")
 
 
-def slow_down(machine):
+def slow_down(machine, sync_seconds):
     """As on a real disk, one commit runs at a time, and each file beside the keys adds two syncs to it."""
     queued = []
 
@@ -22,7 +22,7 @@ def slow_down(machine):
     def commit():
         keys, count = {key for batch, _ in queued for key in batch}, len(queued)
         syncs = bool(keys) + 2 * len(keys.intersection(disk.BESIDE_KEYS))
-        machine.call_later(syncs * SYNC_SECONDS, lambda: confirm(count))
+        machine.call_later(syncs * sync_seconds, lambda: confirm(count))
 
     def confirm(count):
         for durable in filter(None, (durable for _, durable in queued[:count])):
@@ -34,11 +34,13 @@ def slow_down(machine):
     machine.store.write = write
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
-def test_no_lease_lapses_while_every_relays_syncs_are_slow(seed):
+@pytest.mark.parametrize(
+    ("seed", "sync_seconds"), [(1, 1.5), (2, 1.5), (3, 1.5), pytest.param(1, 2.0, marks=LAPSES)]
+)
+def test_no_lease_lapses_while_every_relays_syncs_are_slow(seed, sync_seconds):
     network = Network(seed, relays=6, hosts=0, gateways=0).start()
     network.world.run(10)
     for relay in network.relays:
-        slow_down(network.machines[relay])
+        slow_down(network.machines[relay], sync_seconds)
     ledgers = [relay.ledger for relay in network.relays.values()]
     assert not network.world.run_until(lambda: not all(ledger.leased() for ledger in ledgers), 200)

@@ -24,7 +24,7 @@ def door(hosts, rates, seconds=120):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_no_junk_makes_a_door_call_over_half_of_its_hosts_busy_or_a_quarter_swamped(seed):
+def test_no_junk_makes_a_door_call_over_a_quarter_of_its_hosts_crowded(seed):
     lots = random.Random(seed)
     hosts = [host_record(number, "m", 2500) for number in range(lots.randint(1, 50))]
     _, crowds, _ = door(hosts, [lots.choice([0, 0.1, 0.1, 3, 20]) for _ in hosts], seconds=40)

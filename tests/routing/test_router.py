@@ -141,15 +141,18 @@ def test_a_short_prompt_goes_to_any_host():
 
 def test_a_crowd_goes_past_slots_whose_doors_find_them_swamped():
     network, served = Network(fleet(3000)), Counter()
+    slots = network.widen(chat(DOCUMENT), 2)
 
     def doors(choice):
-        if served[choice.host] >= 10 and choice.tolerates < Crowding.SWAMPED:
-            return Crowding.SWAMPED
+        if served[choice.host] >= 10:
+            # A full host declines what its doors must let through.
+            return Crowding.SWAMPED if choice.tolerates < Crowding.SWAMPED else Busy(2.5, 0.1)
         served[choice.host] += 1
         return None
 
     tries = [len(network.search(network.route(chat(DOCUMENT)), doors)) for _ in range(3000)]
     assert max(served.values()) <= 10 and max(tries) <= 3
+    assert served.total() == 3000 and served[slots.slot(0)] == served[slots.slot(1)] == 10
 
 
 @pytest.mark.parametrize(("crowding", "most"), [(Crowding.BUSY, 2), (Crowding.SWAMPED, 3)])

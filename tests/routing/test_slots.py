@@ -13,7 +13,7 @@ from hearthnet.host.demand import SIGHTINGS, SLOT_SECONDS
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.privacy.guessing import Trial, claim
 from hearthnet.lab.scripted import host_record
-from hearthnet.ledger.bulletin import LIFE_SECONDS, NOTICE_SECONDS, Listing, Wish
+from hearthnet.ledger.bulletin import LEAST_WIDTH, LIFE_SECONDS, NOTICE_SECONDS, Listing, Wish
 from hearthnet.models import sharing
 from hearthnet.models.outline import Outline
 from hearthnet.models.placement import Placement
@@ -230,6 +230,30 @@ def test_neither_one_gateway_nor_a_load_that_its_slots_can_carry_widens_a_text()
         trial.world.run(SLOT_SECONDS)
         send(trial, RULES, [gateway])
     assert [entry.grains for entry in trial.ledger.roster.bulletin.values()] == [0]
+
+
+OVER_WIDENED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A burst is taken for a crowd")
+
+
+def further_slots_in_ten_minutes(ledger):
+    (entry,) = ledger.roster.bulletin.values()
+    return entry.width_at(ledger.time + 600_000) - LEAST_WIDTH
+
+
+@OVER_WIDENED
+def test_a_burst_of_drawn_prompts_leaves_at_most_a_slot_for_each(all_drawn):
+    network = declared(gateways=12)
+    play(network, 1, 12, application)
+    network.world.run(10)
+    assert further_slots_in_ten_minutes(next(iter(network.relays.values())).ledger) <= 12
+
+
+@OVER_WIDENED
+def test_false_claims_of_the_lot_leave_at_most_a_slot_for_each():
+    (trial := Trial(Random(1))).ask(RULES, DECLARED)
+    for gateway in range(3):
+        trial.demand.count(RULES, claim(gateway))
+    assert further_slots_in_ten_minutes(trial.ledger) <= 3
 
 
 def test_one_gateways_batch_does_not_push_out_the_others_sightings():

@@ -1,0 +1,40 @@
+# Checking 0.5.0 after its last fix
+
+*This ran on commit `900bafe7`. The recorder and its judge are testers', and are not in the repository.*
+
+**Problem.** The middle relay, the ledger's lane, listed texts, held answers' readers and `pause` all came after the previous record.
+
+## The record
+
+A tester, a model that built none of these, ran three networks of real processes side by side for 11 minutes, on two cores each of a crowded machine. They had 6 to 13 relays, 7 to 20 hosts,
+cheats, lying relays, and epochs of 45 or 60 s. There were 9,966 queries, some with `public` or `own`, and 42 faults: kills, pauses, partitions, old, empty and damaged disks, power cuts, a rollback
+of every relay, dead and frozen ledger processes, and `hearthnet pause`. The judge kept its earlier rules, and gained six for the cache and `pause`.
+
+| Check | Broken, of |
+|---|---|
+| No single, explicit ending from a live gateway | 0 of 9,705 |
+| Late, at a gateway that was running | 0 of 9,667 |
+| An honest host's answer differs from the reference | 0 of 7,415 |
+| Users' text in a node's folder or pages, or in either of a relay's processes | 0 of 75 |
+| A node's verdicts aren't the start of the one order | 0 of 1,440 |
+| Answered by a host that was banned 30 s before | 0 of 6,866 |
+| Served 20 s after the last block, or 30 s after losing the jurors | 0 of 572, and of 229 |
+| A held answer completed without passing | 0 of 459 |
+| Answered by a host that its owner had paused | 0 of 386 |
+
+Three rules about the cache broke, so the run exited with a failure. We did not change them.
+
+- **A `private` prompt with a listed text reported a hit,** 1 of 57, just after a partition began. Its 3,840 tokens went beyond the text's 2,944, into words that no one else had sent. So it hit its own earlier attempt.
+- **A stranger's copy of a `private` prompt reported a hit,** 1 of 44, 4 s after a relay was killed. It was 256 of about 2,750 tokens, at another host than had answered the original.
+  That too looks like its own earlier attempt, but the record can't show it. In 184 more such copies, among killed and paused relays, none hit.
+- **Listed texts missed,** 3 of 28 times in one network, each about 24 s after a halt. We didn't trace them. In all, 340 of 362 uses hit, faults included.
+
+Two shorter records came before the last fixes, with 11,610 queries and 59 faults. One found [an untrue cause](bugs/a-woken-seat-blamed-the-hosts.md), which the same tester fixed. In it, 3 of 39 next turns
+also left their host, where the judge allows 2. A calm run had 1 of 138, whose home had just declined another query.
+
+The record doesn't see inside links, so it can't show what a middle hides. Nor does it cover real models, overload, wrong clocks, slow links, recoveries, upgrades or default epochs.
+
+## Random scenarios
+
+Of seeds 1300001 to 1300120 of `hearthnet lab run random`, with 148,193 queries, 119 broke no check. In seed 1300042, 10 of 381 queries in calm don't complete.
+`28838c51` passes that scenario, and [nobody has traced it](bugs/leads-not-followed.md).

@@ -27,6 +27,7 @@ Three rules about the cache broke, so the run exited with a failure. We did not 
 - **A `private` prompt with a listed text reported a hit,** 1 of 57, just after a partition began. Its 3,840 tokens went beyond the text's 2,944, into words that no one else had sent. So it hit its own earlier attempt.
 - **A stranger's copy of a `private` prompt reported a hit,** 1 of 44, 4 s after a relay was killed. It was 256 of about 2,750 tokens, at another host than had answered the original.
   That too looks like its own earlier attempt, but the record can't show it. In 184 more such copies, among killed and paused relays, none hit.
+  A prompt that no one else had sent did, once, and its trace shows the same host asked twice.
 - **Listed texts missed,** 3 of 28 times in one network, each about 24 s after a halt. We didn't trace them. In all, 340 of 362 uses hit, faults included.
 
 Two shorter records came before the last fixes, with 11,610 queries and 59 faults. One found [an untrue cause](bugs/a-woken-seat-blamed-the-hosts.md), which the same tester fixed. In it, 3 of 39 next turns

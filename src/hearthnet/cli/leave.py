@@ -7,7 +7,7 @@ from hearthnet.cli import options
 from hearthnet.ledger.state.transactions import Leave
 from hearthnet.node.condition import Cause, command
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import write_file, writing
+from hearthnet.node.files import read_text, write_file, writing
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import LEAVE_SECONDS, UNLESS_NEEDED, has_left, is_dropped
 from hearthnet.node.needs import harm_of_leaving
@@ -35,8 +35,8 @@ def run(args: argparse.Namespace) -> int:
         print(f"Waiting for the {role} to finish its work.", flush=True)
         if not _ask(folder, pid, b"" if args.force else UNLESS_NEEDED):
             raise SetupError(
-                f"others were leaving at the same time, and the network can't spare all, so this {role} "
-                f"stays. They may have stayed too, so try again in a minute. Or leave anyway with --force"
+                f"without this {role}, {read_text(folder.stay_path)}, so it stays. If others were leaving "
+                "at the same time, try again in a minute. Or leave anyway with --force"
             )
     way_back = f" To come back with the same record: {command(folder, role)}"
     print(f"The {role} has left.{way_back if visit(folder, _confirm) else ''}")

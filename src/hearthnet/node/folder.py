@@ -11,7 +11,7 @@
     invitation     makes a relay or host a member
     lock           held while the node runs
     leave          asks the running node to come off the roster
-    stay           what `leave` is renamed to if the network needs the node
+    stay           takes the place of `leave` if the network needs the node, and says why
     paused         keeps a host from serving
     state/         all that the node has learned or promised, which it can do without
 

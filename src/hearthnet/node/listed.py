@@ -75,6 +75,8 @@ class ListedService(Service):
         super().__init__(folder, program)
         self._holds = holds
         self._presence = presence
+        self.why_needed = ""
+        """What kept it from leaving, when it was last asked to."""
         self._shown_as_ours = False
         self._displaced_by = b""
         self._height = 0
@@ -101,6 +103,7 @@ class ListedService(Service):
                 return True
             self._presence.stay()
         log.warning("Not leaving: without this node, %s.", harm)
+        self.why_needed = harm
         return False
 
     async def _lasting_lacks(self) -> tuple[int, int]:

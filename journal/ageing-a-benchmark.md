@@ -35,3 +35,16 @@ One network of 40 hosts ran for 52 minutes on real processes, at `1fe0706c` and 
 
 **The hits agree, and the times don't.** The machine had up to four busy processes for each core during the long run, which may explain that. But so might something that grows with age, or an epoch's turn in a process of 533 gateways.
 Until it is repeated on a quiet machine, `--age` is shown to give only the hits that waiting gives.
+
+## An earlier comparison
+
+Honest hosts, aged, beside the manual's runs of `d9013611`. Other tenants disturbed all three, and the first most. The later runs were on other seeds.
+
+| Network | Figure | 0.4.0 | `d9013611` |
+|---|---|---|---|
+| Aged | Median | 0.44, 0.50, 0.44 | 0.32, 0.24, 0.23 |
+| | p99 | 2.29, 3.27, 2.54 | 1.41, 1.18, 1.04 |
+| | Cache hits, % | 55, 45, 52 | 86, 83, 85 |
+| | Relays' KB a query | 39, 41, 38 | 37, 38, 37 |
+| | Prefill, s a query | 0.61, 0.69, 0.60 | 0.23, 0.28, 0.24 |
+| | Hosts that read a prompt | 1.31, 1.37, 1.31 | 1.06, 1.06, 1.07 |

@@ -103,7 +103,7 @@ def test_the_journal_lists_every_page(folder):
     assert {page.name for page in folder.glob("*.md")} - {index.name, *links(index)} == set()
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/threat-model.md", "docs/models.md"])
+@pytest.mark.parametrize("page", ["docs/known-issues.md", "docs/threat-model.md", "docs/models.md"])
 def test_every_test_that_the_manual_names_exists(page):
     named = re.findall(r"`(tests/\S+\.py)::(\w+)", (ROOT / page).read_text())
     assert named and [name for path, name in named if f"def {name}(" not in (ROOT / path).read_text()] == []

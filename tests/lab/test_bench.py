@@ -21,6 +21,7 @@ from hearthnet.models.engine import Finish
 from hearthnet.models.prefixes import BLOCK_TOKENS
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL, reference
 from hearthnet.node.errors import SetupError
+from tests.gateway.rig import town
 
 
 class FixedGateway:
@@ -67,6 +68,19 @@ def test_a_refusal_is_an_endless_wait():
     figures = report(play(turns, refuse=lambda request: request.messages[0].content == "no")[0])
     assert (figures["completed"], figures["failed"]) == (98, {"overloaded": 2})
     assert (figures["ttft_seconds"]["p50"], figures["ttft_seconds"]["p99"]) == (1, None)
+
+
+def test_only_held_answers_have_a_held_wait_and_it_begins_at_their_last_token():
+    network = town()
+    turns = [replace(turn(0, "a"), audited=True, group="held"), turn(0, "b")]
+    turns.append(replace(turn(0, "c"), tools=True, deadline=0.1, group="late"))
+    player = Player(network.world.machine("load"), STANDIN, iter(turns), lambda user: network.gateway)
+    player.start()
+    assert network.world.run_until(lambda: player.done, 60)
+    groups = report(Run(warmup=0, records=player.records))["by_group"]
+    waits = {name: figures["held_wait_seconds"]["p50"] for name, figures in groups.items()}
+    assert 0.15 < waits.pop("held") < 1 and waits == {"others": None, "late": None}
+    assert [record.held_wait >= 0 for record in player.records] == [True, False, True]
 
 
 def test_a_cheaper_models_answers_count_as_wrong():

@@ -45,6 +45,7 @@ def add_workload(
     add("--age", type=options.count, default=0, metavar="SECONDS", help="of history before the warm-up")
     add("--load", type=_above_zero(float), default=1.0, help="traffic a host, as a multiple of the peak's")
     add("--tools", type=_share, default=0.0, metavar="SHARE", help="of --traffic's conversations call tools")
+    add("--held", type=_share, default=0.0, metavar="SHARE", help="of its other answers wait for jurors")
     add("--seed", type=options.count, default=1, help="decides the traffic (default: 1)")
     parser.set_defaults(traffic_warmup=warmup)
 
@@ -150,7 +151,8 @@ def _cut(
 
 def _traffic(args: argparse.Namespace) -> Traffic:
     warmup = args.traffic_warmup if args.warmup is None else args.warmup
-    return Traffic(SHAPES[args.traffic], args.hosts, args.seconds, warmup, args.seed, args.load, args.tools)
+    shape = SHAPES[args.traffic]
+    return Traffic(shape, args.hosts, args.seconds, warmup, args.seed, args.load, args.tools, args.held)
 
 
 def print_figures(figures: Figures) -> None:

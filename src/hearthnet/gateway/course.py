@@ -1,6 +1,7 @@
 """A query's course in time: its deadline, its state, the trace of its moves, and what it waits to do."""
 
 from collections.abc import Callable
+from math import inf
 
 from hearthnet.gateway.outcome import MOVES, State, Step, Trace
 from hearthnet.net.runtime import Runtime, Timer
@@ -19,6 +20,8 @@ class Course:
         self.show_by = self.deadline + margin / 2
         """The margin's second half is for the way to the client."""
         self.state = State.QUEUED
+        self.checked_since = inf
+        """When an answer was first whole, and had to wait."""
         self.trace = Trace([Step(waited, self.state)])
         self._runtime = runtime
         self._pause: Timer | None = None
@@ -26,6 +29,8 @@ class Course:
     def enter(self, state: State, cause: str = "", host: bytes | None = None) -> None:
         assert state in MOVES[self.state], f"a query may not go from {self.state} to {state}"
         self.state = state
+        if state is State.CHECKING:
+            self.checked_since = min(self.checked_since, self._runtime.now())
         self._stop_pause()
         self.note(cause, host)
 

@@ -125,6 +125,8 @@ class Completion:
     """The stop string that ended the text, if any."""
     ledger_time: int = field(default=0, compare=False)
     """No verdict up to this time counts against it. Only a later one can discredit its hosts."""
+    held_seconds: float | None = field(default=None, compare=False)
+    """From its last token's arrival to its release, if it waited for jurors. Starting over adds to it."""
     overdue: Callable[[], bool] = field(default=lambda: False, compare=False, repr=False)
     """Whether it is too late to show. A listener that passes it on later must ask at the last moment."""
 

@@ -33,7 +33,8 @@ def new_id(prefix: str) -> str:
 
 
 def provenance(completion: Completion) -> Json:
-    return {"hosts": [host.hex() for host in completion.hosts], "audit": completion.audit.value}
+    held = {} if completion.held_seconds is None else {"held_seconds": round(completion.held_seconds, 3)}
+    return {"hosts": [host.hex() for host in completion.hosts], "audit": completion.audit.value, **held}
 
 
 class Reply(ABC):

@@ -51,6 +51,7 @@ class _Usage(msgspec.Struct):
 
 class _Provenance(msgspec.Struct):
     hosts: tuple[str, ...]
+    held_seconds: float | None = None
 
 
 class _Error(msgspec.Struct):
@@ -183,6 +184,7 @@ class ReplyReader:
                 self._shape += "f" if finish and chunk.hearthnet else "g"
                 hosts = tuple(map(bytes.fromhex, chunk.hearthnet.hosts if chunk.hearthnet else ()))
                 self._ending = Completion(finish or Finish.STOP, hosts, 0, 0, 0, AuditState.NOT_DRAWN)
+                self._ending.held_seconds = chunk.hearthnet.held_seconds if chunk.hearthnet else None
         if chunk.usage and isinstance(self._ending, Completion):
             self._ending.cached_tokens = chunk.usage.prompt_tokens_details.cached_tokens
 

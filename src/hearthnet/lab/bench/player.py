@@ -171,6 +171,7 @@ class Player:
             follows=conversation.first_seed,
             gateway_number=self.number_of(turn.gateway or turn.user),
             model=self._model.name,
+            held_wait=0.0 if turn.audited or turn.tools else -1.0,
         )
         conversation.first_seed = conversation.first_seed or seed
         self.check_seconds += thread_time() - began
@@ -285,6 +286,7 @@ class _Query:
     def on_complete(self, completion: Completion) -> None:
         self._record.cached_tokens = completion.cached_tokens
         self._record.hosts = tuple(host[:KEY_BYTES] for host in completion.hosts)
+        self._record.held_wait = -1.0 if completion.held_seconds is None else completion.held_seconds
         self._end(COMPLETE, completion.finish)
 
     def on_failure(self, failure: Failure) -> None:

@@ -76,6 +76,8 @@ class Record(msgspec.Struct, array_like=True, gc=False):
     gateway_number: int = 0
     """Which of the benchmark's gateways took it. Modulo the number of shards, it is the shard's."""
     model: str = ""
+    held_wait: float = -1.0
+    """From its last token's arrival at the gateway to its release. Negative if it needed no jurors."""
 
 
 class Run(msgspec.Struct, kw_only=True):
@@ -168,6 +170,7 @@ _STEPS = {
     "text_lag": 100,
     "last_burst": 1,
     "gateway_number": 1,
+    "held_wait": 1000,
 }
 _NUMBER_BYTES = 4
 

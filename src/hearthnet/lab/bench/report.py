@@ -84,6 +84,8 @@ def summary(samples: Sequence[Sample]) -> Figures:
     prompt = sum(sample.record.prompt_tokens for sample in answered)
     cached = sum(sample.record.cached_tokens for sample in answered)
     holdable = sum(sample.holdable for sample in answered)
+    held = [sample.record for sample in samples if sample.record.held_wait >= 0]
+    waits = [record.held_wait if record.outcome == COMPLETE else inf for record in held]
     return {
         "queries": len(samples),
         "completed": outcomes.pop(COMPLETE, 0),
@@ -93,6 +95,7 @@ def summary(samples: Sequence[Sample]) -> Figures:
         "failed_share": _ratio(sum(outcomes.values()), len(samples), digits=6),
         "text_lag_seconds": _spread([each.record.text_lag for each in answered if each.record.streamed]),
         **({"readers": readers(samples)} if samples and samples[0].readers else {}),
+        "held_wait_seconds": percentiles(waits),
         "ttft_seconds": percentiles(sample.raw for sample in samples),
         "added_ttft_seconds": percentiles(sample.added for sample in samples),
         "added_ttft_wrong_included_seconds": percentiles(sample.added_if_answered for sample in samples),

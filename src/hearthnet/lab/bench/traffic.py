@@ -47,6 +47,8 @@ class Shape:
     """The share of traffic that turns to one new prefix, all at once, when the warm-up ends."""
     heavy: bool = False
     """Whether one more user sends as much as the network can carry, or as an entry admits."""
+    agent_prompts: int = 0
+    """If set, each conversation with tools begins with one of so many system prompts, as its prefix."""
 
 
 _PEAK = Shape(prefix=1800)
@@ -54,6 +56,7 @@ SHAPES = {
     "peak": _PEAK,
     "peak-1500": Shape(prefix=300),
     "peak-6000": Shape(prefix=4800),
+    "peak-agents": replace(_PEAK, agent_prompts=3),
     "chat": Shape(prefix=150, turns=5, question=50, paste_share=0.02, prefixes_per_host=0.05),
     "agents": Shape(2000, turns=6, paste=800, paste_share=0.5, think_seconds=2, prefixes_per_host=0.02),
     "documents": Shape(prefix=3000, turns=1.5, paste_share=0, common=1000),
@@ -74,6 +77,8 @@ class Traffic:
     load: float = 1.0
     tools: float = 0.0
     """The share of conversations in which every answer is a tool call. The others are as without it."""
+    held: float = 0.0
+    """The share of the other answers that are held. The stand-in writes no links, so they ask for jurors."""
 
     @property
     def rate(self) -> float:
@@ -128,7 +133,6 @@ def _turn(
     shared: tuple[int, ...],
     last: bool,
     group: str = "",
-    tools: bool = False,
 ) -> Turn:
     return Turn(
         at=round(at, 4),
@@ -140,7 +144,8 @@ def _turn(
         group=group,
         last=last,
         shared=shared,
-        tools=tools,
+        tools=group == "tools",
+        audited=group == "held",
     )
 
 
@@ -226,7 +231,7 @@ class _Conversations:
         tools = Random(f"tools {name}").random() < traffic.tools
         joins = random.uniform(0, traffic.warmup / 2)
         end = traffic.warmup if random.random() < shape.crowd_share else self._end
-        messages, lead = self._opening(prefix)
+        messages, lead = self._opening(prefix, tools)
         shared = (*(len(message.content) for message in messages), len(lead))
         for index in range(MAX_TURNS):
             if at >= end:
@@ -240,7 +245,9 @@ class _Conversations:
             following = at + ANSWER_SECONDS + _lognormal(random, shape.think_seconds, 0.9)
             last = random.random() < 1 / shape.turns or following >= end or index == MAX_TURNS - 1
             if at >= joins:
-                yield _turn(at, f"u{user}", name, tuple(messages), shared, last, "tools" * tools, tools)
+                held = traffic.held > 0 and Random(f"held {name}.{index}").random() < traffic.held
+                group = "tools" if tools else "held" * held
+                yield _turn(at, f"u{user}", name, tuple(messages), shared, last, group)
                 messages, shared = [], ()
             else:
                 messages.append(Said("assistant", prose(f"{name}.{index}a", ANSWER_TOKENS)))
@@ -248,9 +255,11 @@ class _Conversations:
                 return
             at = following
 
-    def _opening(self, prefix: int) -> tuple[list[Said], str]:
+    def _opening(self, prefix: int, tools: bool) -> tuple[list[Said], str]:
         """The system prompts, and the document that begins the first message."""
         seed, shape = self._traffic.seed, self._shape
+        if tools and shape.agent_prompts:
+            return [Said("system", prose(f"agent{seed}.{prefix % shape.agent_prompts}", shape.prefix))], ""
         text = prose(f"p{seed}.{prefix}", self._sizes[prefix]) if shape.prefix else ""
         if shape.common:
             return [Said("system", prose(f"rules{seed}", shape.common))], text

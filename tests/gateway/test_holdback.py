@@ -6,11 +6,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hearthnet.gateway.holdback import Holdback
-from hearthnet.gateway.outcome import AuditState
+from hearthnet.gateway.holdback import CallHoldback, Holdback
+from hearthnet.gateway.outcome import AuditState, Options
 from hearthnet.lab.network import Network
 from hearthnet.ledger.records import Parameters
 from hearthnet.models.request import Message, Request
+from hearthnet.models.tool_calls import OPEN
+from tests.gateway.rig import completed, tool_request, town
 
 # Each is split at "|": what comes before may be shown, and what comes after must not be.
 ACTIVE = [
@@ -173,6 +175,21 @@ def test_a_gateway_has_jurors_pass_an_answer_that_finishes_the_requests_markup()
         network.finish(reading)
         states.append(reading.endings[0].audit)
     assert states == [AuditState.NOT_DRAWN, AuditState.PASSED]
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(st.lists(st.sampled_from(["<", "<to", "tool", "ol_call>", "_call>", "![a](//x)", "x" * 60])))
+def test_a_client_that_loads_nothing_is_shown_all_up_to_the_first_call(pieces):
+    holdback, text = CallHoldback(), "".join(pieces) + "."
+    shown = "".join(map(holdback.feed, [*pieces, "."]))
+    assert (shown, holdback.holding) == (text.partition(OPEN)[0], OPEN in text)
+    assert shown + holdback.release() == text
+
+
+def test_jurors_pass_only_the_calls_of_a_client_that_loads_nothing():
+    network, markup = town(), Request("standin", (Message("assistant", "<img src="),), seed=1, max_tokens=8)
+    readings = [network.ask(each, Options(calls_only=True)) for each in (markup, tool_request())]
+    assert [completed(network, each).audit for each in readings] == [AuditState.NOT_DRAWN, AuditState.PASSED]
 
 
 ELEMENTS = """

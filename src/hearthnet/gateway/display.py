@@ -5,7 +5,7 @@ Each frame's tokens are spread over the ticks until the next frame, and the firs
 
 from collections.abc import Callable
 
-from hearthnet.gateway.holdback import Holdback
+from hearthnet.gateway.holdback import CallHoldback, Holdback
 from hearthnet.ledger.records import Model
 from hearthnet.models.call_forms import Translator, form_for, renderer_for
 from hearthnet.models.engine import Token
@@ -15,12 +15,18 @@ from hearthnet.overlay.beat import Beat
 
 class Display:
     def __init__(
-        self, model: Model, request: Request, beat: Beat, show: Callable[[str], object] | None
+        self,
+        model: Model,
+        request: Request,
+        beat: Beat,
+        show: Callable[[str], object] | None,
+        calls_only: bool = False,
     ) -> None:
         """Without `show`, all of the text is kept for the end."""
         self.renderer = renderer_for(model, request)
         self._translator = Translator(form, request) if (form := form_for(model, request)) else None
-        self.holdback = Holdback(request.messages[-1].content if request.continues else "")
+        before = request.messages[-1].content if request.continues else ""
+        self.holdback = CallHoldback(before) if calls_only else Holdback(before)
         self.shown = False
         self._beat = beat
         self._show = show

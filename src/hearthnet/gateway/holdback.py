@@ -15,6 +15,7 @@ would aim for the gap. So a trigger counts wherever it stands, even in code.
 import re
 
 from hearthnet.models.text import END_THINK, THINK
+from hearthnet.models.tool_calls import OPEN, partial_match
 
 _FLAGS = re.ASCII | re.IGNORECASE | re.VERBOSE
 
@@ -164,3 +165,12 @@ class Holdback:
         elif not _LINE_BREAK.match(window, place):
             return False
         return not _JOINABLE.search(window, max(0, place - _CONTEXT), place)
+
+
+class CallHoldback(Holdback):
+    """For a client that has said that it loads nothing. Only a tool call is a trigger."""
+
+    def _plain_until(self, window: str, start: int) -> int:
+        found = window.find(OPEN, start)
+        self.holding = found >= 0
+        return found if self.holding else max(start, partial_match(window, OPEN))

@@ -23,6 +23,8 @@ class Options:
     """Whether uninvited hosts are kept from the prompt. Jurors are always members."""
     whole: bool = False
     """Whether nothing is shown before the end. The text then comes in one piece, just before it."""
+    calls_only: bool = False
+    """Whether the client has said that it loads nothing from an answer, so that only tool calls are held."""
     waited: float = field(default=0.0, compare=False)
     """How much of the deadline had passed before the gateway got to the request."""
     client: str = field(default="", compare=False)

@@ -227,6 +227,16 @@ def test_promise_1_a_sleep_while_a_request_is_read_counts_against_its_deadline(f
     assert front.gateway.queries[0].options.waited >= 100
 
 
+@pytest.mark.parametrize(
+    ("path", "field"),
+    [("chat/completions", "messages"), ("messages", "messages"), ("responses", "input")],
+)
+def test_only_its_own_header_says_that_a_client_loads_nothing(front, path, field):
+    for headers in ({"Hearthnet-Hold": "calls"}, {"User-Agent": "curl/8"}):
+        front.send(f"/v1/{path}", {"model": MODEL, field: HELLO}, headers).read()
+    assert [query.options.calls_only for query in front.gateway.queries] == [True, False]
+
+
 def test_headers_set_the_options(front):
     front.chat({"Hearthnet-Deadline": "2.5", "Hearthnet-Audit": "always"}, stream=True).read()
     front.chat().read()
@@ -270,6 +280,7 @@ def test_the_members_only_setting_holds_for_every_query(open_front):
         *(("Hearthnet-Deadline", value) for value in ("", "0", "-1", "nan", "inf", "soon")),
         ("Hearthnet-Audit", "yes"),
         ("Hearthnet-Cache", "secret"),
+        ("Hearthnet-Hold", "nothing"),
     ],
 )
 def test_a_bad_header_is_refused_by_name(front, name, value):

@@ -223,6 +223,7 @@ class _Api:
             cache="private" if private else asked or settings.cache,
             members_only=settings.members_only,
             whole=bool(_read_choice(http, "Hearthnet-Whole", "always")) or settings.whole_answers,
+            calls_only=bool(_read_choice(http, "Hearthnet-Hold", "calls")),
             waited=seconds_waited(http.get_extra_info("socket")),
         )
 

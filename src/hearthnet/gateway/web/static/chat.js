@@ -140,7 +140,11 @@ async function answer(turn, refresh) {
     const reply = await call("v1/chat/completions", {
       method: "POST",
       signal: running.signal,
-      headers: { "Content-Type": "application/json", ...($("audit").checked && { "Hearthnet-Audit": "always" }) },
+      headers: {
+        "Content-Type": "application/json",
+        "Hearthnet-Hold": "calls", // This page shows links and images as text, and loads none.
+        ...($("audit").checked && { "Hearthnet-Audit": "always" }),
+      },
       body: JSON.stringify({
         model: $("model").value,
         messages: messagesFor(turn.question),

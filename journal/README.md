@@ -120,6 +120,8 @@ and a [glossary](../docs/glossary.md).
 | [The ledger's lane](the-ledgers-lane.md) | Give the ledger its own links, store and share of the uplink |
 | **Models** | |
 | [The stand-in](the-stand-in.md) | The context as one integer, with tokens released by the clock |
+| [Which of the stand-in's answers are frozen](unfreezing-the-stand-in.md) | Only those to plain chats, so no parser asks which model is meant |
+| [A library for checking schemas](a-library-for-schemas.md) | `jsonschema-rs` is faster, but has no budget, so ours stays |
 | [Checking real models](checking-real-models.md) | Sign the logits of keyed tokens, and keep doubt apart from proof |
 | [Batching on llama.cpp](batching-llama.md) | Cache prefixes as blocks outside its pool, and size prefill slices by time |
 | [One scheduler](one-scheduler.md) | One queue, eviction by value and tiers of fairness, above both engines |

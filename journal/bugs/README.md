@@ -69,7 +69,6 @@ and is not part of the project. All testers were models.
 - [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
 - [Nights and `hours` together close a network](nights-and-hours-close-a-network.md)
 - [A past committee's keys can show a returning node a false history](old-keys-show-a-false-history.md)
-- [The stand-in refuses Codex CLI's first request](standin_refuses_codex_first_request.md)
 - [A streamed plain completion fails strict validation](streamed-completions-and-strict-validation.md)
 - [A user's own system prompt misses the cache](system_prompt_before_a_document_is_not_cached.md)
 
@@ -480,3 +479,4 @@ and is not part of the project. All testers were models.
 - [A penalty over the whole context skipped the prompt](whole_context_penalty_skips_the_prompt.md)
 - [A whole tool call was thrown away when its model's last host stopped](whole_tool_call_is_thrown_away_when_its_models_last_host_stops.md)
 - [A grammar that broke in mid-answer was called an outage](word_limit_pattern_is_called_an_outage.md)
+- [The stand-in refuses Codex CLI's first request](standin_refuses_codex_first_request.md)

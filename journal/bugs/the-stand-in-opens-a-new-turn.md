@@ -9,7 +9,8 @@ half. It reads the message, closes the turn, and opens another. Real models cont
 
 **Fix.** A request and seed must get the same answer in every release, so it can't be made to continue. The gateway now refuses such a conversation by name.
 
-**What is left.** Every `/v1/completions` request is one such message. It can't be put right either, and refusing it would take that endpoint from every test network. Its
-words mean nothing, and every byte of the prompt shapes them, so it is still answered. We first took that as a reason to refuse nothing, though the two cases are easily told apart.
+A raw prompt is [continued](../unfreezing-the-stand-in.md) since 0.5.0.
 
-**Tests.** `test_the_stand_in_refuses_to_continue_a_turn_but_takes_a_raw_prompt`. `test_a_raw_prompt_is_continued` in `tests/models/test_standin.py` is expected to fail.
+**What is left.** A chat's turn is still refused.
+
+**Tests.** `test_a_turn_of_a_chat_is_not_continued` and `test_a_raw_prompt_is_continued` in `tests/models/test_standin.py`.

@@ -124,26 +124,14 @@ def test_a_schema_that_cannot_be_met_is_refused_by_name(schema):
     assert refusal.value.param == "response_format"
 
 
-@pytest.mark.parametrize(
-    ("quote", "refused"),
-    [
-        ("a <tool_call> and so on", range(2, 8)),
-        ("ab<tool_call>c</tool_call> and", range(2, 7)),
-        ("<b>c</b>", ()),
-    ],
-)
-def test_cut_json_that_0_3_0_took_for_half_a_call_is_refused(quote, refused):
+@pytest.mark.parametrize("quote", ["a <tool_call> and so on", "ab<tool_call>c</tool_call> and", "<b>c</b>"])
+def test_cut_json_may_quote_a_call(quote):
     history = (*ask().messages, Message("assistant", "", (ToolCall("tide", "{}"),)), Message("tool", "14:05"))
     for limit in range(1, 10):
         request = ask(schema=json.dumps({"const": quote}), max_tokens=limit)
         assert say(request) == json.dumps(quote)[: 4 * limit]
         with_tools = replace(request, messages=history, tools=(TIDE,))
-        if limit in refused:
-            with pytest.raises(RequestError) as refusal:
-                check_request(STANDIN, with_tools)
-            assert refusal.value.param == "max_tokens"
-        else:
-            assert say(with_tools) == say(request)
+        assert say(with_tools) == say(request)
 
 
 def test_a_tool_is_called_and_its_result_answered():
@@ -168,7 +156,7 @@ def test_the_reference_command_prints_a_line_for_each_request():
     assert result.returncode == 1
 
 
-def test_calls_and_json_are_the_same_in_every_release():
+def test_calls_and_json_are_the_same_on_every_machine():
     walk = {"type": "array", "items": {"$ref": "#/$defs/node"}, "minItems": 40}
     schemas = [
         json.loads(TIDE.parameters),
@@ -183,9 +171,21 @@ def test_calls_and_json_are_the_same_in_every_release():
     assert sha256("".join(texts).encode()).hexdigest()[:16] == "580d56e41fa0a0f7"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The stand-in opens a new turn after it")
-def test_a_raw_prompt_is_continued():
-    request = replace(ask(temperature=0, max_tokens=8), messages=(Message("assistant", "Once"),))
+@pytest.mark.parametrize("text", ["Once", "One,  é"])
+def test_a_raw_prompt_is_continued(text):
+    request = replace(ask(temperature=0, max_tokens=8), messages=(Message("assistant", text),))
     whole = say(request)
-    begun = replace(request, messages=(Message("assistant", "Once" + whole[:16]),), max_tokens=4)
+    begun = replace(request, messages=(Message("assistant", text + whole[:16]),), max_tokens=4)
     assert say(begun) == whole[16:]
+
+
+def test_a_turn_of_a_chat_is_not_continued():
+    with pytest.raises(RequestError, match="can't continue"):
+        check_request(STANDIN, replace(ask(), messages=(*ask().messages, Message("assistant", "Ber"))))
+
+
+def test_penalised_answers_are_those_of_every_release_and_a_window_shortens_their_memory():
+    texts = [say(ask(frequency_penalty=2, penalty_window=window)) for window in (None, 300, 64, 0)]
+    assert sha256(texts[0].encode()).hexdigest()[:16] == "e67c418eaeebc927"
+    assert texts[0] == texts[1] != texts[2] != texts[3] == say(ask())
+    assert texts[0][: 4 * 65] == texts[2][: 4 * 65]

@@ -5,11 +5,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from hearthnet.models.admission import check_request
 from hearthnet.models.call_forms import Translator, renderer_for
 from hearthnet.models.ending import Ending
 from hearthnet.models.engine import Finish, Token
-from hearthnet.models.request import Message, RequestError
+from hearthnet.models.request import Message
 from hearthnet.models.standin import STANDIN, reference
 from hearthnet.models.text import Thoughts
 from tests.models.support import TIDE, ask, text_of
@@ -76,13 +75,9 @@ def test_hosts_jurors_and_gateways_agree_however_the_tokens_are_grouped(pieces, 
 
 
 @pytest.mark.parametrize("fields", [{"schema": TIDE.parameters}, {"tools": (TIDE,)}])
-def test_the_stand_in_refuses_a_stop_string_that_would_have_cut_its_json(fields):
-    for answer in check_request, reference:
-        with pytest.raises(RequestError) as refusal:
-            answer(STANDIN, ask(stop=("town",), **fields))
-        assert refusal.value.param == "stop"
+def test_no_stop_string_cuts_the_stand_in_s_json(fields):
     whole = text_of(reference(STANDIN, ask(**fields)).tokens)
-    assert text_of(reference(STANDIN, ask(stop=("Observation",), **fields)).tokens) == whole
+    assert text_of(reference(STANDIN, ask(stop=("town",), **fields)).tokens) == whole
 
 
 @pytest.mark.parametrize("gap", ["", "\n", " \r\n"])

@@ -78,11 +78,11 @@ class Unsupported(Exception):
     """A schema can't be followed."""
 
 
-def follow(node: Any, path: Iterable[str], into_lists: bool = True) -> Any:
+def follow(node: Any, path: Iterable[str]) -> Any:
     """What lies at the end of a JSON pointer's steps."""
     for name in path:
         key = name.replace("~1", "/").replace("~0", "~")
-        node = node[int(key) if into_lists and isinstance(node, list) else key]
+        node = node[int(key) if isinstance(node, list) else key]
     return node
 
 

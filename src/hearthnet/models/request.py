@@ -73,9 +73,9 @@ class Request(Record):
     min_p: Annotated[float, Meta(ge=0, le=1)] = 0.0
     """The least chance that a drawn token may have, as a share of the likeliest one's."""
     frequency_penalty: Annotated[float, Meta(ge=-2, le=2)] = 0.0
-    """Taken off a token's logit for each time that it is in the answer so far."""
+    """Taken off a token's logit for each time that it is in the penalties' window."""
     presence_penalty: Annotated[float, Meta(ge=-2, le=2)] = 0.0
-    """Taken off the logit of a token that is in the answer so far."""
+    """Taken off the logit of a token that is in that window."""
     repetition_penalty: Annotated[float, Meta(ge=0.5, le=2)] = 1.0
     """Divides such a token's logit if that is positive, and otherwise multiplies it. It comes first."""
     thinking: bool | None = None
@@ -85,7 +85,7 @@ class Request(Record):
     one_call: bool = False
     """Whether the answer ends with its first tool call."""
     penalty_window: Annotated[int, Meta(ge=0, le=MAX_PENALTY_WINDOW)] | None = None
-    """If set, the penalties count the context's last tokens, the prompt's too, in place of the answer's."""
+    """How many of the context's last tokens the penalties count. None leaves that to the engine."""
 
     @property
     def penalised(self) -> bool:

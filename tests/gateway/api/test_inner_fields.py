@@ -6,6 +6,7 @@ import json
 import anthropic as sdk
 import pytest
 from anthropic.types import beta
+from msgspec.structs import replace
 from openai.types import chat as chat_types
 from openai.types import responses as responses_types
 from openai.types.responses.response_input_param import FunctionCallOutput
@@ -141,39 +142,18 @@ def test_an_empty_turn_of_the_user_s_is_still_a_turn():
 
 
 @pytest.mark.parametrize(
-    ("parse", "fields", "param"),
+    ("parse", "fields"),
     [
-        (responses, {"tools": [SEA]}, "tools[0].description"),
-        (chat, {"response_format": DESCRIBED}, "response_format.description"),
-        (chat, {"messages": [USER, DONE | {"refusal": "No."}, USER]}, "messages[1].refusal"),
-        (anthropic, {"messages": [USER, ONCE, DONE, USER]}, "messages[1].clear_at"),
-        (anthropic, {"messages": FAILED}, "messages[1].content[0].status"),
-        (anthropic, {"messages": [USER, DONE, {"role": "user", "content": []}]}, "messages[2].content"),
+        (responses, {"tools": [SEA]}),
+        (chat, {"response_format": DESCRIBED}),
+        (chat, {"messages": [USER, DONE | {"refusal": "No."}, USER]}),
+        (anthropic, {"messages": [USER, ONCE, DONE, USER]}),
+        (anthropic, {"messages": FAILED}),
+        (anthropic, {"messages": [USER, DONE, {"role": "user", "content": []}]}),
     ],
 )
-def test_the_stand_in_refuses_what_its_released_answers_ignored(parse, fields, param):
-    parse(**fields)
-    with pytest.raises(RequestError) as caught:
-        parse(**fields, model="standin")
-    assert caught.value.param == param
-
-
-@pytest.mark.xfail(strict=True, raises=RequestError, reason="its released answers ignored the description")
-def test_the_stand_in_takes_a_namespace_with_a_description_as_codex_sends_it():
-    responses(tools=[SEA], model="standin")
-
-
-@pytest.mark.real
-@pytest.mark.parametrize(
-    ("path", "name"), [("chat/completions", "messages"), ("messages", "messages"), ("responses", "input")]
-)
-def test_the_stand_in_refuses_to_continue_a_turn_but_takes_a_raw_prompt(front, path, name):
-    turns = [{"role": "user", "content": "Name a town."}, {"role": "assistant", "content": "Ber"}]
-    body = {name: turns} | ({"max_tokens": 9} if path == "messages" else {})
-    assert front.send(f"/v1/{path}", body | {"model": MODEL}).status == 200
-    refusal = front.send(f"/v1/{path}", body | {"model": "standin"})
-    assert refusal.status == 400 and "can't continue" in refusal.read().decode()
-    assert front.send("/v1/completions", {"model": "standin", "prompt": "Ber"}).status == 200
+def test_the_stand_in_is_asked_what_any_model_is(parse, fields):
+    assert parse(**fields, model="standin") == replace(parse(**fields), model="standin")
 
 
 @pytest.mark.real

@@ -248,7 +248,6 @@ def test_no_parameter_of_the_official_client_is_silently_ignored(parameters, par
         ({"options": {"tfs_z": 0.9}}, "tfs_z"),
         ({"options": {"seed": 2}}, "options"),
         ({"repeat_penalty": 1.1, "repeat_last_n": -2}, "repeat_last_n"),
-        ({"model": "standin", "repeat_penalty": 1.1, "repeat_last_n": -1}, "repeat_last_n"),
         ({"web_search_options": {}}, "web_search_options"),
         ({"json_schema": {}}, "json_schema"),
         ({"guided_json": {}}, "guided_json"),

@@ -110,12 +110,6 @@ def test_an_answer_that_was_continued_is_stored_as_one_turn(front, create):
     assert last_prompt(front) == ["Hello", "It is 4", "Hello"]
 
 
-def test_the_stand_in_s_answer_to_a_lone_assistant_message_stays_a_turn_of_its_own(front, create):
-    first = create(model="standin", input=[{"role": "assistant", "content": "It is"}])
-    create(model="standin", previous_response_id=first.id, input="Why?")
-    assert last_prompt(front) == ["It is", "Hello, world.", "Why?"]
-
-
 def test_no_conversation_goes_on_from_an_answer_that_was_disproved_later(front, create):
     sound = create(input="Hello")
     front.play("Junk", audited := complete(audit=AuditState.PENDING))

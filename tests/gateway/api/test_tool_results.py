@@ -99,7 +99,6 @@ def test_a_result_that_would_be_read_as_another_calls_is_refused_by_name(sent, s
     assert refusal.value.param.endswith("_id")
 
 
-def test_the_stand_in_refuses_repeated_ids_since_its_released_answer_was_to_another_conversation(sent):
-    with pytest.raises(RequestError, match="stand-in"):
-        sent([calls(a="", b=""), results(("", "A"), ("", "B"))], "standin")
+def test_the_stand_in_takes_repeated_ids_in_order(sent):
+    assert sent([calls(a="", b=""), results(("", "A"), ("", "B"))], "standin") == "a=A b=B"
     assert sent([calls(a=""), results(("", "A")), calls(b=""), results(("", "B"))], "standin") == "a=A b=B"

@@ -177,8 +177,9 @@ def test_a_penalty_over_the_whole_context_counts_the_prompt_and_jurors_agree(fin
     body = {"model": "smollm2-135m", "messages": messages, "max_tokens": 12, "temperature": 0}
     plain, windowed = (
         parse_chat(json.dumps(body | {"repeat_penalty": 2} | more)).request
-        for more in ({}, {"repeat_last_n": -1})
+        for more in ({"repeat_last_n": 4}, {"repeat_last_n": -1})
     )
     first, second = finish(plain).answer(), finish(windowed).answer()
     assert first.tokens[0].id != second.tokens[0].id
+    assert finish(replace(plain, penalty_window=None)).answer().tokens[0].id == second.tokens[0].id
     assert (grade(plain, first), grade(windowed, second)) == (Grade.PASS, Grade.PASS)

@@ -6,6 +6,7 @@ import pytest
 
 from hearthnet.models.llama import sampler
 from hearthnet.models.llama.sampler import margin, penalise, sample
+from hearthnet.models.penalties import Said
 from tests.models.support import ask
 
 ODDS = np.array([0.5, 0.25, 0.15, 0.1])
@@ -83,12 +84,12 @@ def test_the_short_cut_draws_what_a_plain_sort_does(cut):
 
 
 @pytest.mark.parametrize("window", [None, 0, 1, 7, 30, 1000])
-def test_penalties_count_the_answer_or_the_last_tokens_of_the_context(window):
+def test_penalties_count_the_last_tokens_of_the_context(window):
     random = Random(window or 0)
     context = [random.randrange(12) for _ in range(20)]
-    said = sampler.Said(ask(penalty_window=window), context[:])
+    said = Said(ask(penalty_window=window), context[:])
     for _ in range(60):
-        first = 20 if window is None else max(0, len(context) - window)
+        first = max(0, len(context) - (64 if window is None else window))
         assert dict(said) == dict(Counter(context[first:]))
         context.append(random.randrange(12))
         said.add(context[-1])

@@ -159,7 +159,7 @@ class _Api:
         try:
             body = await read_body(http, MAX_BODY_BYTES)
             async with self._stop.interrupts():
-                request = (await self._reader.read(partial(parse_messages, counting=True), body)).request
+                request = (await self._reader.read(parse_messages, body)).request
         except _UNREADABLE as error:
             return refusal(_fault(error), MessagesReply)
         if not (model := self._gateway.ledger.roster.models.get(request.model)):

@@ -10,7 +10,6 @@ from hearthnet.gateway.api.parameters import (
     read_limit,
     read_request,
 )
-from hearthnet.gateway.api.released import needs_real_model
 from hearthnet.gateway.api.tools import read_tool_choice
 from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_CALL, IN_A_MESSAGE, IN_A_RESULT
 from hearthnet.models.request import Message
@@ -35,7 +34,7 @@ def parse_chat(text: bytes | str) -> ParsedRequest:
         body,
         _read_messages(body),
         max_tokens=read_limit(body, "max_completion_tokens", "max_tokens"),
-        schema=read_format(body, body.child("response_format")),
+        schema=read_format(body.child("response_format")),
         thinking=thinking,
         choice=read_tool_choice(body),
     )
@@ -54,10 +53,7 @@ def _read_messages(body: Fields) -> tuple[Message, ...]:
         if role == "tool":
             conversation.result(item, "tool_call_id", read_content(item, default=""))
         elif role == "assistant":
-            content, refusal = read_content(item, default=""), item.text("refusal", "")
-            if content and refusal:
-                needs_real_model(body, item, "refusal")
-            content = "\n".join(filter(None, (content, refusal)))
+            content = "\n".join(filter(None, (read_content(item, default=""), item.text("refusal", ""))))
             conversation.say(Message("assistant", content, name=item.text("name", "")))
             for call in item.children("tool_calls", MAX_ITEMS):
                 call.choice("type", ("function",), default="function")

@@ -9,7 +9,6 @@ from typing import Literal, NamedTuple
 from msgspec.structs import replace
 
 from hearthnet.gateway.api.fields import Fields, checked_text, compact, load, wrong_type
-from hearthnet.gateway.api.released import asks_standin
 from hearthnet.gateway.api.tools import tool_name
 from hearthnet.gateway.api.unused import IN_A_CALL, IN_A_PART
 from hearthnet.models.request import MAX_MESSAGES, Message, RequestError, ToolCall
@@ -112,8 +111,6 @@ class Conversation:
         self._new_texts: list[str] = []
         self._new_calls: list[ToolCall] = []
         self._new_results: dict[str, list[_Result]] = {}
-        self._told_by_order: _Result | None = None
-        """A result whose id alone would have given it to another tool, or another place."""
 
     def say(self, message: Message) -> None:
         self.add(Said(message))
@@ -152,9 +149,6 @@ class Conversation:
         messages = (Message("system", instructions),) * bool(instructions) + self.messages()
         if not messages:
             raise body.error(field, "must hold at least one message.", "missing_required_parameter")
-        # The stand-in's released answers went by the id.
-        if self._told_by_order and asks_standin(body):
-            raise self._told_by_order.error("is the id of several calls. The stand-in needs one for each.")
         return messages
 
     def _assistant_speaks(self) -> bool:
@@ -210,7 +204,4 @@ class Conversation:
             raise results[-1].error("answers a call that has a result already. Send one for each call.")
         if passed and calls[passed[-1]].turn == calls[first].turn:
             raise results[0].error("is the id of several calls. Give each call its own id, or each a result.")
-        places = places[len(passed) :]
-        if places[-1] - first >= len(places) or len({calls[place].name for place in places}) > 1:
-            self._told_by_order = results[0]
-        return places
+        return places[len(passed) :]

@@ -7,7 +7,6 @@ from msgspec import structs
 from hearthnet.gateway.api.conversation import MAX_ITEMS, SPEAKERS, Conversation, read_call, read_content
 from hearthnet.gateway.api.fields import Fields, harmless
 from hearthnet.gateway.api.parameters import ParsedRequest, read_fields, read_format, read_limit, read_request
-from hearthnet.gateway.api.released import needs_real_model
 from hearthnet.gateway.api.tools import ToolChoice
 from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_MESSAGE, IN_A_PART, IN_A_RESULT
 from hearthnet.models.request import MAX_ANSWER_TOKENS, Message
@@ -22,8 +21,8 @@ _DISPLAYS = ("summarized", "updates", "titles", "omitted")
 NO_THREADS = "thread_unsupported_request"
 
 
-def parse_messages(text: bytes | str, counting: bool = False) -> ParsedRequest:
-    """Raises RequestError. With `counting`, no answer is wanted."""
+def parse_messages(text: bytes | str) -> ParsedRequest:
+    """Raises RequestError."""
     body = read_fields(text)
     body.refuse({"container": (), "mcp_servers": ()})
     if body.take("thread"):
@@ -34,13 +33,11 @@ def parse_messages(text: bytes | str, counting: bool = False) -> ParsedRequest:
     items = list(body.children("messages", MAX_ITEMS))
     last_user = max((place for place, item in enumerate(items) if item.peek("role") == "user"), default=-1)
     for place, item in enumerate(items):
-        if _for_one_turn(item) and place < last_user:
-            needs_real_model(body, item, "clear_at")
-        else:
-            _read_message(body, item, conversation)
+        if not (_for_one_turn(item) and place < last_user):
+            _read_message(item, conversation)
 
     output = body.child("output_config")
-    schema = read_format(body, output.child("format")) or read_format(body, body.child("output_format"))
+    schema = read_format(output.child("format")) or read_format(body.child("output_format"))
     output.finish(harmless("effort"))
     messages = conversation.complete(body, "messages")
     thinking = body.child("thinking")
@@ -54,7 +51,6 @@ def parse_messages(text: bytes | str, counting: bool = False) -> ParsedRequest:
         thinking=_read_thinking(thinking, messages[-1]),
         choice=_read_tool_choice(body.child("tool_choice")),
         stop_field="stop_sequences",
-        counting=counting,
     )
     # An edit that clears earlier thinking asks for nothing.
     management = body.child("context_management")
@@ -83,17 +79,17 @@ def _for_one_turn(item: Fields) -> bool:
     return item.choice("clear_at", ("never", "next_user_message"), default="never") != "never"
 
 
-def _read_message(body: Fields, item: Fields, conversation: Conversation) -> None:
+def _read_message(item: Fields, conversation: Conversation) -> None:
     role = SPEAKERS[item.choice("role", SPEAKERS)]
     item.child("output_config").finish(harmless("effort"))
     if isinstance(item.peek("content"), list):
-        _read_blocks(body, item, Message(role, ""), conversation)
+        _read_blocks(item, Message(role, ""), conversation)
     elif role != "system" or item.peek("content") is not None:  # It may only set an effort.
         conversation.say(Message(role, read_content(item)))
     item.finish(IN_A_MESSAGE)
 
 
-def _read_blocks(body: Fields, item: Fields, turn: Message, conversation: Conversation) -> None:
+def _read_blocks(item: Fields, turn: Message, conversation: Conversation) -> None:
     texts, calls, has_results = [], [], False
     for block in item.children("content", MAX_ITEMS):
         match block.choice("type", _BLOCKS):
@@ -103,23 +99,20 @@ def _read_blocks(body: Fields, item: Fields, turn: Message, conversation: Conver
             case "tool_use":
                 calls.append((block.text("id"), read_call(block, "input")))
             case "tool_result":
-                conversation.result(block, "tool_use_id", _read_result(body, block))
+                conversation.result(block, "tool_use_id", _read_result(block))
                 block.finish(IN_A_RESULT)
                 has_results = True
+    # Without an empty turn, the assistant's last one would be continued.
     empty = turn.role == "user" and not (texts or calls or has_results)
-    if empty:  # Without this turn, the assistant's last one would be continued.
-        needs_real_model(body, item, "content")
     if texts or empty or turn.role == "assistant":
         conversation.say(structs.replace(turn, content="\n".join(texts)))
     for call_id, call in calls:
         conversation.call(call_id, call)
 
 
-def _read_result(body: Fields, block: Fields) -> str:
-    failed = block.flag("is_error")
-    if block.choice("status", ("completed", "failed"), default="completed") == "failed" and not failed:
-        needs_real_model(body, block, "status")
-        failed = True
+def _read_result(block: Fields) -> str:
+    status = block.choice("status", ("completed", "failed"), default="completed")
+    failed = block.flag("is_error") or status == "failed"
     return ("Error: " if failed else "") + read_content(block, default="")
 
 

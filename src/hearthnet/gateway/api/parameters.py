@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from hearthnet.gateway.api.fields import Fields, checked_text, compact, harmless, load, wrong_type
-from hearthnet.gateway.api.released import asks_standin, needs_real_model, only_real_models
 from hearthnet.gateway.api.tools import ToolChoice, read_tools
 from hearthnet.gateway.api.unused import NEVER_EMPTY
 from hearthnet.models.request import (
@@ -47,10 +46,8 @@ def read_request(
     thinking: bool | None,
     choice: ToolChoice,
     stop_field: str = "stop",
-    counting: bool = False,
 ) -> ParsedRequest:
     """The keywords are what each API spells in its own way. -1 means what it does on local servers."""
-    standin = asks_standin(body)
     tools, namespaces = read_tools(body, choice)
     seed = body.integer("seed", -(2**63), 2**63 - 1)
     repetition = body.number("repeat_penalty", 0.5, 2, default=1.0)
@@ -73,14 +70,8 @@ def read_request(
         thinking=thinking,
         one_call=bool(tools) and (choice.named or not choice.parallel),
     )
-    # The stand-in's released answers open a new turn. Raw completions, which are one message, have no turns.
-    if request.continues and len(messages) > 1 and standin and not counting:
-        complaint = "ends in an assistant's message, which the stand-in can't continue. Use a real model."
-        raise body.error("messages", complaint, "unsupported_parameter")
     window = body.integer("repeat_last_n", -1, MAX_PENALTY_WINDOW)
-    if window is not None and request.penalised:
-        if standin:
-            raise only_real_models(body, "repeat_last_n")
+    if request.penalised:
         request = replace(request, penalty_window=MAX_PENALTY_WINDOW if window == -1 else window)
     stream_options = body.child("stream_options")
     include_usage = stream_options.flag("include_usage")
@@ -116,7 +107,7 @@ def read_effort(fields: Fields, name: str) -> bool | None:
     return None if fields.peek(name) is None else fields.choice(name, _EFFORTS) not in ("none", "minimal")
 
 
-def read_format(body: Fields, form: Fields) -> str:
+def read_format(form: Fields) -> str:
     """The schema that the answer must fit, or "" for free text."""
     schema = ""
     match form.choice("type", ("text", "json_object", "json_schema"), default="text"):
@@ -128,7 +119,6 @@ def read_format(body: Fields, form: Fields) -> str:
             if description := form.text("description", ""):
                 described = {"description": description} | load(schema)
                 if described["description"] != description:
-                    needs_real_model(body, form, "description")
                     described["description"] = f"{description}\n\n{described['description'] or ''}".strip()
                 schema = compact(described, form.param("schema"))
     form.finish(harmless("name strict"))

@@ -172,7 +172,7 @@ class ResponsesReply(Reply):
             return Called(item["call_id"], read_call(Fields(function)))
         if item["type"] == "message":
             text = item["content"][0]["text"]
-            return Continued(text) if self._asked.joins else Said(Message("assistant", text))
+            return Continued(text) if self.parsed.request.continues else Said(Message("assistant", text))
         return None
 
     def _call(self, call: ToolCall) -> Json:

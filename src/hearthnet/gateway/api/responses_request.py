@@ -21,7 +21,6 @@ from hearthnet.gateway.api.parameters import (
     read_limit,
     read_request,
 )
-from hearthnet.gateway.api.released import asks_standin
 from hearthnet.gateway.api.reply import Json
 from hearthnet.gateway.api.responses_memory import KEEP_HOURS, ResponseCache, StoredResponse
 from hearthnet.gateway.api.tools import read_tool_choice
@@ -57,8 +56,6 @@ class ResponsesRequest:
     """Its conversation, if that is to be kept."""
     used: list[StoredResponse]
     """The responses that it names, or whose items it names."""
-    joins: bool
-    """Whether the answer's text becomes part of the last message. The stand-in always opens a new one."""
 
 
 def parse_responses(text: bytes | str, cache: ResponseCache) -> ResponsesRequest:
@@ -81,10 +78,10 @@ def parse_responses(text: bytes | str, cache: ResponseCache) -> ResponsesRequest
 
     text_options = body.child("text")
     text_options.refuse({"verbosity": ("medium",)})
-    schema = read_format(body, text_options.child("format"))
+    schema = read_format(text_options.child("format"))
     text_options.finish()
 
-    conversation, standin = Conversation(), asks_standin(body)
+    conversation = Conversation()
     used = _read_previous(body, cache, conversation) | _read_input(body, cache, conversation)
     parsed = read_request(
         body,
@@ -101,8 +98,7 @@ def parse_responses(text: bytes | str, cache: ResponseCache) -> ResponsesRequest
     sent["text"] = {"format": _echoed_format(sent["text"].get("format") or {})}
     # As text, since parsed JSON can take thirty times the room, and this is held until the answer ends.
     echo = {name: msgspec.Raw(compact(value, name)) for name, value in sent.items()}
-    joins = parsed.request.continues and not standin
-    return ResponsesRequest(parsed, echo, conversation.steps if store else None, list(used.values()), joins)
+    return ResponsesRequest(parsed, echo, conversation.steps if store else None, list(used.values()))
 
 
 def _echoed_format(form: Json) -> Json:

@@ -7,13 +7,8 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from hearthnet.gateway.api.fields import Fields, harmless
-from hearthnet.gateway.api.released import needs_real_model
 from hearthnet.gateway.api.unused import IN_A_TOOL
-from hearthnet.models.request import (
-    MAX_TOOLS,
-    RequestError,
-    Tool,
-)
+from hearthnet.models.request import MAX_TOOLS, RequestError, Tool
 
 # The type of a provider's own web search. Agents declare it by default, and the model is not offered it.
 _SEARCH_TOOLS = "web_search"
@@ -80,9 +75,7 @@ def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict
         raise RequestError("'tool_choice' asks for a tool that is not in 'tools'.", "tool_choice")
     if choice.required and not any(_takes_object(tools[name]) for name in names):
         raise RequestError("'tools' must have parameters of type 'object', if one must be called.", "tools")
-    chosen = (
-        _introduced(body, groups[name], namespaces[name], tools[name]) for name in tools if name in names
-    )
+    chosen = (_introduced(groups[name], namespaces[name], tools[name]) for name in tools if name in names)
     return tuple(chosen), namespaces
 
 
@@ -92,11 +85,10 @@ def _takes_object(tool: Tool) -> bool:
     return any(kind not in others for kind in (kinds if kinds and isinstance(kinds, list) else [kinds]))
 
 
-def _introduced(body: Fields, group: Fields, namespace: str, tool: Tool) -> Tool:
+def _introduced(group: Fields, namespace: str, tool: Tool) -> Tool:
     """A namespace's description is said once, before that of the first of its tools that may be called."""
     if not (description := group.text("description", "")):
         return tool
-    needs_real_model(body, group, "description")
     whole = f"About all {namespace}.* tools: {description}\n\n{tool.description}"
     return replace(tool, description=whole.strip())
 

@@ -4,8 +4,7 @@ The noise for a position is a window, chosen by seed and position, on one fixed 
 the whole vocabulary at no cost for each token, and needs no cut-off for jurors to disagree about.
 """
 
-from collections import Counter, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from functools import cache
 from hashlib import shake_128
 from math import inf, log
@@ -26,24 +25,6 @@ _LEAST_MIN_P = 1e-7
 LOUD = 7.0
 # A margin is found to within a thousandth of a logit, up to this one.
 _MAX_MARGIN, _HALVINGS = 64.0, 16
-
-
-class Said(Counter[int]):
-    """How often each token is among those that a request's penalties count."""
-
-    def __init__(self, request: Request, prompt: Sequence[int]) -> None:
-        window = request.penalty_window
-        self._recent = deque(() if window is None else prompt, window)
-        super().__init__(self._recent)
-
-    def add(self, token: int) -> None:
-        self[token] += 1
-        if len(self._recent) == self._recent.maxlen:
-            oldest = self._recent[0] if self._recent else token
-            self[oldest] -= 1
-            if not self[oldest]:
-                del self[oldest]
-        self._recent.append(token)
 
 
 def penalise(logits: Logits, request: Request, said: Mapping[int, int]) -> Logits:

@@ -35,6 +35,7 @@ from hearthnet.models.llama.grammar import Grammar, GrammarError
 from hearthnet.models.llama.native import Logits
 from hearthnet.models.llama.runs import Runs
 from hearthnet.models.llama.vocabulary import Vocabulary
+from hearthnet.models.penalties import Said
 from hearthnet.models.request import Request
 from hearthnet.models.text import Thoughts
 from hearthnet.models.tool_calls import OPEN
@@ -88,7 +89,7 @@ class Task:
         self._grammar = grammar
         budget = None if request.continues else request.thinking_budget
         self._budget = None if budget is None else ThoughtBudget(setting.vocabulary, budget)
-        self._said = sampler.Said(request, self.ids[: self.prompt_tokens])
+        self._said = Said(request, self.ids[: self.prompt_tokens])
         self._runs = Runs(self.ids, setting.vocabulary.pieces, setting.embeddings)
         self._stopped = False
 

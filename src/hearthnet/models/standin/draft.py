@@ -1,20 +1,19 @@
 """A stand-in answer in the making, with no pacing and no cache."""
 
-from collections import Counter
 from collections.abc import Sequence
 from copy import copy
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.ending import Ending, check_room
 from hearthnet.models.engine import Answer, Token
+from hearthnet.models.penalties import Said
 from hearthnet.models.prefixes import TOKEN_BYTES
-from hearthnet.models.request import Request, RequestError, answer_limit, check_features
+from hearthnet.models.request import MAX_PENALTY_WINDOW, Request, RequestError, check_features
 from hearthnet.models.standin import sampler
 from hearthnet.models.standin.examples import check_fit, rehearse, structured
 from hearthnet.models.standin.sampler import NOISE_POSITIONS
 from hearthnet.models.standin.tokenizer import END, encode_prompt, encode_tokens, tokenize
 from hearthnet.models.standin.weights import CANDIDATES, LOGIT_ROWS, MODULUS, advance, weights_of
-from hearthnet.models.tool_calls import ToolCallParser
 
 # Tokens computed at a time: under a millisecond, and all of an ordinary answer.
 BATCH_TOKENS = 512
@@ -30,31 +29,27 @@ class Draft:
         self._weights = weights_of(model)
         self._logits = sampler.nucleus(self._weights, sampler.Cutoffs.of(request))
         self._gumbel = sampler.scaled_gumbel(request.temperature)
-        self._counts = Counter[int]() if request.penalised else None
-        """How often each token is in the answer. It is replaced when it changes, so a draft can be copied."""
-        self._script = b""
+        self._said: Said | None = None
+        self.script = b""
+        """The whole answer, if it is a tool call or JSON."""
         if request.tools or request.schema:
             words = copy(self)
-            text = structured(request, lambda: words.write(1)[0].text.strip(b" .,").decode())
-            self._script = text.encode()
-
-    @property
-    def script(self) -> bytes:
-        """The whole answer, if it is a tool call or JSON."""
-        return self._script
+            self.script = structured(request, lambda: words.write(1)[0].text.strip(b" .,").decode()).encode()
+        if request.penalised:  # As in every release, it counts no prompt, and by default all of its answer.
+            self._said = Said(request, (), MAX_PENALTY_WINDOW)
 
     def write(self, count: int) -> list[Token]:
         """The next `count` tokens, which become part of the context. They may run past the answer's end."""
-        if self._script:
+        if self.script:
             tokens = tokenize(
-                self._script[self.position * TOKEN_BYTES : (self.position + count) * TOKEN_BYTES]
+                self.script[self.position * TOKEN_BYTES : (self.position + count) * TOKEN_BYTES]
             )
             tokens += [END] * (count - len(tokens))
             self.read(tokens)
             return tokens
         mixer, candidates = self._weights.mixer, self._weights.candidates
         logits, gumbel, rows, state = self._logits, self._gumbel, len(candidates), self.state
-        counts = self._counts = None if self._counts is None else self._counts.copy()
+        counts = self._said
         tokens = []
         while len(tokens) < count:
             page, first = divmod(self.position + len(tokens), NOISE_POSITIONS)
@@ -77,7 +72,7 @@ class Draft:
                 state = (state << 32 | token.id) % MODULUS
                 tokens.append(token)
                 if counts is not None:
-                    counts[token.id] += 1
+                    counts.add(token.id)
         self.state = state
         self.position += count
         return tokens
@@ -86,8 +81,9 @@ class Draft:
         """Make `tokens` part of the context, whatever the model would have said."""
         self.state = advance(self.state, encode_tokens(tokens))
         self.position += len(tokens)
-        if self._counts is not None:
-            self._counts = self._counts + Counter(token.id for token in tokens)
+        if self._said is not None:
+            for token in tokens:
+                self._said.add(token.id)
 
     def agrees(self, tokens: Sequence[Token]) -> bool:
         """Whether `tokens` are exactly what comes next."""
@@ -104,42 +100,22 @@ def read_prompt(model: Model, request: Request) -> bytes:
 def check_request(model: Model, request: Request) -> None:
     """Raise the RequestError that a host would, or one for an answer that the stand-in can't get right."""
     prompt = read_prompt(model, request)
+    # Its first releases opened a new turn there, and its answers to plain chats never change.
+    if request.continues and not request.raw:
+        message = "The stand-in can't continue an assistant's message. Use a real model."
+        raise RequestError(message, "messages", "unsupported_parameter")
     rehearse(request)
-    if request.schema or (request.tools and (request.stop or any(tool.strict for tool in request.tools))):
-        _checked_draft(model, request, prompt)
-
-
-def _checked_draft(model: Model, request: Request, prompt: bytes) -> Draft:
-    """An answer is the same in every release. So one that was wrong is refused, and never put right."""
-    draft = Draft(model, request, advance(0, prompt))
-    if script := draft.script:
-        room = answer_limit(model, request, len(prompt) // TOKEN_BYTES) * TOKEN_BYTES
-        written = script[:room]
-        if any(stop.encode() in written for stop in request.stop):
-            message = "A stop string is in the stand-in's JSON or call. Leave it out, or use a real model."
-            raise RequestError(message, "stop")
-        # The end token needs room too.
-        if request.tools and len(script) > room - TOKEN_BYTES and _seems_half_a_call(written):
-            message = "The stand-in's JSON is cut where it looks like a call's tag. Raise max_tokens."
-            raise RequestError(message, "max_tokens")
+    strict = request.schema or any(tool.strict for tool in request.tools)
+    if strict and (script := Draft(model, request, advance(0, prompt)).script):
         check_fit(request, script.decode())
-    return draft
-
-
-def _seems_half_a_call(written: bytes) -> bool:
-    """Whether this is cut JSON whose end 0.3.0 left out, because it quotes a call's tag."""
-    if written.startswith(b"<"):
-        return False
-    parser, text = ToolCallParser(), written.decode(errors="replace")
-    return "".join(map(str, parser.feed(text))) + parser.flush(cut=True) != text
 
 
 def reference(model: Model, request: Request) -> Answer:
     """The right answer."""
-    prompt = read_prompt(model, request)
-    rehearse(request)
+    check_request(model, request)
+    prompt = encode_prompt(request)
     prompt_tokens = len(prompt) // TOKEN_BYTES
-    draft = _checked_draft(model, request, prompt)
+    draft = Draft(model, request, advance(0, prompt))
     ending = Ending(model, request, prompt_tokens)
     tokens: list[Token] = []
     while not ending.finish:

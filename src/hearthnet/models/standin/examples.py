@@ -1,9 +1,7 @@
 """A JSON value that fits a schema, which is how the stand-in answers schemas and calls tools.
 
-Invariants:
-- Whether a schema can be met, and the steps that it takes, depend on the schema alone, never on the words
-  drawn. So a rehearsal with any words tells whether a request is affordable.
-- Answers are the same in every release, so a new limit may refuse a request, but never change its answer.
+Whether a schema can be met, and the steps that it takes, depend on the schema alone, never on the words
+drawn. So a rehearsal with any words tells whether a request is affordable.
 """
 
 import math
@@ -177,12 +175,11 @@ class _Writer:
         raise failure
 
     def _target(self, reference: str) -> Any:
-        """Released answers follow only a plain path, and none into a list."""
         self._look(len(reference))
         base, *path = reference.split("/")
         if base != "#":
             raise Unsupported("it refers to another document")
-        return follow(self._root, path, into_lists=False)
+        return follow(self._root, path)
 
     def _typed(self, kind: str, schema: Any, depth: int) -> Any:
         match kind:

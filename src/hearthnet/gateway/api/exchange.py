@@ -49,6 +49,7 @@ class HttpExchange:
     def __init__(self, http: web.Request, reply: Reply) -> None:
         self._http = http
         self._reply = reply
+        self._loop = asyncio.get_running_loop()
         self._woken = asyncio.Event()
         self.answer = Collector(reply.parsed, self._woken.set)
         self._ending_sent = False
@@ -61,10 +62,16 @@ class HttpExchange:
         return ending if self._ending_sent or isinstance(ending, Failure) else None
 
     async def serve(self, whole: bool) -> web.StreamResponse:
+        self._watch_silence()
+        try:
+            return await self._serve(whole)
+        finally:
+            self._silence.cancel()
+
+    async def _serve(self, whole: bool) -> web.StreamResponse:
         answer, reply = self.answer, self._reply
         await self._sleep()
         while whole and answer.ending is None:
-            self._postpone_ping()
             await self._sleep()
         answer.expire()
         if isinstance(answer.ending, Failure):
@@ -93,7 +100,7 @@ class HttpExchange:
             self._watchdog.cancel()
 
     def _watch(self) -> None:
-        self._watchdog = asyncio.get_running_loop().call_later(STALLED_SECONDS, self._on_stalled)
+        self._watchdog = self._loop.call_later(STALLED_SECONDS, self._on_stalled)
 
     def _on_stalled(self) -> None:
         if not self._failed():
@@ -112,8 +119,10 @@ class HttpExchange:
                 await self._write(reply.delta(text))
             elif answer.ending:
                 break
-            elif not await self._sleep():
+            elif self._loop.time() >= self._ping_at:
                 await self._write(reply.ping())
+            else:
+                await self._sleep()
         answer.expire()
         assert answer.ending
         if isinstance(answer.ending, Completion):
@@ -128,7 +137,7 @@ class HttpExchange:
         if transport := self._http.transport:
             transport.close()  # It sends what is buffered first, and refuses the final chunk.
             if transport.get_write_buffer_size():
-                asyncio.get_running_loop().call_later(STALLED_SECONDS, transport.abort)
+                self._loop.call_later(STALLED_SECONDS, transport.abort)
 
     async def _write(self, events: bytes) -> None:
         """It never waits for the client."""
@@ -168,14 +177,15 @@ class HttpExchange:
                 link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
 
     def _postpone_ping(self) -> None:
-        self._ping_at = asyncio.get_running_loop().time() + PING_SECONDS
+        self._ping_at = self._loop.time() + PING_SECONDS
 
-    async def _sleep(self) -> bool:
-        """Whether there was more of the answer before a ping was due."""
-        try:
-            async with asyncio.timeout_at(self._ping_at):
-                await self._woken.wait()
-        except TimeoutError:
-            return False
+    def _watch_silence(self) -> None:
+        """One timer serves a whole stream. One for each piece of text cost as much as writing it."""
+        if (left := self._ping_at - self._loop.time()) <= 0:
+            self._woken.set()
+        self._silence = self._loop.call_later(left if left > 0 else PING_SECONDS, self._watch_silence)
+
+    async def _sleep(self) -> None:
+        """Until there is more of the answer, or a ping is due."""
+        await self._woken.wait()
         self._woken.clear()
-        return True

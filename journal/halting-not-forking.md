@@ -59,4 +59,4 @@ Each halt was brought about on six to eight relays, and ended by the manual's st
   It now picks one that voted twice for that head, and the two cases are played by hand in `tests/ledger/test_restarts.py`.
 - A join link made the mark lapse, and with it the knowledge that the store was old. A lapsed mark now still shows that.
 
-Afterwards 3,000 schedules of all stories passed (`hearthnet lab ledgersim --schedules 3000`), with 519 recoveries, 477 slow starts and 66 upgrades among them.
+Afterwards 3,000 schedules of all stories passed (`hearthnet lab run ledger --runs 3000`), with 519 recoveries, 477 slow starts and 66 upgrades among them.

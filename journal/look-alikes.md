@@ -24,7 +24,7 @@ conversation's branches, and share a part only by lot".
 The first three columns are means of seeds 1 to 3 on 150 hosts, after 110 s. The last is seed 1 on 60 hosts. On `chat`, and on the first 700
 lines of Mooncake's conversation trace, the rules changed no figure. On `documents` p99 was 0.69 s for 0.68.
 
-| `hearthnet lab privacy guessing`: the stranger | By lot (400 trials) | Look-alikes (1,000) |
+| `hearthnet lab run guessing`: the stranger | By lot (400 trials) | Look-alikes (1,000) |
 |---|---|---|
 | Reads `cached_tokens`, times refusals, changes other text, or claims the lot | 6 to 7% | 8 to 9% |
 | Evicts, and sends each guess twice | 4% | 4% |

@@ -43,7 +43,7 @@ We also first seated every newcomer of a small pool at once, and all tests passe
 twenty could invite eight verified strangers in those seconds, and the network never closed. Hence the two leases, which also wait out any calls that
 would leave a model short.
 
-Ordinary nights pay nothing: five days of `hearthnet lab absence` refuse 30 hosts for 0.07 hours a day and 100 hosts for none, before and after.
+Ordinary nights pay nothing: five days of `hearthnet lab run days` refuse 30 hosts for 0.07 hours a day and 100 hosts for none, before and after.
 The simulator of weeks now has its referee count members without seats too, and passed 400 schedules with that.
 
 **Cost.** A gateway draws the jury of each host that it considers, and keeps the answer until the roster next changes.

@@ -1,8 +1,8 @@
 """What the shortest safe list of relays costs: hours a day halted, where relays sleep at night.
 
-It plays days on the ledger's real state machine, as `hearthnet lab absence` does for hosts. Colluders are 15%
+It plays days on the ledger's real state machine, as `lab run days` does for hosts. Colluders are 15%
 of the relays and never sleep. The honest ones go to sleep in a fixed random order, and half say so. The
-ledger is halted while no quorum of its seats is up. It runs on any commit since 12d39c3e.
+ledger is halted while no quorum of its seats is up.
 
     python experiments/committee/nights.py [PEAK ...]
 """
@@ -11,7 +11,7 @@ import math
 import sys
 from random import Random
 
-from hearthnet.lab.absence import COLLUDING, DAY, EPOCH_SECONDS, Town
+from hearthnet.lab.ledgersim.town import COLLUDING, DAY, EPOCH_SECONDS, Town
 from hearthnet.ledger.records import quorum_of
 
 

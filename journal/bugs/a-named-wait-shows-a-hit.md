@@ -5,7 +5,7 @@ Status: partly fixed
 It has no script. A model found it by reading, while planning [the sharing lot](../sharing-by-lot.md).
 
 **How it showed.** A stranger claims the lot, plants half of the candidates at an idle host, and asks for a wait just as the user's prompt arrives. A hit makes the wait shorter. Five conversations found 68% of fields
-among 30 candidates (`hearthnet lab privacy guessing`, 400 trials), whether the stranger read the named wait or timed a prompt of their own.
+among 30 candidates (`hearthnet lab run guessing`, 400 trials), whether the stranger read the named wait or timed a prompt of their own.
 
 **Cause.** The queue held what was really left to read.
 

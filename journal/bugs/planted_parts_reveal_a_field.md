@@ -11,7 +11,7 @@ unshared only the right decoy, in 8 of 8 trials, even for a 400-byte user messag
 samples and saw the result.
 
 **Fix.** The comparison is gone, and [only a prompt that drew the lot](../sharing-by-lot.md) changes the shared cache. With the stranger claiming
-every lot, the script finds 0 of 8. `hearthnet lab privacy guessing` has three attacks with decoys. Two of them found 43 and 50% of fields
+every lot, the script finds 0 of 8. `hearthnet lab run guessing` has three attacks with decoys. Two of them found 43 and 50% of fields
 before, and none finds any now. Its best attack on the cache finds 6.8% in 400 trials, which are the drawn users.
 
 **Tests.** Only [listed texts](../listed-texts.md) are shared now. `tests/lab/test_guessing.py::test_a_prompt_that_did_not_draw_the_lot_leaves_no_trace` runs the three attacks, and allows no undrawn user's field to be

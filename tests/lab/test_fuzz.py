@@ -15,7 +15,6 @@ from hearthnet.lab.fuzz import engines, limits
 from hearthnet.lab.fuzz.fuzzer import RATES
 from hearthnet.lab.fuzz.mutation import mutate
 from hearthnet.lab.history import History
-from hearthnet.models.standin import STANDIN
 from hearthnet.net.link import SecureLink
 from hearthnet.node.system import raise_file_limit
 from hearthnet.overlay.wire import cells
@@ -59,7 +58,9 @@ def test_nodes_keep_every_promise_while_their_own_traffic_is_mutated_in_every_la
 @pytest.mark.real
 def test_an_engine_refuses_or_serves_hostile_requests(monkeypatch):
     monkeypatch.setattr(engines, "LONGEST_CALL_SECONDS", float("inf"))
-    assert {"generated", "scored", "RequestError"} <= engines.run(STANDIN, seed=1, cases=60).keys()
+    assert {"generated", "scored", "RequestError"} <= engines.hostile_requests(seed=1, cases=60)[
+        0
+    ].figures.keys()
 
 
 def test_the_fuzzer_notices_a_parser_that_trusts_its_input(monkeypatch):
@@ -72,8 +73,9 @@ def test_the_fuzzer_notices_a_parser_that_trusts_its_input(monkeypatch):
 @pytest.mark.real
 @linux_only
 def test_the_largest_messages_fit_under_the_caps_on_memory_and_time():
-    with ProcessPoolExecutor(1, max_tasks_per_child=1) as pool:
-        assert pool.submit(limits.largest_messages, 0, 8).result()
+    results = judge(History([limits.largest(seed=0, steps=8)]))
+    assert [each.examples for each in results.values() if each.violations] == []
+    assert all(results["referee"].figures["longest_event_seconds"].values())
 
 
 @pytest.mark.real

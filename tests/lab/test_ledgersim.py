@@ -1,12 +1,18 @@
-"""The quick version of `hearthnet lab ledgersim`."""
+"""The quick version of `hearthnet lab run ledger`."""
+
+import logging
+from collections import Counter
 
 import pytest
 
-from hearthnet.lab.ledgersim import campaign, life
-from hearthnet.lab.ledgersim.mutants import IN_OUTAGES, MUTANTS
-from hearthnet.lab.ledgersim.schedule import STORIES, Schedule
+from hearthnet.cli.main import main
+from hearthnet.lab import catalog
+from hearthnet.lab.checks import judge
+from hearthnet.lab.history import History
+from hearthnet.lab.ledgersim import life
+from hearthnet.lab.ledgersim.mutants import MUTANTS
 
-# These can take hundreds of seeds to show, so `hearthnet lab ledgersim --mutant all` looks for them.
+# These can take hundreds of seeds to show, so `hearthnet lab run ledger --mutant all` looks for them.
 # test_rare_mutants.py and test_replication.py in tests/ledger run each on the schedule that it needs.
 RARE = (
     "simple-majority",
@@ -17,44 +23,81 @@ RARE = (
 )
 
 
+def judged(story, seed):
+    return judge(History([catalog.play(story, seed)]))
+
+
+def events_of(story, seeds):
+    """What happened in these runs, of which none may break a promise."""
+    events = Counter()
+    for seed in seeds:
+        results = judged(f"ledger-{story}", seed)
+        assert [each.examples for each in results.values() if each.violations] == [], f"seed {seed}"
+        events.update(results["referee"].figures)
+    return events
+
+
 def test_no_schedule_forks_loses_a_verdict_or_leaves_a_stale_lease():
-    summary = campaign.summarise(campaign.outcomes(range(72), 1, "storm"))
-    assert summary["failing_seeds"] == {}
-    assert all(summary["events"][name] > 10 for name in ("verdicts", "hand-overs", "twins", "old disks"))
+    events = events_of("storm", range(72))
+    assert all(events[name] > 10 for name in ("verdicts", "hand-overs", "twins", "old disks"))
 
 
-@pytest.mark.parametrize("story", [name for name in STORIES if name != "storm"])
+@pytest.mark.parametrize("story", [name for name in catalog.LEDGER if name not in ("storm", "life", "hosts")])
 def test_no_story_forks_the_ledger_or_hands_it_over(story):
-    summary = campaign.summarise(campaign.outcomes(range(8), 1, story))
-    assert summary["failing_seeds"] == {} and summary["events"]["verdicts"]
+    assert events_of(story, range(8))["verdicts"]
 
 
 def test_a_campaign_plays_every_story():
-    assert set(map(campaign.story_of, range(100))) >= set(STORIES)
+    assert set(map(catalog.ledger_story, range(100))) == {f"ledger-{name}" for name in catalog.LEDGER}
 
 
 def test_weeks_of_nights_guests_and_quitting_founders_hand_colluders_nothing():
-    summary = campaign.summarise(campaign.outcomes(range(75, 100), 1, "life"))
-    assert summary["failing_seeds"] == {}
-    scenes = [name for name in summary["events"] if name.startswith("scenes of")]
-    assert len(scenes) == 9 and summary["events"]["juries held by colluders"]
+    events = events_of("life", range(75, 100))
+    assert sum(name.startswith("scenes of") for name in events) == 9 and events["juries held by colluders"]
 
 
 def test_a_short_month_drops_every_cheat_and_no_one_else():
-    figures = life.month(seed=1, hosts=14, days=3)
-    assert (
-        not figures["violation"] and figures["events"]["dropped"] == figures["events"]["cheats dropped"] == 3
-    )
+    events = life.month(seed=1, hosts=14, days=3)[0].figures
+    assert events["dropped"] == events["cheats dropped"] == 3
 
 
-@pytest.mark.parametrize("story", ["storm", "recovery"])
-def test_a_seed_replays_exactly(story):
-    first, second = [], []
-    assert Schedule(story, 5, trace=first.append).run() == Schedule(story, 5, trace=second.append).run()
-    assert first == second and len(first) > 100
+@pytest.mark.parametrize("story", ["ledger-storm", "ledger-recovery"])
+def test_a_seed_replays_exactly(caplog, story):
+    def traced():
+        caplog.clear()
+        return catalog.play(story, 5), caplog.messages
+
+    caplog.set_level(logging.DEBUG, "hearthnet.lab")
+    assert traced() == traced() and len(caplog.messages) > 100
 
 
-@pytest.mark.parametrize("mutant", [name for name in MUTANTS if name not in (*RARE, *IN_OUTAGES)])
+@pytest.mark.parametrize("mutant", [name for name in MUTANTS if name not in RARE])
 def test_a_broken_safety_rule_is_noticed(mutant):
-    found = campaign.first_violation(range(2000), 1, mutant)
-    assert found and not found.violation.startswith("crash")
+    seeds = range(300 if MUTANTS[mutant].story == "hosts" else 2000)
+    with MUTANTS[mutant].apply():
+        runs = (judged(catalog.ledger_story(seed, mutant), seed) for seed in seeds)
+        assert any(each.violations for results in runs for each in results.values())
+
+
+def test_the_checks_of_scenarios_judge_a_story_too():
+    results = judged("ledger-storm", 3)
+    assert results["one_order"].cases and results["one_committee"].cases
+
+
+@pytest.fixture
+def command(caplog):
+    caplog.set_level(logging.WARNING, "hearthnet")  # So that the level which the command sets is undone.
+    return lambda *words: main(["lab", "run", *words])
+
+
+@pytest.mark.real
+def test_the_command_names_the_seed_that_shows_a_mutant_and_fails_if_none_does(command, capsys):
+    assert command("ledger", "--mutant", "notarize-twice", "--runs", "20") == 0
+    assert "double vote" in capsys.readouterr().out
+    assert command("ledger-hosts", "--mutant", "notarize-twice") == 1
+
+
+@pytest.mark.parametrize(("option", "error"), [("hosts=2", ">= 5"), ("size=9", "options are: hosts, swing")])
+def test_a_story_refuses_an_option_that_it_cannot_take(command, capsys, option, error):
+    assert command("days", "--with", option)
+    assert error in capsys.readouterr().err

@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from hearthnet.lab.ledgersim.life import HOUR, Life
+from hearthnet.lab.ledgersim.referee import Violation
 from hearthnet.ledger import refusals
 
 SIZES = [14, 20, 27]
@@ -13,7 +14,11 @@ SEEDS = range(1, 13)
 
 def rush(seed, hosts):
     life = Life(Random(seed), hosts, guests=2 * hosts, epoch_seconds=4 * HOUR)
-    return life.referee([life.rush, life.mend])
+    try:
+        life.play([life.rush, life.mend])
+    except Violation as violation:
+        return str(violation)
+    return None
 
 
 @pytest.mark.parametrize("hosts", SIZES)

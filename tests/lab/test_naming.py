@@ -7,7 +7,7 @@ from hearthnet.routing import prompt
 
 
 def fields():
-    return [fault.split()[0] for fault in naming.names(naming.different_pasts(seed=1))]
+    return [fault.split()[0] for fault in naming.names(seed=1)[0].leaks]
 
 
 def test_no_field_tells_gateways_with_different_pasts_apart():

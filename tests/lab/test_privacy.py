@@ -42,12 +42,13 @@ def test_no_view_ties_an_address_to_a_prompt_and_no_share_gives_anything_away():
 
 
 def test_frame_sizes_do_not_depend_on_the_text():
-    assert views.frame_sizes(seed=1) == []
+    (search,) = views.frame_sizes(seed=1)
+    assert search.cases and search.leaks == ()
 
 
 @pytest.mark.parametrize("relays", [12, 32])
 def test_one_hostile_node_gains_no_new_contact_and_no_prompt_for_an_entrys_operator(relays):
-    assert hostile.under_attack(seed=1, queries=8, relays=relays) == []
+    assert hostile.under_attack(seed=1, queries=8, relays=relays)[0].leaks == ()
 
 
 def test_colluders_link_a_query_only_with_an_entry_and_a_reader(monkeypatch):
@@ -65,8 +66,8 @@ def test_colluders_link_a_query_only_with_an_entry_and_a_reader(monkeypatch):
 
 
 def test_entries_do_not_drift_to_relays_that_never_leave():
-    shares = drift.entry_drift(seed=1, hours=(0, 48), relays=100, users=200)
-    assert shares[48]["now"] < shares[0]["now"] + 0.1
+    shares = drift.entry_drift(seed=1, days=2, relays=100, users=200)[0].figures
+    assert shares["day 2"]["now"] < shares["day 0"]["now"] + 0.1
 
 
 def test_the_check_notices_a_careless_log(tmp_path):

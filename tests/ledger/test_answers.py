@@ -4,7 +4,7 @@ from itertools import product
 
 import pytest
 
-from hearthnet.lab.ledgersim.stories import CheapUsurper
+from hearthnet.lab.ledgersim.cluster import CheapUsurper
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.follow.messages import MESSAGES, Offer, Proposal, Submit
 from hearthnet.ledger.roster import Rekeyed

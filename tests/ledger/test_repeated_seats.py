@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from hearthnet.lab.ledgersim.lopsided import await_seats
+from hearthnet.lab.ledgersim.story import await_seats
 from hearthnet.ledger import seating
 from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.member import EXTRA_TURNS

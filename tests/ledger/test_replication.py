@@ -7,11 +7,10 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.lab.ledgersim.cluster import Node
+from hearthnet.lab.ledgersim.cluster import CheapUsurper, Node
 from hearthnet.lab.ledgersim.forgery import forge
 from hearthnet.lab.ledgersim.mutants import MUTANTS
 from hearthnet.lab.ledgersim.referee import Violation
-from hearthnet.lab.ledgersim.stories import CheapUsurper
 from hearthnet.ledger.consensus import chain, feed, member
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import Head, Kind

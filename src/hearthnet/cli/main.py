@@ -39,13 +39,9 @@ COMMANDS = {
     "lab": "the other tools that test Hearthnet itself",
 }
 LAB_COMMANDS = {
-    "run": "run scenarios of loads, cheats and faults, and judge them against the promises",
+    "run": "run scenarios and stories of loads, cheats and faults, and judge them against the promises",
     "report": "merge, judge and plot what the machines of large runs recorded",
     "routesim": "replay a workload on thousands of simulated hosts",
-    "ledgersim": "run the ledger through seeded schedules of faults, in simulated time",
-    "absence": "play outages of hosts, or ordinary days, on the ledger's state machine",
-    "privacy": "try hostile nodes, and measure how often colluders link a query",
-    "fuzz": "feed nodes damaged, forged and oversized input",
 }
 # Commands that only other commands run.
 _UNLISTED = ("testbed-node",)

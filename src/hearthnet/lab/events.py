@@ -67,6 +67,14 @@ class Searched(_Tagged):
     leaks: tuple[str, ...] = ()
 
 
+class Refereed(_Tagged):
+    """What a story's referee found. It looks at single messages and blocks, too many for a history."""
+
+    cases: int = 0
+    figures: dict[str, Any] = msgspec.field(default_factory=dict)
+    violations: tuple[str, ...] = ()
+
+
 class Asked(_Tagged):
     """A query, which was due at a Unix time."""
 
@@ -120,9 +128,8 @@ class Listing(_Tagged):
     added: tuple[Verdict, ...] = ()
 
 
-Event = (
-    Planned | Named | Opened | Closed | Searched | Fault | Asked | Status | Listing | Usage | Sending | Read
-)
+_Seen = Fault | Asked | Status | Listing | Usage | Sending | Read
+Event = Planned | Named | Opened | Closed | Searched | Refereed | _Seen
 
 
 class Writer:

@@ -28,6 +28,9 @@ def loaded(history: History) -> tuple[float, float]:
 
 
 def report_on(history: History, windows: Sequence[tuple[float, float]] = ()) -> Figures:
+    promises = {"promises": msgspec.to_builtins(judge(history))}
+    if not (history.queries or history.usage or history.shards):
+        return {"queries": 0, "wrong": 0} | promises
     run, used, (start, end) = history.run, all_usage(history), loaded(history)
     figures = report(run, windows)
     figures["by_time"] = {at: _brief(part) for at, part in figures["by_time"].items()}
@@ -42,7 +45,7 @@ def report_on(history: History, windows: Sequence[tuple[float, float]] = ()) -> 
         **own,
         "cpu_wait": run.cpu_wait | own["cpu_wait"],
         "idle_cores": {role: round(cores, 3) for role, cores in _idle_cores(history).items()},
-        "promises": msgspec.to_builtins(judge(history)),
+        **promises,
     }
 
 

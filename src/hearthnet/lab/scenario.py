@@ -35,7 +35,7 @@ _ONLY: dict[Kind, tuple[str, ...]] = {
 }
 
 _Positive = Annotated[float, msgspec.Meta(gt=0)]
-_Count = Annotated[int, msgspec.Meta(ge=1)]
+Count = Annotated[int, msgspec.Meta(ge=1)]
 
 
 def marked_text(name: str, size: int) -> str:
@@ -60,13 +60,13 @@ class Load(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
     """Or none for all."""
     start: float = 0.0
     end: float | None = None
-    turns: _Count = 1
+    turns: Count = 1
     """The most in a conversation."""
     pause: float = 3.0
     """Mean seconds between an answer and the next turn."""
-    prompt_tokens: _Count = 12
+    prompt_tokens: Count = 12
     """What each turn adds."""
-    max_tokens: _Count = 80
+    max_tokens: Count = 80
     deadline: _Positive = 30.0
     tools: bool = False
     schema: bool = False
@@ -135,9 +135,9 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, fo
     """Its nodes are named as in a test network: "relay-0", "host-3", "gateway-1"."""
 
     seed: int
-    relays: _Count
-    hosts: _Count
-    gateways: _Count
+    relays: Count
+    hosts: Count
+    gateways: Count
     cheats: tuple[str, ...] = ()
     """The kind of each host that cheats."""
     byzantine: int = 0

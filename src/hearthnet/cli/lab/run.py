@@ -1,36 +1,42 @@
-"""`hearthnet lab run`: run scenarios, and judge them against the promises."""
+"""`hearthnet lab run`: run scenarios and stories, and judge them against the promises."""
 
 import argparse
 import contextlib
+import logging
 import sys
 import traceback
+from collections.abc import Callable, Generator
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, get_type_hints
 
 import msgspec
 
 from hearthnet.cli import bench, options
-from hearthnet.lab import changes, search
+from hearthnet.lab import catalog, search
 from hearthnet.lab.backends import processes
 from hearthnet.lab.backends.simulated import simulate
 from hearthnet.lab.bench.report import Figures
 from hearthnet.lab.devnet import Devnet
+from hearthnet.lab.events import Event
 from hearthnet.lab.history import History
+from hearthnet.lab.ledgersim import story
+from hearthnet.lab.ledgersim.mutants import MUTANTS
 from hearthnet.lab.report import broken, report_on
 from hearthnet.lab.scenario import Scenario
-from hearthnet.lab.scenes import SCENARIOS, SCENES, with_scenes
+from hearthnet.lab.scenes import SCENES, with_scenes
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import make_folder, read_json, write_json
 from hearthnet.node.lock import Lock
 
-_NAMED = {"random": search.draw, **SCENARIOS, **changes.SCENARIOS}
+Job = Callable[[], list[Event]]
 
 
 def register(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("scenario", metavar="NAME|FILE", help=f"{', '.join(_NAMED)}, or a scenario as JSON")
+    names = ", ".join([*catalog.SCENARIOS, "ledger", *catalog.STORIES])
+    add("scenario", metavar="NAME|FILE", help=f"{names}, or a scenario as JSON")
     add("--seed", type=options.count, default=1, help="decides the scenario, its traffic and its victims")
     add(
         "--scene", action="append", choices=SCENES, metavar="NAME", help="in place of its faults: %(choices)s"
@@ -42,7 +48,7 @@ def register(parser: argparse.ArgumentParser) -> None:
         action="append",
         default=[],
         metavar="KEY=VALUE",
-        help="change a field of the scenario or a network parameter, such as seconds=300",
+        help="set a scenario's field, a network parameter or a story's option, such as seconds=300",
     )
     add("--save", type=Path, metavar="FILE", help="write the scenario as JSON, and don't run it")
 
@@ -52,6 +58,8 @@ def register(parser: argparse.ArgumentParser) -> None:
     add(
         "--shrink", metavar="CHECK", help="first leave out whatever this check doesn't need in order to break"
     )
+    add("--mutant", choices=["all", *MUTANTS], metavar="RULE", help="look for a seed that shows it broken")
+    add("--trace", action="store_true", help="print every message and fault of a story of the ledger")
 
     add = parser.add_argument_group("on real processes").add_argument
     add("--dir", type=Path, help="a new folder for the network, or that of one which is running")
@@ -62,15 +70,27 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
+    if args.trace:
+        story.log.addHandler(logging.StreamHandler(sys.stdout))
+        story.log.setLevel(logging.DEBUG)
+    if _is_story(args):
+        logging.getLogger("hearthnet").setLevel(logging.ERROR)  # Its nodes warn of every fault.
+    if (_is_story(args) or args.runs > 1 or args.mutant) and (args.dir or args.save or args.shrink):
+        raise SetupError("--dir, --save and --shrink take one scenario, and no story, --runs or --mutant")
+    if args.mutant:
+        return max(_hunt(args, mutant) for mutant in (MUTANTS if args.mutant == "all" else [args.mutant]))
     if args.runs > 1:
         return _sweep(args)
-    scenario = _scenario(args, args.seed)
-    if args.shrink:
-        scenario = _shrunk(scenario, args.shrink)
-    if args.save:
-        write_json(args.save, scenario)
-        return 0
-    figures = report_on(_on_processes(args, scenario) if args.dir else History([simulate(scenario)]))
+    if _is_story(args):
+        figures = report_on(History([_job(args, args.seed, None)()]))
+    else:
+        scenario = _scenario(args, args.seed)
+        if args.shrink:
+            scenario = _shrunk(scenario, args.shrink)
+        if args.save:
+            write_json(args.save, scenario)
+            return 0
+        figures = report_on(_on_processes(args, scenario)) if args.dir else _simulate(scenario)
     bench.print_figures(figures)
     for name, result in figures["promises"].items():
         word = "BROKEN" if result["violations"] else "kept" if result["cases"] else "not tried"
@@ -79,8 +99,8 @@ def run(args: argparse.Namespace) -> int:
 
 
 def _scenario(args: argparse.Namespace, seed: int) -> Scenario:
-    if args.scenario in _NAMED:
-        scenario = _NAMED[args.scenario](seed)
+    if args.scenario in catalog.SCENARIOS:
+        scenario = catalog.SCENARIOS[args.scenario](seed)
     else:
         scenario = read_json(Path(args.scenario), Scenario, "a scenario")
     fields: dict[str, Any] = msgspec.to_builtins(scenario) | {
@@ -97,25 +117,62 @@ def _scenario(args: argparse.Namespace, seed: int) -> Scenario:
     return scenario
 
 
-def _sweep(args: argparse.Namespace) -> int:
-    if args.dir or args.save or args.shrink:
-        raise SetupError("--dir, --save and --shrink take one scenario; leave out --runs")
-    seeds, status = range(args.seed, args.seed + args.runs), 0
+def _is_story(args: argparse.Namespace) -> bool:
+    return args.scenario in ("ledger", *catalog.STORIES)
+
+
+def _job(args: argparse.Namespace, seed: int, mutant: str | None) -> Job:
+    if not _is_story(args):
+        return partial(simulate, _scenario(args, seed))
+    name = catalog.ledger_story(seed, mutant) if args.scenario == "ledger" else args.scenario
+    kinds, given = get_type_hints(catalog.STORIES[name], include_extras=True), {}
+    del kinds["seed"], kinds["return"]
+    if args.scene or dict(args.changes).keys() - kinds.keys():
+        raise SetupError(f"{name} has no scenes, and its options are: {', '.join(kinds) or 'none'}")
+    for key, value in args.changes:
+        try:
+            given[key] = options.model(str(value)) if key == "model" else msgspec.convert(value, kinds[key])
+        except msgspec.ValidationError as error:
+            raise SetupError(f"--with {key}: {error}") from error
+    return partial(catalog.play, name, seed, **given)
+
+
+def _lines(args: argparse.Namespace, mutant: str | None) -> Generator[Figures, None, None]:
+    """One for each seed, in order."""
+    seeds = range(args.seed, args.seed + args.runs)
+    jobs = [_job(args, seed, mutant) for seed in seeds]
     with ProcessPoolExecutor(max(1, args.jobs)) as pool:
-        for seed, line in zip(seeds, pool.map(_outline, map(partial(_scenario, args), seeds)), strict=True):
-            print(msgspec.json.encode({"seed": seed} | line).decode(), flush=True)
-            status |= bool(line["broken"])
-    return status
+        yield from pool.map(partial(_outline, mutant), seeds, jobs)
 
 
-def _outline(scenario: Scenario) -> Figures:
+def _sweep(args: argparse.Namespace) -> int:
+    failed = []
+    for line in _lines(args, None):
+        print(msgspec.json.encode(line).decode(), flush=True)
+        if line["broken"]:
+            failed.append(line["seed"])
+    print(f"{len(failed)} of {args.runs} seeds broke a check", *failed, file=sys.stderr)
+    return int(bool(failed))
+
+
+def _hunt(args: argparse.Namespace, mutant: str) -> int:
+    """Fails if no seed shows the mutant."""
+    with contextlib.closing(_lines(args, mutant)) as lines:
+        found = next((line for line in lines if line["broken"]), None)
+    print(f"{mutant}:", f"seed {found['seed']}, {found['broken']}" if found else "NOT NOTICED", flush=True)
+    return int(not found)
+
+
+def _outline(mutant: str | None, seed: int, job: Job) -> Figures:
     """A node's exception ends its own run, and not the others."""
     try:
-        figures = _simulate(scenario)
+        with MUTANTS[mutant].apply() if mutant else contextlib.nullcontext():
+            figures = report_on(History([job()]))
     except Exception:
-        return {"broken": {"exception": traceback.format_exc(limit=-4).splitlines()}}
+        return {"seed": seed, "broken": {"exception": traceback.format_exc(limit=-4).splitlines()}}
     found = {name: figures["promises"][name]["examples"] for name in broken(figures)}
-    return {"queries": figures["queries"], "wrong": figures["wrong"], "broken": found}
+    own = figures["promises"].get("referee", {}).get("figures", {})
+    return {"seed": seed, "queries": figures["queries"], "wrong": figures["wrong"], **own, "broken": found}
 
 
 def _simulate(scenario: Scenario) -> Figures:

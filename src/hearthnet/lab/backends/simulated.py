@@ -9,16 +9,16 @@ from contextlib import nullcontext
 from functools import lru_cache, partial
 from itertools import cycle
 from random import Random
+from typing import cast
 from unittest.mock import patch
 
-import msgspec
 from msgspec.structs import replace
 
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Completion, Failure, Listener, Options
 from hearthnet.host.core import Host
-from hearthnet.lab import byzantine, cheats, events, usage
-from hearthnet.lab.backends.operators import Operators
+from hearthnet.lab import byzantine, cheats, events, operators, usage
+from hearthnet.lab.backends import readings
 from hearthnet.lab.backends.recorder import STATUS_SECONDS, VERDICTS_SECONDS
 from hearthnet.lab.bench.player import Player
 from hearthnet.lab.bench.records import CONNECTION_LOST
@@ -35,11 +35,13 @@ from hearthnet.lab.scenario import MARKER, Scenario
 from hearthnet.lab.witness import Read
 from hearthnet.lab.world import START_OF_TIME, Machine
 from hearthnet.ledger import records
+from hearthnet.ledger.consensus.replica import Replica
 from hearthnet.ledger.follow.committee import BLS
+from hearthnet.ledger.state import transactions as tx
+from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models.request import Request
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 from hearthnet.net.runtime import Timer
-from hearthnet.node.verdicts import verdict_json
 from hearthnet.relay.core import Relay
 
 # Times near START_OF_TIME are rounded by less than this.
@@ -149,7 +151,7 @@ class Simulation:
         network.leave_out([node.key for node in late])
         for node in late:
             node.running = False
-        self._operators = Operators(network)
+        self._inviters = cycle(founder.id for founder in network.genesis.founders)
         if scenario.link_delay:
             slow = {self._nodes[place.name].machine for place in places["relay"] if plan.is_slow(place)}
             self._world.delay = lambda one, other: (
@@ -200,7 +202,16 @@ class Simulation:
             each for each in self._nodes.values() if each.role == "relay" and each.running and not each.cheat
         ]
         for name, relay in zip(vote.nodes, cycle(relays)):
-            relay.call(partial(self._operators.vote, vote.kind, self._nodes[name].key, relay.key))
+            relay.call(partial(self._cast, vote.kind == "add_model", self._nodes[name].key, relay))
+
+    def _cast(self, adding: bool, founder: bytes, relay: _Node) -> None:
+        """Unless it is counted already. One is lost if its founder casts another on the same block."""
+        ledger, roster = relay.program.ledger, relay.program.ledger.roster
+        order = tx.AddModel(STANDIN_SMALL) if adding else tx.RetireModel(STANDIN.name)
+        done = STANDIN_SMALL.name in roster.models if adding else STANDIN.name not in roster.models
+        if not (done or roster.founders.operator_of(founder) in roster.voters_for(order_digest(order))):
+            decree = tx.Decree(ledger.time, order)
+            ledger.submit(tx.encode_transaction(roster.network, self.network.keys[founder], decree))
 
     def _finish(self, players: list[Player], began: float) -> list[Event]:
         world = self._world
@@ -243,21 +254,33 @@ class Simulation:
 
     def alter(self, node: str, kind: Kind) -> None:
         victim, network = self._nodes[node], self.network
-        machine = victim.machine
+        machine, key, applications = victim.machine, victim.key, network.applications
+        ledgers = {id: cast(Replica, relay.ledger) for id, relay in network.relays.items()}
+        newest = max(ledgers.values(), key=lambda ledger: ledger.height)
         match kind:
             case "restore":
-                self._operators.restore(victim.key)
+                machine.store.replace(operators.KEYS_ALONE if victim.role == "relay" else {})
             case "move":
-                network.move(victim.key)
+                network.move(key)
             case "new_model":
-                self._operators.change_model(victim.key)
+                applications[key] = replace(applications[key], model=STANDIN_SMALL.name)
             case "join":
-                self._operators.invite(victim.key)
+                # Founders take turns. One that was dropped, and may be off the roster, has no invitations.
+                able = {
+                    n.id for n in newest.roster.nodes.values() if n.standing is not records.Standing.DROPPED
+                }
+                inviter = network.keys[next(founder for founder in self._inviters if founder in able)]
+                invitation = tx.encode_transaction(newest.roster.network, inviter, tx.Invite(key))
+                applications[key] = replace(applications[key], invitation=invitation)
             case "recovery":
-                down = (each for each in self._nodes.values() if not each.running and each is not victim)
-                self._operators.recover(victim.key, [each.key for each in down if each.role == "relay"])
+                gone = {n.key for n in self._nodes.values() if n.role == "relay" and not n.running} - {key}
+                keys = [network.keys[each.id] for each in network.genesis.founders if each.id not in gone]
+                draft = operators.draft_recovery(network.genesis, machine, ledgers[key], gone, keys)
+                operators.apply_recovery(network.genesis, machine, draft)
             case _:
                 machine.lose_disk(network.genesis, victim.old_disk if kind == "old_disk" else {})
+        if kind in ("restore", "join"):
+            operators.give_link(network.genesis, machine, newest)
         if kind == "new_key":
             victim.key = network.join(self._build_host(victim.cheat), operator_of=victim.key)
             victim.machine.crash()
@@ -305,46 +328,30 @@ class Simulation:
 
     def _sweep(self) -> None:
         for role, meter in self._meters.items():
-            readings = {n.id: n.reading() for n in self._nodes.values() if n.role == role and n.running}
-            self._events.append(meter.take(self._clock(), readings))
+            used = {n.id: n.reading() for n in self._nodes.values() if n.role == role and n.running}
+            self._events.append(meter.take(self._clock(), used))
 
     def _read_status(self, node: _Node) -> None:
         asked = self._clock()
 
         def read() -> None:
-            program, ledger = node.program, node.program.ledger
-            ready = program.ready and ledger.leased()  # First, since asking brings a gateway up to date.
-            seats = tuple(seat.id[: ID_DIGITS // 2].hex() for seat in ledger.roster.epoch.committee)
+            program = node.program
             counter = {"host": "queries_total", "gateway": "attempts_total"}.get(node.role)
             queries = int(program.counters()[counter]) if counter else 0
-            state = ready, ledger.height, seats, queries
-            verdicts = ledger.roster.verdict_count, ledger.roster.verdict_chain.hex()[:ID_DIGITS]
-            self._events.append(events.Status(node.id, asked, self._clock(), *state, *verdicts))
+            status = readings.status(node.id, program.ledger, asked, self._clock(), program.ready, queries)
+            self._events.append(status)
 
         node.call(read)
 
     def _read_verdicts(self, node: _Node) -> None:
         asked = self._clock()
-        listed: list[events.Verdict] = []
 
-        def ask() -> None:
-            node.program.ledger.verdicts(len(listed), take)
+        def write(listed: tuple[events.Verdict, ...]) -> None:
+            self._events.append(events.Listing(node.id, asked, self._clock(), 0, listed))
 
-        def take(page: list[records.Verdict] | None) -> None:
-            if page:
-                listed.extend(_verdict(verdict) for verdict in page)
-                ask()
-            elif page is not None:
-                self._events.append(events.Listing(node.id, asked, self._clock(), 0, tuple(listed)))
-
-        node.call(ask)
+        node.call(lambda: readings.list_verdicts(node.program.ledger, write))
 
 
 @lru_cache(maxsize=1 << 18)
 def _distance(seed: int, sender: str, receiver: str) -> float:
     return link_delay(Random(f"{seed} {sender} {receiver}").random())
-
-
-@lru_cache(maxsize=4096)
-def _verdict(verdict: records.Verdict) -> events.Verdict:
-    return msgspec.convert(verdict_json(verdict) | {"host": verdict.host.hex()[:ID_DIGITS]}, events.Verdict)

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from hearthnet.lab.checks import answers, leases, privacy, service, verdicts
 from hearthnet.lab.checks.result import Result
+from hearthnet.lab.events import Refereed
 from hearthnet.lab.history import History
 
 CHECKS: tuple[Callable[[History], Result], ...] = (
@@ -30,4 +31,7 @@ CHECKS: tuple[Callable[[History], Result], ...] = (
 
 
 def judge(history: History) -> dict[str, Result]:
-    return {check.__name__: check(history) for check in CHECKS}
+    results = {check.__name__: check(history) for check in CHECKS}
+    for found in history.all(Refereed):
+        results["referee"] = Result.of(found.cases, found.violations, **found.figures)
+    return results

@@ -112,7 +112,7 @@ def held_answers(history: History) -> Result:
     # A held answer that fails is asked again unseen, so the cheats' part is taken from their share of hosts.
     hosts, exposed = history.with_role("host"), cheat_in_service(history)
     colluders = sum(map(history.cheats, hosts))
-    theirs = sum(exposed(query.sent) for query in held) * colluders / len(hosts)
+    theirs = sum(exposed(query.sent) for query in held) * colluders / max(1, len(hosts))
     if wrong and len(wrong) >= COLLUDERS_PASS * theirs:
         result.violate(f"{len(wrong)} of {len(held)} were wrong, first {wrong[0]}")
     return result

@@ -6,18 +6,11 @@ from hearthnet.lab.history import History
 
 def nothing_on_disk(history: History) -> Result:
     """No prompt, answer or user's address reaches a node's disk or log."""
-    result = Result(len(history.closings))
-    for closed in history.closings:
-        for leak in closed.leaks:
-            result.violate(leak)
-    return result
+    return Result.of(len(history.closings), [leak for closed in history.closings for leak in closed.leaks])
 
 
 def private_views(history: History) -> Result:
     """Nothing that a node receives, or shows on a page, tells more than its place on a path must."""
-    result = Result(sum(search.cases for search in history.searches))
-    for search in history.searches:
-        result.figures[search.name] = len(search.leaks)
-        for leak in search.leaks:
-            result.violate(leak)
-    return result
+    leaks = [leak for search in history.searches for leak in search.leaks]
+    figures = {search.name: len(search.leaks) for search in history.searches}
+    return Result.of(sum(search.cases for search in history.searches), leaks, **figures)

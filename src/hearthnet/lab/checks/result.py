@@ -1,5 +1,6 @@
 """What one check found."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 Figure = int | float | dict[str, int] | dict[str, float] | None
@@ -15,6 +16,10 @@ class Result:
     violations: int = 0
     examples: list[str] = field(default_factory=list)
     figures: dict[str, Figure] = field(default_factory=dict)
+
+    @classmethod
+    def of(cls, cases: int, violations: Sequence[str], **figures: Figure) -> "Result":
+        return cls(cases, len(violations), list(violations[:MAX_EXAMPLES]), figures)
 
     def violate(self, evidence: str) -> None:
         self.violations += 1

@@ -12,12 +12,15 @@ from time import thread_time
 
 from msgspec.structs import replace
 
+from hearthnet.lab.events import Event, Refereed
 from hearthnet.lab.fuzz.mutation import inflate, mutate
+from hearthnet.lab.scenario import Count
 from hearthnet.ledger.records import Model
 from hearthnet.models.catalog import prepare_engine
 from hearthnet.models.engine import Answer, Busy, Engine, Token
 from hearthnet.models.request import Message, Request, RequestError, Tool, ToolCall
 from hearthnet.models.settings import EngineSettings
+from hearthnet.models.standin import STANDIN
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.wire import Codec, encode
@@ -28,12 +31,12 @@ _WATCHED_SECONDS = 0.5
 _CASE: Codec[tuple[Request, Answer]] = Codec(tuple[Request, Answer])
 
 
-def run(model: Model, seed: int, cases: int) -> dict[str, float]:
+def hostile_requests(seed: int, model: Model = STANDIN, cases: Count = 400) -> list[Event]:
     """Count how the cases ended. Raises if the engine does, blocks its caller, or stops answering."""
     return asyncio.run(_run(model, Random(seed), cases))
 
 
-async def _run(model: Model, lot: Random, cases: int) -> dict[str, float]:
+async def _run(model: Model, lot: Random, cases: int) -> list[Event]:
     settings = EngineSettings(profile="instant", threads=2, streams=4, cache_tokens=4096)
     engine = prepare_engine(SocketRuntime(asyncio.get_running_loop()), model, settings).start()
     try:
@@ -51,7 +54,7 @@ async def _run(model: Model, lot: Random, cases: int) -> dict[str, float]:
                 outcomes[outcome] += 1
                 longest = max(longest, seconds)
         assert (await _answer(engine, plain, 60)).finish, "the engine no longer answers"
-        return {**outcomes, "longest_call_seconds": round(longest, 2)}
+        return [Refereed(outcomes.total(), {**outcomes, "longest_call_seconds": round(longest, 2)})]
     finally:
         engine.close()
 

@@ -5,20 +5,24 @@ import resource
 import socket
 import time
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from msgspec.structs import replace
 
 from hearthnet.lab import scenes
 from hearthnet.lab.backends.simulated import Simulation
-from hearthnet.lab.checks import judge
+from hearthnet.lab.devnet import Devnet
+from hearthnet.lab.events import Event, Refereed
 from hearthnet.lab.fuzz.fuzzer import RATES, STEP_SECONDS
 from hearthnet.lab.fuzz.mutation import inflate
-from hearthnet.lab.history import History
 from hearthnet.lab.listing import ListedNode
 from hearthnet.lab.network import Network
+from hearthnet.lab.scenario import Count
+from hearthnet.lab.world import Event as Scheduled
 from hearthnet.lab.world import World
 from hearthnet.models.engine import Token
 from hearthnet.models.placement import UNPLACED
@@ -29,6 +33,7 @@ from hearthnet.net.runtime import Link
 from hearthnet.net.sockets import split_address
 from hearthnet.net.watchdog import Watchdog
 from hearthnet.net.wire import encode
+from hearthnet.node.system import raise_file_limit
 from hearthnet.overlay.client.exchange import Exchange, Unanswered
 from hearthnet.overlay.wire.messages import MAX_WAIT, Generate
 from hearthnet.overlay.wire.transcript import Terms
@@ -49,9 +54,24 @@ def cap_memory(pid: int, more_bytes: int) -> None:
     resource.prlimit(pid, resource.RLIMIT_AS, (size + more_bytes, resource.RLIM_INFINITY))
 
 
-def largest_messages(seed: int, steps: int) -> dict[str, float]:
-    """Run on inflated traffic under the caps, in a process of its own. Gives the longest CPU time that one
-    event took on each kind of node."""
+def largest(seed: int, steps: Count = 80) -> list[Event]:
+    """Inflated traffic under the caps. Gives the longest CPU time that one event took on each role."""
+    with ProcessPoolExecutor(1, max_tasks_per_child=1) as pool:
+        return pool.submit(_largest_messages, seed, steps).result()
+
+
+def floods(seed: int) -> list[Event]:
+    """The megabytes that each flood adds to a host or a real relay. They don't depend on the seed."""
+    with ProcessPoolExecutor(1, max_tasks_per_child=1) as pool:
+        grown: dict[str, float | None] = {"longest requests": pool.submit(queued_requests, 60).result()}
+    raise_file_limit()
+    with TemporaryDirectory(prefix="hearthnet-fuzz-") as folder, Devnet(Path(folder)) as net:
+        grown |= {name: flood(relay, name) for name, relay in zip(FLOODS, net.relays, strict=False)}
+    broken = tuple(f"{name} broke a relay" for name in grown if grown[name] is None)
+    return [Refereed(len(grown), grown, broken)]
+
+
+def _largest_messages(seed: int, steps: int) -> list[Event]:
     scenario, seconds = scenes.fuzz(seed), steps * STEP_SECONDS
     faults = (replace(scenario.faults[0], end=seconds),)
     calm = scenario.seconds - scenes.FUZZ_SECONDS
@@ -61,23 +81,21 @@ def largest_messages(seed: int, steps: int) -> dict[str, float]:
     world, longest = fuzzer.network.world, dict.fromkeys(("relay", "host", "gateway"), 0.0)
     names = (place.role for place in scenario.plan().places())
     roles = dict(zip(fuzzer.network.machines.values(), names, strict=True))
-    schedule = world.at
 
     def timed(role: str, callback: Callable[[], object]) -> None:
         start, own = time.process_time(), fuzzer.seconds_changing
         callback()
         longest[role] = max(longest[role], time.process_time() - start - (fuzzer.seconds_changing - own))
 
-    vars(world)["at"] = lambda when, callback, machine=None: schedule(
-        when, partial(timed, roles[machine], callback) if machine in roles else callback, machine
-    )
+    def add(when: float, event: Scheduled) -> Scheduled:
+        if event.machine in roles and event.callback:
+            event.callback = partial(timed, roles[event.machine], event.callback)
+        return World.add(world, when, event)
+
+    vars(world)["add"] = add
     cap_memory(os.getpid(), NETWORK_MEMORY_BYTES)
     resource.setrlimit(resource.RLIMIT_CPU, (NETWORK_CPU_SECONDS, resource.RLIM_INFINITY))
-    broken = {
-        name: each.examples for name, each in judge(History([simulation.run()])).items() if each.violations
-    }
-    assert not broken, broken
-    return longest
+    return [*simulation.run(), Refereed(fuzzer.mutations.total(), {"longest_event_seconds": longest})]
 
 
 class _Deaf:

@@ -1,1 +1,1 @@
-"""A seeded simulator that runs real replicas and followers through faults, and referees the outcome."""
+"""Worlds that hold only the ledger, or only its state machine, and the stories that are played in them."""

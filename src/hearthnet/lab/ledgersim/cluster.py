@@ -13,13 +13,13 @@ from msgspec.structs import replace
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.crypto.sealing import SealingKeys
 from hearthnet.crypto.signing import SigningKey
+from hearthnet.lab.byzantine.ledger import UsurpingReplica
 from hearthnet.lab.ledgersim.cheap import CHEAP
 from hearthnet.lab.world import START_OF_TIME, Machine, World
 from hearthnet.ledger.consensus.replica import Replica
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.follow.messages import MESSAGES, Inquiry, Testimony
 from hearthnet.ledger.follow.presence import Presence
-from hearthnet.ledger.follow.tracker import Tracker
 from hearthnet.ledger.follow.witness import testimony_subject, vouch
 from hearthnet.ledger.jury import jury
 from hearthnet.ledger.records import Genesis, Parameters, Standing
@@ -60,6 +60,10 @@ class CheapReplica(Replica):
             self._send(relay, message)
 
 
+class CheapUsurper(UsurpingReplica):
+    scheme = CHEAP
+
+
 class CheapFollower(Follower):
     scheme = CHEAP
 
@@ -93,7 +97,7 @@ class Node:
         self.cluster = cluster
         self.name = name
         self.key = key
-        self.id = key.id if key else None
+        self.id = key.id if key else b""
         self.machine: Machine = cluster.world.machine(name)
         self.ledger: Replica | Follower | None = None
         self.build: Callable[..., Replica] = CheapReplica
@@ -107,6 +111,11 @@ class Node:
         self.host_key: SigningKey | None = None
         """Set for a follower that bears witness as a host does."""
         self._links: dict[Node, LooseLink] = {}
+
+    @property
+    def replica(self) -> Replica:
+        assert isinstance(self.ledger, Replica)
+        return self.ledger
 
     def link_to(self, other: "Node") -> "LooseLink":
         if other not in self._links:
@@ -125,14 +134,13 @@ class Node:
                 self.presence = Presence(
                     machine, self.ledger, self.key, SealingKeys(machine.random), application
                 )
+            cluster.link_anew(self)
         else:
             self.ledger = CheapFollower(machine, cluster.genesis, machine.store, self.lazy)
             self.ledger.witness.invitation = self.invitation
             self.entries = list(cluster.entries_of(self))
             for relay in self.entries:
                 self.ledger.link_up(self.link_to(relay), self.host_key)
-        if self.key:
-            cluster.link_anew(self)
         cluster.on_start(self, self.ledger)
 
     def crash(self) -> None:
@@ -154,7 +162,7 @@ class LooseLink:
     trouble = ""
 
     def __init__(self, near: Node, far: Node, address: str) -> None:
-        self.peer = far.id
+        self.peer = far.id or None
         self.address = address
         self._near = near
         self._far = far
@@ -169,11 +177,10 @@ class LooseLink:
         self._near.cluster.on_accusation(self._far, self._near, PeerError("the link was closed"))
 
 
-def _reraise(sender: Node, receiver: Node, error: PeerError) -> None:
-    raise error
-
-
 class Cluster:
+    present = False
+    """Whether relays renew their presence."""
+
     def __init__(
         self,
         seed: int,
@@ -187,16 +194,11 @@ class Cluster:
         self.random = self.world.random
         founded = genesis_of(relays, hosts, "simulated", int(START_OF_TIME * 1000) - 1)
         self.genesis = replace(founded, name=name or f"simulated {seed}", parameters=parameters)
-        self.present = False
-        """Whether relays renew their presence."""
         self.relays: list[Node] = []
         self.by_id: dict[bytes, list[Node]] = {}
         for index in range(relays):
             self.add_relay(f"relay{index}", key_of("relay", index))
         self.followers = [Node(self, f"follower{index}", None) for index in range(followers)]
-        self.on_start: Callable[[Node, Tracker], object] = lambda node, ledger: None
-        self.on_accusation: Callable[[Node, Node, PeerError], object] = _reraise
-        self.fate: Callable[[Node, Node, bytes], list[Delivery]] = self.prompt_delivery
         self.host_keys = {key.id: key for key in map(partial(key_of, "host"), range(hosts))}
         self.present_hosts = list(self.host_keys.values())
         self.blank_witnesses = list(self.host_keys.values())
@@ -278,8 +280,16 @@ class Cluster:
                 for ledger in ledgers:
                     ledger.submit(encode_transaction(self.genesis.network(), key, body))
 
-    def prompt_delivery(self, sender: Node, receiver: Node, message: bytes) -> list[Delivery]:
-        return [(0.005 + 0.04 * self.random.random(), message)]
+    def on_start(self, node: Node, ledger: Replica | Follower) -> None:
+        """Told whenever a node starts."""
+
+    def on_accusation(self, sender: Node, receiver: Node, error: PeerError) -> None:
+        raise error
+
+    def prompt_delivery(self, sender: Node, receiver: Node, encoded: bytes) -> list[Delivery]:
+        return [(0.005 + 0.04 * self.random.random(), encoded)]
+
+    fate = prompt_delivery
 
     def carry(self, sender: Node, receiver: Node, message: bytes) -> None:
         world = self.world

@@ -6,16 +6,20 @@ seen, from who is really up, and takes from the ledger only whether it is open a
 """
 
 import math
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import count, product
 from random import Random
+from typing import Annotated
+
+from msgspec import Meta
 
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.lab.absence import COLLUDING, EPOCH_SECONDS, Signed, Town
+from hearthnet.lab.events import Event, Refereed
 from hearthnet.lab.ledgersim.cluster import key_of
 from hearthnet.lab.ledgersim.referee import Violation
+from hearthnet.lab.ledgersim.town import COLLUDING, EPOCH_SECONDS, Signed, Town
+from hearthnet.lab.scenario import Count
 from hearthnet.ledger.jury import admission_case, jury
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import hindrance
@@ -26,6 +30,8 @@ from hearthnet.ledger.state.transactions import AddFounder, Call, Decree, Findin
 HOUR, DAY = 3600, 86_400
 # Leaders are known ahead. Among 15% colluders, this many lead in a row about twice a month.
 CENSORED_BLOCKS = 7
+# Enough that a night leaves a jury.
+_Hosts = Annotated[int, Meta(ge=14)]
 
 
 class Life(Town):
@@ -79,14 +85,11 @@ class Life(Town):
         if self._steady and roster.closed:
             raise Violation(f"colluders closed a steady network, with {roster.present} present")
 
-    def referee(self, scenes: Iterable[Callable[[], object]]) -> str | None:
-        """Play the scenes, and return the first violation."""
-        try:
-            for scene in scenes:
-                scene()
-        except Violation as violation:
-            return str(violation)
-        return None
+    def play(self, scenes: Iterable[Callable[[], object]]) -> list[Event]:
+        for scene in scenes:
+            scene()
+        moments = self.counts["moments open"] + self.counts["moments closed"]
+        return [Refereed(moments, {**self.counts, "days": round(self.elapsed / DAY, 1)})]
 
     def live(self, epochs: int) -> None:
         """What has just changed is judged at once, and then at each of these epochs."""
@@ -356,15 +359,15 @@ class Life(Town):
         self._suspended = suspended
 
 
-def play_hours(seed: int) -> tuple[str | None, Counter[str]]:
+def hours(seed: int) -> list[Event]:
     """One schedule of hours. Twice the colluders of the design can suspend hosts, and must drop none."""
     lot = Random(seed)
     hosts, share = lot.choice((20, 27, 40, 60)), lot.choice((COLLUDING, 2 * COLLUDING))
     life = Life(lot, hosts, 0, EPOCH_SECONDS, share, relays=lot.choice((7, 10, 14)))
-    return life.referee([life.troubles]), life.counts
+    return life.play([life.troubles])
 
 
-def play_weeks(seed: int) -> tuple[str | None, Counter[str]]:
+def weeks(seed: int) -> list[Event]:
     """One schedule of a week or so, or of the five weeks after founders quit."""
     lot = Random(seed)
     hosts, quits = lot.choice((14, 20, 27, 40)), lot.random() < 0.2
@@ -381,24 +384,14 @@ def play_weeks(seed: int) -> tuple[str | None, Counter[str]]:
     ]
     chosen = [life.succession] if quits else lot.choices(scenes, k=lot.randint(2, 5))
     life.counts.update(f"scenes of {scene.__name__}" for scene in chosen)
-    return life.referee([*chosen, life.mend]), life.counts
+    return life.play([*chosen, life.mend])
 
 
-def month(seed: int, hosts: int, days: int = 30) -> dict[str, object]:
+def month(seed: int, hosts: _Hosts = 40, days: Count = 30) -> list[Event]:
     """Days of real epochs, each with a cheat and a 3:1 night. Other scenes come between them, weekly."""
     life = Life(
         Random(seed), hosts, guests=days + 3 * hosts * math.ceil(days / 7), epoch_seconds=EPOCH_SECONDS
     )
     weekly = {1: life.ambush, 2: life.visit, 4: life.coup, 5: life.reserve, 6: life.outage}
-
-    def scenes() -> Iterator[Callable[[], object]]:
-        for day in range(days):
-            yield from filter(None, (life.cheat, partial(life.night, 3), weekly.get(day % 7)))
-        yield life.mend
-
-    violation = life.referee(scenes())
-    return {
-        "days": round(life.elapsed / DAY, 1),
-        "violation": violation,
-        "events": dict(sorted(life.counts.items())),
-    }
+    daily = [(life.cheat, partial(life.night, 3), weekly.get(day % 7)) for day in range(days)]
+    return life.play([*(scene for day in daily for scene in day if scene), life.mend])

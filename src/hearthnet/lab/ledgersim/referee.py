@@ -43,19 +43,17 @@ class Referee:
         self._cluster = cluster
         self._listed: set[bytes] = set()
         self._absent: set[bytes] = set()
-        self._started: dict[bytes | None, float] = {}
+        self._started: dict[bytes, float] = {}
         self._votes: dict[tuple[bytes, int, int, Kind], bytes] = {}
         self._proposed: dict[Head, float] = {}
         self._committed: dict[int, float] = {}
 
-    def excuse_votes(self, node: Node) -> None:
-        assert node.id
-        self.excused.add(node.id)
+    def excuse_votes(self, *nodes: Node) -> None:
+        self.excused.update(node.id for node in nodes)
 
-    def excuse_absence(self, node: Node) -> None:
-        """It may be unlisted from now on."""
-        assert node.id
-        self._absent.add(node.id)
+    def excuse_absence(self, *nodes: Node) -> None:
+        """They may be unlisted from now on."""
+        self._absent.update(node.id for node in nodes)
 
     def give_up_above(self, height: int) -> None:
         """The founders abandon the later blocks, none of which has a verdict."""
@@ -92,14 +90,6 @@ class Referee:
                 stale = self._cluster.world.time - self._committed[node.ledger.height]
                 if stale > limit:
                     raise Violation(f"stale lease: {node.name} holds one on a head {stale:.1f} s old")
-
-    def check_history(self, node: Node, listed: Sequence[Verdict] | None, count: int) -> None:
-        """`listed` must be the committed verdicts in order, and at least the first `count`."""
-        expected = [self.verdicts.get(seq) for seq in range(1, max(count, len(listed or ())) + 1)]
-        if listed is None or list(listed) != expected:
-            raise Violation(
-                f"lost verdict: {node.name} lists other verdicts than the {len(expected)} committed"
-            )
 
     def _on_advance(self, node: Node, ledger: Tracker, changes: Sequence[Change] | None) -> None:
         head, now = ledger.head, self._cluster.world.time

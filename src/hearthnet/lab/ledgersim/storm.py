@@ -7,17 +7,17 @@
 """
 
 import math
-from collections.abc import Callable
 from functools import partial
 
-from hearthnet.lab.ledgersim.cluster import Cluster, Delivery, Node
+from hearthnet.lab.ledgersim.cluster import Delivery, Node
 from hearthnet.lab.ledgersim.forgery import forge
-from hearthnet.lab.ledgersim.referee import HONEST_SKEW_SECONDS, Referee
-from hearthnet.lab.ledgersim.story import Story, small_cluster
+from hearthnet.lab.ledgersim.referee import HONEST_SKEW_SECONDS
+from hearthnet.lab.ledgersim.story import LOPSIDED, Disks, Story, await_seats, copy_disks
 from hearthnet.ledger.consensus.replica import Replica
 from hearthnet.ledger.consensus.restart import answers_enough
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.messages import MESSAGES, Certified, Message, Present, Proposal, Verdicts, Vote
+from hearthnet.ledger.records import quorum_of
 
 STORM_SECONDS = 30.0
 BLACKOUT_SECONDS = 10.0
@@ -27,135 +27,136 @@ HOUR = 3600.0
 
 
 class Storm(Story):
+    sizes = tuple((seats + spare, seats) for spare in range(3) for seats in (4, 4, 4, 5, 7, 7) * 3)
+    present = False
     losses = (0, 0, 0.02, 0.15)
     latenesses = (0, 0.03, 0.2)
 
-    def __init__(self, cluster: Cluster, referee: Referee, note: Callable[..., object]) -> None:
-        super().__init__(cluster, referee, note)
-        self._seats = cluster.genesis.parameters.committee_seats
-        self._quorum = 2 * self._seats // 3 + 1
-        self._honest = list(cluster.relays)
+    def __init__(self, seed: int) -> None:
+        super().__init__(seed)
+        self._seats = self.genesis.parameters.committee_seats
+        self._quorum = quorum_of(self._seats)
+        self._honest = list(self.relays)
         self._amnesiacs: dict[Node, bool] = {}
         """Those rejoining after losing a disk, and whether each may resume by roll call."""
         self._gagged: list[Node] = []
         """Nodes of which only answers to roll calls arrive."""
-        self._backups: dict[Node, dict[bytes, bytes]] = {}
-        self._ambush = self._random.choice((0, 0.01, 0.05))
-
-    @staticmethod
-    def cluster(seed: int) -> Cluster:
-        seats = (4, 4, 4, 5, 7, 7)[seed % 6]
-        return small_cluster(seed, seats + seed // 18 % 3, seats)
+        self._backups: Disks = {}
+        self._ambush = self.random.choice((0, 0.01, 0.05))
 
     def rage(self) -> None:
-        random, cluster = self._random, self._cluster
+        random = self.random
         self._cast()
-        cluster.start()
+        began = self.world.time
         faults = (*[self._partition] * 2, self._heal, self._crash, self._pause, self._fill_disk)
         pace = random.choice((1.0, 2.0, 4.0))
         blackout = random.choice((0, random.uniform(0, STORM_SECONDS / 2), math.inf, math.inf, math.inf))
-        while self._world.time < STORM_SECONDS:
-            self._world.run(random.uniform(0, pace))
-            self._referee.check_nodes()
-            if self._world.time > blackout:
+        while self.world.time < began + STORM_SECONDS:
+            self.world.run(random.uniform(0, pace))
+            self.referee.check_nodes()
+            if self.world.time > began + blackout:
                 blackout = math.inf
                 self._blackout()
             random.choice(faults)()
-            node = random.choice(cluster.nodes)
+            node = random.choice(self.nodes)
             if random.random() < 0.3:
-                self._backups[node] = dict(node.machine.store.synced)
-            elif node.ledger and not node.machine.paused and random.random() < 0.4:
-                cluster.accuse(node)
+                self._backups |= copy_disks([node])
+            else:
+                self.may_accuse(node, 0.4)
 
     def end(self) -> None:
         """Mend all but the followers' clocks. One of each pair of twins stays, and still forges verdicts."""
         super().end()
-        for relay in self._cluster.relays:
+        for relay in self.relays:
             relay.machine.skew = max(-HONEST_SKEW_SECONDS, min(relay.machine.skew, HONEST_SKEW_SECONDS))
-        for twin in self.liars[1::2]:
-            twin.crash()
-        self._world.at(self._world.time + DEAF_SECONDS, self._let_all_resume)
+        self.remove(self.liars[1::2])
+        self.world.at(self.world.time + DEAF_SECONDS, self._let_all_resume)
 
-    def fate(self, sender: Node, receiver: Node, message: Message, encoded: bytes) -> list[Delivery]:
-        random = self._random
+    def deliveries(self, sender: Node, receiver: Node, message: Message, encoded: bytes) -> list[Delivery]:
+        random = self.random
         answers_roll = isinstance(message, Present)
         if self._amnesiacs.get(receiver) is False if answers_roll else sender in self._gagged:
             return []
-        lies = 0.5 if isinstance(message, Verdicts) else 0.03 * self._raging
+        lies = 0.5 if isinstance(message, Verdicts) else 0.03 * self.raging
         if sender in self.liars and isinstance(sender.ledger, Replica) and random.random() < lies:
             encoded = MESSAGES.encode(forge(sender.ledger, message))
-        return super().fate(sender, receiver, message, encoded)
+        return super().deliveries(sender, receiver, message, encoded)
 
     def on_send(self, sender: Node, message: Message) -> None:
         """Faults that strike just as a node speaks find the narrow windows."""
         if (
             not self._gagged
             and isinstance(message, Vote | Certified | Proposal)
-            and self._random.random() < self._ambush
+            and self.random.random() < self._ambush
         ):
-            self._later(0, self._random.choice((self._partition, partial(self._crash, sender))))
+            self.later(0, self.random.choice((self._partition, partial(self._crash, sender))))
 
     def _let_all_resume(self) -> None:
         for node in self._amnesiacs:
             self._excuse(node)
 
     def _cast(self) -> None:
-        random, cluster = self._random, self._cluster
+        random = self.random
         for _ in range(random.choice((0, 1, self._seats - self._quorum))):
-            original = self._honest.pop(random.randrange(len(self._honest)))
-            assert original.key
-            self.liars += [original, cluster.add_relay(original.name + "-twin", original.key)]
-            self._referee.excuse_votes(original)
-            self._note("twins", original)
-        for node in cluster.nodes:
+            self._double(random.choice(self._honest))
+        for node in self.nodes:
             node.machine.store.sync_seconds = random.choice((0.002, 0.002, 0.05, 0.3))
-        for node in cluster.followers + (cluster.relays[:1] if random.random() < 0.15 else []):
+        for node in self.followers + (self.relays[:1] if random.random() < 0.15 else []):
             node.machine.skew += random.choice((-HOUR, -4.0, 4.0, HOUR))
-            self._note("wrong clocks", node)
+            self.note("wrong clocks", node)
+        self.start()
+
+    def _double(self, original: Node) -> Node:
+        assert original.key
+        twin = self.add_relay(f"{original.name}-twin", original.key)
+        twin.invitation = original.invitation
+        twin.machine.store.replace(original.machine.store.synced)
+        self._honest.remove(original)
+        self.liars += [original, twin]
+        self.referee.excuse_votes(original)
+        self.note("twins", original)
+        return twin
 
     def _partition(self) -> None:
-        self._world.heal()
+        self.world.heal()
         sides: tuple[list[Node], list[Node]] = ([], [])
-        share = self._random.choice((0.2, 0.5))
-        for node in self._honest + self._cluster.followers:
-            sides[self._random.random() < share].append(node)
+        share = self.random.choice((0.2, 0.5))
+        for node in self._honest + self.followers:
+            sides[self.random.random() < share].append(node)
         for index, twin in enumerate(self.liars):
             sides[index % 2].append(twin)
-        near, far = self._random.sample([[node.machine for node in side] for side in sides], 2)
-        self._world.partition(near, far, one_way=self._random.random() < 0.3)
-        self._note("partitions", *sides[1])
+        near, far = self.random.sample([[node.machine for node in side] for side in sides], 2)
+        self.world.partition(near, far, one_way=self.random.random() < 0.3)
+        self.note("partitions", *sides[1])
 
     def _heal(self) -> None:
-        self._world.heal()
-        self._note("heals")
+        self.world.heal()
+        self.note("heals")
 
     def _pause(self) -> None:
-        node = self._random.choice(self._cluster.nodes)
-        node.machine.pause()
-        self._later(self._random.expovariate(0.15), partial(self._wake, node))
-        self._note("pauses", node)
+        node = self.random.choice(self.nodes)
+        self.remove([node], "pauses")
+        self.later(self.random.expovariate(0.15), partial(self._wake, node))
 
     def _wake(self, node: Node) -> None:
         node.machine.resume()
-        self._referee.check_nodes()
+        self.referee.check_nodes()
 
     def _fill_disk(self) -> None:
-        node = self._random.choice(self._cluster.nodes)
-        node.machine.store.full = True
-        self._later(self._random.expovariate(0.4), partial(setattr, node.machine.store, "full", False))
-        self._note("full disks", node)
+        node = self.random.choice(self.nodes)
+        self.remove([node], "full disks")
+        self.later(self.random.expovariate(0.4), partial(setattr, node.machine.store, "full", False))
 
     def _crash(self, node: Node | None = None) -> None:
         """A crash is a power cut: it keeps a random prefix of the writes that were not yet synced."""
-        node = node or self._random.choice(self._cluster.nodes)
+        node = node or self.random.choice(self.nodes)
         self._forgive()
-        node.crash()
-        self._note("crashes", node)
-        if self._random.random() < 0.6 and (node not in self._honest or self._may_forget(node)):
+        self.remove([node])
+        if self.random.random() < 0.6 and (node not in self._honest or self._may_forget(node)):
             self._lose_disk(node)
-        elif node in self._cluster.followers:
+        elif node in self.followers:
             self._spoil_verdict(node)
-        self._later(self._random.choice((0, 0, 0.5, 4)) * self._random.random(), partial(self._revive, node))
+        self.later(self.random.choice((0, 0, 0.5, 4)) * self.random.random(), partial(self.revive, node))
 
     def _forgive(self) -> None:
         for node in list(self._amnesiacs):
@@ -176,46 +177,41 @@ class Storm(Story):
 
     def _excuse(self, node: Node) -> None:
         self._amnesiacs[node] = True
-        self._referee.excuse_votes(node)
+        self.referee.excuse_votes(node)
 
     def _lose_disk(self, node: Node) -> None:
-        backup = self._backups.get(node, {}) if self._random.random() < 0.6 else {}
+        backup = self._backups.get(node, {}) if self.random.random() < 0.6 else {}
         node.lose_disk(backup)
-        self._note("old disks" if backup else "empty disks", node)
+        self.note("old disks" if backup else "empty disks", node)
 
     def _spoil_verdict(self, node: Node) -> None:
         """As in a store of the first format, which had no checksums and whose verdicts no one has chained."""
         store = node.machine.store
         if rows := disk.VERDICTS.scan(store):
-            key, value = self._random.choice(rows)
+            key, value = self.random.choice(rows)
             contents = store.synced | {key: value[:-1] + bytes([value[-1] ^ 1]), disk.VERDICTS_COMPLETE: b""}
             store.replace(contents)
-            self._note("damaged verdicts", node)
+            self.note("damaged verdicts", node)
 
     def _outage(self, node: Node) -> float:
-        late = node in self._gagged and self._random.random() < 0.7
-        return BLACKOUT_SECONDS if late else self._random.random()
-
-    def _await_commit(self) -> bool:
-        height = self._referee.height
-        return self._world.run_until(lambda: self._referee.height > height, BLACKOUT_SECONDS)
+        late = node in self._gagged and self.random.random() < 0.7
+        return BLACKOUT_SECONDS if late else self.random.random()
 
     def _blackout(self) -> None:
         """Commit a block without some members, cut all power, and erase most of those who finalized it."""
-        random, referee, nodes = self._random, self._referee, self._cluster.nodes
-        self._mend()
-        self._await_commit()
-        self._world.run(0.2)
+        random, referee, nodes = self.random, self.referee, self.nodes
+        self.mend()
+        self.await_blocks(1, BLACKOUT_SECONDS)
+        self.world.run(0.2)
         seated = [node for node in self._honest if isinstance(node.ledger, Replica) and node.ledger.member]
         random.shuffle(seated)
-        self._world.isolate(node.machine for node in seated[: self._seats - self._quorum])
-        committed = self._await_commit()
+        self.world.isolate(node.machine for node in seated[: self._seats - self._quorum])
+        committed = self.await_blocks(1, BLACKOUT_SECONDS)
         self._forgive()
         if not committed or self._amnesiacs:
             return
-        self._note("blackouts")
-        for node in nodes:
-            node.crash()
+        self.note("blackouts")
+        self.remove(nodes)
         finalizers = [node for node in self._honest if referee.last_finalized.get(node) == referee.height]
         tolerated = self._quorum + answers_enough(self._seats) - self._seats - 1 - len(self.liars) // 2
         random.shuffle(finalizers)
@@ -227,6 +223,34 @@ class Storm(Story):
         self._heal()
         self._gagged = finalizers[tolerated:]
         for node in nodes:
-            self._later(self._outage(node), partial(self._revive, node))
-        self._world.run(BLACKOUT_SECONDS)
+            self.later(self._outage(node), partial(self.revive, node))
+        self.world.run(BLACKOUT_SECONDS)
         self._gagged = []
+
+
+class Lopsided(Storm):
+    """Twins, the heaviest first, hold just under a third of the seats. Only they may lose their disks."""
+
+    trees = LOPSIDED
+    present = True
+
+    def _cast(self) -> None:
+        self.raging = False
+        await_seats(self.start(), self.referee)
+        self.raging = True
+        self.referee.excuse_absence(*self.relays)
+        votes = self.referee.committee
+        room = votes.total() - quorum_of(votes.total()) if self.random.random() < 0.8 else 0
+        self.random.shuffle(self._honest)
+        for node in sorted(self._honest, key=lambda each: -votes[each.id]):
+            if votes[node.id] <= room:
+                room -= votes[node.id]
+                self._double(node).start()
+
+    def _may_forget(self, node: Node) -> bool:
+        return False
+
+    def _blackout(self) -> None:
+        self.note("blackouts")
+        for node in self.nodes:
+            self._crash(node)

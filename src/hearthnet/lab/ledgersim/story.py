@@ -1,50 +1,87 @@
-"""What all adversaries of simulated runs have: a cluster, a bad network, and a hand on the switches."""
+"""A story is faults on a cluster with bad links, and then a calm in which every node must be served again.
 
+Unlike a scenario's faults, a story's can strike at a message, and can depend on what the nodes hold.
+"""
+
+import logging
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 
+from hearthnet.lab import events, operators
+from hearthnet.lab.backends import readings
+from hearthnet.lab.events import Event, Refereed
+from hearthnet.lab.launch.plan import Plan
 from hearthnet.lab.ledgersim.cluster import HOSTS, Cluster, Delivery, Node
-from hearthnet.lab.ledgersim.referee import HONEST_SKEW_SECONDS, Referee
-from hearthnet.ledger.follow.messages import Message
+from hearthnet.lab.ledgersim.referee import HONEST_SKEW_SECONDS, Referee, Violation
+from hearthnet.ledger.consensus.replica import Replica
+from hearthnet.ledger.follow.blocks import Recovery
+from hearthnet.ledger.follow.follower import Follower
+from hearthnet.ledger.follow.messages import MESSAGES, Message, Proposal, Vote
+from hearthnet.ledger.follow.tracker import Tracker
 from hearthnet.ledger.records import Parameters
+from hearthnet.net.runtime import PeerError
+
+log = logging.getLogger(__name__)
+
+# The storm may leave a bare quorum at a late view, with long timeouts. How soon service returns is reported.
+CALM_SECONDS = 60.0
+GROWING_SECONDS = 120.0
+# Networks in which one or two founders bring in most relays, so that the others' seats repeat. Of more than
+# ten relays, two would collude, and could be half of those that a recovery leaves.
+LOPSIDED = ((4, 1, 1, 1), (5, 1, 1, 1, 1), (4, 4, 1, 1), (6, 2, 1, 1), (4, 3, 1, 1, 1))
+
+Disks = dict[Node, dict[bytes, bytes]]
 
 
-def small_cluster(seed: int, relays: int, seats: int, hosts: int = HOSTS) -> Cluster:
-    parameters = Parameters(
-        epoch_seconds=6.0,
-        lease_seconds=8.0,
-        committee_seats=seats,
-        snapshot_blocks=(3, 5, 128)[seed // 6 % 3],
-        jury_size=1,
-        min_jurors=1,
-        doors=1,
-    )
-    cluster = Cluster(seed, relays, 1, parameters, hosts)
-    cluster.followers[0].lazy = cluster.random.random() < 0.5
-    return cluster
-
-
-class Story(ABC):
-    losses: tuple[float, ...] = (0, 0, 0.02)
-    latenesses: tuple[float, ...] = (0, 0.03)
+class Story(Cluster, ABC):
+    sizes: Sequence[tuple[int, int]] = ((7, 7),)
+    """The relays and the seats, of which seeds take each in turn."""
+    trees: Sequence[Sequence[int]] = ()
+    """In place of those, the relays of each founder's tree, all of which get seats."""
+    hosts = HOSTS
+    hosts_run = False
+    present = True
+    losses: Sequence[float] = (0, 0, 0.02)
+    latenesses: Sequence[float] = (0, 0.03)
     """The shares of messages that are lost and late are drawn from these."""
 
-    def __init__(self, cluster: Cluster, referee: Referee, note: Callable[..., object]) -> None:
-        """`note` is told each fault's name and victims."""
+    def __init__(self, seed: int, parameters: Parameters | None = None, name: str = "") -> None:
+        trees = self.trees[seed % len(self.trees)] if self.trees else ()
+        relays, seats = (len(trees), 31) if trees else self.sizes[seed % len(self.sizes)]
+        brisk = Parameters(
+            epoch_seconds=6.0,
+            lease_seconds=8.0,
+            committee_seats=seats,
+            snapshot_blocks=(3, 5, 128)[seed // 6 % 3],
+            jury_size=1,
+            min_jurors=1,
+            doors=1,
+        )
+        super().__init__(seed, relays, 1, parameters or brisk, self.hosts, name)
+        self.followers[0].lazy = self.random.random() < 0.5
+        for tree, size in enumerate(trees):
+            for _ in range(size - 1):
+                self.invite_relay(tree)
+        self.host_nodes = self.add_hosts() if self.hosts_run else []
+        self.referee = Referee(self)
+        self.signers = self.founders()
         self.liars: list[Node] = []
         """Nodes that others may rightly blame."""
-        self._cluster = cluster
-        self._referee = referee
-        self._note = note
-        self._world, self._random = cluster.world, cluster.random
-        self._raging = True
-        self._loss, self._lateness = map(self._random.choice, (self.losses, self.latenesses))
-        for node in cluster.nodes:
-            node.machine.skew = self._random.uniform(-HONEST_SKEW_SECONDS, HONEST_SKEW_SECONDS)
+        self.raging = True
+        self._counts: Counter[str] = Counter()
+        self._last_sent: tuple[bytes, Message] | None = None
+        self._loss, self._lateness = map(self.random.choice, (self.losses, self.latenesses))
+        for node in self.nodes:
+            node.machine.skew = self.random.uniform(-HONEST_SKEW_SECONDS, HONEST_SKEW_SECONDS)
 
-    @staticmethod
-    @abstractmethod
-    def cluster(seed: int) -> Cluster: ...
+    @classmethod
+    def play(cls, seed: int) -> list[Event]:
+        story = cls(seed)
+        story.rage()
+        story.end()
+        return story._calm()
 
     @abstractmethod
     def rage(self) -> None:
@@ -52,16 +89,33 @@ class Story(ABC):
 
     def end(self) -> None:
         """Mend whatever the ledger needs in order to serve again."""
-        self._raging = False
-        self._mend()
+        self.raging = False
+        self.mend()
 
-    def on_send(self, sender: Node, message: Message) -> None:  # noqa: B027
+    def on_start(self, node: Node, ledger: Replica | Follower) -> None:
+        self.referee.on_start(node, ledger)
+
+    def on_send(self, sender: Node, message: Message) -> None:
         """Shown each message as it leaves."""
 
-    def fate(self, sender: Node, receiver: Node, message: Message, encoded: bytes) -> list[Delivery]:
-        random = self._random
+    def on_accusation(self, sender: Node, receiver: Node, error: PeerError) -> None:
+        if sender not in self.liars:
+            raise Violation(f"false accusation: {receiver.name} of {sender.name}: {error}")
+
+    def fate(self, sender: Node, receiver: Node, encoded: bytes) -> list[Delivery]:
+        if not self._last_sent or self._last_sent[0] is not encoded:
+            self._last_sent = (encoded, MESSAGES.decode(encoded))
+            self.referee.on_send(sender, self._last_sent[1])
+            self.on_send(sender, self._last_sent[1])
+        message = self._last_sent[1]
+        if log.isEnabledFor(logging.DEBUG):
+            log.debug("%8.3f %s > %s: %s", self.world.time, sender.name, receiver.name, _summary(message))
+        return self.deliveries(sender, receiver, message, encoded)
+
+    def deliveries(self, sender: Node, receiver: Node, message: Message, encoded: bytes) -> list[Delivery]:
+        random = self.random
         prompt = (0.005 + 0.1 * random.random(), encoded)
-        luck = random.random() if self._raging else 1.0
+        luck = random.random() if self.raging else 1.0
         if luck < self._loss:
             return []
         if luck < self._loss + self._lateness:
@@ -69,27 +123,139 @@ class Story(ABC):
             return [late, prompt] if random.random() < 0.2 else [late]
         return [prompt]
 
-    def _run(self, seconds: float) -> None:
+    def note(self, fault: str, *victims: Node) -> None:
+        self._counts[fault] += 1
+        log.debug("%8.3f %s %s", self.world.time, fault.upper(), " ".join(node.name for node in victims))
+
+    def run(self, seconds: float) -> None:
         """Let time pass, with a verdict on its way now and then."""
-        end = self._world.time + seconds
-        while self._world.time < end:
-            self._world.run(min(self._random.uniform(0, 4), end - self._world.time))
-            self._referee.check_nodes()
-            node = self._random.choice(self._cluster.nodes)
-            if node.ledger and not node.machine.paused and self._random.random() < 0.15:
-                self._cluster.accuse(node)
+        end = self.world.time + seconds
+        while self.world.time < end:
+            self.world.run(min(self.random.uniform(0, 4), end - self.world.time))
+            self.referee.check_nodes()
+            self.may_accuse(self.random.choice(self.nodes), 0.15)
 
-    def _later(self, delay: float, action: Callable[[], object]) -> None:
-        self._world.at(self._world.time + delay, lambda: self._raging and action())
+    def may_accuse(self, node: Node, chance: float) -> None:
+        if node.ledger and not node.machine.paused and self.random.random() < chance:
+            self.accuse(node)
 
-    def _mend(self) -> None:
-        self._world.heal()
-        for node in self._cluster.nodes:
-            self._revive(node)
+    def await_blocks(self, count: int, seconds: float) -> bool:
+        height = self.referee.height + count
+        return self.world.run_until(lambda: self.referee.height >= height, seconds)
 
-    def _revive(self, node: Node) -> None:
-        node.machine.store.full = False
-        node.machine.resume()
-        if node.ledger is None:
-            node.start()
-            self._note("restarts", node)
+    def later(self, delay: float, action: Callable[[], object]) -> None:
+        self.world.at(self.world.time + delay, lambda: self.raging and action())
+
+    def isolate(self, nodes: Iterable[Node]) -> None:
+        self.world.isolate(node.machine for node in nodes)
+
+    def mend(self) -> None:
+        self.world.heal()
+        self.revive(*self.nodes)
+
+    def revive(self, *nodes: Node) -> None:
+        for node in nodes:
+            node.machine.store.full = False
+            node.machine.resume()
+            if node.ledger is None:
+                node.start()
+                self.note("restarts", node)
+
+    def remove(self, nodes: Sequence[Node], how: str = "crashes") -> None:
+        """Keep these from their work until they are revived."""
+        self.note(how, *nodes)
+        for node in nodes:
+            if how == "crashes":
+                node.crash()
+            elif how == "pauses":
+                node.machine.pause()
+            elif how == "partitions":
+                self.isolate([node])
+            elif how == "full disks":
+                node.machine.store.full = True
+            elif how == "leaves" and node.presence:
+                node.presence.leave()
+                self.world.at(self.world.time + 5, node.crash)
+
+    def give_link(self, node: Node, friend: Tracker) -> None:
+        operators.give_link(self.genesis, node.machine, friend)
+        self.note("join links", node)
+
+    def draft(self, relay: Node, gone: Iterable[Node]) -> Recovery:
+        roster = relay.replica.roster
+        listed = [node.id for node in gone if node.id in roster.nodes]
+        keys = [key for key in self.signers if key.id in roster.founders.active]
+        return operators.draft_recovery(self.genesis, relay.machine, relay.replica, listed, keys)
+
+    def recover(self, among: Iterable[Node], gone: Iterable[Node], draft: Recovery | None = None) -> None:
+        """As the founders would, at the furthest relay that they reach."""
+        relay = furthest(among)
+        draft = draft or self.draft(relay, gone)
+        relay.crash()
+        operators.apply_recovery(self.genesis, relay.machine, draft)
+        relay.start()
+        self.note("recoveries", relay)
+
+    def _calm(self) -> list[Event]:
+        world, referee = self.world, self.referee
+        began, height, count = world.time, referee.height, len(referee.verdicts)
+        live = {node: node.ledger for node in self.nodes if node.ledger}
+        while not all(ledger.height > height and ledger.leased() for ledger in live.values()):
+            if world.time > began + CALM_SECONDS:
+                heights = {node.name: ledger.height for node, ledger in live.items()}
+                raise Violation(f"no progress: {heights}")
+            world.run(0.25)
+            referee.check_nodes()
+        seconds = round(world.time - began, 2)
+        lists: dict[Node, tuple[events.Verdict, ...]] = {}
+        for node, ledger in live.items():
+            readings.list_verdicts(ledger, partial(lists.__setitem__, node), insist=True)
+        world.run_until(lambda: len(lists) == len(live), CALM_SECONDS)
+        committed = tuple(readings.as_listed(verdict) for _, verdict in sorted(referee.verdicts.items()))
+        history = [*self._planned(), events.Listing("referee", began, world.time, 0, committed)]
+        for node, ledger in live.items():
+            if node not in lists or not count <= len(lists[node]) <= len(committed):
+                raise Violation(f"lost verdict: {node.name} doesn't list the {count} committed")
+            history.append(events.Listing(node.name, began, world.time, 0, lists[node]))
+            history.append(readings.status(node.name, ledger, began, world.time, ready=True))
+        self._counts["verdicts"] = len(committed)
+        self._counts["hand-overs"] = sum(bool(head.successor) for head in referee.heads.values())
+        return [*history, Refereed(referee.height, {**self._counts, "seconds_to_recover": seconds})]
+
+    def _planned(self) -> list[Event]:
+        """Any host may be convicted here, so all count as cheats."""
+        sizes = {"relay": len(self.by_id), "host": self.hosts, "gateway": 0}
+        plan = Plan(seed="", sizes=sizes, cheats={"swap": self.hosts}, parameters=self.genesis.parameters)
+        ids = (host.hex()[: events.ID_DIGITS] for host in self.host_keys)
+        return [events.Planned(1, plan, 0), *(events.Named(f"host-{n}", id) for n, id in enumerate(ids))]
+
+
+def copy_disks(nodes: Iterable[Node]) -> Disks:
+    return {node: dict(node.machine.store.synced) for node in nodes}
+
+
+def furthest(relays: Iterable[Node]) -> Node:
+    return max(relays, key=lambda node: node.ledger.height if node.ledger else -1)
+
+
+def await_seats(cluster: Cluster, referee: Referee) -> None:
+    """Run a lopsided network until every relay knows that all have seats."""
+
+    def has_grown(node: Node) -> bool:
+        return len(node.replica.roster.epoch.votes()) == len(cluster.relays)
+
+    grown = cluster.world.run_until(lambda: all(map(has_grown, cluster.relays)), GROWING_SECONDS)
+    if not grown or referee.committee.total() == len(referee.committee):
+        raise Violation("no progress: the guests have no seats, or none repeats")
+
+
+def _summary(message: Message) -> str:
+    words = [type(message).__name__]
+    for name in ("height", "view", "after", "again", "rejoining"):
+        if hasattr(message, name):
+            words.append(f"{name}={getattr(message, name)}")
+    for each in (message,) if isinstance(message, Vote) else getattr(message, "certificates", ()):
+        words.append(f"{each.kind.name}({each.view}, {each.head[:3].hex()})")
+    if isinstance(message, Proposal) and message.block:
+        words.append(message.block.head.digest()[:3].hex())
+    return " ".join(words)

@@ -1,11 +1,12 @@
 """How a gateway's entries change over days, when honest relays come and go and colluders stay."""
 
-from collections.abc import Sequence
 from random import Random
 from statistics import fmean
 from typing import cast
 
+from hearthnet.lab.events import Event, Refereed
 from hearthnet.lab.peak import COLLUDING, LEAVING_AN_HOUR
+from hearthnet.lab.scenario import Count
 from hearthnet.lab.scripted import ScriptedLedger
 from hearthnet.lab.world import World
 from hearthnet.ledger.records import Node, Role
@@ -17,17 +18,11 @@ from hearthnet.overlay.client.health import Health
 from hearthnet.overlay.client.recent import Recent
 
 
-class _Chooser(Entries):
-    """The real choice. Its world never runs, so no link opens or fails."""
+def entry_drift(seed: int, days: Count = 7, relays: Count = 300, users: Count = 1000) -> list[Event]:
+    """After each day, the share of users with a colluding entry, and the share who ever had one.
 
-    def first(self) -> list[bytes]:
-        return self.kept[:LINKED]
-
-
-def entry_drift(
-    seed: int, hours: Sequence[int], relays: int = 300, users: int = 300
-) -> dict[int, dict[str, float]]:
-    """After each of `hours`, the share of users with a colluding entry, and the share who ever had one."""
+    The choice is the real one. Its world never runs, so no link opens or fails.
+    """
     lot, ledger, world = Random(seed), ScriptedLedger(STANDIN, ()), World(seed)
 
     def listed(number: int) -> Listed:
@@ -39,7 +34,7 @@ def entry_drift(
     colluders = {relay.id for relay in ledger.roster.relays()[:colluding]}
     machines = [world.machine(f"user {index}") for index in range(users)]
     choosers = [
-        _Chooser(
+        Entries(
             each,
             ledger,
             Health(each),
@@ -51,12 +46,12 @@ def entry_drift(
         )
         for each in machines
     ]
-    ever, results = [False] * users, {}
-    for hour in range(max(hours) + 1):
-        now = [not colluders.isdisjoint(chooser.first()) for chooser in choosers]
+    ever, result = [False] * users, Refereed()
+    for hour in range(24 * days + 1):
+        now = [not colluders.isdisjoint(chooser.kept[:LINKED]) for chooser in choosers]
         ever = [before or exposed for before, exposed in zip(ever, now, strict=True)]
-        if hour in hours:
-            results[hour] = {"now": round(fmean(now), 3), "ever": round(fmean(ever), 3)}
+        if hour % 24 == 0:
+            result.figures[f"day {hour // 24}"] = {"now": round(fmean(now), 3), "ever": round(fmean(ever), 3)}
         leaving = [
             number
             for number in ledger.roster.numbered
@@ -64,4 +59,4 @@ def entry_drift(
         ]
         first = max(ledger.roster.numbered) + 1
         ledger.advance([*map(Departed, leaving), *map(listed, range(first, first + len(leaving)))])
-    return results
+    return [result]

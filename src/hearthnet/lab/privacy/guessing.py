@@ -14,6 +14,8 @@ from msgspec.structs import replace
 from hearthnet.host.demand import SIGHTINGS, Demand
 from hearthnet.host.texts import Texts
 from hearthnet.lab.bench.workload import prose
+from hearthnet.lab.events import Event, Refereed
+from hearthnet.lab.scenario import Count
 from hearthnet.lab.scripted import ScriptedLedger, host_record
 from hearthnet.lab.world import World
 from hearthnet.ledger.bulletin import NOTICE_SECONDS, Allowance, Wish
@@ -247,3 +249,7 @@ def found(attack: Attack, trials: int, seed: int) -> float:
     """The share of trials in which the attack finds the field."""
     lot = Random(seed)
     return sum(finds(attack, Trial(lot, number)) for number in range(trials)) / trials
+
+
+def every_attack(seed: int, trials: Count = 1000) -> list[Event]:
+    return [Refereed(figures={name: found(attack, trials, seed) for name, attack in ATTACKS.items()})]

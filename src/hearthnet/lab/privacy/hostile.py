@@ -6,11 +6,16 @@ from contextlib import contextmanager
 from functools import partial
 from itertools import product
 from random import Random
+from typing import Annotated
+
+from msgspec import Meta
 
 from hearthnet.gateway.outcome import Options
+from hearthnet.lab.events import Event, Searched
 from hearthnet.lab.privacy.recording import Recording
 from hearthnet.lab.privacy.traffic import marked_request, network_with_shared_operators
 from hearthnet.lab.privacy.views import prompts_at_entry_operators
+from hearthnet.lab.scenario import Count
 from hearthnet.net.runtime import Link, LinkHandler
 from hearthnet.net.wire import PATHS
 from hearthnet.overlay.client.entries import KEPT
@@ -61,8 +66,8 @@ TACTICS: dict[str, Tactic] = {
 PLACES = ("host", "door", "entry")
 
 
-def under_attack(seed: int, queries: int, relays: int = 32) -> list[str]:
-    """Try every tactic from every place, each on a gateway of its own, and return the violations."""
+def under_attack(seed: int, queries: Count = 60, relays: Annotated[int, Meta(ge=12)] = 40) -> list[Event]:
+    """Try every tactic from every place, each on a gateway of its own."""
     scenes = list(product(PLACES, TACTICS))
     network = network_with_shared_operators(seed, relays, hosts=12, gateways=len(scenes))
     recording, lot, faults = Recording(network), Random(seed), []
@@ -81,7 +86,7 @@ def under_attack(seed: int, queries: int, relays: int = 32) -> list[str]:
                 f"a {place} that {tactic} made a gateway contact {len(dialled - before)} more relays"
             )
         network.world.run(2)
-    return faults + prompts_at_entry_operators(recording)
+    return [Searched("hostile", len(scenes), (*faults, *prompts_at_entry_operators(recording)))]
 
 
 def _node_at(recording: Recording, place: str, entries: set[str], lot: Random) -> LinkHandler:

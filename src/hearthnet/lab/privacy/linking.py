@@ -12,13 +12,17 @@ from dataclasses import dataclass
 from math import inf
 from random import Random
 from statistics import fmean
+from typing import Annotated
+
+from msgspec import Meta
 
 from hearthnet.gateway.outcome import Options
+from hearthnet.lab.events import Event, Refereed
 from hearthnet.lab.network import Network
 from hearthnet.lab.peak import COLLUDING, QUERIES_PER_HOST
 from hearthnet.lab.privacy.recording import Delivery, Hop, Path, Recording
 from hearthnet.lab.privacy.traffic import marked_request
-from hearthnet.lab.scenario import mark_in
+from hearthnet.lab.scenario import Count, mark_in
 from hearthnet.lab.world import Machine
 from hearthnet.ledger.records import Parameters
 from hearthnet.overlay.wire import cells
@@ -28,6 +32,7 @@ WINDOW_SECONDS = 0.3
 TOLERANCE_SECONDS = 0.01
 JITTER_SECONDS = 0.01
 
+_Nodes = Annotated[int, Meta(ge=6)]
 _OUTCOMES = (
     "read",
     "entry_and_reader_collude",
@@ -47,6 +52,12 @@ class _Sighting:
     opened: float
     size: int
     frames: tuple[float, ...]
+
+
+def at_the_peak(
+    seed: int, relays: _Nodes = 40, hosts: _Nodes = 200, gateways: Count = 200, seconds: Count = 30
+) -> list[Event]:
+    return [Refereed(figures=measure(busy_network(seed, relays, hosts, gateways, seconds), 1000, seed))]
 
 
 def busy_network(seed: int, relays: int, hosts: int, gateways: int, seconds: float) -> Recording:

@@ -17,6 +17,7 @@ from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Options
 from hearthnet.host.core import Host
 from hearthnet.lab.bench.workload import prose
+from hearthnet.lab.events import Event, Searched
 from hearthnet.lab.network import Network
 from hearthnet.lab.privacy.recording import Delivery, Recording
 from hearthnet.lab.world import Machine
@@ -77,7 +78,7 @@ class _Users:
         return readings[0].text
 
 
-def different_pasts(seed: int) -> Recording:
+def _different_pasts(seed: int) -> Recording:
     network = Network(seed, 12, HOSTS, GATEWAYS, profile="mid", parameters=Parameters(committee_seats=4))
     machines = [network.machines[node] for node in list(network.machines)[-GATEWAYS:]]
     extra = {machine: 0.013 * number for number, machine in enumerate(machines)}
@@ -133,8 +134,9 @@ def _decline_once(hosts: list[Host]) -> None:
         vars(host.engine)["generate"] = decline
 
 
-def names(recording: Recording) -> list[str]:
-    """The fields that tell gateways apart."""
+def names(seed: int) -> list[Event]:
+    """Each field that tells gateways apart is a violation."""
+    recording = _different_pasts(seed)
     listed = list(recording.network.gateway.ledger.roster.nodes)
     sightings = [each for each in _sightings(recording) if each.value not in listed]
     values: dict[Hashable, set[str]] = defaultdict(set)
@@ -151,7 +153,7 @@ def names(recording: Recording) -> list[str]:
         coarse = (grid := GRIDS.get(field.rpartition(".")[2])) and grid(value)
         if not (fixed or fresh or coarse):
             faults[field] = f"{field} tells gateways apart: {', '.join(sorted(values[occasion, field])):.200}"
-    return list(faults.values())
+    return [Searched("names", len(sightings), tuple(faults.values()))]
 
 
 def _halves(value: object) -> tuple[bytes, ...]:

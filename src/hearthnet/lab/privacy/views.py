@@ -11,7 +11,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from hearthnet.host.core import Host
-from hearthnet.lab.events import Searched
+from hearthnet.lab.events import Event, Searched
 from hearthnet.lab.network import Network
 from hearthnet.lab.privacy.recording import Hop, Recording
 from hearthnet.lab.privacy.traffic import marked_request
@@ -29,6 +29,7 @@ from hearthnet.overlay.wire.shares import padded_size
 
 # The shortest common string that counts as a tie. It is also the length of a circuit's name.
 TIE_BYTES = 8
+TOKEN_SIZES = (1, 12, 128)
 
 
 def search(recording: Recording, requests: Sequence[Request]) -> Iterator[Searched]:
@@ -163,15 +164,16 @@ def prompts_at_entry_operators(recording: Recording) -> list[str]:
     return [fault] if exposed else []
 
 
-def frame_sizes(seed: int, token_bytes: Sequence[int] = (1, 12, 128)) -> list[str]:
+def frame_sizes(seed: int) -> list[Event]:
     """One run, repeated with longer and longer tokens, shows an entry the same frames."""
-    runs = {size: _frames_at_entries(seed, size, max(token_bytes)) for size in token_bytes}
-    shortest = runs[token_bytes[0]]
-    return [f"tokens of {size} bytes change the frames" for size in token_bytes if runs[size] != shortest]
+    shortest, *runs = (_frames_at_entries(seed, size) for size in TOKEN_SIZES)
+    changed = [size for size, run in zip(TOKEN_SIZES[1:], runs, strict=True) if run != shortest]
+    leaks = tuple(f"tokens of {size} bytes change the frames" for size in changed)
+    return [Searched("frames", len(shortest), leaks)]
 
 
-def _frames_at_entries(seed: int, token_bytes: int, longest: int) -> list[tuple[str, int]]:
-    model = replace(STANDIN, longest_token=longest)
+def _frames_at_entries(seed: int, token_bytes: int) -> list[tuple[str, int]]:
+    model = replace(STANDIN, longest_token=max(TOKEN_SIZES))
 
     class Reworded(StandinEngine):
         def write(self, draft: Draft, count: int) -> list[Token]:

@@ -8,12 +8,16 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from random import Random
+from typing import Annotated
 
+from msgspec import Meta
 from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.crypto.signing import SigningKey
+from hearthnet.lab.events import Event, Refereed
 from hearthnet.lab.ledgersim.cluster import application_of, genesis_of, key_of
+from hearthnet.lab.scenario import Count
 from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.refusals import refusal
 from hearthnet.ledger.roster import Called, Judged
@@ -35,6 +39,7 @@ DAY = 86_400 // EPOCH_SECONDS
 # The volunteer guide's example of `hours` has nine.
 SHIFT = 9 * DAY // 24
 
+_Hosts = Annotated[int, Meta(ge=5)]
 Signed = tuple[SigningKey, Body]
 
 
@@ -159,16 +164,22 @@ class _Crowd:
         }
 
 
-def live(
-    seed: int, size: int, swing: float, orderly: float, days: float, shift: float = 0
-) -> dict[str, float]:
-    """Ordinary life, from noon. A share `shift` of the hosts keep the same `hours`, from 07:30 to 16:30.
+def ordinary_days(
+    seed: int,
+    hosts: _Hosts = 30,
+    swing: Count = 3,
+    days: Count = 10,
+    orderly: bool = False,
+    hours: bool = False,
+) -> list[Event]:
+    """From noon, when so many `hosts` are up. With `hours`, half of them keep to 07:30 to 16:30.
 
-    Of the other honest ones, `swing` times as many are up at noon as at midnight.
+    Of the other honest ones, `swing` times as many are up at noon as at midnight. If they are `orderly`,
+    they tell the ledger that they go.
     """
-    lot, colluders = Random(seed), int(COLLUDING * size)
-    town = Town(lot, max(6, size // 10), colluders + round((size - colluders) / 0.9), colluders)
-    timed = round(shift * size / 0.9)
+    lot, colluders = Random(seed), int(COLLUDING * hosts)
+    town = Town(lot, max(6, hosts // 10), colluders + round((hosts - colluders) / 0.9), colluders)
+    timed = round(hours * hosts / 2 / 0.9)
     workers, free = (
         _Crowd(keys, {key.id for key in keys}) for keys in (town.honest[:timed], town.honest[timed:])
     )
@@ -187,8 +198,9 @@ def live(
             closed += 1
         else:
             worst = max(worst, colluders / up)
-    return {
+    figures = {
         "hours a day refused with five or more hosts up": round(24 * closed / steps, 2),
         "hours a day with fewer up": round(24 * short / steps, 2),
         "colluders' largest share while open": round(worst, 2),
     }
+    return [Refereed(figures=figures)]

@@ -32,6 +32,14 @@ def openai_responses():
             yield event.delta
 
 
+def ollama_chat():
+    from ollama import Client
+
+    client = Client(URL.removesuffix("/v1"), headers=HEADERS)
+    for part in client.chat(MODEL, MESSAGES, options={"temperature": 0}, stream=True):
+        yield part.message.content
+
+
 def anthropic_messages():
     from anthropic import Anthropic
 

@@ -17,6 +17,8 @@ CLIENTS = [
     "openai_chat",
     "openai_responses",
     "anthropic_messages",
+    "ollama_chat",
+    "node_ollama",
     "node_chat",
     "node_responses",
     "langchain_chat",

@@ -141,6 +141,9 @@ def test_a_tool_is_called_and_its_result_answered():
     jsonschema.validate(json.loads(call.arguments), json.loads(TIDE.parameters))
     history = (*request.messages, Message("assistant", "", (call,)), Message("tool", "14:05", name="tide"))
     assert "<" not in say(replace(request, messages=history))
+    for limit, finish in (None, Finish.STOP), (300, Finish.LENGTH):
+        answer = reference(STANDIN, replace(request, messages=history, max_tokens=limit))
+        assert (len(answer.tokens), answer.finish) == (300, finish)
     assert say(replace(request, messages=history, must_call=True)).startswith("<tool_call>")
 
 

@@ -11,6 +11,7 @@ import hmac
 import ipaddress
 import re
 from collections.abc import Sequence
+from functools import partial
 from urllib.parse import unquote, urlsplit
 
 from aiohttp import web
@@ -52,16 +53,15 @@ def protect(app: web.Application, address: str, api_key: str, origins: Sequence[
     async def check(request: web.Request, handler: Handler) -> web.StreamResponse:
         headers = request.headers
         route = request.match_info.route.name
+        refuse = partial(error_reply, as_ollama=request.path.startswith("/api/"))
         opened = route in (PUBLIC, OWNERS_PAGE) and headers.get("Sec-Fetch-Dest") == "document"
         if not api_key and not is_loopback(headers.get("Host", "localhost")):
-            return error_reply(
-                403, "forbidden_host", "Call this node at 127.0.0.1 or localhost, or set api_key."
-            )
+            return refuse(403, "forbidden_host", "Call this node at 127.0.0.1 or localhost, or set api_key.")
         if headers.get("Origin") in allowed:
             if request.method == "OPTIONS":
                 return _preflight()
         elif _from_another_site(request) and not opened:
-            return error_reply(
+            return refuse(
                 403,
                 "forbidden_origin",
                 "Other web pages may not call this node. If you trust this one, add it to allowed_origins.",
@@ -72,9 +72,7 @@ def protect(app: web.Application, address: str, api_key: str, origins: Sequence[
                     "Reload, and give the api_key in this node's config.toml as the password, with any name."
                 )
                 return web.Response(status=401, text=text, headers=_ASK_PASSWORD)
-            return error_reply(
-                401, "invalid_api_key", "Send this node's api_key as 'Authorization: Bearer KEY'."
-            )
+            return refuse(401, "invalid_api_key", "Send this node's api_key as 'Authorization: Bearer KEY'.")
         return await handler(request)
 
     async def let_origin_read(request: web.Request, response: web.StreamResponse) -> None:
@@ -139,6 +137,7 @@ def error_object(status: int, code: str, message: str, param: str | None = None)
     return {"message": message, "type": kind, "param": param, "code": code}
 
 
-def error_reply(status: int, code: str, message: str) -> web.Response:
+def error_reply(status: int, code: str, message: str, as_ollama: bool = False) -> web.Response:
     headers = {"WWW-Authenticate": "Bearer"} if status == 401 else None
-    return web.json_response({"error": error_object(status, code, message)}, status=status, headers=headers)
+    body = {"error": message, "code": code} if as_ollama else {"error": error_object(status, code, message)}
+    return web.json_response(body, status=status, headers=headers)

@@ -59,6 +59,10 @@ class GatewayConfig(_Config, frozen=True, kw_only=True, tag="gateway"):
     allowed_origins: Annotated[
         tuple[str, ...], Meta(description='Web pages that may call the gateway, as "https://host:port".')
     ] = ()
+    aliases: Annotated[
+        tuple[str, ...],
+        Meta(description='Other names for models, as "gpt-4o=MODEL". A * in a name stands for any text.'),
+    ] = ()
     audit_always: Annotated[bool, Meta(description="Complete no answer until jurors have passed it.")] = False
     cache: Annotated[
         Caching,
@@ -93,6 +97,9 @@ class GatewayConfig(_Config, frozen=True, kw_only=True, tag="gateway"):
             raise ValueError(f'`private_cache` would override cache = "{self.cache}"; turn it off')
         if self.members_only and self.cache == "public":
             raise ValueError('with cache = "public" anyone can read a text, which `members_only` forbids')
+        for alias in self.aliases:
+            if not re.fullmatch(r"[^\s=]+=\S+", alias):
+                raise ValueError(f'`aliases` must each look like "NAME=MODEL", not {alias!r}')
         for origin in self.allowed_origins:
             if not _ORIGIN.fullmatch(origin):
                 raise ValueError(

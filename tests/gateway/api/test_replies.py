@@ -233,7 +233,7 @@ def test_promise_1_a_sleep_while_a_request_is_read_counts_against_its_deadline(f
 )
 def test_only_its_own_header_says_that_a_client_loads_nothing(front, path, field):
     for headers in ({"Hearthnet-Hold": "calls"}, {"User-Agent": "curl/8"}):
-        front.send(f"/v1/{path}", {"model": MODEL, field: HELLO}, headers).read()
+        front.send(f"/v1/{path}", {"model": MODEL, field: HELLO}, **headers).read()
     assert [query.options.calls_only for query in front.gateway.queries] == [True, False]
 
 

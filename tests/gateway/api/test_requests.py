@@ -153,7 +153,7 @@ def test_a_json_schema_format_without_a_schema_asks_for_any_json():
     "fields",
     [
         {"prompt": ""},
-        {"prompt": ["a", "b"]},
+        {"prompt": ["a", ""]},
         {"prompt": [7]},
         {"suffix": "}"},
         {"logprobs": 0},
@@ -239,7 +239,7 @@ def test_no_parameter_of_the_official_client_is_silently_ignored(parameters, par
         ({"stop": ["a"] * 33}, "stop"),
         ({"stop": ["x" * 257]}, "stop"),
         ({"stream": "true"}, "stream"),
-        ({"n": 2}, "n"),
+        ({"n": 17}, "n"),
         ({"presence_penalty": 2.5}, "presence_penalty"),
         ({"top_k": -2}, "top_k"),
         ({"temprature": 1}, "temprature"),

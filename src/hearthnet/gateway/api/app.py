@@ -3,25 +3,32 @@
 import asyncio
 import math
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from functools import partial
 from math import inf
 from typing import TypeVar, get_args
 
 from aiohttp import web
+from msgspec import structs
 
 from hearthnet.gateway.api.arrival import seconds_waited
 from hearthnet.gateway.api.bodies import json_reply, read_body, refusal
+from hearthnet.gateway.api.catalog import NO_MODEL, Catalog, describe_for_ollama
 from hearthnet.gateway.api.chat_reply import ChatReply
 from hearthnet.gateway.api.chat_request import parse_chat
+from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.completions import CompletionReply, parse_completion
 from hearthnet.gateway.api.exchange import HttpExchange
 from hearthnet.gateway.api.messages_reply import MessagesReply
 from hearthnet.gateway.api.messages_request import parse_messages
+from hearthnet.gateway.api.ollama_reply import GenerateReply, OllamaReply
+from hearthnet.gateway.api.ollama_request import parse_ollama, read_chat, read_prompt
+from hearthnet.gateway.api.parameters import read_fields
 from hearthnet.gateway.api.programs import Programs
 from hearthnet.gateway.api.reading import Reader
-from hearthnet.gateway.api.reply import Json, Reply
+from hearthnet.gateway.api.reply import Reply
 from hearthnet.gateway.api.responses_memory import ResponseCache, is_any_banned
 from hearthnet.gateway.api.responses_reply import ResponsesReply
 from hearthnet.gateway.api.responses_request import parse_responses
@@ -34,9 +41,9 @@ from hearthnet.gateway.rereads import Rereads
 from hearthnet.gateway.web import chats
 from hearthnet.gateway.web import routes as page
 from hearthnet.gateway.web.queries import RecentQueries
-from hearthnet.ledger.records import Model, Verdict
+from hearthnet.ledger.records import Verdict
 from hearthnet.models.admission import count_tokens
-from hearthnet.models.request import MAX_REQUEST_BYTES, RequestError
+from hearthnet.models.request import MAX_REQUEST_BYTES, Request, RequestError
 from hearthnet.models.sharing import Caching
 from hearthnet.models.vocabulary import is_published
 from hearthnet.net.sockets import SocketRuntime
@@ -55,10 +62,8 @@ _UNREADABLE = (RequestError, web.HTTPRequestEntityTooLarge, TimeoutError, Stoppe
 
 _OFFER = (
     "Hearthnet offers GET /v1/models, and POST /v1/chat/completions, /v1/completions, /v1/responses, "
-    "/v1/messages and /v1/messages/count_tokens."
-)
-_NO_MODEL = Failure(
-    404, "model_not_found", "This network has no such model. GET /v1/models lists those that it has.", "model"
+    "/v1/messages and /v1/messages/count_tokens. Of Ollama's API, it offers GET /api/tags, /api/ps and "
+    "/api/version, and POST /api/chat, /api/generate and /api/show."
 )
 _BANNED = Failure(
     400,
@@ -83,25 +88,31 @@ def add_routes(
     recent = RecentQueries(keep_requests=show_requests)
     timers = SocketRuntime(asyncio.get_running_loop())
     cache = ResponseCache(timers)
-    api = _Api(gateway, settings, recent, rereads, cache, Stop(app), timers.now)
+    catalog = Catalog(gateway, settings.aliases)
+    api = _Api(gateway, settings, catalog, recent, rereads, cache, Stop(app), timers.now)
 
     def offer(path: str, form: type[Reply], parse: Callable[[bytes], T], begin: Callable[[T], Reply]) -> None:
         # A base URL that ends in a slash doubles it.
-        app.router.add_post(f"/v1{{_:/+}}{path}", partial(api.answer, form, parse, begin))
+        app.router.add_post(path.replace("/v1/", "/v1{_:/+}"), partial(api.answer, form, parse, begin))
 
-    offer("chat/completions", ChatReply, parse_chat, ChatReply)
-    offer("completions", CompletionReply, parse_completion, lambda parsed: CompletionReply(*parsed))
+    offer("/v1/chat/completions", ChatReply, parse_chat, ChatReply)
+    offer("/v1/completions", CompletionReply, parse_completion, lambda parsed: CompletionReply(*parsed))
     offer(
-        "responses",
+        "/v1/responses",
         ResponsesReply,
         partial(parse_responses, cache=cache),
         partial(ResponsesReply, cache=cache),
     )
-    offer("messages", MessagesReply, parse_messages, MessagesReply)
+    offer("/v1/messages", MessagesReply, parse_messages, MessagesReply)
     app.router.add_post("/v1{_:/+}messages/count_tokens", api.count_tokens)
-    app.router.add_get("/v1{_:/+}models", api.models)
-    app.router.add_get("/v1{_:/+}models/{name:.+}", api.model)
-    app.router.add_route("*", "/{_:(v1|chat|completions|responses|messages|models)(/.*)?}", _not_offered)
+    app.router.add_get("/v1{_:/+}models", catalog.models)
+    app.router.add_get("/v1{_:/+}models/{name:.+}", catalog.model)
+    offer("/api/chat", OllamaReply, partial(parse_ollama, read=read_chat), OllamaReply)
+    offer("/api/generate", GenerateReply, partial(parse_ollama, read=read_prompt), GenerateReply)
+    app.router.add_get("/api/{_:tags|ps}", catalog.tags)  # Hosts always have their models loaded.
+    app.router.add_get("/api/version", catalog.version)
+    app.router.add_post("/api/show", api.show)
+    app.router.add_route("*", "/{_:(v1|api|chat|completions|responses|messages|models)(/.*)?}", _not_offered)
     app.router.add_get("/hearthnet/bans", api.bans)
     page.add_routes(app, gateway, recent)
     chats.add_routes(app, timers)
@@ -112,6 +123,7 @@ class _Api:
         self,
         gateway: Gateway,
         settings: GatewayConfig,
+        catalog: Catalog,
         recent: RecentQueries,
         rereads: Rereads,
         cache: ResponseCache,
@@ -122,6 +134,7 @@ class _Api:
         self._now = now
         self._gateway = gateway
         self._settings = settings
+        self._catalog = catalog
         self._recent = recent
         self._rereads = rereads
         self._cache = cache
@@ -146,13 +159,14 @@ class _Api:
         ]
         return web.json_response(bans, headers=PAGE_HEADERS)
 
-    async def models(self, http: web.Request) -> web.Response:
-        models = [_describe(model) for model in self._gateway.ledger.roster.models.values()]
-        return json_reply({"object": "list", "data": models, "has_more": False})
-
-    async def model(self, http: web.Request) -> web.Response:
-        model = self._gateway.ledger.roster.models.get(http.match_info["name"])
-        return json_reply(_describe(model)) if model else refusal(_NO_MODEL)
+    async def show(self, http: web.Request) -> web.Response:
+        try:
+            body = await self._reader.read(read_fields, await read_body(http, MAX_BODY_BYTES))
+            name = body.name("model", "") or body.name("name" if body.peek("name") else "model")
+        except _UNREADABLE as error:
+            return refusal(_fault(error), OllamaReply)
+        model = self._catalog.find(name)
+        return json_reply(describe_for_ollama(name, model)) if model else refusal(NO_MODEL, OllamaReply)
 
     async def count_tokens(self, http: web.Request) -> web.Response:
         """Nothing leaves the machine."""
@@ -162,8 +176,8 @@ class _Api:
                 request = (await self._reader.read(parse_messages, body)).request
         except _UNREADABLE as error:
             return refusal(_fault(error), MessagesReply)
-        if not (model := self._gateway.ledger.roster.models.get(request.model)):
-            return refusal(_NO_MODEL, MessagesReply)
+        if not (model := self._catalog.find(request.model)):
+            return refusal(NO_MODEL, MessagesReply)
         pieces = self._gateway.client.vocabularies.get(model) if is_published(model) else None
         return json_reply({"input_tokens": count_tokens(model, request, pieces or ())})
 
@@ -180,18 +194,28 @@ class _Api:
             # Without it: async with asyncio.timeout(left):
             async with self._stop.interrupts(), asyncio.timeout(left):
                 reply = begin(await self._reader.read(parse, body))
-                prompt = await self._reader.outline(reply.parsed.request, options.cache)
+                name = self._catalog.resolve(reply.parsed.request.model)
+                requests = (structs.replace(each, model=name) for each in reply.parsed.queries)
+                queries = [(each, await self._reader.outline(each, options.cache)) for each in requests]
                 banned = await is_any_banned(reply.builds_on, partial(self._bans_since, until=until))
         except _UNREADABLE as error:
             return refusal(_fault(error), form)
         if banned is not False:
             return refusal(_BANNED if banned else self._gateway.cut_off() or _NO_VERDICTS, form)
-        waited = options.waited + self._now() - read_at
-        options = replace(
-            options, whole=options.whole or not reply.parsed.stream, waited=waited, prompt=prompt
-        )
+        if model := self._catalog.find(name):
+            reply.context = model.context
+        elif not queries:
+            return refusal(NO_MODEL, form)
         with self._programs.naming(http, reply.parsed.request) as client:
-            return await self._serve(http, reply, replace(options, client=client))
+            options = replace(options, whole=options.whole or not reply.parsed.stream, client=client)
+            exchange = HttpExchange(http, reply)
+            with ExitStack() as asked:
+                for answer, (request, prompt) in zip(exchange.answer, queries, strict=True):
+                    own = replace(options, waited=options.waited + self._now() - read_at, prompt=prompt)
+                    asked.enter_context(self._asking(request, own, answer, reply, exchange))
+                    if len(queries) > 1:
+                        await asyncio.sleep(0)  # Other streams go on between two of them.
+                return await exchange.serve(options.whole)
 
     async def _bans_since(self, ledger_time: int, until: float) -> list[Verdict] | None:
         """Only a lease shows that no verdict is missing, so an outage is waited for as a query would."""
@@ -199,18 +223,21 @@ class _Api:
             await asyncio.sleep(pause)
         return None if self._gateway.cut_off() else await self._bans.since(ledger_time)
 
-    async def _serve(self, http: web.Request, reply: Reply, options: Options) -> web.StreamResponse:
-        exchange = HttpExchange(http, reply)
-        query = self._gateway.ask(reply.parsed.request, options, exchange.answer)
-        record = self._recent.begin(reply.id, reply.created, reply.parsed.request, query.trace)
+    @contextmanager
+    def _asking(
+        self, request: Request, options: Options, answer: Collector, reply: Reply, exchange: HttpExchange
+    ) -> Iterator[None]:
+        query = self._gateway.ask(request, options, answer)
+        answer.trace, index = query.trace, exchange.answer.index(answer)
+        record = self._recent.begin(reply.id + f"-{index}" * bool(index), reply.created, request, query.trace)
         try:
-            return await exchange.serve(options.whole)
+            yield
         finally:
-            record.end(exchange.ending)
-            if exchange.answer.ending is None:
+            record.end(answer.ending if isinstance(exchange.ending, Completion) else exchange.ending)
+            if answer.ending is None:
                 query.cancel()
-            elif isinstance(exchange.answer.ending, Completion):
-                self._rereads.note(reply.parsed.request, options.cache, exchange.answer.ending)
+            elif isinstance(answer.ending, Completion):
+                self._rereads.note(request, options.cache, answer.ending)
 
     def _read_options(self, http: web.Request) -> Options:
         settings = self._settings
@@ -263,24 +290,18 @@ def _read_choice(http: web.Request, name: str, *choices: T) -> T | None:
     raise RequestError(f"{name} must be {', '.join(map(repr, choices))}, or absent.", name)
 
 
-def _describe(model: Model) -> Json:
-    openai = {"id": model.name, "object": "model", "created": 0, "owned_by": "hearthnet"}
-    anthropic: Json = {"type": "model", "display_name": model.name, "created_at": "1970-01-01T00:00:00Z"}
-    anthropic |= {"lifecycle": "active", "max_input_tokens": model.context}
-    features = [name for name in model.features if ":" not in name]  # The others are for nodes.
-    return openai | anthropic | {"context_length": model.context, "features": features}
-
-
 async def _not_offered(http: web.Request) -> web.Response:
     status, code, remedy = 404, "unknown_url", ""
-    if not http.path.startswith("/v1"):
+    if re.match("/api/(pull|push|create|copy|delete|blobs)", http.path):
+        status, code = 400, "unsupported_endpoint"
+        remedy = " A network's founders choose its models, and they run on its hosts. Use one that is listed."
+    elif not http.path.startswith(("/v1", "/api")):
         remedy = " Add /v1 to the client's base URL."
-    elif http.path.startswith("/v1/v1/"):
+    elif http.path.startswith(("/v1/v1/", "/v1/api/")):
         remedy = " Remove /v1 from the client's base URL."
-    elif http.path in re.findall(r"/v1[\w/]+", _OFFER):
+    elif http.path in re.findall(r"/(?:v1|api)[\w/]+", _OFFER):
         status, code = 405, "method_not_allowed"
     elif http.path == "/v1/embeddings":  # Clients show a 404 as a missing model.
         status, code, remedy = 400, "unsupported_endpoint", " Embeddings are not offered."
-    return refusal(
-        Failure(status, code, f"There is no {http.method} {http.raw_path[:200]}.{remedy} {_OFFER}")
-    )
+    failure = Failure(status, code, f"There is no {http.method} {http.raw_path[:200]}.{remedy} {_OFFER}")
+    return refusal(failure, OllamaReply) if "/api/" in http.path else refusal(failure)

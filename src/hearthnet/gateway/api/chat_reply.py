@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from typing import Any
 
 from hearthnet.gateway.api.collector import Collector
-from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.api.reply import Json, Reply, new_id, provenance, to_json
 from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.models.engine import Finish
@@ -15,29 +14,31 @@ class ChatReply(Reply):
     id_prefix = "chatcmpl-"
     whole_kind, chunk_kind = "chat.completion", "chat.completion.chunk"
 
-    def __init__(self, parsed: ParsedRequest) -> None:
-        super().__init__(parsed, self.id_prefix)
-
-    def whole(self, answer: Collector, completion: Completion) -> Json:
-        ending = {"logprobs": None, "finish_reason": _reason(answer.calls, completion)}
-        choice = {"index": 0} | self._said(answer) | ending
+    def whole(self, answers: Sequence[Collector], completion: Completion) -> Json:
+        choices = [
+            {"index": index} | self._said(answer) | {"logprobs": None, "finish_reason": _reason(answer)}
+            for index, answer in enumerate(answers)
+        ]
         return self._envelope(
-            self.whole_kind, choices=[choice], usage=_usage(completion), hearthnet=provenance(completion)
+            self.whole_kind, choices=choices, usage=_usage(completion), hearthnet=provenance(completion)
         )
 
     def opening(self) -> bytes:
-        return self._chunk({"role": "assistant", "content": ""})
+        delta = {"role": "assistant", "content": ""}
+        return b"".join(self._chunk(index, delta) for index in range(len(self.parsed.queries)))
 
-    def thought(self, text: str) -> bytes:
-        return self._chunk({"reasoning_content": text})
+    def thought(self, text: str, index: int) -> bytes:
+        return self._chunk(index, {"reasoning_content": text})
 
-    def delta(self, text: str) -> bytes:
-        return self._chunk({"content": text})
+    def delta(self, text: str, index: int) -> bytes:
+        return self._chunk(index, {"content": text})
 
-    def closing(self, answer: Collector, completion: Completion) -> bytes:
-        calls = answer.calls
-        events = [self._chunk({"tool_calls": [{"index": n} | _call(call)]}) for n, call in enumerate(calls)]
-        events.append(self._chunk({}, _reason(calls, completion), hearthnet=provenance(completion)))
+    def closing(self, answers: Sequence[Collector], completion: Completion) -> bytes:
+        events = []
+        for index, answer in enumerate(answers):
+            for number, call in enumerate(answer.calls):
+                events.append(self._chunk(index, {"tool_calls": [{"index": number} | _call(call)]}))
+            events.append(self._chunk(index, {}, _reason(answer), hearthnet=provenance(completion)))
         if self.parsed.include_usage:
             events.append(_event(self._envelope(self.chunk_kind, choices=[], usage=_usage(completion))))
         events.append(b"data: [DONE]\n\n")
@@ -57,10 +58,10 @@ class ChatReply(Reply):
     def _added(self, delta: Json) -> Json:
         return {"delta": delta}
 
-    def _chunk(self, delta: Json, reason: str | None = None, **more: Any) -> bytes:
+    def _chunk(self, index: int, delta: Json, reason: str | None = None, **more: Any) -> bytes:
         if self.parsed.include_usage:
             more["usage"] = None
-        choice = {"index": 0} | self._added(delta) | {"finish_reason": reason}
+        choice = {"index": index} | self._added(delta) | {"finish_reason": reason}
         return _event(self._envelope(self.chunk_kind, choices=[choice], **more))
 
     def _envelope(self, kind: str, **fields: Any) -> Json:
@@ -77,10 +78,10 @@ def _call(call: ToolCall) -> Json:
     return {"id": new_id("call_"), "type": "function", "function": function}
 
 
-def _reason(calls: Sequence[ToolCall], completion: Completion) -> str:
-    if completion.finish is Finish.LENGTH:
+def _reason(answer: Collector) -> str:
+    if isinstance(answer.ending, Completion) and answer.ending.finish is Finish.LENGTH:
         return "length"
-    return "tool_calls" if calls else "stop"
+    return "tool_calls" if answer.calls else "stop"
 
 
 def _usage(completion: Completion) -> Json:

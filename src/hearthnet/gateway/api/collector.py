@@ -7,11 +7,10 @@ from collections.abc import Callable
 from functools import cache
 
 from hearthnet.gateway.api.parameters import ParsedRequest
-from hearthnet.gateway.outcome import Completion, Failure
-from hearthnet.gateway.refusals import DEADLINE
+from hearthnet.gateway.outcome import Completion, Failure, Trace
 from hearthnet.models.engine import Finish
 from hearthnet.models.fitting import Checker, Fit, Unsupported
-from hearthnet.models.request import ToolCall
+from hearthnet.models.request import Request, ToolCall
 from hearthnet.models.text import Thoughts
 from hearthnet.models.tool_calls import ToolCallParser, format_call
 
@@ -53,13 +52,17 @@ class _Budget:
 
 
 class Collector:
-    """A `Listener`. It calls `wake` whenever there is more."""
+    """A `Listener` to one of a request's queries."""
 
-    def __init__(self, parsed: ParsedRequest, wake: Callable[[], object]) -> None:
+    def __init__(
+        self, parsed: ParsedRequest, request: Request, wake: Callable[[], object], end: Callable[[], object]
+    ) -> None:
+        self.request = request
+        self.trace = Trace()
         self._parsed = parsed
-        self._wake = wake
-        self._thoughts = Thoughts(parsed.request.may_think)
-        self._parser = ToolCallParser(bool(parsed.request.schema)) if parsed.request.tools else None
+        self._wake, self._end = wake, end
+        self._thoughts = Thoughts(request.may_think)
+        self._parser = ToolCallParser(bool(request.schema)) if request.tools else None
         self.thinking, self.saying = TextBuffer(), TextBuffer()
         self.calls: list[ToolCall] = []
         self.ending: Completion | Failure | None = None
@@ -99,21 +102,17 @@ class Collector:
             fault = f"does not follow '{unmet}'" if unmet else "ended inside its thought"
             message = f"The answer {fault}. Ask again."
             self.ending = Failure(503, "invalid_answer", message, unmet, retry_after=0)
-        self._wake()
+        self._end()
 
     def on_failure(self, failure: Failure) -> None:
         self.ending = failure
-        self._wake()
-
-    def expire(self) -> None:
-        """Call this just before showing the ending. A pause or a slow reader may have used up its time."""
-        # Guard: test_an_answer_that_is_overdue_when_it_is_written_is_not_shown_complete
-        if isinstance(self.ending, Completion) and self.ending.overdue():
-            self.ending = DEADLINE
+        self._end()
 
     def _add(self, thought: str, text: str) -> None:
+        if self._parsed.warming:
+            return
         self.thinking.add(thought if self._parsed.show_thoughts else "")
-        request = self._parsed.request
+        request = self.request
         self._spelling.add(text if request.schema or request.tools else "")
         for part in self._parser.feed(text) if self._parser else [text]:
             if isinstance(part, str):
@@ -126,7 +125,7 @@ class Collector:
 
     def _unmet_demand(self) -> str | None:
         """Engines enforce most of these, but a host that skips that may not be drawn for an audit."""
-        request = self._parsed.request
+        request = self.request
         if self.calls:
             return None
         if request.must_call:

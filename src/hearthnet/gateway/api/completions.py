@@ -3,33 +3,42 @@
 from hearthnet.gateway.api.chat_reply import ChatReply
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.fields import checked_text
-from hearthnet.gateway.api.parameters import ParsedRequest, read_fields, read_limit, read_request
+from hearthnet.gateway.api.parameters import (
+    MAX_N,
+    MAX_QUERIES,
+    ParsedRequest,
+    read_fields,
+    read_limit,
+    read_request,
+)
 from hearthnet.gateway.api.reply import Json
 from hearthnet.gateway.api.tools import ToolChoice
 from hearthnet.gateway.api.unused import IN_A_BODY
-from hearthnet.models.request import Message
+from hearthnet.models.request import Message, Request
 
 
 def parse_completion(text: bytes | str) -> tuple[ParsedRequest, bool]:
     """The request, and whether the reply is to begin with the prompt. Raises RequestError."""
     body = read_fields(text)
-    prompt = body.require("prompt")
-    if isinstance(prompt, list):
-        if len(prompt) != 1 or not isinstance(prompt[0], str):
-            raise body.error("prompt", "must be one text. Send each by itself, and not as tokens.")
-        (prompt,) = prompt
-    if not (prompt := checked_text(prompt, "prompt")):
-        raise body.error("prompt", "must not be empty.")
+    given, n = body.require("prompt"), body.integer("n", 1, MAX_N) or 1
+    texts = given if isinstance(given, list) else [given]
+    if len(texts) * n > MAX_QUERIES:
+        raise body.error("prompt", f"and 'n' ask for over {MAX_QUERIES} answers.", "array_above_max_length")
+    if not texts or not all(each and isinstance(each, str) for each in texts):
+        raise body.error("prompt", "must be a text or a list of texts, with none empty, and not tokens.")
+    first, *others = ((Message("assistant", checked_text(each, "prompt")),) for each in texts)
     if body.peek("logprobs") is not False:  # Here it is a count, and 0 asks for the chosen tokens'.
         body.refuse({"logprobs": ()})
-    body.refuse({"suffix": (), "tools": ()})
+    body.refuse({"suffix": (), "tools": (), "best_of": (n, 1)})
     parsed = read_request(
         body,
-        (Message("assistant", prompt),),
+        first,
         max_tokens=read_limit(body, "max_tokens"),
         schema="",
         thinking=None,
         choice=ToolChoice(),
+        n=n,
+        more_prompts=others,
     )
     echo = body.flag("echo")
     body.finish(IN_A_BODY)
@@ -37,7 +46,7 @@ def parse_completion(text: bytes | str) -> tuple[ParsedRequest, bool]:
 
 
 class CompletionReply(ChatReply):
-    """It differs from a chat completion only in its names, and in the form of its one choice."""
+    """It differs from a chat completion only in its names, and in the form of its choices."""
 
     id_prefix = "cmpl-"
     whole_kind = chunk_kind = "text_completion"
@@ -45,13 +54,16 @@ class CompletionReply(ChatReply):
 
     def __init__(self, parsed: ParsedRequest, echo: bool) -> None:
         super().__init__(parsed)
-        self._echoed = parsed.request.messages[0].content if echo else ""
+        self._echo = echo
 
     def opening(self) -> bytes:
-        return self.delta(self._echoed)
+        return b"".join(self.delta(self._echoed(each), n) for n, each in enumerate(self.parsed.queries))
 
     def _said(self, answer: Collector) -> Json:
-        return {"text": self._echoed + answer.text}
+        return {"text": self._echoed(answer.request) + answer.text}
+
+    def _echoed(self, request: Request) -> str:
+        return request.messages[0].content if self._echo else ""
 
     def _added(self, delta: Json) -> Json:
         return {"text": delta.get("content", ""), "logprobs": None}

@@ -8,14 +8,11 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
-from hearthnet.gateway.api.fields import Fields, checked_text, compact, load, wrong_type
+from hearthnet.gateway.api.fields import Fields, checked_text, compact, load
 from hearthnet.gateway.api.tools import tool_name
-from hearthnet.gateway.api.unused import IN_A_CALL, IN_A_PART
-from hearthnet.models.request import MAX_MESSAGES, Message, RequestError, ToolCall
+from hearthnet.gateway.api.unused import IN_A_CALL
+from hearthnet.models.request import Message, RequestError, ToolCall
 from hearthnet.net.wire import Record
-
-# The most messages in a request, and the most parts and calls in a message.
-MAX_ITEMS = MAX_MESSAGES
 
 SPEAKERS: dict[str, Literal["system", "user", "assistant"]] = {
     "system": "system",
@@ -23,24 +20,6 @@ SPEAKERS: dict[str, Literal["system", "user", "assistant"]] = {
     "user": "user",
     "assistant": "assistant",
 }
-
-_TEXT_OF_PART = {"text": "text", "input_text": "text", "output_text": "text", "refusal": "refusal"}
-
-
-def read_content(item: Fields, name: str = "content", default: str | None = None) -> str:
-    """A string, or an array of text parts, which become lines."""
-    value = item.peek(name)
-    if isinstance(value, list):
-        return "\n".join(map(read_part, item.children(name, MAX_ITEMS)))
-    if value is not None and not isinstance(value, str):
-        raise wrong_type(item.param(name), "a string or an array of text parts")
-    return item.text(name, default)
-
-
-def read_part(part: Fields) -> str:
-    text = part.text(_TEXT_OF_PART[part.choice("type", _TEXT_OF_PART)])
-    part.finish(IN_A_PART)
-    return text
 
 
 def read_call(function: Fields, field: str = "arguments") -> ToolCall:

@@ -1,4 +1,4 @@
-"""Carries one query's answer to an HTTP client.
+"""Carries one request's answers to an HTTP client.
 
 Invariants:
 - The status line waits for the first text or ping, so that a refusal gets a real status.
@@ -18,7 +18,7 @@ from aiohttp import HttpVersion11, web
 from aiohttp.http import StreamWriter
 
 from hearthnet.gateway.api.bodies import json_reply, refusal
-from hearthnet.gateway.api.collector import Collector
+from hearthnet.gateway.api.choices import Choices
 from hearthnet.gateway.api.reply import Reply
 from hearthnet.gateway.outcome import Completion, Failure
 
@@ -38,11 +38,7 @@ MAX_DELTA_CHARACTERS = 8192
 # The time to read an error, where what is unread is lost with the connection: in a browser, or by a reset.
 LINGER_SECONDS = 1.0
 
-_STREAM_HEADERS = {
-    "Content-Type": "text/event-stream; charset=utf-8",
-    "Cache-Control": "no-store",
-    "X-Accel-Buffering": "no",
-}
+_STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
 
 
 class HttpExchange:
@@ -51,7 +47,7 @@ class HttpExchange:
         self._reply = reply
         self._loop = asyncio.get_running_loop()
         self._woken = asyncio.Event()
-        self.answer = Collector(reply.parsed, self._woken.set)
+        self.answer = Choices(reply.parsed, self._woken.set)
         self._ending_sent = False
         self._postpone_ping()
 
@@ -79,7 +75,7 @@ class HttpExchange:
         elif answer.ending and not reply.parsed.stream:
             response = json_reply(reply.whole(answer, answer.ending))
         else:
-            response = web.StreamResponse(headers=_STREAM_HEADERS)
+            response = web.StreamResponse(headers={"Content-Type": reply.stream_type} | _STREAM_HEADERS)
         # The names that OpenAI's and Anthropic's clients read.
         response.headers["x-request-id"] = response.headers["request-id"] = reply.id
         try:
@@ -113,10 +109,8 @@ class HttpExchange:
         self._reset_on_close(True)
         await self._write(reply.opening())
         while await self._drained():
-            if thought := answer.thinking.take(MAX_DELTA_CHARACTERS):
-                await self._write(reply.thought(thought))
-            elif text := answer.saying.take(MAX_DELTA_CHARACTERS):
-                await self._write(reply.delta(text))
+            if events := reply.news(answer, MAX_DELTA_CHARACTERS):
+                await self._write(b"".join(events))
             elif answer.ending:
                 break
             elif self._loop.time() >= self._ping_at:

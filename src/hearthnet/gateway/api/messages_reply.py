@@ -21,8 +21,10 @@ _ERROR_TYPES = {
 
 
 class MessagesReply(Reply):
+    id_prefix = "msg_"
+
     def __init__(self, parsed: ParsedRequest) -> None:
-        super().__init__(parsed, "msg_")
+        super().__init__(parsed)
         self._blocks: list[str] = []
         """The types of those that have begun. The last is open."""
 
@@ -34,32 +36,38 @@ class MessagesReply(Reply):
             error["details"] = {"error_code": failure.code}
         return {"type": "error", "error": error, "request_id": None}
 
-    def whole(self, answer: Collector, completion: Completion) -> Json:
+    def whole(self, answers: Sequence[Collector], completion: Completion) -> Json:
+        [answer] = answers
         said = {"thinking": answer.thought, "text": answer.text}
         content = [_prose(kind, text) for kind, text in said.items() if text]
         content += (_call(call, call.arguments) for call in answer.calls)
-        facts = {"content": content, "usage": _usage(completion), "hearthnet": provenance(completion)}
-        return self._message() | _ending(answer.calls, completion) | facts
+        return (
+            self._message()
+            | self._ending(answer, completion)
+            | self._facts(completion)
+            | {"content": content}
+        )
 
     def opening(self) -> bytes:
         return named_event("message_start", message=self._message())
 
-    def thought(self, text: str) -> bytes:
+    def thought(self, text: str, index: int) -> bytes:
         return self._say("thinking", text)
 
-    def delta(self, text: str) -> bytes:
+    def delta(self, text: str, index: int) -> bytes:
         return self._say("text", text)
 
     def ping(self) -> bytes:
         return super().ping() + named_event("ping")
 
-    def closing(self, answer: Collector, completion: Completion) -> bytes:
+    def closing(self, answers: Sequence[Collector], completion: Completion) -> bytes:
+        [answer] = answers
         events = b"".join(
             self._begin(_call(call, "{}")) + self._add(type="input_json_delta", partial_json=call.arguments)
             for call in answer.calls
         )
-        facts = {"usage": _usage(completion), "hearthnet": provenance(completion)}
-        events += self._end() + named_event("message_delta", delta=_ending(answer.calls, completion), **facts)
+        ending, facts = self._ending(answer, completion), self._facts(completion)
+        events += self._end() + named_event("message_delta", delta=ending, **facts)
         return events + named_event("message_stop")
 
     def broken(self, failure: Failure) -> bytes:
@@ -82,6 +90,23 @@ class MessagesReply(Reply):
     def _end(self) -> bytes:
         return named_event("content_block_stop", index=len(self._blocks) - 1) if self._blocks else b""
 
+    def _ending(self, answer: Collector, completion: Completion) -> Json:
+        if completion.finish is Finish.LENGTH or self.parsed.warming:
+            full = completion.prompt_tokens + completion.completion_tokens >= self.context
+            reason = "model_context_window_exceeded" if full else "max_tokens"
+        else:
+            reason = "tool_use" if answer.calls else "stop_sequence" if completion.stop else "end_turn"
+        return {"stop_reason": reason, "stop_sequence": completion.stop or None}
+
+    def _facts(self, completion: Completion) -> Json:
+        usage = {
+            "input_tokens": completion.prompt_tokens - completion.cached_tokens,
+            "cache_read_input_tokens": completion.cached_tokens,
+            "cache_creation_input_tokens": 0,
+            "output_tokens": 0 if self.parsed.warming else completion.completion_tokens,
+        }
+        return {"usage": usage, "hearthnet": provenance(completion)}
+
     def _message(self) -> Json:
         return {
             "id": self.id,
@@ -101,20 +126,3 @@ def _prose(kind: str, text: str) -> Json:
 
 def _call(call: ToolCall, arguments: str) -> Json:
     return {"type": "tool_use", "id": new_id("toolu_"), "name": call.name, "input": msgspec.Raw(arguments)}
-
-
-def _ending(calls: Sequence[ToolCall], completion: Completion) -> Json:
-    if completion.finish is Finish.LENGTH:
-        reason = "max_tokens"
-    else:
-        reason = "tool_use" if calls else "stop_sequence" if completion.stop else "end_turn"
-    return {"stop_reason": reason, "stop_sequence": completion.stop or None}
-
-
-def _usage(completion: Completion) -> Json:
-    return {
-        "input_tokens": completion.prompt_tokens - completion.cached_tokens,
-        "cache_read_input_tokens": completion.cached_tokens,
-        "cache_creation_input_tokens": 0,
-        "output_tokens": completion.completion_tokens,
-    }

@@ -4,15 +4,13 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from hearthnet.gateway.api.conversation import MAX_ITEMS, SPEAKERS, Conversation, read_call, read_content
+from hearthnet.gateway.api.content import MAX_ITEMS, read_content, read_part
+from hearthnet.gateway.api.conversation import SPEAKERS, Conversation, read_call
 from hearthnet.gateway.api.fields import Fields, harmless
 from hearthnet.gateway.api.parameters import ParsedRequest, read_fields, read_format, read_limit, read_request
 from hearthnet.gateway.api.tools import ToolChoice
-from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_MESSAGE, IN_A_PART, IN_A_RESULT
+from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_MESSAGE, IN_A_RESULT
 from hearthnet.models.request import MAX_ANSWER_TOKENS, Message
-
-# Earlier thinking is left out, as chat templates leave it out.
-_BLOCKS = ("text", "tool_use", "tool_result", "thinking", "redacted_thinking")
 
 # An open model has only its whole thoughts to show.
 _DISPLAYS = ("summarized", "updates", "titles", "omitted")
@@ -43,10 +41,12 @@ def parse_messages(text: bytes | str) -> ParsedRequest:
     thinking = body.child("thinking")
     shown = thinking.choice("display", _DISPLAYS, default="summarized") != "omitted"
     budget = thinking.integer("budget_tokens", -1, 2**63 - 1)
+    # A limit of 0 only fills the cache. A host must write a token, which is not shown.
+    warming = body.peek("max_tokens") == 0 and body.integer("max_tokens", 0, 0) == 0
     parsed = read_request(
         body,
         messages,
-        max_tokens=read_limit(body, "max_tokens"),
+        max_tokens=1 if warming else read_limit(body, "max_tokens"),
         schema=schema,
         thinking=_read_thinking(thinking, messages[-1]),
         choice=_read_tool_choice(body.child("tool_choice")),
@@ -62,7 +62,7 @@ def parse_messages(text: bytes | str) -> ParsedRequest:
     # No answer is long enough to use up a larger budget.
     limited = parsed.request.thinking and budget is not None and 0 <= budget < MAX_ANSWER_TOKENS
     request = structs.replace(parsed.request, thinking_budget=budget if limited else None)
-    return replace(parsed, request=request, show_thoughts=shown)
+    return replace(parsed, request=request, queries=(request,), show_thoughts=shown, warming=warming)
 
 
 def _read_thinking(thinking: Fields, last: Message) -> bool | None:
@@ -92,10 +92,10 @@ def _read_message(item: Fields, conversation: Conversation) -> None:
 def _read_blocks(item: Fields, turn: Message, conversation: Conversation) -> None:
     texts, calls, has_results = [], [], False
     for block in item.children("content", MAX_ITEMS):
-        match block.choice("type", _BLOCKS):
-            case "text":
-                texts.append(block.text("text"))
-                block.finish(IN_A_PART)
+        if block.peek("type") not in ("tool_use", "tool_result", "thinking", "redacted_thinking"):
+            texts.append(read_part(block))
+            continue
+        match block.take("type"):  # Earlier thinking is left out, as chat templates leave it out.
             case "tool_use":
                 calls.append((block.text("id"), read_call(block, "input")))
             case "tool_result":

@@ -1,6 +1,7 @@
 """The parameters that the APIs share."""
 
 import secrets
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -21,20 +22,31 @@ from hearthnet.models.request import (
 # Local servers' words for no limit, and for the rest of the context.
 _NO_LIMIT = (-1, -2)
 
+# Each choice is a query of its own. LangChain sends its prompts 20 at a time.
+MAX_N = 16
+MAX_QUERIES = 128
+
+ANY_OBJECT = '{"type":"object"}'
+
 _EFFORTS = ("none", "minimal", "low", "medium", "high", "xhigh", "max")
 
 
 @dataclass(frozen=True)
 class ParsedRequest:
-    """What a client asked for: the request that leaves this machine, and the form of the reply."""
+    """What a client asked for, and the form of the reply."""
 
     request: Request
+    queries: tuple[Request, ...]
+    """What leaves this machine: `n` for each prompt. They differ from `request` only in prompt and seed."""
+    n: int
     stream: bool
     include_usage: bool
     parallel_calls: bool
     namespaces: dict[str, str]
     """By a tool's name in the request, the namespace that the client put it in."""
     show_thoughts: bool = True
+    warming: bool = False
+    """Whether the prompt is only to be cached, and nothing is shown of the answer."""
 
 
 def read_request(
@@ -46,6 +58,8 @@ def read_request(
     thinking: bool | None,
     choice: ToolChoice,
     stop_field: str = "stop",
+    n: int = 1,
+    more_prompts: Sequence[tuple[Message, ...]] = (),
 ) -> ParsedRequest:
     """The keywords are what each API spells in its own way. -1 means what it does on local servers."""
     tools, namespaces = read_tools(body, choice)
@@ -54,7 +68,7 @@ def read_request(
     request = Request(
         model=body.name("model"),
         messages=messages,
-        seed=secrets.randbits(63) if seed is None or seed == -1 else seed,
+        seed=_seed(seed, 0),
         max_tokens=max_tokens,
         temperature=body.number("temperature", 0, 2, default=1.0),
         top_p=body.number("top_p", 0, 1, default=1.0),
@@ -76,15 +90,25 @@ def read_request(
     stream_options = body.child("stream_options")
     include_usage = stream_options.flag("include_usage")
     stream_options.finish(harmless("include_obfuscation continuous_usage_stats"))
-    return ParsedRequest(request, body.flag("stream"), include_usage, choice.parallel, namespaces)
+    prompts = messages, *more_prompts
+    queries = tuple(
+        replace(request, messages=each, seed=_seed(seed, k)) for each in prompts for k in range(n)
+    )
+    stream = body.flag("stream")
+    return ParsedRequest(queries[0], queries, n, stream, include_usage, choice.parallel, namespaces)
 
 
-def read_fields(text: bytes | str) -> Fields:
+def _seed(given: int | None, choice: int) -> int:
+    """Random seeds are each drawn afresh, since neighbours would tell hosts that one user sent them."""
+    return secrets.randbits(63) if given is None or given == -1 else (given + choice + 2**63) % 2**64 - 2**63
+
+
+def read_fields(text: bytes | str, honoured: str = "") -> Fields:
     """A request's body. Ollama's clients put its sampling parameters in `options`."""
     body = Fields(load(text))
     body.lift("options")
     for name in NEVER_EMPTY:
-        if body.take(name) not in (None, ""):
+        if name != honoured and body.take(name) not in (None, ""):
             raise body.error(name, "is not supported. Remove it.", "unsupported_parameter")
     return body
 
@@ -112,7 +136,7 @@ def read_format(form: Fields) -> str:
     schema = ""
     match form.choice("type", ("text", "json_object", "json_schema"), default="text"):
         case "json_object":
-            schema = form.schema("schema", '{"type":"object"}')
+            schema = form.schema("schema", ANY_OBJECT)
         case "json_schema":
             form = form.unwrap("json_schema")
             schema = form.schema("schema", "{}")

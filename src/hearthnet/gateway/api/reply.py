@@ -5,6 +5,7 @@ import secrets
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
+from math import inf
 from typing import Any
 
 import msgspec
@@ -38,7 +39,13 @@ def provenance(completion: Completion) -> Json:
 
 
 class Reply(ABC):
-    """Formats one answer as JSON, or as server-sent events. Tool calls are held, so they come at the end."""
+    """Formats a reply as JSON, or as a stream of events. Tool calls are held, so they come at the end."""
+
+    id_prefix: str
+    stream_type = "text/event-stream; charset=utf-8"
+
+    context: float = inf
+    """The model's, in tokens."""
 
     field_names: tuple[tuple[str | None, str], ...] = ()
     """For the fields that this API doesn't name as chat completions and the core do."""
@@ -46,9 +53,9 @@ class Reply(ABC):
     builds_on: Sequence[Completion] = ()
     """Stored answers in the prompt that jurors have not passed."""
 
-    def __init__(self, parsed: ParsedRequest, id_prefix: str) -> None:
+    def __init__(self, parsed: ParsedRequest) -> None:
         self.parsed = parsed
-        self.id = new_id(id_prefix)
+        self.id = new_id(self.id_prefix)
         self.created = int(time.time())
 
     @classmethod
@@ -57,25 +64,35 @@ class Reply(ABC):
         param = dict(cls.field_names).get(failure.param, failure.param)
         return {"error": error_object(failure.status, failure.code, failure.message, param)}
 
+    def news(self, answers: Sequence[Collector], most: int) -> list[bytes]:
+        """The events for the next characters of each answer that has some."""
+        events = []
+        for index, answer in enumerate(answers):
+            if thought := answer.thinking.take(most):
+                events.append(self.thought(thought, index))
+            elif text := answer.saying.take(most):
+                events.append(self.delta(text, index))
+        return events
+
     @abstractmethod
-    def whole(self, answer: Collector, completion: Completion) -> Json: ...
+    def whole(self, answers: Sequence[Collector], completion: Completion) -> Json: ...
 
     @abstractmethod
     def opening(self) -> bytes: ...
 
     @abstractmethod
-    def thought(self, text: str) -> bytes:
-        """All thoughts come before the first delta."""
+    def thought(self, text: str, index: int) -> bytes:
+        """All thoughts come before the first delta. `index` is the choice's."""
 
     @abstractmethod
-    def delta(self, text: str) -> bytes: ...
+    def delta(self, text: str, index: int) -> bytes: ...
 
     def ping(self) -> bytes:
         """Fills a silence. Some clients count only events, so a form that has an empty one adds it."""
         return b": ping\n\n"
 
     @abstractmethod
-    def closing(self, answer: Collector, completion: Completion) -> bytes:
+    def closing(self, answers: Sequence[Collector], completion: Completion) -> bytes:
         """The events after the last delta."""
 
     @abstractmethod

@@ -1,6 +1,7 @@
 """Formats an answer as a response of the Responses API."""
 
 import time
+from collections.abc import Sequence
 from typing import Any
 
 from hearthnet.gateway.api.collector import Collector
@@ -26,6 +27,7 @@ _CONSTANT: Json = {
 
 
 class ResponsesReply(Reply):
+    id_prefix = "resp_"
     field_names = (
         ("messages", "input"),
         ("max_tokens", "max_output_tokens"),
@@ -33,7 +35,7 @@ class ResponsesReply(Reply):
     )
 
     def __init__(self, asked: ResponsesRequest, cache: ResponseCache) -> None:
-        super().__init__(asked.parsed, "resp_")
+        super().__init__(asked.parsed)
         cache.prolong(asked.used)
         self.builds_on = still_in_doubt(asked.used)
         self._asked = asked
@@ -51,12 +53,12 @@ class ResponsesReply(Reply):
             "response.in_progress", response=response
         )
 
-    def thought(self, text: str) -> bytes:
+    def thought(self, text: str, index: int) -> bytes:
         """The two specs name its deltas differently, so it is sent whole, before the next item."""
         self._thought += text
         return b""
 
-    def delta(self, text: str) -> bytes:
+    def delta(self, text: str, index: int) -> bytes:
         opening = self._close_thought() + self._open_message()
         return opening + self._event(
             "response.output_text.delta", **self._text_place, delta=text, logprobs=[]
@@ -65,15 +67,15 @@ class ResponsesReply(Reply):
     def ping(self) -> bytes:
         """A client may take a repeated response for all that there is, so it is not sent after an item."""
         if self._message_open:
-            return super().ping() + self.delta("")
+            return super().ping() + self.delta("", 0)
         return super().ping() + self._event("response.in_progress", response=self._response("in_progress"))
 
-    def closing(self, answer: Collector, completion: Completion) -> bytes:
-        response = self.whole(answer, completion)
+    def closing(self, answers: Sequence[Collector], completion: Completion) -> bytes:
+        response = self.whole(answers, completion)
         events = [self._close_thought()]
         for index, item in enumerate(response["output"]):
             if item["type"] == "message":
-                events += self._close_message(answer.text)
+                events += self._close_message(answers[0].text)
             elif item["type"] == "function_call":
                 events += self._stream_call(index, item)
             else:
@@ -144,7 +146,8 @@ class ResponsesReply(Reply):
             "content": content,
         }
 
-    def whole(self, answer: Collector, completion: Completion) -> Json:
+    def whole(self, answers: Sequence[Collector], completion: Completion) -> Json:
+        [answer] = answers
         cut = completion.finish is Finish.LENGTH
         status = "incomplete" if cut else "completed"
         output = [self._reasoning(answer.thought)] if answer.thought else []

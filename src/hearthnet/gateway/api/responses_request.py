@@ -4,14 +4,8 @@ from dataclasses import dataclass
 
 import msgspec
 
-from hearthnet.gateway.api.conversation import (
-    MAX_ITEMS,
-    SPEAKERS,
-    Conversation,
-    Step,
-    read_call,
-    read_content,
-)
+from hearthnet.gateway.api.content import MAX_ITEMS, read_content
+from hearthnet.gateway.api.conversation import SPEAKERS, Conversation, Step, read_call
 from hearthnet.gateway.api.fields import Fields, compact, harmless, wrong_type
 from hearthnet.gateway.api.parameters import (
     ParsedRequest,

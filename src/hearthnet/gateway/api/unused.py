@@ -12,8 +12,8 @@ _PROVIDERS = harmless(
     "prompt_cache_options prompt_cache_retention safety_identifier service_tier storage_routing store user"
 )
 _LOCAL_SERVERS = harmless(
-    "cache_prompt id_slot keep_alive low_vram main_gpu n_cache_reuse n_keep num_batch num_ctx num_gpu "
-    "num_keep num_thread numa return_progress timings_per_token use_mlock use_mmap"
+    "cache_prompt draft_num_predict f16_kv id_slot keep_alive low_vram main_gpu n_cache_reuse n_keep "
+    "num_batch num_ctx num_gpu num_keep num_thread numa return_progress timings_per_token use_mlock use_mmap"
 )
 
 # Samplers and outputs that hosts don't have.
@@ -34,6 +34,7 @@ _SWITCHED_OFF: Unused = {
     "moderation": (),
     "n": (1,),
     "n_probs": (0,),
+    "penalize_newline": (True,),
     "post_sampling_probs": (False,),
     "reasoning_budget": (-1,),
     "reasoning_format": ("auto", "deepseek"),

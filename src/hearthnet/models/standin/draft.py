@@ -30,11 +30,15 @@ class Draft:
         self._logits = sampler.nucleus(self._weights, sampler.Cutoffs.of(request))
         self._gumbel = sampler.scaled_gumbel(request.temperature)
         self._said: Said | None = None
+        self._end: int | None = None
+        """The count at which prose ends by itself. An agent that sets no limit takes a cut for an error."""
         self.script = b""
         """The whole answer, if it is a tool call or JSON."""
         if request.tools or request.schema:
             words = copy(self)
             self.script = structured(request, lambda: words.write(1)[0].text.strip(b" .,").decode()).encode()
+        if request.tools and not request.max_tokens:
+            self._end = model.default_max_tokens
         if request.penalised:  # As in every release, it counts no prompt, and by default all of its answer.
             self._said = Said(request, (), MAX_PENALTY_WINDOW)
 
@@ -73,6 +77,8 @@ class Draft:
                 tokens.append(token)
                 if counts is not None:
                     counts.add(token.id)
+        if self._end:
+            tokens = [END if n >= self._end else each for n, each in enumerate(tokens, self.position + 1)]
         self.state = state
         self.position += count
         return tokens

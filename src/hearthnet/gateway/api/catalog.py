@@ -1,0 +1,83 @@
+"""The network's models under the names that clients ask for, and the routes that list them."""
+
+from collections.abc import Sequence
+from fnmatch import fnmatchcase
+
+from aiohttp import web
+
+from hearthnet import RELEASE
+from hearthnet.gateway.api.bodies import json_reply, refusal
+from hearthnet.gateway.api.reply import Json
+from hearthnet.gateway.core import Gateway
+from hearthnet.gateway.outcome import Failure
+from hearthnet.ledger.records import Model
+
+NO_MODEL = Failure(
+    404, "model_not_found", "This network has no such model. GET /v1/models lists those that it has.", "model"
+)
+
+# Clients compare this with the release of Ollama that brought a feature.
+_OLLAMA_VERSION = "0.24.0"
+_NO_DATE = "1970-01-01T00:00:00Z"
+# A network's description of a model has none of these, and Ollama's clients require them.
+_DETAILS = dict.fromkeys(("parent_model", "format", "family", "parameter_size", "quantization_level"), "")
+
+
+class Catalog:
+    def __init__(self, gateway: Gateway, aliases: Sequence[str]) -> None:
+        self._ledger = gateway.ledger
+        self._aliases = dict(alias.split("=", 1) for alias in aliases)
+
+    def find(self, name: str) -> Model | None:
+        return self._ledger.roster.models.get(self.resolve(name))
+
+    def resolve(self, name: str) -> str:
+        """The network's name for a model. No alias hides one. Ollama's clients add a default tag."""
+        spellings = name, name.removesuffix(":latest"), _tagged(name)
+        own = (each for each in spellings if each in self._ledger.roster.models)
+        aliased = (
+            to for alias, to in self._aliases.items() for each in spellings if fnmatchcase(each, alias)
+        )
+        return next(own, None) or next(aliased, spellings[1])
+
+    async def models(self, http: web.Request) -> web.Response:
+        models = [_describe(name, model) for name, model in self._listed().items()]
+        return json_reply({"object": "list", "data": models, "has_more": False})
+
+    async def model(self, http: web.Request) -> web.Response:
+        model = self.find(name := http.match_info["name"])
+        return json_reply(_describe(name, model)) if model else refusal(NO_MODEL)
+
+    async def tags(self, http: web.Request) -> web.Response:
+        return json_reply({"models": [describe_for_ollama(*each) for each in self._listed().items()]})
+
+    async def version(self, http: web.Request) -> web.Response:
+        return json_reply({"version": _OLLAMA_VERSION, "hearthnet": RELEASE})
+
+    def _listed(self) -> dict[str, Model]:
+        names = *self._ledger.roster.models, *(alias for alias in self._aliases if "*" not in alias)
+        return {name: model for name in names if (model := self.find(name))}
+
+
+def _describe(name: str, model: Model) -> Json:
+    openai = {"id": name, "object": "model", "created": 0, "owned_by": "hearthnet"}
+    anthropic: Json = {"type": "model", "display_name": model.name, "created_at": _NO_DATE}
+    anthropic |= {"lifecycle": "active", "max_input_tokens": model.context}
+    features = [each for each in model.features if ":" not in each]  # The others are for nodes.
+    return openai | anthropic | {"context_length": model.context, "features": features}
+
+
+def describe_for_ollama(name: str, model: Model) -> Json:
+    return {
+        **dict.fromkeys(("name", "model"), _tagged(name)),
+        **dict.fromkeys(("size", "size_vram"), 0),  # It takes no room on this machine.
+        "modified_at": _NO_DATE,
+        "digest": model.digest,
+        "details": _DETAILS | {"families": []},
+        "capabilities": ["completion", "tools"] if "tools" in model.features else ["completion"],
+        "model_info": {"general.architecture": model.engine, f"{model.engine}.context_length": model.context},
+    }
+
+
+def _tagged(name: str) -> str:
+    return name if ":" in name else f"{name}:latest"

@@ -64,6 +64,6 @@ def play(story: str, seed: int, **options: object) -> list[Event]:
     try:
         history = STORIES[story](seed, **options)
     except Violation as violation:
-        history = [Refereed(1, violations=(str(violation),))]
+        history = [Refereed(1, violations=(f"{story}: {violation}",))]
     unplanned = Planned(1, Plan(seed=str(seed), sizes=dict.fromkeys(ROLES, 0)), 0)
     return history if isinstance(history[0], Planned) else [unplanned, *history]

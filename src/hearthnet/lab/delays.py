@@ -10,7 +10,7 @@ from collections.abc import Callable
 from math import log
 
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.net.runtime import Link, LinkHandler, Runtime, Timer, uniform
+from hearthnet.net.runtime import Link, LinkHandler, Runtime, uniform
 
 MEAN_DELAY = 0.025
 SLOW_RELAY_DELAY = 0.5
@@ -26,24 +26,10 @@ def link_delay(lot: float) -> float:
 
 class DelayedRuntime:
     def __init__(self, inner: Runtime, lateness: float = 0.0) -> None:
-        self.clock = inner.clock
+        self.clock, self.now, self.wall, self.random = inner.clock, inner.now, inner.wall, inner.random
+        self.call_later, self.call_from_thread = inner.call_later, inner.call_from_thread
         self._inner = inner
         self._lateness = lateness
-
-    def now(self) -> float:
-        return self._inner.now()
-
-    def wall(self) -> float:
-        return self._inner.wall()
-
-    def random(self, size: int, /) -> bytes:
-        return self._inner.random(size)
-
-    def call_later(self, delay: float, callback: Callable[[], object]) -> Timer:
-        return self._inner.call_later(delay, callback)
-
-    def call_from_thread(self, callback: Callable[[], object]) -> None:
-        self._inner.call_from_thread(callback)
 
     def dial(self, address: str, relay: bytes, key: SigningKey | None, handler: LinkHandler) -> Link:
         return self._inner.dial(address, relay, key, _DelayedHandler(self, handler))
@@ -59,17 +45,12 @@ class _DelayedHandler:
     def __init__(self, runtime: DelayedRuntime, handler: LinkHandler) -> None:
         self._runtime = runtime
         self._handler = handler
+        self.on_message, self.on_close = handler.on_message, handler.on_close
 
     def on_open(self, link: Link) -> None:
         # The link's own method is replaced, because its pings and their replies go through it too.
         link.send = _Line(self._runtime, link.send).push  # type: ignore[method-assign]
         self._handler.on_open(link)
-
-    def on_message(self, link: Link, message: bytes) -> None:
-        self._handler.on_message(link, message)
-
-    def on_close(self, link: Link) -> None:
-        self._handler.on_close(link)
 
 
 class _Line:

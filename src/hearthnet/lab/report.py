@@ -28,9 +28,13 @@ def loaded(history: History) -> tuple[float, float]:
 
 
 def report_on(history: History, windows: Sequence[tuple[float, float]] = ()) -> Figures:
-    promises = {"promises": msgspec.to_builtins(judge(history))}
+    promises = msgspec.to_builtins(judge(history))
     if not (history.queries or history.usage or history.shards):
-        return {"queries": 0, "wrong": 0} | promises
+        # A story has no load, and tries few of the checks.
+        tried = {
+            name: r for name, r in promises.items() if r["cases"] or r["violations"] or name == "referee"
+        }
+        return {"queries": 0, "wrong": 0, "promises": tried}
     run, used, (start, end) = history.run, all_usage(history), loaded(history)
     figures = report(run, windows)
     figures["by_time"] = {at: _brief(part) for at, part in figures["by_time"].items()}
@@ -45,7 +49,7 @@ def report_on(history: History, windows: Sequence[tuple[float, float]] = ()) -> 
         **own,
         "cpu_wait": run.cpu_wait | own["cpu_wait"],
         "idle_cores": {role: round(cores, 3) for role, cores in _idle_cores(history).items()},
-        **promises,
+        "promises": promises,
     }
 
 

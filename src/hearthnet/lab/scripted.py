@@ -32,7 +32,8 @@ class ScriptedLedger:
 
     height = 0
 
-    def __init__(self, model: Model, hosts: Iterable[Node]) -> None:
+    def __init__(self, model: Model, hosts: Iterable[Node], now: Callable[[], float] = lambda: 0) -> None:
+        self._now = now
         genesis = Genesis(name="scripted", time=0, parameters=Parameters(), models=(model,), founders=())
         self.roster = Roster(
             genesis, RosterImage(tuple(hosts), (model,), (Epoch(0, 0, b"", (), {}),), 0, b"")
@@ -41,7 +42,7 @@ class ScriptedLedger:
 
     @property
     def time(self) -> int:
-        return 0
+        return round(1000 * self._now())
 
     def advance(self, changes: Sequence[Change]) -> None:
         self.roster.apply(changes)

@@ -1,6 +1,7 @@
 """The stand-in engine of a cheating host."""
 
 from collections.abc import Callable, Sequence
+from typing import Any
 
 from cachetools import LRUCache
 
@@ -101,36 +102,17 @@ class _Told:
         self._real = real
         self._ends = ends
         self._boasts = boasts
-        self.prompt_tokens = real.prompt_tokens
         # An announced wait brings it nothing, and the longest lets it be latest.
         self.wait = _NEVER_BUSY_SECONDS if boasts else real.wait
-        self.take = real.take
-        self.cancel = real.cancel
 
     @property
     def cached_tokens(self) -> int:
-        return self.prompt_tokens if self._boasts else self._real.cached_tokens
+        return self._real.prompt_tokens if self._boasts else self._real.cached_tokens
 
     @property
     def finish(self) -> Finish | None:
         return self._real.finish if self._ends else None
 
-    @property
-    def rejected(self) -> bool:
-        return self._real.rejected
-
-    @property
-    def unproved(self) -> bool:
-        return self._real.unproved
-
-    @property
-    def broken(self) -> bool:
-        return self._real.broken
-
-    @property
-    def unenforceable(self) -> str:
-        return self._real.unenforceable
-
-    @property
-    def marked(self) -> bool:
-        return self._real.marked
+    def __getattr__(self, name: str) -> Any:
+        """The rest is the truth."""
+        return getattr(self._real, name)

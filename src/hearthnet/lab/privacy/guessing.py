@@ -43,12 +43,7 @@ class _Ledger(ScriptedLedger):
 
     def __init__(self, world: World) -> None:
         self.host = host_record(0, STANDIN.name, 2500)
-        super().__init__(STANDIN, [self.host])
-        self._world = world
-
-    @property
-    def time(self) -> int:
-        return round(1000 * self._world.time)
+        super().__init__(STANDIN, [self.host], lambda: world.time)
 
     def ask(self, wish: Wish) -> None:
         if granted := grant(self.roster, self.host, Allowance(), wish, self.time):

@@ -52,7 +52,7 @@ def files(checkpoint: Path) -> list[Path]:
 
 
 def convert(checkpoint: Path, target: Path) -> None:
-    with _parsing(checkpoint):
+    with parsing(checkpoint):
         config, tokenizer, chat = (json.loads((checkpoint / name).read_bytes()) for name in _SETTINGS)
     splitter = tokenizer["pre_tokenizer"] or {}
     splitters = [step.get("type") for step in splitter.get("pretokenizers", [splitter])]
@@ -62,7 +62,7 @@ def convert(checkpoint: Path, target: Path) -> None:
         raise EngineError(
             f"{checkpoint} is not a SmolLM2 or Granite 3 chat checkpoint. Name a GGUF file of the model."
         )
-    with _parsing(checkpoint):
+    with parsing(checkpoint):
         tensors = dict(pair for file in files(checkpoint)[len(_SETTINGS) :] for pair in _map_tensors(file))
     writer = gguf.GGUFWriter(target, config["model_type"])
     writer.add_file_type(gguf.LlamaFileType[f"MOSTLY_{family.quantization}"])
@@ -84,6 +84,10 @@ def convert(checkpoint: Path, target: Path) -> None:
             bits = "Q8_0" if name == "token_embd.weight" else family.quantization
             kind = gguf.GGMLQuantizationType[bits]
             writer.add_tensor(name, gguf.quantize(values, kind), raw_dtype=kind)
+    finish(writer)
+
+
+def finish(writer: gguf.GGUFWriter) -> None:
     writer.write_header_to_file()
     writer.write_kv_data_to_file()
     writer.write_tensors_to_file()
@@ -91,7 +95,7 @@ def convert(checkpoint: Path, target: Path) -> None:
 
 
 @contextmanager
-def _parsing(checkpoint: Path) -> Iterator[None]:
+def parsing(checkpoint: Path) -> Iterator[None]:
     try:
         yield
     except (ValueError, safetensors.SafetensorError) as error:

@@ -205,9 +205,14 @@ def _is_checkpoint(names: Sequence[str]) -> bool:
 
 
 def _download(source: str, made: Made = _unheeded, mend: bool = False) -> Path:
-    """The hub's client shows progress and keeps each file. Once it is here, the hub is not asked again."""
-    repository, revision, names = _parse(source)
     _check_space(source)
+    first = fetch(source, names := _parse(source)[2], made, mend)[0]
+    return first.parent if _is_checkpoint(names) else first
+
+
+def fetch(source: str, names: Sequence[str], made: Made = _unheeded, mend: bool = False) -> list[Path]:
+    """The hub's client shows progress and keeps each file. Once it is here, the hub is not asked again."""
+    repository, revision, _ = _parse(source)
     paths = []
     for name in names:
         with asking_the_hub(source):
@@ -217,7 +222,7 @@ def _download(source: str, made: Made = _unheeded, mend: bool = False) -> Path:
             paths.append(kept or Path(hub.hf_hub_download(repository, name, revision=revision)))
         if not kept:
             made(paths[-1])
-    return paths[0].parent if _is_checkpoint(names) else paths[0]
+    return paths
 
 
 def _is_intact(kept: Path) -> bool:

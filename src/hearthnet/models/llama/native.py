@@ -267,6 +267,18 @@ class Run(NamedTuple):
     outputs: int
 
 
+def fill(batch: object, runs: Sequence[Run]) -> None:
+    position = llama.llama_pos()
+    _clear(batch)
+    for run in runs:
+        for offset, id in enumerate(run.ids):
+            index, position.value = _add_token(batch, run.sequence, id), run.position + offset
+            if not _set_position(batch, index, position):
+                raise EngineError(f"llama.cpp refused a token with status {index}.")
+            if offset >= len(run.ids) - run.outputs:
+                _set_output(batch, index, True)
+
+
 class Context:
     """A pool of `cells` tokens of attention state, shared by `sequences` numbered from 0."""
 
@@ -292,15 +304,7 @@ class Context:
 
         The rows lie in llama.cpp's buffer. A later pass that gives fewer overwrites only as many of them.
         """
-        batch, position = self._batch, llama.llama_pos()
-        _clear(batch)
-        for run in runs:
-            for offset, id in enumerate(run.ids):
-                index, position.value = _add_token(batch, run.sequence, id), run.position + offset
-                if not _set_position(batch, index, position):
-                    raise EngineError(f"llama.cpp refused a token with status {index}.")
-                if offset >= len(run.ids) - run.outputs:
-                    _set_output(batch, index, True)
+        fill(batch := self._batch, runs)
         if (status := llama.llama_process(self._handle, llama.LLAMA_PROCESS_TYPE_DECODE, batch)) == _NO_ROOM:
             return None
         if status:

@@ -1,0 +1,85 @@
+"""OpenAI's and Ollama's requests for embeddings. Each function turns a request's body into its reply."""
+
+import struct
+from collections.abc import Mapping
+from time import monotonic_ns
+
+import msgspec
+
+from hearthnet.gateway.api.fields import Fields, checked_text, harmless, load
+from hearthnet.gateway.api.reply import Json
+from hearthnet.models.embedding import DIMENSIONS, NAME, NAMES, Embeddings
+from hearthnet.models.request import RequestError
+
+# OpenAI's limit too.
+MAX_TEXTS = 2048
+
+# None of Ollama's options changes this model's vectors.
+_OLLAMA_UNUSED = {**harmless("keep_alive options"), "dimensions": (DIMENSIONS, 0)}
+_NOT_TEXT = (
+    "must be a string or an array of strings, since token ids belong to another model. In LangChain's "
+    "OpenAIEmbeddings, set check_embedding_ctx_length=False."
+)
+
+
+def _as_numbers(vector: list[float]) -> object:
+    return msgspec.Raw(msgspec.json.encode(vector))
+
+
+def _as_base64(vector: list[float]) -> object:
+    """Bytes become base64 in the reply."""
+    return struct.pack(f"<{len(vector)}f", *vector)
+
+
+_FORMATS = {"float": _as_numbers, "base64": _as_base64}
+
+
+class EmbeddingRequests:
+    def __init__(self, aliases: Mapping[str, str]) -> None:
+        self._aliases = aliases
+        self._embed = Embeddings().embed
+
+    async def openai(self, body: bytes) -> Json:
+        fields, model = self._read(body)
+        texts, form = _texts(fields), _FORMATS[fields.choice("encoding_format", _FORMATS, "float")]
+        fields.finish({"user": None, "dimensions": (DIMENSIONS,)})
+        if not texts:
+            raise fields.error("input", "must not be empty.")
+        vectors, tokens = await self._embed(texts, form, truncate=False)
+        data = [{"object": "embedding", "index": at, "embedding": each} for at, each in enumerate(vectors)]
+        usage = {"prompt_tokens": tokens, "total_tokens": tokens}
+        return {"object": "list", "data": data, "model": model, "usage": usage}
+
+    async def ollama(self, body: bytes) -> Json:
+        (fields, model), start = self._read(body), monotonic_ns()
+        texts, truncate = _texts(fields), fields.flag("truncate", True)
+        fields.finish(_OLLAMA_UNUSED)
+        vectors, tokens = await self._embed(texts, _as_numbers, truncate)
+        spent = {"total_duration": monotonic_ns() - start, "prompt_eval_count": tokens}
+        return {"model": model, "embeddings": vectors} | spent
+
+    async def ollama_single(self, body: bytes) -> Json:
+        """Ollama's older path, which takes one `prompt`."""
+        fields, _ = self._read(body)
+        text = fields.text("prompt")
+        fields.finish(_OLLAMA_UNUSED)
+        (vector,), _ = await self._embed([text], _as_numbers, truncate=False)
+        return {"embedding": vector}
+
+    def _read(self, body: bytes) -> tuple[Fields, str]:
+        fields = Fields(load(body))
+        model = fields.name("model")
+        if self._aliases.get(model, model).lower() not in NAMES:
+            message = f"The only embedding model is {NAME}, which runs on this machine."
+            raise RequestError(message, "model", "model_not_found")
+        return fields, model
+
+
+def _texts(fields: Fields) -> list[str]:
+    given = fields.take("input")
+    texts = [] if given in (None, "") else given if isinstance(given, list) else [given]
+    if not all(isinstance(text, str) for text in texts[:MAX_TEXTS]):
+        raise fields.error("input", _NOT_TEXT, "invalid_type")
+    if len(texts) > MAX_TEXTS:
+        raise fields.error("input", f"has more than {MAX_TEXTS} items.", "array_above_max_length")
+    return [checked_text(text, "input") for text in texts]

@@ -1,0 +1,67 @@
+"""Embeddings, made on the user's own machine, so that documents never leave it and need no jury."""
+
+import asyncio
+import os
+import sys
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
+from typing import TYPE_CHECKING, TypeVar
+
+from hearthnet.models.catalog import llama_extra
+from hearthnet.models.engine import EngineError
+from hearthnet.models.request import RequestError
+from hearthnet.models.settings import EngineSettings
+
+if TYPE_CHECKING:
+    from hearthnet.models.llama.embedder import Embedder
+
+T = TypeVar("T")
+
+NAME, DIMENSIONS = "all-minilm", 384
+NAMES = NAME, f"{NAME}:latest", f"{NAME}:22m", "all-minilm-l6-v2", "sentence-transformers/all-minilm-l6-v2"
+"""As Ollama and its publisher call it, in lower case."""
+
+
+def _give_way() -> None:
+    """Chats come first. Only Linux has a priority for each thread, which llama.cpp's threads inherit."""
+    if sys.platform == "linux":
+        os.nice(5)
+
+
+class Embeddings:
+    """Loads the model at its first use. Requests take turns, a pass each, so a search can overtake a batch."""
+
+    def __init__(self) -> None:
+        self._thread = ThreadPoolExecutor(1, "embeddings", _give_way)
+
+    async def embed(
+        self, texts: Sequence[str], form: Callable[[list[float]], T], truncate: bool
+    ) -> tuple[list[T], int]:
+        """Their vectors, and the tokens read. `form` gets each as it comes, so that its work is spread out."""
+        ids = await self._aside(lambda: self._tokenize(texts, truncate))
+        vectors: list[T] = []
+        while len(vectors) < len(ids):
+            vectors += map(form, await self._aside(lambda: self._model.embed_some(ids[len(vectors) :])))
+        return vectors, sum(map(len, ids))
+
+    async def _aside(self, work: Callable[[], T]) -> T:
+        return await asyncio.wrap_future(self._thread.submit(work))
+
+    @cached_property
+    def _model(self) -> "Embedder":
+        with llama_extra():
+            from hearthnet.models.llama.embedder import Embedder
+        try:
+            return Embedder(EngineSettings().thread_count())
+        except OSError as error:
+            raise EngineError(f"The embedding model can't be prepared: {error}") from error
+
+    def _tokenize(self, texts: Sequence[str], truncate: bool) -> list[list[int]]:
+        most = self._model.context
+        ids = self._model.tokenize(texts, most if truncate else most + 1)
+        for at, each in enumerate(ids):
+            if len(each) > most:
+                message = f"'input[{at}]' is over the context length of {NAME}, {most} tokens. Split it."
+                raise RequestError(message, "input", "context_length_exceeded")
+        return ids

@@ -25,8 +25,8 @@ def _full(cause: str, message: str, status: int = 503) -> Failure:
 NO_PATH = _outage("no_relays", "No path through the relays reaches a host. Try again shortly.")
 NO_LEASE = _outage(
     "no_committee_majority",
-    "No committee majority has certified a fresh head, so the list of verified hosts can't be trusted. "
-    "Service resumes by itself when one does.",
+    "The ledger has halted, as seen from here. No committee majority has certified a fresh head, so the "
+    "list of verified hosts can't be trusted. Service resumes by itself when one does.",
 )
 NOT_ASSURED = _outage(
     NO_LEASE.code,
@@ -121,7 +121,7 @@ def unknown_model(name: str, known: list[str]) -> Failure:
 
 def no_relays(trouble: str) -> Failure:
     advice = trouble or "Either those relays are down, or this machine's connection is; run hearthnet doctor."
-    return _outage(NO_PATH.code, f"No entry relay can be reached. {advice}")
+    return _outage(NO_PATH.code, f"Cut off. No entry relay can be reached. {advice}")
 
 
 def no_host(closure: str | None) -> Failure:

@@ -3,7 +3,8 @@
 import pytest
 from playwright.sync_api import expect
 
-from hearthnet.ledger.records import Standing, Verdict
+from hearthnet.gateway.refusals import NO_LEASE
+from hearthnet.ledger.records import UNSEATED, UNSEATED_REPUTATION, Standing, Verdict
 from hearthnet.ledger.roster import Rekeyed
 from hearthnet.node.condition import Cause, Problem
 from tests.gateway.api.front import HOST
@@ -79,3 +80,20 @@ def test_the_losses_that_the_network_survives_are_fetched_anew_and_shown_as_text
         expect(page.locator("#margin-lines p")).to_have_text([line])
         page.click("#margins summary")
         expect(page.locator("#margin-lines")).to_be_empty()
+
+
+def test_a_lowered_reputation_is_not_green(page, front):
+    front.gateway.ledger.judge(Verdict(1, HOST, Standing.VERIFIED, UNSEATED_REPUTATION, 1, UNSEATED))
+    page.goto(front.url)
+    for badge in ("#verdicts .badge", "#hosts .badge"):
+        expect(page.locator(badge)).to_have_text("off juries")
+        expect(page.locator(badge)).to_have_class("badge wary")
+
+
+def test_send_stays_in_view_on_a_phone_in_an_outage(page, front):
+    page.set_viewport_size({"width": 360, "height": 640})
+    front.gateway.problems = [Problem(Cause.HALTED, NO_LEASE.message)]
+    page.goto(front.url)
+    expect(page.locator("#cause")).to_have_text(NO_LEASE.message)
+    page.evaluate("scrollTo(0, 0)")
+    expect(page.locator("#send")).to_be_in_viewport(ratio=1)

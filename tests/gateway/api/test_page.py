@@ -255,3 +255,31 @@ def test_no_unchecked_answer_is_sent_on_while_the_verdicts_since_cannot_be_had(p
     front.gateway.cause = NO_LEASE
     expect(ask(page, "Second")).to_contain_text(NO_LEASE.message)
     assert len(front.gateway.queries) == 1
+
+
+def test_an_unsent_draft_outlives_a_reload_and_a_sent_one_does_not_return(page, front):
+    visit(page, front)
+    with page.expect_response(lambda reply: "half a thought" in (reply.request.post_data or "")):
+        page.fill("#prompt", "half a thought")
+    page.reload()
+    expect(page.locator("#prompt")).to_have_value("half a thought")
+    assert "thought" not in page.evaluate("JSON.stringify([{...sessionStorage}, {...localStorage}])")
+    expect(page.locator("#state")).to_have_text("Ready")
+    expect(ask(page, "a whole one")).to_have_class("complete")
+    page.reload()
+    expect(page.locator("#turns")).to_contain_text("a whole one")
+    expect(page.locator("#prompt")).to_have_value("")
+
+
+def test_escape_closes_a_dialog_or_else_stops_the_answer(page, front):
+    front.play("endless", threading.Event())
+    visit(page, front)
+    turn = ask(page, "First")
+    page.click("#queries button")
+    expect(page.locator("#query-dialog")).to_be_visible()
+    page.keyboard.press("Escape")
+    expect(page.locator("#query-dialog")).to_be_hidden()
+    expect(turn).to_have_class("running")
+    page.keyboard.press("Escape")
+    expect(turn).to_have_class("stopped")
+    assert front.gateway.queries[0].cancelled.wait(30)

@@ -6,7 +6,7 @@ from typing import Any
 
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Failure
-from hearthnet.ledger.records import Node, Standing
+from hearthnet.ledger.records import FULL_REPUTATION, Node, Standing
 
 # Rows in the table of hosts. The page asks every few seconds, and nobody reads a longer one.
 MAX_LISTED_HOSTS = 100
@@ -30,11 +30,14 @@ def describe_network(gateway: Gateway) -> dict[str, Any]:
         "relays": len(roster.nodes) - len(hosts),
         "committee": [relay.hex() for relay in roster.epoch.votes()],
         "standings": Counter(_standing(host, leased) for host in hosts),
-        "hosts": [
-            {"id": each.id.hex(), "model": each.model, "standing": _standing(each, leased)} for each in listed
-        ],
+        "hosts": [_describe(each, leased) for each in listed],
         "verdict_count": roster.verdict_count,
     }
+
+
+def _describe(host: Node, leased: bool) -> dict[str, Any]:
+    record = {"standing": _standing(host, leased), "reputation": host.reputation / FULL_REPUTATION}
+    return {"id": host.id.hex(), "model": host.model} | record
 
 
 def _words(cause: Failure | None) -> str:

@@ -28,11 +28,11 @@ const owed = () => replaced && !turns.slice(replaced.place).some(({ state }) => 
 const clipped = (text) => (text.length > LONGEST_TEXT ? `${text.slice(0, KEPT_OF_LONGER)}\n[The rest was too long to keep.]` : text);
 
 function describe() {
-  const system = $("system").value;
-  if (!turns.length && !system) return null;
+  const [system, draft] = [$("system").value, $("prompt").value];
+  if (!turns.length && !system && !draft) return null;
   const plain = (some) => some.map((turn) => ({ ...turn, question: clipped(turn.question) }));
   const undoable = owed() && !replaced.ended ? { ...replaced, turns: plain(replaced.turns) } : null;
-  return { system: clipped(system), turns: plain(turns), replaced: undoable };
+  return { system: clipped(system), draft: clipped(draft), turns: plain(turns), replaced: undoable };
 }
 
 export const lostTouch = keeping.doubt;
@@ -43,6 +43,7 @@ export async function restore() {
     restored = true;
     for (const turn of kept?.turns ?? []) if (turn.state === "running") turn.state = "interrupted";
     $("system").value ||= kept?.system ?? "";
+    $("prompt").value ||= kept?.draft ?? "";
     $("system-box").open ||= Boolean($("system").value);
     setTurns([...(kept?.turns ?? []), ...turns]);
     if (kept?.replaced) offerUndo(kept.replaced);
@@ -232,9 +233,14 @@ export function startChat(refresh) {
     event.preventDefault();
     $("prompt").focus();
     if (ask($("prompt").value)) $("prompt").value = "";
+    keeping.change();
   });
   sendOnEnter($("prompt"));
-  $("system").addEventListener("input", keeping.change);
+  for (const box of ["system", "prompt"]) $(box).addEventListener("input", keeping.change);
+  addEventListener("keydown", ({ key, isComposing, target }) => {
+    const taken = isComposing || target.closest(".editor") || document.querySelector("dialog[open]");
+    if (key === "Escape" && !taken) running?.abort();
+  });
   $("turns").addEventListener("click", ({ target }) => {
     if (!target.matches(".facts button:not(.copy)")) return;
     const turn = turns[Array.from($("turns").children).indexOf(target.closest("#turns > li"))];

@@ -5,10 +5,12 @@ import { $, auditBadge, badge, getJson, make, nodeName, show } from "./common.js
 const VERDICTS_AT_ONCE = 50;
 // A page may stay open for weeks. Past this many, each new verdict pushes the oldest back behind "Show older".
 const MAX_VERDICTS = 500;
+const UNSEATED_REPUTATION = 0.5;
 const TONES = { verified: "good", suspended: "wary", dropped: "bad" };
 
 const dropped = new Set();
-const standingBadge = (standing) => badge(TONES[standing] ?? "", standing);
+const standingBadge = ({ standing, reputation }) =>
+  standing === "verified" && reputation <= UNSEATED_REPUTATION ? badge("wary", "off juries") : badge(TONES[standing] ?? "", standing);
 const panel = document.querySelector("aside");
 
 function clock(seconds) {
@@ -58,7 +60,7 @@ $("margins").addEventListener("toggle", async () => {
 });
 
 function hostRow(host) {
-  const cells = [nodeName(host.id), host.model, standingBadge(host.standing)];
+  const cells = [nodeName(host.id), host.model, standingBadge(host)];
   return make("tr", "", ...cells.map((content) => make("td", "", content)));
 }
 
@@ -71,7 +73,7 @@ let newest = null;
 
 function verdictRow(verdict) {
   if (verdict.standing === "dropped") dropped.add(verdict.host);
-  const facts = [nodeName(verdict.host), standingBadge(verdict.standing), clock(verdict.time)];
+  const facts = [nodeName(verdict.host), standingBadge(verdict), clock(verdict.time)];
   return make("li", "", make("div", "facts", ...facts), make("div", "reason", verdict.reason));
 }
 

@@ -40,18 +40,40 @@ class TcpListener:
             self._loop.add_reader(self._socket.fileno(), self._accept)
 
     def _accept(self) -> None:
+        try:
+            self._accept_batch()
+        except OSError as error:
+            if error.errno in _EXHAUSTED:
+                self._loop.remove_reader(self._socket.fileno())
+                self._loop.call_later(REST_SECONDS, self._watch)
+
+    def _accept_batch(self) -> None:
         for _ in range(BATCH):
-            try:
-                connection, _ = self._socket.accept()
-            except OSError as error:
-                if error.errno in _EXHAUSTED:
-                    self._loop.remove_reader(self._socket.fileno())
-                    self._loop.call_later(REST_SECONDS, self._watch)
-                return
-            self._take(connection)
+            self._take(self._socket.accept()[0])
 
     def _take(self, connection: socket.socket) -> None:
         attach(connection, self._factory)
+
+
+class CompletionListener(TcpListener):
+    """For Windows' own loop, which can't watch a socket. The one that can ends at 512 connections."""
+
+    def close(self) -> None:
+        self._waiting.cancel()
+        self._waiting.add_done_callback(lambda _: self._socket.close())
+
+    def _watch(self) -> None:
+        self._waiting = self._loop.create_task(self._accept_all())
+
+    async def _accept_all(self) -> None:
+        while True:
+            try:
+                self._take((await self._loop.sock_accept(self._socket))[0])
+                self._accept_batch()
+            except (BlockingIOError, ConnectionError):  # No more are waiting, or one has gone.
+                pass
+            except OSError:
+                await asyncio.sleep(REST_SECONDS)
 
 
 def attach(connection: socket.socket, factory: Callable[[], asyncio.Protocol]) -> None:

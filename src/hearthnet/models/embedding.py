@@ -5,7 +5,7 @@ import os
 import sys
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TYPE_CHECKING, TypeVar
 
 from hearthnet.models.catalog import llama_extra
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 NAME, DIMENSIONS = "all-minilm", 384
-NAMES = NAME, f"{NAME}:latest", f"{NAME}:22m", "all-minilm-l6-v2", "sentence-transformers/all-minilm-l6-v2"
+NAMES = {NAME, f"{NAME}:latest", f"{NAME}:22m", "all-minilm-l6-v2", "sentence-transformers/all-minilm-l6-v2"}
 """As Ollama and its publisher call it, in lower case."""
 
 
@@ -30,19 +30,20 @@ def _give_way() -> None:
 
 
 class Embeddings:
-    """Loads the model at its first use. Requests take turns, a pass each, so a search can overtake a batch."""
+    """Loads the model at its first use. Requests take turns, a pass each, so a search overtakes a batch."""
 
-    def __init__(self) -> None:
+    def __init__(self, may_download: bool) -> None:
+        self._may_download = may_download
         self._thread = ThreadPoolExecutor(1, "embeddings", _give_way)
 
     async def embed(
         self, texts: Sequence[str], form: Callable[[list[float]], T], truncate: bool
     ) -> tuple[list[T], int]:
-        """Their vectors, and the tokens read. `form` gets each as it comes, so that its work is spread out."""
+        """Their vectors, and the tokens read. `form` gets each as it comes, to spread its work out."""
         ids = await self._aside(lambda: self._tokenize(texts, truncate))
         vectors: list[T] = []
         while len(vectors) < len(ids):
-            vectors += map(form, await self._aside(lambda: self._model.embed_some(ids[len(vectors) :])))
+            vectors += map(form, await self._aside(partial(self._model.embed_some, ids[len(vectors) :])))
         return vectors, sum(map(len, ids))
 
     async def _aside(self, work: Callable[[], T]) -> T:
@@ -53,7 +54,7 @@ class Embeddings:
         with llama_extra():
             from hearthnet.models.llama.embedder import Embedder
         try:
-            return Embedder(EngineSettings().thread_count())
+            return Embedder(EngineSettings().thread_count(), self._may_download)
         except OSError as error:
             raise EngineError(f"The embedding model can't be prepared: {error}") from error
 

@@ -298,7 +298,7 @@ def test_an_oversized_body_is_refused_however_it_is_sent(front):
 @pytest.mark.parametrize(
     ("path", "status", "words"),
     [
-        ("/v1/embeddings", 400, "Embeddings are not offered"),
+        ("/v1/embeddings", 400, "The only embedding model is all-minilm"),
         ("/v1/moderations", 404, "/v1/chat/completions"),
         ("/chat/completions", 404, "Add /v1"),
         ("/v1/v1/chat/completions", 404, "/v1/v1/chat/completions. Remove /v1"),

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from functools import partial
@@ -11,7 +11,7 @@ from math import inf
 from typing import TypeVar, get_args
 
 from aiohttp import web
-from msgspec import structs
+from msgspec import json, structs
 
 from hearthnet.gateway.api.arrival import seconds_waited
 from hearthnet.gateway.api.bodies import json_reply, read_body, refusal
@@ -20,7 +20,9 @@ from hearthnet.gateway.api.chat_reply import ChatReply
 from hearthnet.gateway.api.chat_request import parse_chat
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.completions import CompletionReply, parse_completion
+from hearthnet.gateway.api.embeddings import EmbeddingRequests
 from hearthnet.gateway.api.exchange import HttpExchange
+from hearthnet.gateway.api.fields import Fields, load
 from hearthnet.gateway.api.messages_reply import MessagesReply
 from hearthnet.gateway.api.messages_request import parse_messages
 from hearthnet.gateway.api.ollama_reply import GenerateReply, OllamaReply
@@ -28,7 +30,7 @@ from hearthnet.gateway.api.ollama_request import parse_ollama, read_chat, read_p
 from hearthnet.gateway.api.parameters import read_fields
 from hearthnet.gateway.api.programs import Programs
 from hearthnet.gateway.api.reading import Reader
-from hearthnet.gateway.api.reply import Reply
+from hearthnet.gateway.api.reply import Json, Reply
 from hearthnet.gateway.api.responses_memory import ResponseCache, is_any_banned
 from hearthnet.gateway.api.responses_reply import ResponsesReply
 from hearthnet.gateway.api.responses_request import parse_responses
@@ -43,6 +45,7 @@ from hearthnet.gateway.web import routes as page
 from hearthnet.gateway.web.queries import RecentQueries
 from hearthnet.ledger.records import Verdict
 from hearthnet.models.admission import count_tokens
+from hearthnet.models.engine import EngineError
 from hearthnet.models.request import MAX_REQUEST_BYTES, Request, RequestError
 from hearthnet.models.sharing import Caching
 from hearthnet.models.vocabulary import is_published
@@ -62,8 +65,8 @@ _UNREADABLE = (RequestError, web.HTTPRequestEntityTooLarge, TimeoutError, Stoppe
 
 _OFFER = (
     "Hearthnet offers GET /v1/models, and POST /v1/chat/completions, /v1/completions, /v1/responses, "
-    "/v1/messages and /v1/messages/count_tokens. Of Ollama's API, it offers GET /api/tags, /api/ps and "
-    "/api/version, and POST /api/chat, /api/generate and /api/show."
+    "/v1/embeddings, /v1/messages and /v1/messages/count_tokens. Of Ollama's API, it offers GET /api/tags, "
+    "/api/ps and /api/version, and POST /api/chat, /api/generate, /api/embed and /api/show."
 )
 _BANNED = Failure(
     400,
@@ -112,6 +115,10 @@ def add_routes(
     app.router.add_get("/api/{_:tags|ps}", catalog.tags)  # Hosts always have their models loaded.
     app.router.add_get("/api/version", catalog.version)
     app.router.add_post("/api/show", api.show)
+    vectors = EmbeddingRequests(catalog.resolve, settings.proxy)
+    app.router.add_post("/v1{_:/+}embeddings", partial(api.embed, ChatReply, vectors.openai))
+    app.router.add_post("/api/embed", partial(api.embed, OllamaReply, vectors.ollama))
+    app.router.add_post("/api/embeddings", partial(api.embed, OllamaReply, vectors.ollama_single))
     app.router.add_route("*", "/{_:(v1|api|chat|completions|responses|messages|models)(/.*)?}", _not_offered)
     app.router.add_get("/hearthnet/bans", api.bans)
     page.add_routes(app, gateway, recent)
@@ -180,6 +187,20 @@ class _Api:
             return refusal(NO_MODEL, MessagesReply)
         pieces = self._gateway.client.vocabularies.get(model) if is_published(model) else None
         return json_reply({"input_tokens": count_tokens(model, request, pieces or ())})
+
+    async def embed(
+        self, form: type[Reply], work: Callable[[Fields], Awaitable[Json]], http: web.Request
+    ) -> web.Response:
+        """Nothing leaves the machine."""
+        try:
+            body = await read_body(http, MAX_BODY_BYTES)
+            async with self._stop.interrupts(), asyncio.timeout(_read_deadline(http)):
+                reply = await work(Fields(await self._reader.read(load, body)))
+        except _UNREADABLE as error:
+            return refusal(_fault(error), form)
+        except EngineError as error:
+            return refusal(Failure(503, "no_embedding_model", str(error)), form)
+        return web.json_response(body=json.encode(reply))
 
     async def answer(
         self, form: type[Reply], parse: Callable[[bytes], T], begin: Callable[[T], Reply], http: web.Request
@@ -301,7 +322,5 @@ async def _not_offered(http: web.Request) -> web.Response:
         remedy = " Remove /v1 from the client's base URL."
     elif http.path in re.findall(r"/(?:v1|api)[\w/]+", _OFFER):
         status, code = 405, "method_not_allowed"
-    elif http.path == "/v1/embeddings":  # Clients show a 404 as a missing model.
-        status, code, remedy = 400, "unsupported_endpoint", " Embeddings are not offered."
     failure = Failure(status, code, f"There is no {http.method} {http.raw_path[:200]}.{remedy} {_OFFER}")
     return refusal(failure, OllamaReply) if "/api/" in http.path else refusal(failure)

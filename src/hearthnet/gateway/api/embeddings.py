@@ -1,15 +1,16 @@
 """OpenAI's and Ollama's requests for embeddings. Each function turns a request's body into its reply."""
 
 import struct
-from collections.abc import Mapping
+from collections.abc import Callable
 from time import monotonic_ns
 
 import msgspec
 
-from hearthnet.gateway.api.fields import Fields, checked_text, harmless, load
+from hearthnet.gateway.api.fields import Fields, checked_text, harmless
 from hearthnet.gateway.api.reply import Json
 from hearthnet.models.embedding import DIMENSIONS, NAME, NAMES, Embeddings
 from hearthnet.models.request import RequestError
+from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT
 
 # OpenAI's limit too.
 MAX_TEXTS = 2048
@@ -35,12 +36,13 @@ _FORMATS = {"float": _as_numbers, "base64": _as_base64}
 
 
 class EmbeddingRequests:
-    def __init__(self, aliases: Mapping[str, str]) -> None:
-        self._aliases = aliases
-        self._embed = Embeddings().embed
+    def __init__(self, resolve: Callable[[str], str], proxy: str) -> None:
+        self._resolve = resolve
+        # The hub's client knows only the environment's proxy, and must not go around the gateway's own.
+        self._embed = Embeddings(may_download=proxy in (DIRECT, FROM_ENVIRONMENT)).embed
 
-    async def openai(self, body: bytes) -> Json:
-        fields, model = self._read(body)
+    async def openai(self, fields: Fields) -> Json:
+        model = self._model(fields)
         texts, form = _texts(fields), _FORMATS[fields.choice("encoding_format", _FORMATS, "float")]
         fields.finish({"user": None, "dimensions": (DIMENSIONS,)})
         if not texts:
@@ -50,29 +52,28 @@ class EmbeddingRequests:
         usage = {"prompt_tokens": tokens, "total_tokens": tokens}
         return {"object": "list", "data": data, "model": model, "usage": usage}
 
-    async def ollama(self, body: bytes) -> Json:
-        (fields, model), start = self._read(body), monotonic_ns()
+    async def ollama(self, fields: Fields) -> Json:
+        model, start = self._model(fields), monotonic_ns()
         texts, truncate = _texts(fields), fields.flag("truncate", True)
         fields.finish(_OLLAMA_UNUSED)
         vectors, tokens = await self._embed(texts, _as_numbers, truncate)
         spent = {"total_duration": monotonic_ns() - start, "prompt_eval_count": tokens}
         return {"model": model, "embeddings": vectors} | spent
 
-    async def ollama_single(self, body: bytes) -> Json:
+    async def ollama_single(self, fields: Fields) -> Json:
         """Ollama's older path, which takes one `prompt`."""
-        fields, _ = self._read(body)
+        self._model(fields)
         text = fields.text("prompt")
         fields.finish(_OLLAMA_UNUSED)
         (vector,), _ = await self._embed([text], _as_numbers, truncate=False)
         return {"embedding": vector}
 
-    def _read(self, body: bytes) -> tuple[Fields, str]:
-        fields = Fields(load(body))
+    def _model(self, fields: Fields) -> str:
         model = fields.name("model")
-        if self._aliases.get(model, model).lower() not in NAMES:
+        if not {model.lower(), self._resolve(model)} & NAMES:
             message = f"The only embedding model is {NAME}, which runs on this machine."
             raise RequestError(message, "model", "model_not_found")
-        return fields, model
+        return model
 
 
 def _texts(fields: Fields) -> list[str]:

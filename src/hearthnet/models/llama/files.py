@@ -105,7 +105,7 @@ def _other_programs_copy(model: Model) -> Path | None:
 
     with suppress(EngineError), asking_the_hub(model.source):
         repository, revision, names = _parse(model.source)
-        if all(_kept(repository, name, revision) for name in names):
+        if all(kept_file(repository, name, revision) for name in names):
             return None
     return find_copy(model.digest, usual_folders(), size)
 
@@ -146,7 +146,7 @@ def _sizes(source: str) -> Sizes:
     """The hub is asked only about files that aren't here."""
     repository, revision, names = _parse(source)
     with asking_the_hub(source):
-        kept = {name: path for name in names if (path := _kept(repository, name, revision))}
+        kept = {name: path for name in names if (path := kept_file(repository, name, revision))}
         urls = [hub.hf_hub_url(repository, name, revision=revision) for name in names if name not in kept]
         missing = sum(hub.get_hf_file_metadata(url).size or 0 for url in urls)
     size = missing + sum(path.stat().st_size for path in kept.values())
@@ -216,7 +216,7 @@ def fetch(source: str, names: Sequence[str], made: Made = _unheeded, mend: bool 
     paths = []
     for name in names:
         with asking_the_hub(source):
-            kept = _kept(repository, name, revision)
+            kept = kept_file(repository, name, revision)
             if kept and mend and not _is_intact(kept):
                 hub.hf_hub_download(repository, name, revision=revision, force_download=True)
             paths.append(kept or Path(hub.hf_hub_download(repository, name, revision=revision)))
@@ -238,7 +238,7 @@ def _is_intact(kept: Path) -> bool:
     return kept.readlink().name in [state.hexdigest() for state in states]
 
 
-def _kept(repository: str, name: str, revision: str | None) -> Path | None:
+def kept_file(repository: str, name: str, revision: str | None) -> Path | None:
     kept = hub.try_to_load_from_cache(repository, name, revision=revision)
     return Path(kept) if isinstance(kept, str) else None
 

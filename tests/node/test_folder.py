@@ -4,8 +4,11 @@ import logging
 import os
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from filelock import lock_descriptor
 
 from hearthnet.node import metrics
 from hearthnet.node.config import GatewayConfig
@@ -108,3 +111,16 @@ def test_a_short_id_in_entries_is_saved_whole_so_that_no_lookalike_can_take_its_
     assert folder.spell_out_entries([real, bytes(32)]) == (real.hex(), "a:1")
     folder.save_changes()
     assert Folder(tmp_path).spell_out_entries([lookalike]) == (real.hex(), "a:1")
+
+
+@pytest.mark.real
+def test_commands_that_ask_at_once_do_not_take_each_other_for_the_node(tmp_path, monkeypatch):
+    def slowly(*arguments, **named):
+        locked = lock_descriptor(*arguments, **named)
+        time.sleep(0.02)
+        return locked
+
+    monkeypatch.setattr("hearthnet.node.lock.lock_descriptor", slowly)
+    (tmp_path / "lock").write_bytes(b"%10d\n" % 12345)
+    with ThreadPoolExecutor(4) as pool:
+        assert set(pool.map(Lock.holder, [Lock(tmp_path)] * 8)) == {None}

@@ -14,7 +14,8 @@ from hearthnet.models.catalog import llama_extra
 from hearthnet.models.engine import EngineError
 from hearthnet.models.standin import STANDIN
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import editing, exists, write_json
+from hearthnet.node.files import exists, write_json
+from hearthnet.node.lock import editing
 
 # Fewer would miss the tail of honest noise.
 _FEWEST_ANSWERS = 128

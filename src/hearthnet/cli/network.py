@@ -19,10 +19,11 @@ from hearthnet.ledger.state.book import genesis_image
 from hearthnet.ledger.state.founding import GenesisError, found, founding_quotas
 from hearthnet.ledger.state.transactions import Invite, encode_transaction
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import editing, read_text, write_json
+from hearthnet.node.files import read_text, write_json
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.joining import JoinFile, parse_join_file
 from hearthnet.node.listed import is_barred, is_dropped, is_member
+from hearthnet.node.lock import editing
 from hearthnet.node.losses import losses
 from hearthnet.node.members import ask_membership
 from hearthnet.node.needs import census

@@ -33,9 +33,10 @@ from hearthnet.ledger.roster import Roster, extend_verdict_chain
 from hearthnet.net.wire import encode
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import editing, read_bytes, write_file
+from hearthnet.node.files import read_bytes, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import check_join_file, parse_join_file, read_source
+from hearthnet.node.lock import editing
 from hearthnet.node.seen import recoveries_seen_by, seen_by
 from hearthnet.node.service import wait_until
 from hearthnet.node.state import open_state

@@ -4,9 +4,8 @@ import io
 import os
 import shlex
 import tempfile
-import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -14,15 +13,13 @@ import msgspec
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.node.errors import SetupError
-from hearthnet.node.system import others_can_read, sync_file, sync_folder, try_lock
+from hearthnet.node.system import others_can_read, sync_file, sync_folder
 
 T = TypeVar("T")
 
 # The most to read of a file. The largest is a network's genesis or checkpoint, at about 300 bytes a node.
 MAX_FILE_BYTES = 64 << 20
 _KEY_LABEL = "hearthnet-secret-key-1:"
-# The wait for another command, which holds a folder for one read and one write.
-_EDIT_SECONDS = 30.0
 
 
 @contextmanager
@@ -43,24 +40,6 @@ def writing(path: Path) -> Iterator[None]:
         yield
     except OSError as error:
         raise SetupError(f"can't write {path}: {error.strerror}") from error
-
-
-@contextmanager
-def editing(path: Path) -> Iterator[None]:
-    """Keeps other commands from writing `path` between a look at it and its replacement.
-
-    The lock is on its folder, which outlasts the file. Where a folder can't be locked there is none.
-    """
-    with ExitStack() as closing:
-        with suppress(OSError):
-            folder = os.open(os.path.dirname(os.path.realpath(path)), os.O_RDONLY)
-            closing.callback(os.close, folder)
-            deadline = time.monotonic() + _EDIT_SECONDS
-            while not try_lock(folder, shared=False):
-                if time.monotonic() > deadline:
-                    raise SetupError(f"another program has locked the folder of {path}; try again")
-                time.sleep(0.05)
-        yield
 
 
 def exists(path: Path) -> bool:

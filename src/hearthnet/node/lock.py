@@ -1,14 +1,19 @@
-"""A lock on a folder, which the kernel drops when its holder dies, however that happens."""
+"""Locks on folders, which the kernel drops when their holder dies, however that happens."""
 
 import os
 import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from hearthnet.node.errors import SetupError
-from hearthnet.node.system import try_lock
+from filelock import lock_descriptor
 
-# The wait for a lock. A process that was just killed holds its own until the kernel has finished with it.
+from hearthnet.node.errors import SetupError
+
+# The wait for a node. A process that was just killed holds its lock until the kernel has finished with it.
 _GRACE_SECONDS = 1.0
+# The wait for another command, which holds a folder for one read and one write.
+_EDIT_SECONDS = 30.0
 
 
 class Lock:
@@ -23,27 +28,45 @@ class Lock:
         if self.descriptor is not None:
             return
         try:
-            self._take(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600))
-        except OSError as error:
-            raise SetupError(f"can't write in {self._folder}: {error.strerror}") from error
-
-    def _take(self, descriptor: int) -> None:
-        patience = time.monotonic() + _GRACE_SECONDS
-        while not try_lock(descriptor, shared=False):
-            if time.monotonic() > patience:
+            descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
+            if not _lock_within(descriptor, _GRACE_SECONDS):
                 os.close(descriptor)
                 raise SetupError(
                     f"{self._folder} is in use by process {self.holder()}; stop that, or use another --dir"
                 )
-            time.sleep(0.05)
-        # A fixed width overwrites the last holder's number in place, which works even on a full disk.
-        os.write(descriptor, b"%10d\n" % os.getpid())
+            # A fixed width overwrites the last holder's number in place, which works even on a full disk.
+            os.write(descriptor, b"%10d\n" % os.getpid())
+        except OSError as error:
+            raise SetupError(f"can't write in {self._folder}: {error.strerror}") from error
         self.descriptor = descriptor
 
     def holder(self) -> int | None:
-        """The id of the process that holds the lock."""
-        try:
-            with self._path.open("rb") as file:
-                return None if try_lock(file.fileno(), shared=True) else int(file.read())
-        except (FileNotFoundError, ValueError):
-            return None
+        """The id of the process that holds the lock. Asking takes it for a moment, so askers take turns."""
+        # Guard: test_commands_that_ask_at_once_do_not_take_each_other_for_the_node
+        # Without it: with suppress(FileNotFoundError, ValueError), self._path.open("rb") as file:
+        with suppress(FileNotFoundError, ValueError), editing(self._path), self._path.open("rb") as file:
+            file.seek(1)  # Windows lets no one read the locked byte, which is padding.
+            return None if _lock_within(file.fileno(), 0) else int(file.read())
+        return None
+
+
+@contextmanager
+def editing(path: Path) -> Iterator[None]:
+    """Keeps other commands from writing `path` between a look at it and its replacement.
+
+    The lock is on its folder, which outlasts the file. Where a folder can't be locked there is none.
+    """
+    with ExitStack() as closing:
+        with suppress(OSError):
+            folder = os.open(os.path.dirname(os.path.realpath(path)), os.O_RDONLY)
+            closing.callback(os.close, folder)
+            if not _lock_within(folder, _EDIT_SECONDS):
+                raise SetupError(f"another program has locked the folder of {path}; try again")
+        yield
+
+
+def _lock_within(descriptor: int, seconds: float) -> bool:
+    deadline = time.monotonic() + seconds
+    while not (locked := lock_descriptor(descriptor, blocking=False)) and time.monotonic() < deadline:
+        time.sleep(0.01)
+    return locked

@@ -13,24 +13,10 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 if sys.platform == "win32":
-    import msvcrt
-
     HANGUP_SIGNAL = signal.SIGBREAK
     LEAVE_SIGNAL = None
     # The default loop can't watch a listening socket.
     _new_loop = asyncio.SelectorEventLoop
-    # Locked bytes can't be read, so the lock lies past the holder's process id.
-    _LOCKED_BYTE = 1024
-
-    def try_lock(descriptor: int, shared: bool) -> bool:
-        os.lseek(descriptor, _LOCKED_BYTE, os.SEEK_SET)
-        try:
-            msvcrt.locking(descriptor, msvcrt.LK_NBLCK, 1)
-        except OSError:
-            return False
-        finally:
-            os.lseek(descriptor, 0, os.SEEK_SET)
-        return True
 
     def others_can_read(path: Path) -> bool:
         """Modes mean nothing here. A user's profile folder is closed to other users."""
@@ -62,13 +48,6 @@ else:
         b"hearthnet: stopped, because its disk has turned read-only or failed, or a file that it uses was "
         b"cut short. Mend the disk, and start the node again.\n"
     )
-
-    def try_lock(descriptor: int, shared: bool) -> bool:
-        try:
-            fcntl.flock(descriptor, (fcntl.LOCK_SH if shared else fcntl.LOCK_EX) | fcntl.LOCK_NB)
-        except BlockingIOError:
-            return False
-        return True
 
     def others_can_read(path: Path) -> bool:
         return bool(path.stat().st_mode & 0o077)

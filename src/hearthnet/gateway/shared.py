@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from hearthnet.audit.auditor import Auditor
 from hearthnet.gateway import refusals
@@ -15,8 +15,16 @@ from hearthnet.overlay.beat import Beat
 from hearthnet.overlay.client.core import Client
 from hearthnet.routing.core import Router
 
-if TYPE_CHECKING:
-    from hearthnet.gateway.query import Query
+
+class OpenQuery(Protocol):
+    @property
+    def model(self) -> str: ...
+
+    def fail(self, failure: Failure) -> None: ...
+
+    def doubt(self, in_doubt: Callable[[bytes], bool]) -> None: ...
+
+    def distrust(self, hosts: set[bytes]) -> None: ...
 
 
 @dataclass(frozen=True, eq=False)
@@ -31,7 +39,7 @@ class Services:
     unready: Callable[[str], Failure | None]
     setbacks: Setbacks
     counters: dict[str, float]
-    open: dict["Query", None] = field(default_factory=dict)
+    open: dict[OpenQuery, None] = field(default_factory=dict)
 
     def busy(self) -> bool:
         return bool(self.open)

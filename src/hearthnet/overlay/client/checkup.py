@@ -16,7 +16,6 @@ from enum import Enum, auto
 from functools import partial
 from itertools import islice
 from math import inf
-from typing import TYPE_CHECKING
 
 from hearthnet.crypto.hashing import shuffled
 from hearthnet.ledger.records import Node
@@ -26,11 +25,9 @@ from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.runtime import Link, Timer
 from hearthnet.overlay.client.path import Path
 from hearthnet.overlay.client.routes import Route, add_doors, draw_middle
+from hearthnet.overlay.client.switchboard import Switchboard
 from hearthnet.overlay.wire import cells, onion, shares
 from hearthnet.overlay.wire.cells import Crowding, Fault
-
-if TYPE_CHECKING:
-    from hearthnet.overlay.client.switchboard import Switchboard
 
 # The hosts that an entry is tested with. All of them collude once in 90,000 times.
 TESTED_HOSTS = 6
@@ -74,7 +71,7 @@ class _Since:
 
 
 class Checkup:
-    def __init__(self, board: "Switchboard") -> None:
+    def __init__(self, board: Switchboard) -> None:
         self._board = board
         self._runtime = board.runtime
         self._cause: _Cause | None = None

@@ -6,6 +6,7 @@ from functools import cached_property
 from hearthnet.ledger.records import Node
 from hearthnet.net.runtime import Timer
 from hearthnet.net.wire import encode
+from hearthnet.overlay.client.checkup import Checkup
 from hearthnet.overlay.client.exchange import Unanswered
 from hearthnet.overlay.client.exposure import Exposure, Exposures
 from hearthnet.overlay.client.question import Done, Question
@@ -21,6 +22,10 @@ MAX_ASK_BYTES = MAX_PAYLOAD_BYTES - 16
 
 
 class Client(Switchboard):
+    @cached_property
+    def checkup(self) -> Checkup:
+        return Checkup(self)
+
     @cached_property
     def histories(self) -> SentHistories:
         return SentHistories(self.runtime)

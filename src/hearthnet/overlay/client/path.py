@@ -1,17 +1,15 @@
 """One path, as its sender sees it: an entry, a middle and a door, and whose word each cell on it is."""
 
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Protocol
+from typing import Protocol
 
 from hearthnet.crypto.sealing import SealError
 from hearthnet.ledger.records import Node
 from hearthnet.net.runtime import Link
 from hearthnet.overlay.client.routes import Route
+from hearthnet.overlay.client.switchboard import Switchboard
 from hearthnet.overlay.wire import cells, onion
 from hearthnet.overlay.wire.cells import Crowding, Fault
-
-if TYPE_CHECKING:
-    from hearthnet.overlay.client.switchboard import Switchboard
 
 Content = Callable[[bytes], onion.Share]
 """Makes what one path carries, given the key for its replies."""
@@ -28,7 +26,7 @@ class PathListener(Protocol):
 
 
 class Path:
-    def __init__(self, board: "Switchboard", listener: PathListener, route: Route, link: Link) -> None:
+    def __init__(self, board: Switchboard, listener: PathListener, route: Route, link: Link) -> None:
         self.route = route
         self.entry, self.middle, self.door = route
         self.operators = {relay.operator for relay in route}
@@ -89,7 +87,7 @@ class Path:
 class DoorPing:
     """An empty onion, which the door refuses at once. It times a path without its host."""
 
-    def __init__(self, board: "Switchboard", path: Path) -> None:
+    def __init__(self, board: Switchboard, path: Path) -> None:
         self.answered = False
         self._board = board
         self._link = path.link

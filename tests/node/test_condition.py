@@ -45,7 +45,13 @@ def ledger(folders):
     roster = Roster(genesis, genesis_image(genesis))
     roster.apply([Averaged(12, 5), *(Rekeyed(number, b"key") for number in list(roster.numbered))])
     return SimpleNamespace(
-        roster=roster, height=9, time=5000, leaping=False, leased=lambda: True, watch=lambda _: None
+        roster=roster,
+        height=9,
+        time=5000,
+        leaping=False,
+        forked_at=lambda: None,
+        leased=lambda: True,
+        watch=lambda _: None,
     )
 
 

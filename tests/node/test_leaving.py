@@ -43,7 +43,7 @@ def test_a_node_does_not_slip_out_while_another_is_about_to_turn_back(monkeypatc
         show(other, b"")
         if other_returns:
             asyncio.get_running_loop().call_soon(show, other, other.sealing_key)
-        return await service.withdraw_unless_needed()
+        return not await service.withdraw_unless_needed()
 
     assert asyncio.run(ask()) == has_left(roster, own.id) == (not other_returns)
 
@@ -82,7 +82,7 @@ def test_relays_that_leave_at_once_count_the_seats_that_are_down(monkeypatch, ot
 
     monkeypatch.setattr(ListedService, "__abstractmethods__", frozenset())
     service = ListedService(Mock(key=own), Mock(ledger=ledger), bool, presence := Mock(leave=leave))
-    assert asyncio.run(service.withdraw_unless_needed()) == goes != presence.stay.called
+    assert (not asyncio.run(service.withdraw_unless_needed())) == goes != presence.stay.called
 
 
 @pytest.mark.parametrize(("other_seats", "goes"), [(1, True), (3, False)])
@@ -97,7 +97,7 @@ def test_relays_that_leave_at_once_count_each_others_repeated_seats(monkeypatch,
     presence = Mock(leave=lambda: roster.apply([Rekeyed(relay.number, b"") for relay in (own, other)]))
     monkeypatch.setattr(ListedService, "__abstractmethods__", frozenset())
     service = ListedService(Mock(key=own), Mock(ledger=ledger), bool, presence)
-    assert asyncio.run(service.withdraw_unless_needed()) == goes != presence.stay.called
+    assert (not asyncio.run(service.withdraw_unless_needed())) == goes != presence.stay.called
 
 
 @pytest.mark.parametrize("linked", [False, True])
@@ -110,4 +110,4 @@ def test_a_resting_host_is_not_kept_by_its_old_roster(monkeypatch, linked):
     service = ListedService(Mock(key=roster.hosts()[0]), Mock(ledger=ledger), bool, Mock())
     monkeypatch.setattr(listed, "harm_of_leaving", lambda *_: "the network would lack a host")
     service.links = lambda: (linked, "")
-    assert asyncio.run(service.withdraw_unless_needed()) != linked
+    assert (not asyncio.run(service.withdraw_unless_needed())) != linked

@@ -1,14 +1,15 @@
 """`hearthnet pause`: have a host finish its answers, free its memory and take no more."""
 
 import argparse
-import json
 import time
 from collections.abc import Iterator
+from typing import Any
+
+import msgspec
 
 from hearthnet.cli import options
 from hearthnet.cli.status import Status, read_status
 from hearthnet.cli.terminal import printable
-from hearthnet.node.client import fetch
 from hearthnet.node.condition import command
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
@@ -27,8 +28,7 @@ def run(args: argparse.Namespace) -> int:
         if not status.paused:
             raise SetupError("the host was resumed meanwhile")
         if status.at_rest:
-            url = f"http://{folder.config.http}/network"
-            census = json.loads(fetch(url, _SECONDS, folder.config.api_key))
+            census = _ask(folder, "/network")
             for model in census["refused"] if census["leased"] else ():
                 print(printable(f"The network now refuses queries for {model}."))
             print(f"Its memory is free. {way_back}")
@@ -49,16 +49,19 @@ def switch(folder: Folder, paused: bool) -> Iterator[Status]:
     folder.set_paused(paused)
     told = ""
     while folder.lock.holder():
-        try:
-            if not told:
-                url = f"http://{folder.config.http}/{'pause' if paused else 'resume'}"
-                fetch(url, _SECONDS, folder.config.api_key, body={})
-            status = read_status(folder, details=False)
-        except OSError as error:
-            raise SetupError(
-                f"the host does not answer ({error}). It may still be starting, and will then do as you asked"
-            ) from error
+        if not told:
+            _ask(folder, "/pause" if paused else "/resume", body={})
+        status = read_status(folder, details=False)
         if status.progress != told:
             print(printable(told := status.progress), flush=True)
         yield status
         time.sleep(0.2)
+
+
+def _ask(folder: Folder, path: str, body: Any = None) -> dict[str, Any]:
+    try:
+        return folder.ask(path, dict[str, Any], _SECONDS, body)
+    except (OSError, msgspec.DecodeError) as error:
+        raise SetupError(
+            f"the host does not answer ({error}). It may still be starting, and will then do as you asked"
+        ) from error

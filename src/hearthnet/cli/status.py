@@ -9,7 +9,6 @@ import msgspec
 
 from hearthnet.cli import options
 from hearthnet.cli.terminal import printable
-from hearthnet.node.client import fetch
 from hearthnet.node.condition import Problem, command
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder, network_name
@@ -63,14 +62,12 @@ def _show(folder: Folder) -> bool:
 
 
 def read_status(folder: Folder, details: bool = True) -> Status:
-    url = f"http://{folder.config.http}"
     try:
-        return msgspec.json.decode(
-            fetch(f"{url}/status{'?details' * details}", _SECONDS, folder.config.api_key), type=Status
-        )
+        return folder.ask("/status?details" if details else "/status", Status, _SECONDS)
     except msgspec.ValidationError as error:
         raise SetupError("it runs another release than this command; restart it") from error
     except (OSError, msgspec.DecodeError) as error:
         raise SetupError(
-            f"it does not answer at {url} ({error}). It may still be starting; see its log"
+            f"it does not answer at http://{folder.config.http} ({error}). "
+            "It may still be starting; see its log"
         ) from error

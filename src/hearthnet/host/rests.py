@@ -1,4 +1,4 @@
-"""Takes a host off the network and out of memory, and brings it back, at no cost to anyone's answer.
+"""Takes a host off the network and out of memory, and brings it back.
 
 It declines new queries and finishes its own. It then leaves the roster, so that no one waits for it, and
 finishes the hearings that it has taken. Only then are its links cut, and its models freed.
@@ -77,10 +77,12 @@ class Rests:
     def _may_go(self) -> bool:
         """Whether it has no answers, or a host that every gateway may use could continue them without it."""
         host, roster = self._host, self._host.ledger.roster
-        own = frozenset(node.number for node in roster.hosts() if node.id == host.key.id)
+        if not host.streams:
+            return True
+        own = frozenset([node.number] if (node := roster.nodes.get(host.key.id)) else ())
         alike = (n for n in roster.hosts() if n.model == host.engine.model.name and n.number not in own)
         deputies = (n for n in alike if n.member and offering(n) and not hindrance(roster, n, leaving=own))
-        return not host.streams or any(deputies)
+        return any(deputies)
 
     def _cut(self, off: bool) -> None:
         self.off = off

@@ -40,12 +40,22 @@ class Ledger(Protocol):
         """Give `done` a page of committed verdicts from `after` + 1, or None if they can't be had now."""
 
 
-class RelayLedger(Ledger, Protocol):
-    """A replica, in this process or in another."""
+class WatchedLedger(Ledger, Protocol):
+    """With what a node's owner is told of it."""
 
     @property
     def leaping(self) -> bool:
         """Whether a snapshot is coming in."""
+
+    def forked_at(self) -> int | None:
+        """A height at which two blocks are committed, if the node has been shown one."""
+
+    def spare_seats(self) -> int | None:
+        """How many more seats the committee can lose before the ledger halts. None if that isn't known."""
+
+
+class RelayLedger(WatchedLedger, Protocol):
+    """A replica, in this process or in another."""
 
     def on_message(self, link: Link, message: bytes) -> None: ...
 
@@ -58,9 +68,3 @@ class RelayLedger(Ledger, Protocol):
 
     def obstacle(self) -> str | None:
         """Why this relay can't vote, in words for its operator. None if it can."""
-
-    def forked_at(self) -> int | None:
-        """A height at which two blocks are committed, if the node has been shown one."""
-
-    def spare_seats(self) -> int | None:
-        """How many more seats the committee can lose before the ledger halts. None if that isn't known."""

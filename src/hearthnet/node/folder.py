@@ -23,7 +23,7 @@ from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -33,13 +33,18 @@ from hearthnet.net.dialling import DIRECT
 from hearthnet.net.names import Target
 from hearthnet.net.scope import Scope
 from hearthnet.net.sockets import split_address
+from hearthnet.net.sqlite_file import read_values
+from hearthnet.node.client import fetch
 from hearthnet.node.config import Config, GatewayConfig, make_config
 from hearthnet.node.config_file import amend_config, read_settings, render_config
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_bytes, read_json, read_key, read_text, write_file, writing
 from hearthnet.node.lock import Lock
 
+T = TypeVar("T")
+
 GENESIS_VERSION = 1
+_LOCAL_SECONDS = 3.0
 
 # Nodes whose folders link to one file share one copy in memory, across a fork too.
 _genesis_by_file: dict[tuple[int, int, int], Genesis] = {}
@@ -100,10 +105,15 @@ class Folder:
 
     def set_paused(self, paused: bool) -> None:
         with writing(path := self.path / "paused"):
-            if paused:
-                write_file(path, b"")
-            else:
+            if not paused:
                 path.unlink(missing_ok=True)
+            elif not self.paused:
+                write_file(path, b"")
+
+    def ask(self, path: str, kind: type[T], seconds: float = _LOCAL_SECONDS, body: Any = None) -> T:
+        """What the running node replies. Raises OSError, or msgspec's DecodeError."""
+        reply = fetch(f"http://{self.config.http}{path}", seconds, self.config.api_key, body)
+        return msgspec.json.decode(reply, type=kind)
 
     @cached_property
     def config(self) -> Config:
@@ -192,6 +202,10 @@ class Folder:
     @property
     def mark(self) -> bytes:
         return read_bytes(self.mark_path) if self.mark_path.exists() else b""
+
+    def stored(self, key: bytes) -> bytes | None:
+        """From the store, whose node may be running. Raises StoreError."""
+        return next(iter(read_values(self.store_path, key, key + b"\0")), None)
 
     def write_config(self, config: Config, durable: bool = True) -> None:
         self._save(render_config(config), durable)

@@ -22,7 +22,7 @@ from hearthnet.ledger.state.founding import GenesisError, check_genesis
 from hearthnet.ledger.state.transactions import Invite, decode_transaction
 from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT, proxy_for
 from hearthnet.net.runtime import PeerError
-from hearthnet.net.sqlite_file import StoreError, read_values
+from hearthnet.net.sqlite_file import StoreError
 from hearthnet.node.errors import SetupError, UnreachableError
 from hearthnet.node.files import MAX_FILE_BYTES, read_text, write_file, write_json
 from hearthnet.node.folder import Folder, network_name
@@ -169,16 +169,12 @@ def needs_no_link(folder: Folder, drafted: int) -> bool:
     `drafted` dates the last recovery where the link leads. If that is news, the founders chose that branch.
     A copy is no exception, since it may be the last to have a verdict.
     """
-    mark, store = marks.read(folder.mark), folder.store_path
+    mark = marks.read(folder.mark)
     if not (mark.block and folder.genesis_path.exists()) or drafted > recovered_at(folder):
         return False
     with suppress(PeerError, StoreError):
-        newest = disk.STEPS.key(mark.block.head.height)
-        return (
-            newest_block(folder, folder.genesis) == mark.block
-            and bool(read_values(store, newest, newest + b"\0"))
-            and not read_values(store, disk.RIVAL, disk.RIVAL + b"\0")
-        )
+        if newest_block(folder, folder.genesis) == mark.block and not folder.stored(disk.RIVAL):
+            return bool(folder.stored(disk.STEPS.key(mark.block.head.height)))
     return False
 
 

@@ -75,22 +75,20 @@ class ListedService(Service):
         super().__init__(folder, program)
         self._holds = holds
         self._presence = presence
-        self.why_needed = ""
-        """What kept it from leaving, when it was last asked to."""
         self._shown_as_ours = False
         self._displaced_by = b""
         self._height = 0
         self._copy_shown_until = 0.0
         program.ledger.watch(self._look_for_copy)
 
-    async def withdraw_unless_needed(self) -> bool:
-        """Whether it may go. Others may be leaving too, so it looks again once the roster shows it gone."""
+    async def withdraw_unless_needed(self) -> str | None:
+        """Why it must stay, if so. Others may be leaving too, so it looks again once it is shown as gone."""
         ledger = self.program.ledger
         if not (await wait_until(ledger.leased, LEAVE_SECONDS) or self.links()[0]):
-            return True  # It serves no one, as when it rests, and its roster is old.
+            return None  # It serves no one, as when it rests, and its roster is old.
         lacked, roster = await self._lasting_lacks(), ledger.roster
         if has_left(roster, self.id):
-            return True
+            return None
         spare, left = self._spare_seats(), _left_seats(roster)
         if not (harm := harm_of_leaving(roster, spare, roster.nodes[self.id])):
             self._presence.leave()
@@ -100,11 +98,10 @@ class ListedService(Service):
             needed = is_needed(ledger.roster, self._spare_seats(), self.id)
             overdrawn = needed or (spare is not None and 0 <= spare < leavers)
             if not (harm := _harm_done(ledger.roster, self.id, lacked, overdrawn)):
-                return True
+                return None
             self._presence.stay()
         log.warning("Not leaving: without this node, %s.", harm)
-        self.why_needed = harm
-        return False
+        return harm
 
     async def _lasting_lacks(self) -> tuple[int, int]:
         """How much the network lacks, but for what it lacks only until other leavers turn back."""

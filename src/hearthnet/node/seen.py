@@ -18,12 +18,9 @@ from hearthnet.ledger.records import Verdict
 from hearthnet.ledger.roster import Roster, extend_verdict_chain
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sqlite_file import StoreError, read_values
-from hearthnet.node.client import fetch
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from hearthnet.node.state import newest_block
-
-_LOCAL_SECONDS = 3.0
 
 
 class _Status(msgspec.Struct):
@@ -49,8 +46,9 @@ def seen_by(folder: Folder, after: int, given_up: int = 0) -> Seen:
         rows = _rows(folder, disk.VERDICTS, after + 1)
         head, roster = checkpoints.read(folder.genesis, folder.checkpoint)
         entries, unsettled = [ENTRY.decode(row) for row in rows], _unsettled(folder, given_up)
-        stored = (*_displaced(folder, after), *(verdict for _, verdict in entries))
-        found = [verdict for verdict in stored if verdict.time in unsettled]
+        displaced = DISPLACED.decode(saved) if (saved := folder.stored(disk.DISPLACED)) else ()
+        stored = (*displaced, *(verdict for _, verdict in entries))
+        found = [verdict for verdict in stored if verdict.seq > after and verdict.time in unsettled]
         verdicts = sorted(dict.fromkeys(found + _on_own_branch(entries, head, roster)), key=attrgetter("seq"))
         block, replaced = newest_block(folder, folder.genesis), _rows(folder, disk.TALLIES)
         tallies = [*map(TALLY.decode, replaced), Tally(roster.verdict_count, roster.verdict_chain, head.date)]
@@ -60,19 +58,15 @@ def seen_by(folder: Folder, after: int, given_up: int = 0) -> Seen:
     tallies = [tally for tally in tallies if tally.date > given_up]
     reports += [(0, verdict.seq) for verdict in verdicts] + [(0, tally.verdict_count) for tally in tallies]
     with suppress(OSError, msgspec.DecodeError):
-        reply = fetch(f"http://{folder.config.http}/status", _LOCAL_SECONDS, folder.config.api_key)
-        if (status := msgspec.json.decode(reply, type=_Status)).id == folder.key.id.hex():
+        if (status := folder.ask("/status", _Status)).id == folder.key.id.hex():
             reports.append((status.height, status.verdicts))
     height, count = map(max, zip(*reports, strict=True))
     return Seen(height, count, verdicts, tallies)
 
 
 def recoveries_seen_by(folder: Folder) -> dict[bytes, Branch]:
-    def read(key: bytes) -> bytes | None:
-        return next(iter(read_values(folder.store_path, key, key + b"\0")), None)
-
     try:
-        return known_recoveries(read)
+        return known_recoveries(folder.stored)
     except (StoreError, PeerError) as error:
         raise SetupError(f"can't tell what the node in {folder.path} has seen: {error}") from error
 
@@ -82,19 +76,13 @@ def _unsettled(folder: Folder, given_up: int) -> range:
 
     A verdict of then that its branch lacks was lost in a rollback, and no one has agreed to that.
     """
-    former = read_values(folder.store_path, disk.FORMER_RECEIPTS, disk.FORMER_RECEIPTS + b"\0")
     proven = [BRANCH.decode(row) for row in _rows(folder, disk.RECEIPTS, given_up)]
-    proven += [each for row in former for each in FORMER.decode(row)]
+    proven += FORMER.decode(former) if (former := folder.stored(disk.FORMER_RECEIPTS)) else ()
     return range(given_up + 1, max((each.head.time for each in proven), default=0) + 1)
 
 
 def _rows(folder: Folder, table: disk.Table, first: int = 0) -> list[bytes]:
     return read_values(folder.store_path, table.key(first), table.key(2**63))
-
-
-def _displaced(folder: Folder, after: int) -> list[Verdict]:
-    rows = read_values(folder.store_path, disk.DISPLACED, disk.DISPLACED + b"\0")
-    return [verdict for row in rows for verdict in DISPLACED.decode(row) if verdict.seq > after]
 
 
 def _on_own_branch(entries: Sequence[tuple[bytes, Verdict]], head: Head, roster: Roster) -> list[Verdict]:

@@ -6,7 +6,7 @@ import logging
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, Protocol, runtime_checkable
+from typing import Any, Protocol
 
 from aiohttp import web
 from msgspec import to_builtins
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from hearthnet import RELEASE
 from hearthnet.ledger.roster import Change
-from hearthnet.ledger.view import Ledger
+from hearthnet.ledger.view import WatchedLedger
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.node.condition import Cause, Contact, Problem, assess, forked, moment
@@ -33,18 +33,6 @@ _USUAL_START_SECONDS = 5.0
 # How long a page or a command waits for old verdicts. The next one goes on from there.
 _FETCH_SECONDS = 3.0
 _VERDICTS_SHOWN = 5
-
-
-class WatchedLedger(Ledger, Protocol):
-    @property
-    def leaping(self) -> bool: ...
-
-    def spare_seats(self) -> int | None: ...
-
-
-@runtime_checkable
-class _SeesForks(Protocol):
-    def forked_at(self) -> int | None: ...
 
 
 class Program(Protocol):
@@ -111,7 +99,7 @@ class Service(ABC):
             own.append(Problem(Cause.WAITING, self.waiting()))
         linked, trouble = self.links()
         ledger = self.program.ledger
-        if isinstance(ledger, _SeesForks) and (height := ledger.forked_at()):
+        if height := ledger.forked_at():
             own.append(forked(height))
         leaping = linked and ledger.leaping
         if leaping or self._linked != linked:

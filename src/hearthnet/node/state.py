@@ -14,7 +14,7 @@ from hearthnet.ledger.follow.messages import BRANCH, Loss
 from hearthnet.ledger.records import Genesis
 from hearthnet.net.runtime import PeerError, Runtime
 from hearthnet.net.sockets import SocketRuntime
-from hearthnet.net.sqlite_file import StoreError, damage, read_values
+from hearthnet.net.sqlite_file import StoreError, damage
 from hearthnet.net.sqlite_store import SqliteStore
 from hearthnet.net.store import Batch, Store
 from hearthnet.node import copies, system
@@ -86,7 +86,7 @@ def newest_block(folder: Folder, genesis: Genesis) -> Reached:
 def recovered_at(folder: Folder) -> int:
     """The date of the newest recovery that the node has seen carried out, or 0."""
     with suppress(StoreError, PeerError):
-        for row in read_values(folder.store_path, disk.RECOVERED, disk.RECOVERED + b"\0"):
+        if row := folder.stored(disk.RECOVERED):
             return BRANCH.decode(row).head.date
     return 0
 

@@ -26,7 +26,6 @@ from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import MemoryStore
 from hearthnet.node import system
-from hearthnet.node.client import fetch
 from hearthnet.node.condition import Contact, Problem, assess, assess_network
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
@@ -46,7 +45,6 @@ CATCH_UP_BLOCKS = 8
 _CATCH_UP_SLACK_SECONDS = 5.0
 # The blocks after which a transaction that has had no effect is taken for lost.
 _COMMIT_BLOCKS = 5
-_LOCAL_SECONDS = 3.0
 # A year of hand-overs takes a few minutes to fetch.
 LEAP_SECONDS = 900.0
 
@@ -74,15 +72,9 @@ class Visit:
         addresses = self.ledger.addresses()
         if self.folder.lock.holder() not in (None, os.getpid()):
             with contextlib.suppress(OSError, msgspec.DecodeError):
-                config = self.folder.config
-                reply = fetch(f"http://{config.http}/relays", _LOCAL_SECONDS, config.api_key)
-                addresses = msgspec.json.decode(reply, type=dict[bytes, str])
-        return dict(
-            islice(
-                shuffled(self.runtime.random(32), list(self.folder.permitted(addresses).items())),
-                RELAYS_ASKED,
-            )
-        )
+                addresses = self.folder.ask("/relays", dict[bytes, str])
+        permitted = list(self.folder.permitted(addresses).items())
+        return dict(islice(shuffled(self.runtime.random(32), permitted), RELAYS_ASKED))
 
     @property
     def linked(self) -> bool:

@@ -13,8 +13,8 @@ from math import inf
 
 from hearthnet.ledger.follow.messages import MAX_OFFERED, PATIENCE_SECONDS
 from hearthnet.ledger.state.book import Book
-from hearthnet.ledger.state.transactions import decode_transaction
-from hearthnet.net.runtime import PeerError, Runtime
+from hearthnet.ledger.state.transactions import well_formed
+from hearthnet.net.runtime import Runtime
 
 # Colluders who lead in a row can hurry the ledger's clock, so a member also times each call on its own.
 LEAST_WAIT_SECONDS = 4.0
@@ -50,11 +50,9 @@ class Answers:
     def hear(self, transactions: Iterable[bytes]) -> bool:
         """Keep any answers among them, and return whether one waits to be offered. A dud ends the search."""
         for transaction in transactions if self._calls else ():
-            try:
-                host = decode_transaction(transaction).signer
-            except PeerError:
+            if not (found := well_formed(transaction)):
                 break
-            call = self._calls.get(host)
+            call = self._calls.get(host := found.signer)
             if call and not call.answer:
                 if not self._book.answers(transaction):
                     break

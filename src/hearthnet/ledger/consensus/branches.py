@@ -153,11 +153,10 @@ def sign_of_life(chain: Chain, rival: Branch) -> Branch | None:
 
     heights = range(rival.head.height, chain.head.height + 1)
     first = heights.start + bisect_left(heights, True, key=is_later)
-    head, proof = archive.head(first), archive.proof(first)
-    lineage = archive.next_handovers(recovery.after, first)
-    if not (head and proof) or len(lineage) > PAGE_PROOFS:
+    block, lineage = archive.block(first), archive.next_handovers(recovery.after, first)
+    if not block or len(lineage) > PAGE_PROOFS:
         return None
-    return Branch(head, proof, archive.page(recovery.after, lineage) if lineage else None)
+    return Branch(block.head, block.proof, archive.page(recovery.after, lineage) if lineage else None)
 
 
 def is_ours(chain: Chain, beat: Heartbeat) -> bool:
@@ -171,12 +170,7 @@ def is_ours(chain: Chain, beat: Heartbeat) -> bool:
 def evidence(chain: Chain, height: int) -> list[Branch]:
     """Those of our blocks that a node at this height of another branch may be able to check."""
     archive, height = chain.archive, min(height, chain.head.height)
-    head, proof = archive.head(height), archive.proof(height)
-    found = [
-        *own_recoveries(archive),
-        *_last_handovers(archive, height),
-        Branch(head, proof) if head and proof else None,
-    ]
+    found = [*own_recoveries(archive), *_last_handovers(archive, height), archive.block(height)]
     return [branch for branch in dict.fromkeys(found) if branch]
 
 

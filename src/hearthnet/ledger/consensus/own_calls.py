@@ -17,8 +17,8 @@ from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import MAX_BLOCK_BYTES, Block
 from hearthnet.ledger.follow.messages import MESSAGES, Offer
 from hearthnet.ledger.roster import Awaited
-from hearthnet.ledger.state.transactions import Call, decode_transaction
-from hearthnet.net.runtime import PeerError, Runtime
+from hearthnet.ledger.state.transactions import Call, decode_transaction, well_formed
+from hearthnet.net.runtime import Runtime
 
 # A block is late after this many intervals. One that comes sooner delays the calls only by its own wait.
 LATE_INTERVALS = 3
@@ -112,7 +112,4 @@ class OwnCalls:
 
 
 def _is_call(data: bytes) -> bool:
-    try:
-        return isinstance(decode_transaction(data).body, Call)
-    except PeerError:
-        return False
+    return (transaction := well_formed(data)) is not None and isinstance(transaction.body, Call)

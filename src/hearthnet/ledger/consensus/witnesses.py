@@ -35,8 +35,8 @@ from hearthnet.ledger.follow.messages import (
 from hearthnet.ledger.follow.witness import is_authentic, link_subject, receipt_subject, testimony_subject
 from hearthnet.ledger.records import Role
 from hearthnet.ledger.roster import judging
-from hearthnet.ledger.state.transactions import Invite, decode_transaction
-from hearthnet.net.runtime import Link, PeerError, Runtime
+from hearthnet.ledger.state.transactions import invitation_for
+from hearthnet.net.runtime import Link, Runtime
 from hearthnet.net.store import Store
 from hearthnet.net.wire import encode
 
@@ -193,8 +193,7 @@ class Witnesses:
             return None
         for handover in archive.next_handovers(height - 1, head.height)[:1]:
             return Branch(handover.head, handover.proof)
-        proof = archive.proof(head.height)
-        return Branch(head, proof) if proof else None
+        return archive.block(head.height)
 
     def take_passed(self) -> Branch | None:
         """The later head, once our chain has come as far or has another committee. It may be a rival."""
@@ -341,14 +340,8 @@ class Witnesses:
 
         One place of quota can sign any number of invitations, so such a host is never counted in a tally.
         """
-        try:
-            invitation = decode_transaction(voucher.invitation)
-        except PeerError:
-            return False
-        if not (isinstance(invitation.body, Invite) and invitation.body.invitee == voucher.host):
-            return False
-        able = self._is_member(invitation.signer) or self._chain.book.may_invite(invitation.signer)
-        return able and invitation.authentic(self._chain.roster.network)
+        found = invitation_for(voucher.host, self._chain.roster.network, voucher.invitation)
+        return found is not None and (self._is_member(found[0]) or self._chain.book.may_invite(found[0]))
 
     def _is_later(self, block: Branch) -> bool:
         return _may_follow(self._chain.head, block.head) and commits(self._chain.committee, block)

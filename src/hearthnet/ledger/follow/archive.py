@@ -135,13 +135,11 @@ class Archive:
                 return
             yield Commit(step.head, _CONTENT.decode(content), proof)
 
+    def block(self, height: int) -> Branch | None:
+        return next((Branch(step.head, proof) for step, proof in self._steps(height - 1)), None)
+
     def head(self, height: int) -> Head | None:
         return next((step.head for step, _ in self._steps(height - 1)), None)
-
-    def successor(self, height: int) -> bytes | None:
-        """The digest of the committee to which the last hand-over up to `height` led."""
-        handover = self.last_handover(height)
-        return handover.head.successor if handover else None
 
     def last_handover(self, height: int) -> Handover | None:
         """The last one up to `height`."""

@@ -10,6 +10,7 @@ from hearthnet.ledger.follow.blocks import Certificate, Charter, Head, Kind, Pro
 from hearthnet.ledger.founders import UNAMENDED, Amendments, Founders
 from hearthnet.ledger.records import Epoch, Genesis, Seat, quorum_of
 from hearthnet.ledger.roster import Roster
+from hearthnet.ledger.state.book import genesis_image
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.wire import encode
 
@@ -116,6 +117,10 @@ class Committee:
 
 def committee_of(scheme: Scheme, genesis: Genesis, roster: Roster) -> Committee:
     return Committee(scheme, genesis, ()).of(roster.epoch, roster.founders.amendments)
+
+
+def founding_committee(scheme: Scheme, genesis: Genesis) -> Committee:
+    return committee_of(scheme, genesis, Roster(genesis, genesis_image(genesis)))
 
 
 def founders_digest(amendments: Amendments) -> bytes:

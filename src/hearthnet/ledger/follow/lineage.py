@@ -18,13 +18,11 @@ from msgspec.structs import replace
 
 from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import Head, Past, Proof
-from hearthnet.ledger.follow.committee import Committee, check_proof, committee_of
+from hearthnet.ledger.follow.committee import Committee, check_proof, founding_committee
 from hearthnet.ledger.follow.leap import Leap, successor_of
 from hearthnet.ledger.follow.messages import MESSAGES, PAGE_PROOFS, Branch, Handover, Handovers, WantLineage
 from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.follow.tracker import Tracker
-from hearthnet.ledger.roster import Roster
-from hearthnet.ledger.state.book import genesis_image
 from hearthnet.net.runtime import Link, Runtime
 
 # A page takes under 0.1 s to check, and a fifth of its link's allowance for this time.
@@ -148,5 +146,4 @@ class Lineage:
         self._resume()
 
     def _founding(self) -> Committee:
-        genesis = self._ledger.committee.genesis
-        return committee_of(self._ledger.scheme, genesis, Roster(genesis, genesis_image(genesis)))
+        return founding_committee(self._ledger.scheme, self._ledger.committee.genesis)

@@ -20,13 +20,11 @@ Invariants:
 
 from math import ceil
 
-from msgspec.structs import replace
-
 from hearthnet.ledger.records import Age, Node, Parameters, Role, Standing
 from hearthnet.ledger.roster import serving
 from hearthnet.ledger.state.draft import Draft, Hosts
 from hearthnet.ledger.state.transactions import Vouch
-from hearthnet.ledger.thresholds import HELD_LEAD
+from hearthnet.ledger.thresholds import HELD_LEAD, colluders_among
 
 # A host's load at the peak, and five and 90 minutes of it.
 PEAK_ANSWERS_A_MINUTE = 40
@@ -73,7 +71,7 @@ def vouch(draft: Draft, signer: bytes, body: Vouch) -> None:
 
 def close_epoch(draft: Draft, hosts: Hosts) -> None:
     """Age the keys that jurors have vouched for, oldest first."""
-    places = max(1, 3 * draft.roster.present // 20)
+    places = max(1, colluders_among(draft.roster.present))
     for host, account in sorted(hosts, key=lambda each: -each[1].served):
         if host.standing is Standing.SUSPENDED and (account.served or account.vouched):
             _set_served(draft, host, 0)
@@ -104,9 +102,7 @@ def _set_served(draft: Draft, host: Node, served: int) -> None:
     draft.amend(host.id, served=served, vouched=())
     old = served >= OLD_ANSWERS and draft.epoch >= draft.registers.wary_until
     age = Age.OLD if old else Age.YOUNG if served >= YOUNG_ANSWERS else Age.NEW
-    if absent := draft.accounts[host.id].absent:
-        draft.amend(host.id, absent=replace(absent, age=age))
-    elif age is not host.age:
+    if age is not host.age:
         draft.relist(host.id, age=age)
 
 

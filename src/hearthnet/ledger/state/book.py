@@ -240,11 +240,8 @@ class Book:
 
     def _execute(self, draft: Draft, data: bytes) -> tx.Body | None:
         """The transaction's body, if it had an effect."""
-        try:
-            transaction = tx.decode_transaction(data)
-        except PeerError:
-            return None
-        if not transaction.authentic(self.roster.network):
+        transaction = tx.well_formed(data)
+        if not (transaction and transaction.authentic(self.roster.network)):
             return None
         before, body = draft.edits(), transaction.body
         _HANDLERS[type(body)](draft, transaction.signer, body)

@@ -152,15 +152,10 @@ def enact(draft: Draft, order: Order) -> None:
 
 def _grant(draft: Draft, member: bytes, quota: int) -> None:
     """It is remembered for as long as a vote stays open, or late voters would begin a second grant."""
-    account = draft.accounts[member]
-    node = account.absent or draft.roster.nodes[member]
-    recent = [grant for grant in node.grants if grant[1] > draft.epoch]
+    recent = [grant for grant in draft.known(member).grants if grant[1] > draft.epoch]
     grants = (*recent, (quota, draft.epoch + draft.epochs_in(VOTE_SECONDS)))[-MAX_GRANTS:]
-    draft.amend(member, quota=account.quota + quota)
-    if account.absent:
-        draft.amend(member, absent=replace(node, grants=grants))
-    else:
-        draft.relist(member, grants=grants)
+    draft.amend(member, quota=draft.accounts[member].quota + quota)
+    draft.relist(member, grants=grants)
 
 
 def _expel(draft: Draft, operator: bytes) -> None:

@@ -341,7 +341,11 @@ class Draft:
         return drawn
 
     def relist(self, node_id: bytes, **fields: Any) -> None:
-        self.emit(Listed(replace(self.roster.nodes[node_id], **fields)))
+        """Change a node's record, on the roster or off it."""
+        if node := self.roster.nodes.get(node_id):
+            self.emit(Listed(replace(node, **fields)))
+        else:
+            self.amend(node_id, absent=replace(self.known(node_id), **fields))
 
     def restate_epoch(self, **fields: Any) -> None:
         self.emit(EpochSet(replace(self.roster.epoch, **fields), min(self.roster.epochs)))

@@ -33,9 +33,8 @@ from hearthnet.ledger.state.transactions import (
     Join,
     Leave,
     Renew,
-    decode_transaction,
+    invitation_for,
 )
-from hearthnet.net.runtime import PeerError
 
 # A presence lasts two whole epochs, and long enough to outlive a restart when epochs are short.
 PRESENCE_SECONDS = 60
@@ -56,7 +55,8 @@ def join(draft: Draft, signer: bytes, body: Join) -> None:
     known = draft.record(signer)
     if not _is_news(draft, signer, body) or (known and not _may_restate(known, application)):
         return
-    invitation = _carried_invitation(draft, signer, application.invitation)
+    carried = invitation_for(signer, draft.roster.network, application.invitation)
+    invitation = carried if carried and _may_invite(draft, *carried) else None
     member = invitation is not None or (known is not None and known.member)
     listed = signer in draft.roster.nodes
     if not member and (application.role is Role.RELAY or draft.roster.invited_only):
@@ -363,17 +363,6 @@ def _unlist(draft: Draft, node: Node) -> None:
     _end_call(draft, node)
     draft.amend(node.id, absent=replace(node, sealing_key=b"", doors=(), called=False))
     draft.emit(Departed(node.number))
-
-
-def _carried_invitation(draft: Draft, invitee: bytes, data: bytes) -> tuple[bytes, Invite] | None:
-    try:
-        carried = decode_transaction(data)
-    except PeerError:
-        return None
-    body = carried.body
-    if isinstance(body, Invite) and body.invitee == invitee and _may_invite(draft, carried.signer, body):
-        return (carried.signer, body) if carried.authentic(draft.roster.network) else None
-    return None
 
 
 def _may_invite(draft: Draft, inviter: bytes, body: Invite) -> bool:

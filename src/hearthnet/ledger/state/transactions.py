@@ -5,6 +5,7 @@ A `time` in a body is ledger time as the signer knows it. It stops replays: it m
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 from enum import IntEnum
 from functools import lru_cache
 from typing import Annotated, cast
@@ -276,6 +277,26 @@ def decode_transaction(data: bytes) -> Transaction:
     if encode(transaction) != data:
         raise PeerError("transaction is not in canonical form")
     return transaction
+
+
+def well_formed(data: bytes) -> Transaction | None:
+    """As `decode_transaction`, where anything else is only passed over."""
+    with suppress(PeerError):
+        return decode_transaction(data)
+    return None
+
+
+def invitation_for(invitee: bytes, network: bytes, data: bytes) -> tuple[bytes, Invite] | None:
+    """The inviter and its word, if that is what `data` holds. It may have no quota."""
+    found = well_formed(data)
+    if (
+        found
+        and isinstance(found.body, Invite)
+        and found.body.invitee == invitee
+        and found.authentic(network)
+    ):
+        return found.signer, found.body
+    return None
 
 
 def _statement(network: bytes, body: Body) -> bytes:

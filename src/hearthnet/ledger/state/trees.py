@@ -7,8 +7,6 @@ Invariants:
 
 from collections.abc import Iterable
 
-from msgspec.structs import replace
-
 from hearthnet.ledger import seating
 from hearthnet.ledger.founders import Exemption
 from hearthnet.ledger.records import Node, quorum_of
@@ -29,12 +27,9 @@ def inherited(draft: Draft, member: Node) -> bytes:
 
 def publish(draft: Draft) -> None:
     """Bring every member's record up to date, on the roster or off it."""
-    for node, account in draft.census():
+    for node, _ in draft.census():
         if node.member and (founder := inherited(draft, node)) != node.founder:
-            if account.absent:
-                draft.amend(node.id, absent=replace(node, founder=founder))
-            else:
-                draft.relist(node.id, founder=founder)
+            draft.relist(node.id, founder=founder)
 
 
 def set_exempt(draft: Draft, tree: bytes, exempt: bool) -> None:

@@ -89,7 +89,7 @@ def test_recover_counts_the_verdicts_of_a_mark_that_has_lapsed(tmp_path, monkeyp
     def stopped(*_):
         raise OSError
 
-    monkeypatch.setattr(seen, "fetch", stopped)
+    monkeypatch.setattr("hearthnet.node.folder.fetch", stopped)
     (folder := joined(tmp_path)).write_config(GatewayConfig())
     folder.mark_path.write_bytes(marks.pack(replace(MARK, checkpoint=bytes(32), **lapsed)))
     assert seen.seen_by(folder, 0).verdict_count == 3

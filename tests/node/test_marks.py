@@ -134,7 +134,7 @@ def test_a_recovery_counts_as_lost_the_verdicts_of_the_nodes_own_branch(
     def stopped(*_):
         raise OSError
 
-    monkeypatch.setattr(seen, "fetch", stopped)
+    monkeypatch.setattr("hearthnet.node.folder.fetch", stopped)
     (folder := joined(tmp_path)).write_config(GatewayConfig())
     with open_state(folder, RUNTIME) as store:
         History(RUNTIME, store, ROSTER, print, bool).record(b"", [FIRST, OURS])
@@ -151,7 +151,7 @@ def test_a_recovery_counts_as_lost_the_verdicts_of_the_nodes_own_branch(
 def test_a_node_that_followed_rolled_back_relays_still_counts_the_verdict_that_it_can_prove(
     tmp_path, monkeypatch, given_up
 ):
-    monkeypatch.setattr(seen, "fetch", Mock(side_effect=OSError))
+    monkeypatch.setattr("hearthnet.node.folder.fetch", Mock(side_effect=OSError))
     (folder := joined(tmp_path)).write_config(GatewayConfig())
     proven = Branch(replace(HEAD, height=30, time=FIRST.time), Charter(()))
     with open_state(folder, RUNTIME) as store:
@@ -165,7 +165,7 @@ def test_a_node_that_followed_rolled_back_relays_still_counts_the_verdict_that_i
 
 def followed_past_a_lost_ban(tmp_path, monkeypatch, since: list[Verdict]):
     """The check of a node that saw FIRST, and has since followed rolled-back relays beyond its height."""
-    monkeypatch.setattr(seen, "fetch", Mock(side_effect=OSError))
+    monkeypatch.setattr("hearthnet.node.folder.fetch", Mock(side_effect=OSError))
     (folder := joined(tmp_path)).write_config(GatewayConfig())
     with open_state(folder, RUNTIME) as store:
         for verdicts in filter(None, ([FIRST], since)):
@@ -203,7 +203,7 @@ def test_a_node_counts_a_lost_verdict_whose_number_is_taken_in_its_link(tmp_path
 
 def leapt_past(tmp_path, monkeypatch, *branches: list[Verdict]):
     """The check of a node that has had a checkpoint with each list of verdicts, and has fetched none."""
-    monkeypatch.setattr(seen, "fetch", Mock(side_effect=OSError))
+    monkeypatch.setattr("hearthnet.node.folder.fetch", Mock(side_effect=OSError))
     (folder := joined(tmp_path)).write_config(GatewayConfig())
     with open_state(folder, RUNTIME) as store:
         for verdicts in branches:

@@ -12,10 +12,9 @@ from msgspec.structs import replace
 
 from hearthnet.cli import options, texts
 from hearthnet.cli.terminal import printable
-from hearthnet.ledger.records import Model, Standing, was_granted
+from hearthnet.ledger.records import Model, Standing
 from hearthnet.ledger.roster import Carried, Change, Roster, Voted
-from hearthnet.ledger.state.decrees import changes_exemption, model_fault
-from hearthnet.ledger.state.slots import changes_reservation
+from hearthnet.ledger.state.decrees import model_fault, objection
 from hearthnet.ledger.state.transactions import (
     AddFounder,
     AddModel,
@@ -24,7 +23,6 @@ from hearthnet.ledger.state.transactions import (
     Expel,
     GrantQuota,
     Order,
-    Reserve,
     Restrict,
     RetireModel,
     Shrink,
@@ -32,7 +30,7 @@ from hearthnet.ledger.state.transactions import (
 from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models import vocabulary
 from hearthnet.node.errors import SetupError
-from hearthnet.node.listed import is_barred, is_dropped, is_member
+from hearthnet.node.listed import is_barred
 from hearthnet.node.visit import Visit, visit
 
 _MAX_GRANT = 1 << 20
@@ -252,36 +250,11 @@ def _ids(title: str, operators: Iterable[bytes]) -> list[str]:
 
 def _needless(order: Order, roster: Roster) -> str | None:
     """Why the order would change nothing, as far as the roster shows."""
-    match order:
-        case AddModel(model) if roster.models.get(model.name) == model:
-            return f"{model.name} has been added already"
-        case AddModel(model) if any(model.name in epoch.jurors for epoch in roster.epochs.values()):
-            return f"the name {model.name} is in use, or was in the last few epochs"
-        case RetireModel(name) if name not in roster.models:
-            return f"the network has no model {name}; the models are {', '.join(roster.models) or 'none'}"
-        case GrantQuota(member) if is_dropped(roster, member):
-            return "that node has been dropped for good"
-        case GrantQuota(member) if not is_member(roster, member):
-            return "that node is not a listed member"
-        case GrantQuota(member, quota) if was_granted(roster.nodes[member], quota, roster.epoch.number):
-            return (
-                f"a grant of {quota} to that node has carried already; to give more, agree on another number"
-            )
-        case Restrict(invited_only) if invited_only == roster.invited_only:
-            return "that is so already"
-        case Expel(operator):
-            return _immunity(operator, roster)
-        case AddFounder(operator) if not roster.founders.may_add(operator) or is_barred(roster, operator):
-            return "that operator is a founder already, or was expelled, or had a host dropped"
-        case Exempt(founder, True) if founder not in roster.founders.everyone:
-            return "that is no founder, nor a node that one runs; hearthnet network votes lists the founders"
-        case Exempt(founder, exempt) if not changes_exemption(roster, founder, exempt):
-            return "that founder is exempt already" if exempt else "that founder is not exempt"
-        case Reserve(name) if not changes_reservation(roster, order):
-            return "that is so already" if name in roster.models else f"the network has no model {name}"
-        case Shrink(relays, hosts) if not roster.shrinks_to(hosts, relays):
-            return "the network remembers no larger size than that"
-    return None
+    if isinstance(order, Expel) and roster.is_expelled(order.party):
+        return _EXPELLED
+    if isinstance(order, AddFounder) and is_barred(roster, order.operator):
+        return "that operator was expelled, or had a host dropped"
+    return objection(roster, order, roster.nodes.get)
 
 
 def _seems_done(order: Order, roster: Roster) -> bool:
@@ -291,13 +264,3 @@ def _seems_done(order: Order, roster: Roster) -> bool:
     return {node.standing for node in roster.nodes.values() if node.operator == order.party} == {
         Standing.DROPPED
     }
-
-
-def _immunity(operator: bytes, roster: Roster) -> str | None:
-    if roster.is_expelled(operator):
-        return _EXPELLED
-    if all(relay.operator == operator for relay in roster.relays()):
-        return "that operator runs every relay; invite another first"
-    if roster.founders.active == {operator}:
-        return "that is the last founder; add another first"
-    return None

@@ -2,12 +2,13 @@
 
 import math
 import re
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.founders import Exemption
-from hearthnet.ledger.records import Model, Role, Standing, was_granted
+from hearthnet.ledger.records import Model, Node, Role, Standing, was_granted
 from hearthnet.ledger.roster import Expelled, ModelAdded, ModelRetired, Restricted, Roster
 from hearthnet.ledger.state import committee, court, membership, moves, pools, slots, trees, usual
 from hearthnet.ledger.state.draft import Ballot, Draft
@@ -80,45 +81,58 @@ def words(order: Order) -> str:
             return f"{verb}-text {(tag + (text or b'')).hex()}@{name}"
 
 
+def objection(roster: Roster, order: Order, record: Callable[[bytes], Node | None]) -> str | None:
+    """Why an order would change nothing, as far as a roster shows. Only relays have absent nodes' records."""
+    models, founders = roster.models, roster.founders
+    match order:
+        case AddModel(model) if models.get(model.name) == model:
+            return f"{model.name} has been added already"
+        # A retired name stays taken while its answers can be judged, or new weights would convict them.
+        case AddModel(model) if any(model.name in epoch.jurors for epoch in roster.epochs.values()):
+            return f"the name {model.name} is in use, or was in the last few epochs"
+        case AddModel(model):
+            return (
+                model_fault(model) if len(models) < MAX_MODELS else f"there are {MAX_MODELS} models already"
+            )
+        case RetireModel(name) if name not in models:
+            return f"the network has no model {name}; the models are {', '.join(models) or 'none'}"
+        case GrantQuota(member, quota):
+            if (node := record(member)) and node.standing is Standing.DROPPED:
+                return "that node has been dropped for good"
+            if not (node and node.member):
+                return "that node is not a listed member"
+            if was_granted(node, quota, roster.epoch.number):
+                return (
+                    f"a grant of {quota} to that node has carried already; to give more, use another number"
+                )
+        case Restrict(invited_only) if invited_only == roster.invited_only:
+            return "that is so already"
+        case Expel(operator) if all(relay.operator == operator for relay in roster.relays()):
+            return "that operator runs every relay; invite another first"
+        case Expel(operator) if founders.active == {operator}:
+            return "that is the last founder; add another first"
+        case AddFounder(operator) if not founders.may_add(operator):
+            return "that operator is a founder already, or was expelled"
+        case Exempt(founder, True) if founder not in founders.everyone:
+            return "that is no founder, nor a node that one runs; hearthnet network votes lists the founders"
+        case Exempt(founder, True) if roster.exemptions.get(founder) == Exemption(founder):
+            return "that founder is exempt already"
+        case Exempt(founder, False) if founder not in roster.exemptions:
+            return "that founder is not exempt"
+        case Reserve(name) if not (_MODEL_NAME.fullmatch(name) and slots.changes_reservation(roster, order)):
+            return "that is so already" if name in models else f"the network has no model {name}"
+        case Shrink(relays, hosts) if not roster.shrinks_to(hosts, relays):
+            return "the network remembers no larger size than that"
+    return None
+
+
 def applies(draft: Draft, order: Order) -> bool:
     """Whether a canonical order could change anything."""
-    models, founders = draft.roster.models, draft.roster.founders
-    match order:
-        case AddModel(model):
-            return len(models) < MAX_MODELS and not model_fault(model) and not _in_use(draft, model.name)
-        case RetireModel(name):
-            return name in models
-        case GrantQuota(member, quota):
-            if (node := draft.record(member)) is None or was_granted(node, quota, draft.epoch):
-                return False
-            return node.member and node.standing is not Standing.DROPPED
-        case Shrink(relays, hosts):
-            return draft.roster.shrinks_to(hosts, relays)
-        case Restrict(invited_only):
-            return invited_only != draft.roster.invited_only
-        case Expel(operator):
-            # The network must keep a relay and a founder.
-            if all(relay.operator == operator for relay in draft.relays()) or founders.active == {operator}:
-                return False
-            nodes = draft.run_by(operator)
-            return operator in founders.everyone or any(n.standing is not Standing.DROPPED for n in nodes)
-        case AddFounder(operator):
-            return founders.may_add(operator) and operator not in draft.barred
-        case Exempt(founder, exempt):
-            return changes_exemption(draft.roster, founder, exempt)
-        case Reserve(name):
-            return bool(_MODEL_NAME.fullmatch(name)) and slots.changes_reservation(draft.roster, order)
-
-
-def changes_exemption(roster: Roster, founder: bytes, exempt: bool) -> bool:
-    if not exempt:
-        return founder in roster.exemptions
-    return founder in roster.founders.everyone and roster.exemptions.get(founder) != Exemption(founder)
-
-
-def _in_use(draft: Draft, name: str) -> bool:
-    """A retired name stays taken while its answers can be judged, or new weights would convict them."""
-    return any(name in epoch.jurors for epoch in draft.roster.epochs.values())
+    if objection(draft.roster, order, draft.record):
+        return False
+    if isinstance(order, Expel) and order.party not in draft.roster.founders.everyone:
+        return any(node.standing is not Standing.DROPPED for node in draft.run_by(order.party))
+    return not (isinstance(order, AddFounder) and order.operator in draft.barred)
 
 
 def enact(draft: Draft, order: Order) -> None:

@@ -7,7 +7,7 @@ from typing import Any
 
 import jsonschema
 
-from hearthnet.gateway.api.collector import Collector
+from hearthnet.gateway.api.choices import Choices
 from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.display import Display
 from hearthnet.gateway.outcome import AuditState, Completion
@@ -95,7 +95,7 @@ def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -
     display = Display(model, request, None, None)
     display.add(list(answer.tokens), 1)
     display.finish()
-    reply = Collector(ParsedRequest(request, False, False, True, {}), lambda: None)
+    [reply] = Choices(ParsedRequest(request, (request,), 1, False, False, True, {}), lambda: None)
     reply.on_text(display.text)
     reply.on_complete(Completion(answer.finish, (), 1, 0, 1, AuditState.PASSED, display.renderer.stop))
     schema = request.schema or request.tools[0].parameters

@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from hearthnet.gateway.api.collector import Collector
+from hearthnet.gateway.api.choices import Choices
 from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.display import Display
 from hearthnet.gateway.holdback import Holdback
@@ -75,7 +75,7 @@ def replies_to(form, text, finish=Finish.STOP):
     request = replace(REQUEST, schema="{}")
     for pieces in list(text), *([text[:n], text[n:]] for n in range(len(text))):
         shown, display = display_of(form, pieces, request)
-        reply = Collector(ParsedRequest(request, False, False, True, {}), lambda: None)
+        [reply] = Choices(ParsedRequest(request, (request,), 1, False, False, True, {}), lambda: None)
         for piece in *shown, display.rest():
             reply.on_text(piece)
         reply.on_complete(Completion(finish, (), 1, 0, 1, AuditState.PASSED, ""))

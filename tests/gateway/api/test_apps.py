@@ -2,11 +2,17 @@
 
 import json
 from base64 import b64encode
+from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
+from hearthnet.gateway.api.messages_request import parse_messages
+from hearthnet.gateway.api.ollama_request import parse_ollama, read_chat, read_prompt
 from hearthnet.models.engine import Finish
+from hearthnet.models.request import Request, RequestError
+from hearthnet.net.wire import Codec
 from hearthnet.node.config import GatewayConfig
 from tests.gateway.api.front import HELLO, MODEL, complete
 
@@ -97,3 +103,45 @@ def test_a_limit_of_zero_sends_the_prompt_and_shows_no_answer(front):
     reply = front.anthropic().messages.create(model=MODEL, messages=HELLO, max_tokens=0)
     assert (reply.content, reply.stop_reason, reply.usage.output_tokens) == ([], "max_tokens", 0)
     assert front.gateway.queries[-1].request.max_tokens == 1
+
+
+def spoiled(value):
+    """The value, with each part in turn replaced by each kind of junk."""
+    yield from (None, True, 0, 1.5, "", "\ud800", [], [1], {}, {"a": 1})
+    if isinstance(value, dict):
+        yield from (value | {key: junk} for key in value for junk in spoiled(value[key]))
+    elif isinstance(value, list):
+        for place, item in enumerate(value):
+            yield from ([*value[:place], junk, *value[place + 1 :]] for junk in spoiled(item))
+
+
+PARTS = [
+    document(type="base64", data=ENCODED),
+    document(type="content", content="a"),
+    {"type": "file", "file": FILE},
+]
+TURN = [
+    {"role": "assistant", "tool_calls": [{"id": "a", "function": {"name": "b", "arguments": {}}}]},
+    {"role": "tool", "content": "c", "tool_call_id": "a", "tool_name": "b"},
+]
+
+
+@pytest.mark.parametrize(
+    ("parse", "body"),
+    [
+        (parse_messages, {"messages": [{"role": "user", "content": PARTS}], "max_tokens": 0}),
+        (partial(parse_ollama, read=read_chat), {"messages": TURN, "format": "json", "options": {"seed": 1}}),
+        (
+            partial(parse_ollama, read=read_prompt),
+            {"prompt": "a", "system": "b", "raw": False, "think": True},
+        ),
+    ],
+)
+def test_a_spoiled_body_is_refused_or_gives_a_request_that_hosts_accept(parse, body):
+    codec, body = Codec(Request), body | {"model": MODEL}
+    assert parse(json.dumps(body)).queries
+    for each in spoiled(body):
+        with suppress(RequestError):
+            assert all(
+                codec.decode(codec.encode(query)) == query for query in parse(json.dumps(each)).queries
+            )

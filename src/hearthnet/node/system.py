@@ -10,13 +10,15 @@ from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any, TypeVar
 
+from hearthnet.net import listener
+
 T = TypeVar("T")
 
 if sys.platform == "win32":
     HANGUP_SIGNAL = signal.SIGBREAK
     LEAVE_SIGNAL = None
-    # The default loop can't watch a listening socket.
-    _new_loop = asyncio.SelectorEventLoop
+    _new_loop = asyncio.ProactorEventLoop
+    Listener = listener.CompletionListener
 
     def others_can_read(path: Path) -> bool:
         """Modes mean nothing here. A user's profile folder is closed to other users."""
@@ -42,6 +44,7 @@ else:
 
     HANGUP_SIGNAL = signal.SIGHUP
     LEAVE_SIGNAL = signal.SIGUSR1
+    Listener = listener.TcpListener
     # Enough for a relay with a link to every node of a large network.
     _WANTED_FILES = 1 << 20
     _DISK_FAULT = (

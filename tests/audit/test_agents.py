@@ -1,22 +1,18 @@
 """Whole nodes: a conversation keeps its jurors, and checks don't multiply when jurors are slow."""
 
-from statistics import fmean
+from unittest.mock import Mock
 
-import pytest
 from msgspec.structs import replace
 
-from hearthnet.audit import plan
 from hearthnet.audit.escalation import Result
-from hearthnet.audit.plan import HELD_LEAD, Planner
 from hearthnet.audit.scoring import nothing
 from hearthnet.gateway.outcome import AuditState, Completion, Options
-from hearthnet.lab.world import World
+from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.models.engine import Grade
 from hearthnet.models.placement import Placement
 from hearthnet.models.profiles import MID
 from hearthnet.models.request import Message, Request, Tool
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
-from hearthnet.models.text import estimate_tokens
 from tests.audit.support import Town, question
 
 TOOLS = (Tool("look", "Looks.", '{"type":"object","properties":{}}'),)
@@ -41,27 +37,8 @@ def overhear(town):
     return heard
 
 
-@pytest.mark.parametrize(
-    ("jurors", "fresh", "most_cost"),
-    [(3, plan.FRESH_SHARES, 3.55), (HELD_LEAD, (0, 0), 6.1), (HELD_LEAD, plan.FRESH_SHARES, 6.6)],
-)
-def test_a_later_step_of_an_agent_costs_about_what_is_new_in_it(monkeypatch, jurors, fresh, most_cost):
-    """Each kept juror reads what the host does. One fresh juror adds 0.6 to 1 of that.
-
-    A conversation draws none, one or two of those, so they are counted by the chance of each draw.
-    """
-    luck, held, planner = [], plan.Planner.held, plan.Planner(World(1).machine("10.0.0.1"))
-
-    def note_luck(own, request, placement):
-        drawn = held(own, request, placement)
-        chance = fmean(bool(held(planner, request, placement).fresh) for _ in range(1000))
-        luck.append((bool(drawn.fresh) - chance) * estimate_tokens(request) / MID.speed)
-        return drawn
-
-    monkeypatch.setattr(plan.Planner, "held", note_luck)
-    monkeypatch.setattr(plan, "HELD_LEAD", jurors)
-    monkeypatch.setattr(plan, "FRESH_SHARES", fresh)
-    town = Town(hosts=16, profile="mid", audit_rate=0.022)
+def test_a_later_step_of_an_agent_costs_about_what_is_new_in_it():
+    town = Town(hosts=16, profile="mid", audit_rate=0.0)
     text = lambda tokens: town.world.random.randbytes(2 * tokens).hex()  # noqa: E731
     talk, added = [Message("system", text(6000)), Message("user", "Go.")], []
     for number in range(12):
@@ -72,14 +49,12 @@ def test_a_later_step_of_an_agent_costs_about_what_is_new_in_it(monkeypatch, jur
         direct = 400 / MID.speed + (reading.endings[0].completion_tokens - 1) / MID.stream_speed
         added.append(reading.ended - reading.asked - direct)
         talk += [Message("assistant", reading.text), Message("tool", text(400))]
-    assert sorted(added[1:])[8] <= 0.7
-    assert len(luck) == len(added)
-    assert town.total("model_audit_seconds") - sum(luck) <= most_cost * town.total("model_prefill_seconds")
+    assert max(added[1:]) <= 0.7
+    assert town.total("model_audit_seconds") <= 6.1 * town.total("model_prefill_seconds")
 
 
-def test_kept_jurors_each_get_a_salt_of_their_own_and_a_fresh_one_gets_none(monkeypatch):
-    monkeypatch.setattr(plan, "FRESH_SHARES", (1, 1))
-    town = Town(hosts=16)
+def test_kept_jurors_each_get_a_salt_of_their_own_and_a_samples_juror_gets_none():
+    town = Town(hosts=16, audit_rate=1.0)
     heard = overhear(town)
     for number in range(9):
         town.confirm(town.signed_answer(town.honest[0], step(number)), CONVERSATION)
@@ -87,38 +62,38 @@ def test_kept_jurors_each_get_a_salt_of_their_own_and_a_fresh_one_gets_none(monk
     kept = {(juror, hearing.placement.salt) for juror, hearing in heard if hearing.placement.salt}
     fresh = [juror for juror, hearing in heard if not hearing.placement.salt]
     assert kept == {(juror, CONVERSATION.at(juror).salt) for juror, _ in heard[:HELD_LEAD]}
-    assert len(fresh) == 8 and len(set(fresh)) > 3
+    assert len(fresh) == 9 and len(set(fresh)) > 3
 
 
-def test_a_fresh_juror_catches_a_host_whose_kept_jurors_all_collude(monkeypatch):
-    town = Town(hosts=16)
+def test_a_sample_convicts_a_host_whose_whole_circle_colludes():
+    town = Town(hosts=24, audit_rate=0.0)
     host, heard = town.honest[0], overhear(town)
     town.confirm(town.signed_answer(host, step(0)), CONVERSATION)
     town.world.run(2)
     for juror, _ in heard:
         town.hosts[juror].juror._grade = lambda job, done: done(Grade.PASS) or nothing
-    monkeypatch.setattr(plan, "FRESH_SHARES", (0, 0))
     unseen = town.confirm(town.signed_answer(host, step(1), STANDIN_SMALL), CONVERSATION)
-    town.world.run(2)
-    monkeypatch.setattr(plan, "FRESH_SHARES", (1, 1))
-    seen = town.confirm(town.signed_answer(host, step(2), STANDIN_SMALL), CONVERSATION)
     town.world.run(15)
-    assert (unseen, seen) == ([Result.PASSED], [Result.FAILED])
-    assert town.is_out(host)
+    assert unseen == [Result.PASSED] and not town.is_out(host)
+    town.gateway.auditor.lottery.draws = lambda *_: True
+    for number in 2, 3, 4:
+        town.confirm(town.signed_answer(host, step(number), STANDIN_SMALL), CONVERSATION)
+    assert town.world.run_until(lambda: town.is_out(host), 15)
 
 
-def test_kept_jurors_are_sent_only_what_is_new_unless_they_have_forgotten_the_rest(monkeypatch):
-    monkeypatch.setattr(plan, "FRESH_SHARES", (0, 0))
-    town = Town(hosts=16)
-    heard, machine, sent = overhear(town), town.gateway.runtime, []
+def test_kept_jurors_are_sent_only_what_is_new_unless_they_have_forgotten_the_rest():
+    town = Town(hosts=16, audit_rate=0.0)
+    heard, client, sent = overhear(town), town.gateway.client, []
+    client.ask = Mock(wraps=client.ask)
     for number in range(3):
         if number == 2:
             town.hosts[heard[0][0]].juror._histories._held.clear()
-        before, asked = machine.bytes_sent, step(number, context=10_000)
+        client.ask.reset_mock()
+        asked = step(number, context=10_000)
         results = town.confirm(town.signed_answer(town.honest[0], asked), CONVERSATION)
         assert town.world.run_until(results.__len__, 30) and results == [Result.PASSED]
         assert [hearing.transcript.terms.request for _, hearing in heard[-HELD_LEAD:]] == [asked] * HELD_LEAD
-        sent.append((machine.bytes_sent - before) // 40_000)
+        sent.append(round(sum(len(call.args[1]) for call in client.ask.call_args_list) / 40_000))
     assert sent == [HELD_LEAD, 0, 1]
 
 
@@ -134,29 +109,7 @@ def test_a_silent_kept_juror_is_waited_for_once():
         town.world.run_until(results.__len__, 30)
         assert results == [Result.PASSED]
         took.append(town.world.time - began)
-    assert took[0] > 4 and max(took[1:]) < 1.5
-
-
-def test_jurors_are_kept_only_for_one_conversation():
-    planner = Planner(World(1).machine("gateway"))
-    first = planner.held(step(0), CONVERSATION)
-    assert planner.held(step(1), CONVERSATION).seed == first.seed
-    others = [
-        planner.held(step(1), Placement(salt=b"another")),
-        Planner(World(2).machine("gateway")).held(step(1), CONVERSATION),
-    ]
-    assert first.seed not in {other.seed for other in others}
-    assert first.lead == 6
-    single = planner.held(replace(step(0), tools=()), CONVERSATION)
-    assert (single.lead, single.placement.salt) == (HELD_LEAD, b"")
-
-
-def test_fresh_jurors_read_about_as_much_as_is_new_however_long_the_conversation():
-    planner = Planner(World(1).machine("gateway"))
-    for context, share in ((400, 0.1), (8000, 0.05), (100_000, 0.02)):
-        request = step(1, context, new=400)
-        fresh = sum(bool(planner.held(request, CONVERSATION).fresh) for _ in range(3000))
-        assert 0.7 * share < fresh / 3000 < 1.3 * share
+    assert 1 < took[0] < 2.5 and max(took[1:]) < 1
 
 
 def slow_down(town, seconds, hosts=None):
@@ -186,7 +139,7 @@ def test_no_more_jurors_are_asked_while_all_are_about_equally_slow():
 
 
 def test_a_juror_that_is_far_slower_than_other_slow_ones_is_not_waited_for():
-    town = Town(hosts=20)
+    town = Town(hosts=20, audit_rate=0.0)
     host, heard = town.honest[0], overhear(town)
     town.confirm(town.signed_answer(host, step(0)), CONVERSATION)
     town.world.run(2)
@@ -197,9 +150,6 @@ def test_a_juror_that_is_far_slower_than_other_slow_ones_is_not_waited_for():
     assert results == [Result.PASSED] and len(heard) == 2 * HELD_LEAD + 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A case's waits take no account of its deadline"
-)
 def test_a_long_tool_call_does_not_wait_out_its_deadline_for_two_jurors_while_others_are_idle():
     town = Town(hosts=20, profile="mid", audit_rate=0.0)
     backlogs = iter((0, 0, 15, 15, 100, 100))
@@ -213,9 +163,8 @@ def test_a_long_tool_call_does_not_wait_out_its_deadline_for_two_jurors_while_ot
     assert isinstance(reading.endings[0], Completion), reading.endings
 
 
-def test_a_conversation_that_moves_to_another_host_keeps_the_jurors_that_both_have(monkeypatch):
-    monkeypatch.setattr(plan, "FRESH_SHARES", (0, 0))
-    town = Town(hosts=20)
+def test_a_conversation_that_moves_to_another_host_keeps_the_jurors_that_both_have():
+    town = Town(hosts=20, audit_rate=0.0)
     heard = overhear(town)
     for number, host in enumerate(town.honest[:4]):
         town.confirm(town.signed_answer(host, step(number)), CONVERSATION)

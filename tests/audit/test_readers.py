@@ -87,7 +87,7 @@ def test_two_liars_who_read_first_do_not_withhold_a_checked_answer(lie):
     transcript, exposure = town.signed_answer(host, question(1)), town.gateway.client.exposure()
     auditor.confirm(transcript, exposure, results.append, lead=ageing.CHECKED_LEAD)
     (case,) = auditor._cases[host]
-    rule(town, sorted(town.honest[1:], key=case.plan.rank)[:2], lie)
+    rule(town, sorted(town.honest[1:], key=case.order.rank)[:2], lie)
     assert town.world.run_until(lambda: results, 60) and results == [Result.PASSED]
     assert not auditor.probations.of(host)
 

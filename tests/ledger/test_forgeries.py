@@ -8,15 +8,17 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.audit.escalation import JurorState, Result, reading
+from hearthnet.ledger.jury import may_spare, pass_mark
 from hearthnet.ledger.odds import Draw, most_by_lot
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import hindrance, lack_of_readers, refusal
 from hearthnet.ledger.state.transactions import AddModel, Opinion
-from hearthnet.ledger.thresholds import HELD_LEAD
+from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS
 from tests.ledger.book_rig import MODEL, Rig, names
 from tests.ledger.day import (
     FOUNDERS,
     Day,
+    bench_of,
     forgery_odds,
     forges,
     mark_for,
@@ -119,6 +121,20 @@ def test_colluders_gain_nothing_by_having_honest_jurors_barred():
 def test_nor_do_they_in_a_large_network(peak, present, barred):
     rig, colluders, _ = night(peak, present)
     assert forgery_odds(rig, colluders[0], colluders, barred=barred) <= TARGET
+
+
+@pytest.mark.parametrize(("peak", "present"), [(60, 60), (200, 200), (200, 180), (400, 400), (400, 160)])
+def test_colluders_gain_nothing_when_slow_jurors_are_asked_last(peak, present):
+    rig, colluders, _ = night(peak, present)
+    host, roster = colluders[0], rig.follower
+    readers, spared = readers_of(rig, host), may_spare(roster, MODEL.name)
+    assert spared == max(0, present - peak + peak // 6)
+    mark = pass_mark(roster, roster.epoch.number, rig.node(host), bench_of(rig, host), readers, spared=spared)
+    first, seats = present - spared, min(present - spared - 1, MAX_READERS)
+    assert Draw(first - 1, len(colluders) - 1, seats).forgery(mark.lead, mark.passes) <= TARGET
+    # Nor by choosing which of a circle writes, in any of a conversation's steps.
+    assert Draw(first, len(colluders), seats + 1).forgery(mark.lead + 1, mark.passes + 1) <= TARGET
+    assert mark.lead <= HELD_LEAD + 1 or not spared
 
 
 def with_models(members, count):

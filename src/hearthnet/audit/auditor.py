@@ -3,21 +3,23 @@
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
+from math import inf
 from statistics import median_low
 
 from cachetools import TTLCache
 
-from hearthnet.audit.case import PATIENCE_SECONDS, Case
+from hearthnet.audit.case import PACE_FACTOR, PATIENCE_SECONDS, REPLACING_SECONDS, Case
 from hearthnet.audit.docket import Docket, Filing
-from hearthnet.audit.escalation import DOUBTS_LEAD, Result
+from hearthnet.audit.escalation import DOUBTS_LEAD, PANEL_MAJORITY, Result
 from hearthnet.audit.lottery import Lottery
 from hearthnet.audit.messages import PETITIONS, Complaint, Hearing
-from hearthnet.audit.plan import Plan, Planner
+from hearthnet.audit.plan import DRAWN_LEAD, SPARED_SHARE, Order, Plan
 from hearthnet.audit.probation import Probation, Probations
-from hearthnet.ledger.jury import MEMBER_RATE, jury, readers_can_suspend, votes
+from hearthnet.crypto.hashing import digest
+from hearthnet.ledger.jury import MEMBER_RATE, jury, may_spare, pool_of, readers_can_suspend, votes
 from hearthnet.ledger.records import Age, Node
 from hearthnet.ledger.refusals import lack_of_readers
-from hearthnet.ledger.roster import Change, serving
+from hearthnet.ledger.roster import Change, judging, serving
 from hearthnet.ledger.state.ageing import CHECKED_LEAD, lead_by_age, young
 from hearthnet.ledger.state.transactions import Finding, Opinion
 from hearthnet.ledger.thresholds import HELD_LEAD
@@ -70,10 +72,12 @@ class Auditor:
         self.counters: dict[str, float] = {f"audit_{name}": 0 for name in names}
         self.lottery = Lottery(runtime, ledger)
         self.probations = Probations()
+        self.trusted: frozenset[bytes] = frozenset()
+        """The user's `trusted_jurors`."""
         self._runtime = runtime
         self._ledger = ledger
         self._client = client
-        self._planner = Planner(runtime)
+        self._secret = runtime.random(32)
         self._cases: dict[bytes, dict[Case, Probation]] = {}
         """Each host's open cases, oldest first, and its probation when each opened."""
         self._docket = Docket(runtime, ledger, self._file_again)
@@ -81,8 +85,8 @@ class Auditor:
         self._open_bytes = 0
         self._shunned = self._memory(MEMORY_SECONDS)
         """Hosts that jurors failed, in case the ledger is slow to drop them."""
-        self._laggards = self._memory(MEMORY_SECONDS)
-        """Jurors that said nothing while others passed an answer. They are asked, but not waited for."""
+        self._delays = TTLCache[bytes, float](MAX_NOTED_HOSTS, MEMORY_SECONDS, runtime.now)
+        """By juror and conversation, how long it has held up answers that others had passed."""
         self._slowness = 0.0
         """How long findings on held answers have lately taken, as a share of their cases' patience."""
         self._complained = self._memory(COMPLAINT_GAP_SECONDS)
@@ -124,6 +128,16 @@ class Auditor:
             return 1 if lone else CHECKED_LEAD
         return 0
 
+    def circle(self, model: str, salt: bytes, exposure: Exposure) -> list[Node]:
+        """A conversation's writer and its first jurors. It has none while a trusted juror reads it."""
+        if self._trusted_readers(model, exposure):
+            return []
+        pool = pool_of(self._ledger.roster, model)
+        return Order(self._plan(model, salt), pool, exposure.may_read).of(pool)[: HELD_LEAD + 1]
+
+    def trusts_a_reader(self, host: Node, exposure: Exposure) -> bool:
+        return any(each.operator != host.operator for each in self._trusted_readers(host.model, exposure))
+
     def usable(self, host: Node) -> bool:
         """False while the host stands accused or its audit is overdue, or it is young and jurors lag."""
         # Guard: test_queries_are_refused_while_no_juror_answers_and_served_soon_after
@@ -147,6 +161,8 @@ class Auditor:
 
     def can_confirm(self, host: Node, exposure: Exposure, lead: int = HELD_LEAD) -> bool:
         """Whether the jurors who may read this prompt, and seem to be there, could pass its answer."""
+        if self.trusts_a_reader(host, exposure):
+            return True
         return not lack_of_readers(self._ledger.roster, host, exposure.may_read, lead, away=self._seems_away)
 
     def misses_readers(self, host: Node, exposure: Exposure) -> bool:
@@ -168,14 +184,16 @@ class Auditor:
 
         `cancelled` says that the user broke the answer off.
         """
-        if self.probations.of(transcript.terms.host):
-            routine = False
-        elif self._is_drawn(transcript, cancelled):
-            host = self._ledger.roster.nodes[transcript.terms.host]
-            routine = self.lottery.chance(host, transcript, cancelled) <= MEMBER_RATE
-        else:
-            return False
-        self._open(transcript, exposure, self._planner.by_lottery(routine), decided)
+        roster, spared = self._ledger.roster, 0
+        if not self.probations.of(transcript.terms.host):
+            if not self._is_drawn(transcript, cancelled):
+                return False
+            host = roster.nodes[transcript.terms.host]
+            # An audit is routine if nothing speaks against its host or answer.
+            if self.lottery.chance(host, transcript, cancelled) <= MEMBER_RATE:
+                spared = int(SPARED_SHARE * len(self._readers(host, exposure)))
+        plan = Plan(self._runtime.random(32), DRAWN_LEAD, spared=spared, held=False)
+        self._open(transcript, exposure, plan, decided)
         return True
 
     def confirm(
@@ -189,15 +207,14 @@ class Auditor:
         foreseen: bool = False,
     ) -> Callable[[], object]:
         """Check an answer that a user waits for. Returns a function that cancels the check."""
-        terms = transcript.terms
-        if lead < HELD_LEAD:
-            plan = self._planner.checked(lead)
-        else:
-            plan = self._planner.held(terms.request, placement)
+        request = transcript.terms.request
+        goes_on = request.tools or any(message.role == "assistant" for message in request.messages)
+        kept = placement if goes_on and placement.salt else UNPLACED
         # Hearings go ahead of prompts so that hosts begin only what can be checked. But a long answer's
         # come minutes after it began, and a heavy user's would then keep every host from light users.
-        spare = placement.spare and len(transcript.answer.tokens) > estimate_tokens(terms.request)
-        plan = replace(plan, shown=shown, foreseen=foreseen, spare=spare)
+        spare = placement.spare and len(transcript.answer.tokens) > estimate_tokens(request)
+        plan = self._plan(request.model, kept.salt)
+        plan = replace(plan, lead=lead, placement=kept, shown=shown, foreseen=foreseen, urgent=not spare)
         return partial(self._release, self._open(transcript, exposure, plan, decided), user_left=True)
 
     def complain(self, host: Node, exposure: Exposure) -> None:
@@ -212,6 +229,17 @@ class Auditor:
         avoid = frozenset(juror.operator for juror in its_jury.jurors if not exposure.may_read(juror))
         for juror in its_jury.draw(self._runtime.random(16), COMPLAINT_JURORS, avoid):
             client.ask(juror, payload, PATIENCE_SECONDS, lambda reply: None, Aside(exposure))
+
+    def _plan(self, model: str, salt: bytes) -> Plan:
+        """For an answer that a user waits for. A `salt` names a conversation that keeps its readers."""
+        seed = digest(b"circle", self._secret, salt) if salt else self._runtime.random(32)
+        return Plan(seed, spared=may_spare(self._ledger.roster, model), trusted=self.trusted)
+
+    def _trusted_readers(self, model: str, exposure: Exposure) -> list[Node]:
+        roster = self._ledger.roster
+        pool, listed = roster.pools.get(model, ()), filter(None, map(roster.nodes.get, self.trusted))
+        voters = (each for each in listed if each.number in pool and judging(each) and votes(each, model))
+        return [each for each in voters if exposure.may_read(each) and not self._seems_away(each)]
 
     def _readers(self, host: Node, exposure: Exposure) -> list[Node]:
         roster = self._ledger.roster
@@ -231,8 +259,9 @@ class Auditor:
         host = self._ledger.roster.nodes.get(transcript.terms.host)
         return host is not None and self.lottery.draws(host, transcript, cancelled)
 
-    def _counts_on(self, juror: Node) -> bool:
-        return juror.id not in self._laggards
+    def _counts_on(self, case: Case, juror: Node) -> bool:
+        """One whose delays have cost as much as replacing it would is asked, but not waited for."""
+        return self._delays.get(juror.id + case.plan.placement.salt, 0.0) < case.replacing
 
     def _open(self, transcript: Transcript, exposure: Exposure, plan: Plan, decided: Decided) -> Case:
         case = Case(self._client, transcript, exposure, plan, self._pings, self._counts_on, self._on_step)
@@ -272,12 +301,25 @@ class Auditor:
 
     def _refer(self, case: Case) -> None:
         """Only its jury can convict a host for what readers find, or age its key by what they pass."""
-        if case.convicts or case.referred or not (host := self._ledger.roster.nodes.get(case.host)):
+        if case.referred or not (host := self._ledger.roster.nodes.get(case.host)):
             return
+        lead = 0
         # Guard: test_a_forgery_that_readers_fail_is_convicted_by_its_hosts_jury
-        if case.doubted or (young(host) and case.result is Result.PASSED):
+        if case.doubted and not case.convicts:
+            lead = PANEL_MAJORITY
+        elif case.closed and case.result is Result.PASSED:
+            # Colluders can tell when they are a whole circle, so its answers are sampled as any are.
+            # Guard: test_a_sample_convicts_a_host_whose_whole_circle_colludes
+            # Without it: sampled = False
+            sampled = case.plan.placement.salt and self._is_drawn(case.transcript, cancelled=True)
+            lead = DRAWN_LEAD if sampled or (young(host) and not case.convicts) else 0
+        if lead:
             case.referred = True
-            self._open(case.transcript, case.exposure, self._planner.referred(case.doubted), lambda _: None)
+            self._file(case.transcript, case.exposure, lead, filings=2)
+
+    def _file(self, transcript: Transcript, exposure: Exposure, lead: int, filings: int) -> None:
+        plan = Plan(self._runtime.random(32), lead, held=False, filings=filings)
+        self._open(transcript, exposure, plan, lambda result: None)
 
     def _judge_host(self, case: Case) -> None:
         cases, result = self._cases[case.host], case.result
@@ -309,13 +351,18 @@ class Auditor:
         # The median, since a few jurors on slow hardware fall behind long before the others have no room.
         usual = median_low([each.seconds for each in case.summonses.values() if each.finding] or [0.0])
         for juror, summons in case.summonses.items():
+            key = juror + case.plan.placement.salt
             if summons.finding:
-                self._laggards.pop(juror, None)
+                # In a circle, one quick finding makes up for nothing, or every other step could be held up.
+                if key == juror or juror in self.trusted:
+                    self._delays.pop(key, None)
+                elif (delay := summons.seconds - PACE_FACTOR * usual - REPLACING_SECONDS) > 0:
+                    self._delays[key] = self._delays.get(key, 0.0) + delay
                 if case.held:
                     slowness = min(usual / case.patience, 4 * MAX_SLOWNESS)
                     self._slowness += SLOWNESS_WEIGHT * (slowness - self._slowness)
             elif summons.late and result is Result.PASSED:
-                self._laggards[juror] = True
+                self._delays[key] = inf
 
     def _keep_for_next_jury(self, case: Case) -> None:
         failed = case.disputed or case.stage.accused
@@ -338,8 +385,8 @@ class Auditor:
                 self._client.ask(juror, payload, wait, lambda reply: None, case.exposure, background=True)
 
     def _file_again(self, filing: Filing) -> None:
-        plan = self._planner.again(filing.count + 1)
-        self._open(filing.transcript, filing.exposure, plan, lambda result: None)
+        """With a smaller lead, a colluder who is asked first would end the case."""
+        self._file(filing.transcript, filing.exposure, HELD_LEAD, filing.count + 1)
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         if self._cases and (changes is None or changes):

@@ -99,6 +99,17 @@ def reading(states: Sequence[JurorState], mark: Mark) -> Stage:
     return Stage(min(widths), None if possible or accused else Result.UNDECIDED, accused)
 
 
+def trusting(states: Sequence[JurorState]) -> Stage | None:
+    """As `stage`, for jurors whom the user trusts. None if none of them is counted on."""
+    if JurorState.FAIL in states:
+        return Stage(0, Result.FAILED, accused=True)
+    if JurorState.DOUBT in states:
+        return Stage(0, Result.UNDECIDED)
+    if JurorState.PASS in states:
+        return Stage(0, Result.PASSED, cleared=True)
+    return next((Stage(place) for place, state in enumerate(states, 1) if state in _EXPECTED), None)
+
+
 def _disputed(
     states: Sequence[JurorState], count: Counter[JurorState], jury: Thresholds, mark: Mark
 ) -> Stage:

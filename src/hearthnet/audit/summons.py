@@ -1,6 +1,7 @@
 """One juror's part in one case, as the gateway sees it.
 
 - A hearing has no timeout, so a late one keeps its place in the juror's queue.
+- A juror that has a hearing is pinged, and is no longer counted on if it ignores that.
 - The transcript is sent again only to a juror that has just said, to a ping, that it doesn't have it.
 - A juror that is full is waited for, if the answer has been shown and so can't start over.
 - A kept juror is first sent only what is new in the conversation. Any further hearing is whole.
@@ -11,10 +12,10 @@
 
 from functools import partial
 from math import inf
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from hearthnet.audit.brief import Brief
 from hearthnet.audit.escalation import JurorState
 from hearthnet.audit.messages import (
     AT_WORK,
@@ -34,12 +35,14 @@ from hearthnet.overlay.client.core import Client, Unanswered
 from hearthnet.overlay.client.uplink import QUEUE_SECONDS
 from hearthnet.overlay.wire.messages import MAX_WAIT
 
-if TYPE_CHECKING:
-    from hearthnet.audit.case import Case
-
 # Bounds on the wait before a juror that has failed is pinged again.
 FIRST_RETRY_SECONDS = 0.5
 LAST_RETRY_SECONDS = 8.0
+# A juror that keeps a user waiting is first pinged after this long. Any answers a ping as it acknowledges it.
+FIRST_PING_SECONDS = 0.7
+PONG_SECONDS = 0.5
+# A finding that crossed a ping may come this much later than the ping's reply, over slower relays.
+CROSSING_SECONDS = 1.5
 # So many of a held answer's hearings go in line with queries, while that line is short.
 FIRST_HEARINGS = 2
 
@@ -47,7 +50,7 @@ _STATES = {Opinion.PASS: JurorState.PASS, Opinion.FAIL: JurorState.FAIL, Opinion
 
 
 class Summons:
-    def __init__(self, client: Client, case: "Case", juror: Node, counted_on: bool) -> None:
+    def __init__(self, client: Client, case: Brief, juror: Node, counted_on: bool) -> None:
         self.state = JurorState.AWAITED if counted_on else JurorState.MISSING
         self.finding: Transaction | None = None
         self.seconds = 0.0
@@ -55,7 +58,7 @@ class Summons:
         self.late = False
         """Whether the case waited for this juror in vain."""
         self.at_work = False
-        """Whether it is late, and says that it is scoring the transcript."""
+        """Whether it says that it is scoring the transcript."""
         self._client = client
         self._case = case
         self._juror = juror
@@ -102,6 +105,11 @@ class Summons:
         self.cancel()
         self.state = JurorState.UNASKED
 
+    def give_up(self) -> None:
+        """Stop counting on the juror. Its hearing stays open."""
+        self.late |= self.state is JurorState.AWAITED
+        self.state = JurorState.MISSING
+
     def send(self, ping_first: bool) -> None:
         if self.state is JurorState.UNASKED:
             self.state = JurorState.AWAITED
@@ -119,9 +127,8 @@ class Summons:
     def _hear(self) -> None:
         case, juror = self._case, self._juror
         self._next = None
-        # A held answer goes to several jurors, a dispute to the whole jury, and the cases that an outage made
-        # overdue all go on together. Each would keep a home link from its user's other queries.
-        background = case.disputed or case.overdue or not case.held or case.hearings >= FIRST_HEARINGS
+        # Many uploads at once would keep a home link from its user's other queries.
+        background = case.disputed or not case.held or case.hearings >= FIRST_HEARINGS
         background = background or self._client.uplink.seconds > QUEUE_SECONDS
         hearing = case.hearing(juror)
         self._salt = hearing.placement.salt
@@ -136,13 +143,16 @@ class Summons:
             self._on_finding,
             case.exposure,
             background,
-            self._wait,
+            self._on_reached,
         )
 
-    def _wait(self) -> None:
+    def _on_reached(self) -> None:
         """The juror's time counts from when it has the hearing, and not while that is in our own queue."""
         self._reached = min(self._reached, self._client.runtime.clock.running())
-        self._next = Wait(self._client.runtime, self._case.patience, self._on_late)
+        self._wait(FIRST_PING_SECONDS if self._case.held else self._case.patience)
+
+    def _wait(self, seconds: float) -> None:
+        self._next = Wait(self._client.runtime, seconds, self._ping_again)
 
     def _ping(self) -> None:
         case, client = self._case, self._client
@@ -152,7 +162,7 @@ class Summons:
         else:
             ping = PETITIONS.encode(Ping(case.statement))
             self._next = client.ask(
-                self._juror, ping, case.patience, self._on_ping, case.exposure, not case.held
+                self._juror, ping, PONG_SECONDS, self._on_ping, case.exposure, not case.held
             )
 
     def _ping_again(self) -> None:
@@ -161,12 +171,6 @@ class Summons:
             self._ping()
         else:
             self._next = runtime.call_later(self._retry, self._ping_again)
-
-    def _on_late(self) -> None:
-        self.late |= self.state is JurorState.AWAITED
-        self.state = JurorState.MISSING
-        self._ping_again()
-        self._case.advance()
 
     def _on_finding(self, reply: bytes | Unanswered) -> None:
         finding = self._read(reply) if isinstance(reply, bytes) else None
@@ -197,13 +201,17 @@ class Summons:
     def _on_ping(self, reply: bytes | Unanswered) -> None:
         self.at_work = reply == AT_WORK
         if reply is Unanswered.LATE:
-            self._on_late()
+            self.give_up()
+            self._wait(self._case.patience)
+            self._case.advance()
         elif not self._hearing and isinstance(reply, bytes):
             self._on_pong()
-        elif not self._hearing or reply in (NO_FINDING, Unanswered.ABSENT, Unanswered.SILENT):
+        elif not self._hearing or reply in (Unanswered.ABSENT, Unanswered.SILENT):
             self._failed(reply)
+        elif reply == NO_FINDING:
+            self._next = Wait(self._client.runtime, CROSSING_SECONDS, partial(self._failed, reply))
         else:
-            self._wait()
+            self._wait(self._case.patience)
 
     def _on_pong(self) -> None:
         """The juror is there, and has no hearing."""

@@ -32,7 +32,7 @@ _NOT_OPTIONS = ("version", "api_key")
 # Settings that only restrict a node. A start that fails must not leave a folder that runs without them.
 _RESTRICTIONS = (
     *("api_key", "proxy", "entries", "members_only", "audit_always", "whole_answers"),
-    *("cache", "private_cache"),
+    *("cache", "private_cache", "trusted_jurors"),
     *("hours", "daily_gb", "max_streams", "threads", "memory_gb", "disk_gb", "upload_mbit"),
 )
 _ARGUMENTS: dict[type, dict[str, Any]] = {

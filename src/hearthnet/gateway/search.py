@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import partial
 from math import inf
 
 from hearthnet.audit.auditor import Auditor
@@ -19,6 +20,7 @@ from hearthnet.overlay.client.attempt import Attempt, End
 from hearthnet.overlay.client.core import Client
 from hearthnet.overlay.client.health import Outcome
 from hearthnet.overlay.wire.messages import Declined
+from hearthnet.routing.circle import CircleRoute
 from hearthnet.routing.core import Choice, NoRoom, Route, Router
 from hearthnet.routing.prompt import Prompt
 
@@ -46,7 +48,9 @@ class Search:
         self.awaits_jurors = False
         """Whether a host was passed over for want of readers, and a longer wait may bring them."""
         self.discredited: set[bytes] = set()
-        self.route = Route(router, request, self._usable, prompt, options.members_only)
+        circle = partial(auditor.circle, request.model, exposure=self.exposure)
+        route = partial(CircleRoute, circle) if request.tools else Route
+        self.route = route(router, request, self._usable, prompt, options.members_only)
         self._client = client
         self._size = UPLOAD_FACTOR * BYTES_PER_TOKEN * estimate_tokens(request)
         self._heard_within = heard_within
@@ -160,7 +164,8 @@ class Search:
             return False
         roster, may_read = client.ledger.roster, self.exposure.may_read
         # The roster shows this lack, so no wait for jurors would cure it.
-        if self.needs_jurors and (reason := lack_of_readers(roster, host, may_read)):
+        needs_lead = self.needs_jurors and not self._auditor.trusts_a_reader(host, self.exposure)
+        if needs_lead and (reason := lack_of_readers(roster, host, may_read)):
             if self._no_host is refusals.NO_HOST:
                 self._no_host = refusals.closed(reason)
             return False
@@ -174,6 +179,8 @@ class Search:
             return False
         # A lone entry's successor could not take over a conversation that its own host has read.
         last_choice = client.entries.may_need(host.operator) or not self._health.available(host.id)
+        # Nor could a trusted juror check what it wrote.
+        last_choice |= needs_lead and host.id in self._auditor.trusted
         return self._any_health or not last_choice
 
     def _blame(self, attempt: Attempt, end: End) -> None:

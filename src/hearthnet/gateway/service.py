@@ -41,6 +41,7 @@ class GatewayService(Service):
             entries = folder.spell_out_entries([relay.id for relay in roster.relays()])
         self._gateway = Gateway(runtime, folder.genesis, store, folder.key, entries=entries)
         self._gateway.members_only = config.members_only
+        self._gateway.auditor.trusted = frozenset(map(bytes.fromhex, config.trusted_jurors))
         super().__init__(folder, self._gateway)
 
     def add_routes(self, app: web.Application) -> None:

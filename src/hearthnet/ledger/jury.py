@@ -128,6 +128,19 @@ def _eligible(roster: Roster, host: Node, numbers: Iterable[int], gone: Collecti
     return (each for each in listed if each.sealing_key and seated(each) and each.operator != host.operator)
 
 
+def pool_of(roster: Roster, model: str) -> list[Node]:
+    """All who are present to judge a model."""
+    listed = filter(None, map(roster.numbered.get, roster.pools.get(model, ())))
+    return list(filter(judging, listed))
+
+
+def may_spare(roster: Roster, model: str) -> int:
+    """How many of a pool may be asked last for being slow. None at night, or where all sit on every jury."""
+    peak = share_of(roster, model, max(roster.peak, roster.usual))
+    spare = attendance(roster, model)[1] - thresholds.drawn_evenly(peak)
+    return max(0, spare) if peak > roster.parameters.jury_size + 1 else 0
+
+
 def most_readers(roster: Roster) -> int:
     return max(MAX_READERS, roster.parameters.jury_size)
 
@@ -228,9 +241,18 @@ def barred_at_worst(roster: Roster, drawn: Jury, host: Node) -> list[Node]:
 
 
 def pass_mark(
-    roster: Roster, epoch_number: int, host: Node, drawn: Jury, readers: Sequence[Node], lead: int = HELD_LEAD
+    roster: Roster,
+    epoch_number: int,
+    host: Node,
+    drawn: Jury,
+    readers: Sequence[Node],
+    lead: int = HELD_LEAD,
+    spared: int = 0,
 ) -> Mark:
-    """What it takes now to pass an answer that only these of the `drawn` may read, in this order."""
+    """What it takes now to pass an answer that only these of the `drawn` may read, in this order.
+
+    A lot gave the order, but for so many `spared` at its end.
+    """
     pools, present = roster.pools, attendance(roster, host.model)[1]
     if epoch_number < roster.epoch.number:
         then = roster.epochs[epoch_number]
@@ -253,7 +275,7 @@ def pass_mark(
     seats = min(len(readers), most_readers(roster))
     draw = Draw(members, min(members, colluders), seats)
     trees = [each.tree if votes(each, host.model) else None for each in readers[: seats + 1]]
-    return thresholds.for_passes(drawn, drawn.whole, draw, trees, lead)
+    return thresholds.for_passes(drawn, drawn.whole, draw, trees, lead, spared)
 
 
 def votes(juror: Node, model: str) -> bool:

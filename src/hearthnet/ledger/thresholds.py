@@ -91,6 +91,11 @@ def colluders_among(peak: int) -> int:
     return _COLLUDING * peak // 20
 
 
+def drawn_evenly(peak: int) -> int:
+    """The fewest among whom a lot picks the first readers. Colluders are 18% of them."""
+    return peak - peak // 6
+
+
 def quorum_among(size: int) -> int:
     return -(-3 * size // 5)
 
@@ -132,7 +137,9 @@ def for_fails(jury: Thresholds, readers: int) -> int:
     return max(most_of(readers), 2, jury.floor, jury.by_day)
 
 
-def for_passes(jury: Thresholds, whole: bool, draw: Draw, trees: Sequence[bytes | None], lead: int) -> Mark:
+def for_passes(
+    jury: Thresholds, whole: bool, draw: Draw, trees: Sequence[bytes | None], lead: int, spared: int = 0
+) -> Mark:
     """For a check with this `lead`. `trees` has each reader's in order, or None if it has no vote."""
     trees, left_out = trees[: draw.seats], trees[draw.seats :]
     voters = sum(tree is not None for tree in trees)
@@ -146,6 +153,11 @@ def for_passes(jury: Thresholds, whole: bool, draw: Draw, trees: Sequence[bytes 
     # Guard: test_absence_lowers_what_a_held_answer_needs_only_to_deny_colluders_a_veto
     # Without it: pass
     passes = max(passes, steady)
+    # Colluders can claim any speed, so all who are asked last for being slow are taken to be honest.
+    # Guard: test_colluders_gain_nothing_when_slow_jurors_are_asked_last
+    # Without it: first = draw.members
+    first = max(draw.colluders, draw.members - spared)
+    draw = Draw(first, draw.colluders, min(first, draw.seats))
     # The number may spend half of the odds, and the lead gets the rest.
     passes = max(passes, safe_passes(draw, FORGERY_ODDS / 2))
     # A sample releases nothing, and a cheat that slips through one meets the next.

@@ -75,6 +75,9 @@ class GatewayConfig(_Config, frozen=True, kw_only=True, tag="gateway"):
     members_only: Annotated[
         bool, Meta(description="Let no uninvited host read a prompt. It leaves fewer hosts to answer.")
     ] = False
+    trusted_jurors: Annotated[
+        tuple[str, ...], Meta(description="Ids of hosts of which any one may check a tool call alone.")
+    ] = ()
     whole_answers: Annotated[
         bool, Meta(description="Send nothing until an answer is whole, for agents that act on partial text.")
     ] = False
@@ -104,6 +107,12 @@ class GatewayConfig(_Config, frozen=True, kw_only=True, tag="gateway"):
             if not _ORIGIN.fullmatch(origin):
                 raise ValueError(
                     f'`allowed_origins` must name each site as "https://host:port", not {origin!r}'
+                )
+        for juror in self.trusted_jurors:
+            # Anyone could make a key whose id begins like another's.
+            if not re.fullmatch("[0-9a-f]{64}", juror):
+                raise ValueError(
+                    f"`trusted_jurors` must be whole ids of 64 lower-case hex digits, not {juror!r}"
                 )
         for entry in self.entries:
             if not _ENTRY.fullmatch(entry):

@@ -43,14 +43,14 @@ class SentHistories:
     def note(self, terms: Terms, salt: bytes, tokens: Sequence[Token]) -> None:
         request = terms.request
         if salt:
-            self._hashes[salt + terms.host] = list(map(hash, (request.tools, *_with_answer(request, tokens))))
+            self._hashes[salt] = list(map(hash, (request.tools, *_with_answer(request, tokens))))
 
     def abridge(
         self, terms: Terms, salt: bytes, listed: tuple[bytes, Mark] | None = None
     ) -> tuple[Terms, Omitted | None]:
         """`listed` is the tag and the end of a text that the host holds."""
         request, tag, offset = terms.request, None, 0
-        if known := self._hashes.get(salt + terms.host):
+        if known := self._hashes.get(salt):
             pairs = zip(known[1:], request.messages, strict=False)
             count = len(list(takewhile(lambda pair: pair[0] == hash(pair[1]), pairs)))
             same_tools = known[0] == hash(request.tools)

@@ -1,0 +1,99 @@
+"""One juror whom the user trusts checks alone."""
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.audit.escalation import Result
+from hearthnet.audit.scoring import nothing
+from hearthnet.gateway.outcome import AuditState
+from hearthnet.ledger.records import Standing
+from hearthnet.ledger.refusals import closure
+from hearthnet.ledger.thresholds import HELD_LEAD
+from hearthnet.models.engine import Grade
+from hearthnet.models.standin import STANDIN, STANDIN_SMALL
+from hearthnet.node.config import GatewayConfig
+from tests.audit.support import Town, question
+from tests.audit.test_agents import overhear
+from tests.audit.test_readers import rule, settle
+from tests.gateway.rig import completed, failed, tool_request
+
+
+def with_a_friend(**size):
+    town = Town(**{"hosts": 14, "audit_rate": 0.0} | size)
+    town.gateway.auditor.trusted = frozenset(town.honest[:1])
+    return town, *town.honest[:2]
+
+
+def test_a_trusted_juror_alone_reads_each_call_and_writes_none():
+    town, friend, _ = with_a_friend(hosts=6)
+    heard = overhear(town)
+    for seed in range(30):
+        ending = completed(town, town.ask(tool_request(seed=seed)))
+        assert ending.audit is AuditState.PASSED and friend not in ending.hosts
+    assert [juror for juror, _ in heard] == [friend] * 30
+
+
+def test_no_lead_of_others_outweighs_its_fail():
+    town, _, cheat = with_a_friend()
+    rule(town, town.honest[1:], Grade.PASS)
+    assert settle(town, town.signed_answer(cheat, question(1), STANDIN_SMALL)) is Result.FAILED
+
+
+def test_its_fail_goes_to_the_writers_jury():
+    town, _, cheat = with_a_friend()
+    assert settle(town, town.signed_answer(cheat, question(1), STANDIN_SMALL)) is Result.FAILED
+    assert town.world.run_until(lambda: town.is_out(cheat), 10)
+
+
+@pytest.mark.parametrize(("model", "result"), [(STANDIN, Result.PASSED), (STANDIN_SMALL, Result.FAILED)])
+@pytest.mark.parametrize("why", ["silent", "writer", "entry"])
+def test_without_it_the_usual_lead_applies(why, model, result):
+    town, friend, host = with_a_friend()
+    heard, exposure = overhear(town), town.gateway.client.exposure()
+    rule(town, [friend], Grade.PASS)
+    if why == "silent":
+        town.hosts[friend].juror.on_message = lambda *_: nothing
+    elif why == "entry":
+        exposure.carriers.add(town.node(friend).operator)
+    answer = town.signed_answer(friend if why == "writer" else host, question(1), model)
+    assert settle(town, answer, exposure=exposure) is result
+    assert len(heard) >= HELD_LEAD and friend not in dict(heard)
+
+
+def test_a_second_trusted_juror_is_asked_only_if_the_first_is_silent():
+    town, _, host = with_a_friend()
+    town.gateway.auditor.trusted = frozenset(friends := town.honest[2:4])
+    town.hosts[friends[0]].juror.on_message = lambda *_: nothing
+    heard = overhear(town)
+    for number in range(6):
+        assert settle(town, town.signed_answer(host, question(number))) is Result.PASSED
+    assert [juror for juror, _ in heard] == [friends[1]] * 6
+
+
+def test_a_trusted_juror_that_is_banned_releases_nothing():
+    town, friend, cheat = with_a_friend()
+    rule(town, [friend], Grade.PASS)
+    results, roster = (
+        town.confirm(town.signed_answer(cheat, question(1), STANDIN_SMALL)),
+        town.gateway.ledger.roster,
+    )
+    town.world.run(0.001)
+    banned = replace(roster.nodes[friend], standing=Standing.SUSPENDED)
+    roster.nodes[friend] = roster.numbered[banned.number] = banned
+    assert town.world.run_until(lambda: results, 30) and results == [Result.FAILED]
+
+
+def test_a_trusted_juror_overrides_no_closure():
+    town, _, host = with_a_friend()
+    for other in town.honest[3:]:
+        town.machines[other].crash()
+    assert town.load(60, lambda: closure(town.gateway.ledger.roster), rate=1)
+    results = town.confirm(town.signed_answer(host, question(1)))
+    assert failed(town, town.ask(tool_request())).code == "no_jury"
+    assert not town.world.run_until(lambda: results, 10)
+
+
+@pytest.mark.parametrize("name", ["", "ab" * 4, "AB" * 32, "alice"])
+def test_only_a_whole_id_names_one(name):
+    with pytest.raises(ValueError, match="trusted_jurors"):
+        GatewayConfig(trusted_jurors=(name,))

@@ -50,6 +50,7 @@ and a [glossary](../docs/glossary.md).
 | [Silent outages](silent-outages.md) | Hang up on a silent entry, leave one that meddles, and race no one while relays are behind |
 | [Waiting at the gateway](waiting-at-the-gateway.md) | A window and a fair queue, where waiting costs the network nothing |
 | [Three APIs](three-apis-one-rule.md) | Drop what can't shape an answer, and honour or refuse the rest |
+| [The apps that people have](the-apps-people-have.md) | Ollama's API is one more translation, and several answers end together |
 | [Ageing a benchmark](ageing-a-benchmark.md) | `--age` replays only what could list a text, and how that compares with waiting |
 | [Pausing a host](pausing-a-host.md) | The order in which a host goes to rest, and how a page with no script may ask for it |
 | [The formats of 0.5](formats-of-0-5.md) | What changes on the wire and on disk, once, for all of that release's work |

@@ -10,6 +10,8 @@ import pytest
 
 from hearthnet.lab.devnet import Devnet
 
+pytestmark = pytest.mark.real
+
 HERE = Path(__file__).parent
 QUESTION = "Name a river."
 

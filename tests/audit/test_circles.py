@@ -3,6 +3,8 @@
 from collections import Counter
 from itertools import count
 
+from msgspec.structs import replace
+
 from hearthnet.audit.escalation import Result
 from hearthnet.gateway.outcome import Completion, Options
 from hearthnet.ledger.jury import may_spare
@@ -54,6 +56,22 @@ def test_a_conversation_with_tools_has_seven_readers_whoever_of_them_writes():
         writers.update(ending.hosts)
         assert ending.cached_tokens >= 1000 * number and seconds < 2.5
     assert len(writers) == HELD_LEAD + 1 and writers == set(dict(heard))
+
+
+def test_the_circle_checks_both_parts_of_a_call_whose_writer_dies_in_the_middle():
+    town = Town(hosts=40, jury_size=7, profile="mid", audit_rate=0.0)
+    heard, first = overhear(town), tool_request(town.world.random.randbytes(20_000).hex())
+    (writer,) = completed(town, reading := town.ask(first)).hosts
+    members, read = set(dict(heard)), town.total("model_audit_seconds")
+    talk = (*first.messages, Message("assistant", reading.text), Message("tool", "Done."))
+    reading = town.ask(replace(first, messages=talk))
+    assert town.world.run_until(lambda: reading.query.under_way, 10)
+    town.machines[writer].crash()
+    dead, heir = completed(town, reading).hosts
+    assert dead == writer and heir in members
+    # One takes the writer's place, and two more outweigh its silence until the ledger withdraws it.
+    assert len(set(dict(heard)) - members) <= 3
+    assert town.total("model_audit_seconds") < 1.6 * read
 
 
 def test_a_circle_follows_from_the_gateways_secret_and_the_conversation():

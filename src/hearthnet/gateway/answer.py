@@ -91,7 +91,7 @@ class Answer:
         """The answer is whole. Jurors must pass all of a held one. Another's last part enters the lottery."""
         if held:
             for place in range(len(self.parts)):
-                self._confirm(place, conversation if place == len(self.parts) - 1 else UNPLACED)
+                self._confirm(place, conversation)
         elif not self._lead_for(len(self.parts) - 1):
             self.review()
 

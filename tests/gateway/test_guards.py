@@ -137,7 +137,7 @@ def test_text_from_a_dropped_host_is_not_completed():
 def watched_cheat(max_tokens):
     """A long wrong answer on a gateway that is otherwise idle, and another gateway to convict its host."""
     network = town(gateways=2, builds=[cheat("swap")])
-    network.world.run(20)  # Until gateways follow lazily.
+    network.world.run(20)  # Until gateways ask only now and then.
     host, idle = next(iter(network.hosts)), list(network.gateways.values())[1]
     idle.auditor.usable, idle.auditor.review = lambda node: node.id == host, lambda *_, **__: False
     reading = network.ask(request(max_tokens=max_tokens), gateway=idle)
@@ -181,10 +181,7 @@ def test_a_whole_answer_waits_a_little_for_a_fresh_head():
 
 
 def sentence(network, host, standing, reason):
-    """Give the gateway a verdict as its follower does, which tells the watchers on the next turn."""
-    ledger = network.gateway.ledger
-    ledger._untold.append(Judged(Verdict(1, host.key.id, standing, 0, 0, reason)))
-    ledger._next_news.set(0)
+    network.gateway.ledger._tell_watchers([Judged(Verdict(1, host.key.id, standing, 0, 0, reason))])
 
 
 @pytest.mark.parametrize("audit", [AuditState.NOT_DRAWN, AuditState.PASSED])

@@ -23,7 +23,6 @@ def test_only_a_newcomers_first_record_and_a_ban_travel_whole():
     assert whole(rig.block(seconds=600)) == [] and follower.epoch.number == 1
     doors = rig.node("new").doors
     assert whole(rig.block(rig.renewal("new"))) == [] and rig.node("new").doors != doors
-    # A lazy follower must spot a ban before it has the roster to expand anything.
     assert Judged in whole(rig.rule("new", Opinion.FAIL))
 
 

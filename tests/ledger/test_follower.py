@@ -30,18 +30,17 @@ from hearthnet.net.runtime import PeerError
 from tests.ledger.cluster_rig import Rig, restart
 
 
-def followed(lazy: bool = False, **parameters) -> Rig:
+def followed(**parameters) -> Rig:
     """A running network whose follower is linked to the first three relays."""
     rig = Rig(4, **parameters)
-    rig.followers[0].lazy, rig.entries_of = lazy, lambda _: rig.relays[:3]
+    rig.entries_of = lambda _: rig.relays[:3]
     assert rig.start().serves_within(5)
     return rig
 
 
 def before_a_hand_over() -> Rig:
-    """A lazy follower that is up to date, some seconds before other relays take the committee's seats."""
+    """A follower that is up to date, some seconds before other relays take the committee's seats."""
     rig = Rig(8, committee_seats=4, epoch_seconds=60)
-    rig.followers[0].lazy = True
     assert rig.start().serves_within(5)
     assert rig.run(40).followers[0].ledger.leased()
     return rig
@@ -267,7 +266,7 @@ class TestIdle:
         """Each host takes a new key once in ten minutes. A link adds 70 bytes to a message."""
         cluster, sizes = Cluster(1, 5, 1, Parameters(), hosts=3000), []
         gateway, keys = cluster.followers[0], list(cluster.host_keys.values())
-        gateway.lazy, cluster.present_hosts = True, []
+        cluster.present_hosts = []
 
         def fate(sender, receiver, message):
             if gateway in (sender, receiver):
@@ -282,12 +281,10 @@ class TestIdle:
             for key in keys[6 * second : 6 * second + 6]:
                 relay.submit(encode_transaction(relay.roster.network, key, Renew(relay.time, key.id)))
             cluster.world.run(1)
-        gateway.ledger.settle()
         assert sum(bool(host.sealing_key) for host in gateway.ledger.roster.hosts()) > 150
         assert sum(sizes) / 40 < 2000
 
-    @pytest.mark.parametrize(("lazy", "most_checks"), [(False, 32), (True, 5)])
-    def test_it_asks_rarely_and_checks_few_signatures(self, monkeypatch, lazy, most_checks):
+    def test_it_asks_rarely_and_checks_few_signatures(self, monkeypatch):
         counts: Counter[str] = Counter()
 
         def verify(*arguments):
@@ -299,18 +296,18 @@ class TestIdle:
             return message
 
         monkeypatch.setattr(CheapFollower, "scheme", replace_field(CHEAP, verify=verify))
-        rig = followed(lazy).run(20)
+        rig = followed().run(20)
         rig.meddle = count
         counts.clear()
         rig.run(240)
-        assert counts["polls"] <= 32 and 0 < counts["checks"] <= most_checks
+        assert counts["polls"] <= 32 and 0 < counts["checks"] <= 32
 
     @pytest.mark.parametrize("lie", ["silent", "stale", "forged"])
-    def test_a_lying_relay_does_not_make_a_lazy_follower_check(self, monkeypatch, lie):
+    def test_a_lying_relay_costs_at_most_one_more_check_in_each_of_its_turns(self, monkeypatch, lie):
         checks = []
         scheme = replace_field(CHEAP, verify=lambda *each: checks.append(each) or CHEAP.verify(*each))
         monkeypatch.setattr(CheapFollower, "scheme", scheme)
-        rig = followed(lazy=True).run(20)
+        rig = followed().run(20)
         liar, rig.on_accusation = rig.relays[0], lambda *_: None
         tell = {
             "silent": lambda _: None,
@@ -320,28 +317,29 @@ class TestIdle:
         rig.meddle = lambda by, _, sent: tell[lie](sent) if by is liar and isinstance(sent, Heads) else sent
         checks.clear()
         rig.run(480)
-        assert len(checks) <= 6 and rig.followers[0].ledger.following()
+        assert len(checks) <= 64 * 4 / 3 and rig.followers[0].ledger.leased()
 
-    def test_a_lazy_follower_is_up_to_date_the_moment_it_is_needed(self):
-        rig = followed(lazy=True).run(20)
+    def test_only_a_message_moves_the_roster_and_watchers_hear_of_it_at_once(self):
+        rig, told, inbox = followed().run(20), [], []
         ledger = rig.followers[0].ledger
+        ledger.watch(told.extend)
+        ledger.on_message = lambda *message: inbox.append(message)
         rig.convict()
         rig.run(30)
-        told = []
-        ledger.watch(told.extend)
-        assert ledger.following() and ledger.roster.verdict_count == 0
-        assert ledger.leased() and ledger.roster.verdict_count == 1
-        assert not told
-        rig.run(0.01)
-        assert sum(isinstance(change, Judged) for change in told) == 1
+        assert not (ledger.leased() or ledger.following() or ledger.heard_within(26))
+        assert ledger.roster.verdict_count == 0 and not told
+        del ledger.on_message
+        for message in inbox:
+            ledger.on_message(*message)
+        assert ledger.roster.verdict_count == 1 == sum(isinstance(change, Judged) for change in told)
+        assert ledger.leased()
 
-    def test_a_hand_over_waits_too_and_is_checked_by_the_committee_that_it_ends(self):
+    def test_a_hand_over_is_applied_though_nobody_asks(self):
         rig = before_a_hand_over()
         ledger, relay = rig.followers[0].ledger, rig.relays[0].ledger
+        before = ledger.committee.digest
         rig.run(40)
-        assert ledger.following()
-        assert ledger.committee.digest != relay.committee.digest and ledger.roster.epoch.number == 0
-        assert ledger.leased() and ledger.committee.digest == relay.committee.digest
+        assert before != ledger.committee.digest == relay.committee.digest and ledger.leased()
 
     def test_true_heads_after_a_hand_over_do_not_excuse_its_false_proof(self):
         rig, forgers, accused = before_a_hand_over(), [], []
@@ -355,36 +353,25 @@ class TestIdle:
             return sent
 
         rig.meddle, rig.on_accusation = spoil, lambda sender, receiver, error: accused.append(sender)
-        rig.run(40)
-        assert not ledger.leased() and ledger.roster.epoch.number == 0
-        assert rig.world.run_until(ledger.leased, 1) and ledger.roster.epoch.number == 1
+        assert rig.world.run_until(lambda: accused, 40) and ledger.roster.epoch.number == 0
+        assert stays_leased(rig, 10) and ledger.roster.epoch.number == 1
         assert accused == forgers
 
-    def test_a_ban_that_has_arrived_is_applied_before_a_lease_that_still_holds_is_used(self):
-        rig = followed(lazy=True).run(20)
-        ledger = rig.followers[0].ledger
-        assert ledger.leased()
-        rig.convict()
-        assert rig.world.run_until(lambda: any(each.discredits for each in ledger._unchecked), 10)
-        assert ledger._lease.held() and ledger.roster.verdict_count == 0
-        assert ledger.leased() and ledger.roster.verdict_count == 1
-
-    def test_a_lazy_follower_mends_its_lease_after_a_stall_and_not_when_it_is_next_needed(self):
-        rig = followed(lazy=True).run(20)
+    def test_it_mends_its_lease_after_a_stall_and_not_when_it_is_next_needed(self):
+        rig = followed().run(20)
         rig.world.isolate(node.machine for node in rig.relays[2:])
         rig.run(30)
         rig.world.heal()
         assert rig.serves_within(15, rig.relays)
         assert rig.run(10).followers[0].ledger.leased()
 
-    def test_unchecked_forgeries_never_give_a_lease_and_blame_only_the_forger(self):
-        rig, accused = followed(lazy=True).run(20), []
+    def test_forgeries_never_give_a_lease_and_blame_only_the_forger(self):
+        rig, accused = followed().run(20), []
         ledger, liar = rig.followers[0].ledger, rig.relays[0]
         rig.on_accusation = lambda sender, receiver, error: accused.append(sender)
         rig.meddle = lambda by, _, sent: (
             forge(by.ledger, sent) if by is liar and isinstance(sent, Heads) else sent
         )
         rig.run(45)
-        ledger.refresh()
         assert ledger.leased() and ledger.roster.verdict_count == 0
         assert set(accused) == {liar}

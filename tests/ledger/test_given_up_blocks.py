@@ -60,7 +60,6 @@ def test_no_option_can_be_added_to_a_signed_recovery(option):
 def test_a_forged_branch_stops_no_follower():
     rig = Rig(4, followers=1).start().run(15)
     follower, archive = rig.followers[0].ledger, rig.relays[0].ledger.chain.archive
-    follower.settle()
     forged = replace(follower.head, time=follower.head.time + 1)
     with pytest.raises(PeerError):
         follower._on_branch(Branch(forged, archive.proof(forged.height)))

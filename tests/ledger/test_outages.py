@@ -118,7 +118,6 @@ def test_relays_that_leave_do_not_reopen_a_closed_network(seed):
 def test_doors_deliver_nothing_once_the_network_is_closed():
     network = Network(1, hosts=20).start()
     network.world.run(20)
-    network.gateway.ledger.settle()
     for host in list(network.hosts)[3:]:
         network.machines[host].crash()
     rosters = [relay.ledger.roster for relay in network.relays.values()]

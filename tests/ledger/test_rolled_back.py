@@ -16,12 +16,9 @@ def stopped(rig: Rig) -> bool:
     return all(told) and not any(leased(rig.relays))
 
 
-@pytest.mark.parametrize("lazy", [False, True])
 @pytest.mark.parametrize(("seconds", "handovers"), [(5, 0), (60, 2), (400, 0)])
-def test_a_follower_that_has_later_blocks_stops_relays_whose_disks_were_rolled_back(seconds, handovers, lazy):
+def test_a_follower_that_has_later_blocks_stops_relays_whose_disks_were_rolled_back(seconds, handovers):
     rig = Rig(6, followers=1)
-    (follower,) = rig.followers
-    follower.lazy = lazy
     snapshots = {node: dict(node.machine.store.synced) for node in rig.start().run(8).relays}
     rig.convict()
     for heir in range(handovers):

@@ -64,7 +64,7 @@ class Gateway:
         runtime = Pacer(runtime)
         self.members_only = False
         """Whether its owner's queries ask for that. It is then not ready on uninvited hosts alone."""
-        self.ledger = Follower(runtime, genesis, store, lazy=True)
+        self.ledger = Follower(runtime, genesis, store, rests=True)
         named = NamedEntries(entries, genesis, store) if entries else None
         secret, recent = key.derive(b"entries"), Recent(runtime, store)
         self.client = Client(runtime, self.ledger, secret, LedgerLinks(self.ledger), named, recent)
@@ -92,7 +92,6 @@ class Gateway:
         self._draining = False
         self._told = (self.ledger.roster.verdict_count, self.ledger.time)
         """How many verdicts the queries have been told of, and the ledger's time then."""
-        self.ledger.busy = self._services.busy
         self.ledger.rest.allowed = lambda: not self.unfinished and self.ready
         self.ledger.watch(self._on_advance)
         if not entries:
@@ -104,7 +103,6 @@ class Gateway:
 
     def unready(self, model: str | None = None) -> Failure | None:
         """What a query for `model` would meet now. Without one, it is enough that some model is served."""
-        self.ledger.settle()
         if self._draining:
             return refusals.STOPPING
         if self.ledger.rest.resting:
@@ -118,7 +116,6 @@ class Gateway:
 
     def cut_off(self) -> Failure | None:
         """Why the roster can't be relied on now, if it can't."""
-        self.ledger.refresh()
         if not self.ledger.linked:
             return refusals.no_relays(self.trouble)
         # Guard: test_without_a_committee_majority_queries_are_refused_with_the_cause
@@ -158,7 +155,6 @@ class Gateway:
         """Begin a query. The listener hears nothing before this returns."""
         self._services.counters["queries_total"] += 1
         self.ledger.use()
-        self.ledger.refresh()
         model = self.ledger.roster.models.get(request.model)
         if failure := self._check(model, request):
             self._services.counters["failed_total"] += 1

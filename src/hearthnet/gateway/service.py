@@ -71,7 +71,6 @@ class GatewayService(Service):
         )
 
     def following(self) -> bool:
-        """An idle gateway checks heads lazily, and asking for its lease would make it work."""
         return self._gateway.ledger.following()
 
     def links(self) -> tuple[bool, str]:

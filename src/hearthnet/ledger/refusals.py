@@ -97,7 +97,7 @@ def is_thin(roster: Roster, model: str, fewer: int = 0) -> bool:
 
 
 def is_stale(roster: Roster, heard_within: HeardWithin) -> bool:
-    """Whether the roster has awaited jurors' answers for too long. Asking may advance it, so ask first."""
+    """Whether the roster has awaited jurors' answers for too long."""
     awaits = bool(roster.awaited.models or roster.awaited.lost)
     return awaits and not heard_within(AWAITED_LEASES * roster.parameters.lease_seconds)
 

@@ -8,7 +8,7 @@ from hearthnet.ledger.roster import Change, Roster
 from hearthnet.net.runtime import Link
 
 Watcher = Callable[[Sequence[Change] | None], object]
-"""Told of each advance, soon after it is applied. None means that a snapshot replaced the whole roster."""
+"""Told of each advance, as soon as it is applied. None means that a snapshot replaced the whole roster."""
 
 
 class Ledger(Protocol):
@@ -22,10 +22,7 @@ class Ledger(Protocol):
         """The ledger time of the newest applied head."""
 
     def leased(self) -> bool:
-        """Whether the roster is provably under one lease old.
-
-        This may advance the roster, so ask first, and then read what you will act on.
-        """
+        """Whether the roster is provably under one lease old."""
 
     def hurry(self) -> None:
         """Look for a newer head now, because something suggests that the roster is behind."""

@@ -94,14 +94,11 @@ def _is_narrower(gateway: Target, request: Request, slots: float) -> bool:
 
 
 async def _catch_up(gateway: Target) -> None:
-    """An idle gateway's bulletin may be minutes old."""
+    """An idle gateway's bulletin may be half a lease old."""
     await asyncio.sleep(GAP_SECONDS * 2 / 3)
     if isinstance(gateway, Gateway):
-        gateway.ledger.refresh()
         gateway.ledger.hurry()
     await asyncio.sleep(GAP_SECONDS / 3)
-    if isinstance(gateway, Gateway):
-        gateway.ledger.settle()
 
 
 class _Ending(asyncio.Event):

@@ -49,6 +49,8 @@ class Embedded:
             now = time.monotonic()
             while len(starting) < together and len(self.gateways) < number:
                 starting[self._add(genesis, link_delay)] = now
+                # Those that start at one point of a block would check their heads together ever after.
+                await asyncio.sleep(genesis.parameters.block_seconds / together)
             await asyncio.sleep(_POLL_SECONDS)
             for gateway, since in list(starting.items()):
                 if gateway.ready or (served and now > since + START_SECONDS):

@@ -1,17 +1,13 @@
 """The ledger on a gateway or a host: certified heads and roster changes, pulled from relays in turn.
 
 An idle follower asks about every 8 s, and checks one signature for all the heads since. It takes every
-block as it comes only while it is new, unleased or hurried. A lazy one checks no signature until it
-is asked for a lease that it lacks: the heads wait, hash-chained and unapplied, and count for nothing.
-So may one hand-over, or every gateway would do that work in the same seconds.
-But a head that discredits a host is applied before any use, and at once while the node is `busy`.
-A relay that is silent or stale costs it one more request and no check, and a forger is asked last.
-One that nobody uses may `Rest`.
+block as it comes only while it is new, unleased or hurried. Heads are applied as they arrive, and at no other
+time, so reading the roster or the lease changes nothing. A relay that is silent or stale costs one more
+request and no check, and a forger is asked last. A follower that nobody uses may `Rest`.
 """
 
 from collections import deque
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
 from functools import partial
 
 from cachetools import TTLCache
@@ -27,8 +23,6 @@ from hearthnet.ledger.follow.history import LEASE_POLL_SECONDS, Reader
 from hearthnet.ledger.follow.lineage import Lineage
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
-    PAGE_BYTES,
-    PAGE_STEPS,
     Branch,
     Doubt,
     Follow,
@@ -45,11 +39,11 @@ from hearthnet.ledger.follow.messages import (
     WantReceipts,
 )
 from hearthnet.ledger.follow.receipts import Receipts
-from hearthnet.ledger.follow.rest import OUTLOOK_SECONDS, Rest
+from hearthnet.ledger.follow.rest import OUTLOOK_SECONDS, UNASSURED_SECONDS, Rest
 from hearthnet.ledger.follow.tracker import OVERDUE_MISSES, Tracker
 from hearthnet.ledger.follow.witness import Witness
 from hearthnet.ledger.records import Genesis, Role
-from hearthnet.ledger.roster import IMAGE, Change, Judged, discredited
+from hearthnet.ledger.roster import IMAGE, Change
 from hearthnet.ledger.state.transactions import decode_transaction
 from hearthnet.net.runtime import Link, PeerError, Runtime, uniform
 from hearthnet.net.store import Store
@@ -57,10 +51,7 @@ from hearthnet.net.wire import encode
 
 # A new follower takes every block for this long, since it may have started with its whole network.
 EAGER_START_SECONDS = 15.0
-# A lazy follower checks its heads this often anyway, which bounds their memory and the work before a query.
-# Each takes up to a quarter off, or all that once checked together would do so ever after.
-LAZY_SECONDS = 120.0
-# A forger's replies are checked at once for this long, so that it can't add a round trip to each query.
+# A forger is asked last for this long.
 WARY_SECONDS = 3600.0
 # Twice the relays that a follower is ever linked to at once.
 MAX_FORGERS = 64
@@ -73,39 +64,20 @@ SAVE_MOVED_ONE_IN = 8
 RECENT_HEADS = 16
 
 
-@dataclass
-class _Unchecked:
-    """Steps that one committee decided, and the proof that the last of them came with."""
-
-    steps: list[Step]
-    proof: Proof
-    link: Link
-    arrival: float
-    discredits: bool
-
-    @property
-    def hands_over(self) -> bool:
-        return any(step.head.successor for step in self.steps)
-
-
 class Follower(Tracker):
     whole = False
 
-    def __init__(self, runtime: Runtime, genesis: Genesis, store: Store, lazy: bool = False) -> None:
+    def __init__(self, runtime: Runtime, genesis: Genesis, store: Store, rests: bool = False) -> None:
         disk.claim(store, genesis.network())
         self.head, roster = checkpoints.load(genesis, store)
         super().__init__(runtime, genesis, store, roster)
-        self.busy: Callable[[], bool] = lambda: False
-        """Whether the node is relying on some host now."""
         self.rest = Rest(runtime, self._lease.held)
         self.recovered: Branch | None = None
         """The last recovery that it has passed in this run."""
         self.given_up = 0
         """When that was drafted."""
-        self._lazy_seconds = LAZY_SECONDS * (1 - uniform(runtime) / 4) if lazy else 0.0
+        self._most_unassured = UNASSURED_SECONDS * (1 - uniform(runtime) / 4) if rests else 0.0
         self._forgers: TTLCache[bytes | None, bool] = TTLCache(MAX_FORGERS, WARY_SECONDS, runtime.now)
-        self._unchecked: list[_Unchecked] = []
-        """They chain on to the applied head, and each but the last ends in a hand-over."""
         self.committee = committee_of(self.scheme, genesis, self.roster)
         self._courier = Courier(runtime, genesis.parameters)
         self._recent: deque[Head] = deque([self.head], maxlen=RECENT_HEADS)
@@ -119,8 +91,6 @@ class Follower(Tracker):
         self._save_at = 0.0
         self._saved_addresses: dict[bytes, str] = {}
         self._misfit = False
-        self._untold: list[Change] = []
-        self._next_news = Alarm(runtime, self._tell)
         self._next_nonce = Alarm(runtime, self._seek_anchor)
 
     @property
@@ -144,7 +114,7 @@ class Follower(Tracker):
         if len(self._courier.links) == 1:
             self._poll()
         elif self._misses > 1:
-            link.send(MESSAGES.encode(Follow(self._tip.height, whole=False)))
+            link.send(MESSAGES.encode(Follow(self.height, whole=False)))
 
     def link_down(self, link: Link) -> None:
         self._courier.link_down(link)
@@ -173,7 +143,7 @@ class Follower(Tracker):
     @property
     def foreign(self) -> bool:
         """Whether it has yet to get a block, and was sent some that don't follow from its genesis."""
-        return self._misfit and not self._tip.height
+        return self._misfit and not self.height
 
     def on_message(self, link: Link, message: bytes) -> None:
         try:
@@ -207,36 +177,22 @@ class Follower(Tracker):
 
     def hurry(self) -> None:
         self._eager_until = max(self._eager_until, self._runtime.now() + self.roster.parameters.block_seconds)
-        if self._unchecked:
-            self._runtime.call_later(0, self.settle)
         if not self._misses:
             self._poll()
 
-    def refresh(self) -> None:
-        """Renew a lazy follower's lease if it has run out, and tell the watchers at once."""
-        self.leased()
-        self._announce()
-
     def heard_within(self, seconds: float) -> bool:
-        """Whether the watchers have been told of every verdict that is `seconds` old."""
-        fresh = self._fresh(seconds)
-        self._announce()
-        return fresh
-
-    def leased(self) -> bool:
-        return self._fresh(self.roster.parameters.lease_seconds)
+        """Whether it has every verdict that is `seconds` old."""
+        return self._lease.age() < seconds
 
     def verdicts(self, after: int, done: Reader) -> None:
         self.use()
-        self.settle()
         if self.rest.waking:
             self._runtime.call_later(LEASE_POLL_SECONDS, partial(self.verdicts, after, done))
         else:
             super().verdicts(after, done)
 
     def following(self) -> bool:
-        """Whether `leased` would most likely say yes, but for a rest. It costs a lazy follower no work."""
-        return self.rest.resting or self._tip_age() < self.roster.parameters.lease_seconds
+        return self.rest.resting or self.leased()
 
     def submit(self, transaction: bytes) -> None:
         """A host that is called uses all its doors, since those that called it may be lying."""
@@ -247,11 +203,6 @@ class Follower(Tracker):
         """Where to look for the ledger: the roster's relays, or the founding ones if it lists none."""
         founders = {each.id: each.address for each in self._genesis.founders if each.role is Role.RELAY}
         return {relay.id: relay.address for relay in self.roster.relays()} or founders
-
-    def _fresh(self, seconds: float) -> bool:
-        if self._lease.age() >= seconds or any(each.discredits for each in self._unchecked):
-            self.settle()
-        return self._lease.age() < seconds
 
     def _start_over(self) -> None:
         disk.claim(self._store, self.roster.network)
@@ -269,33 +220,20 @@ class Follower(Tracker):
                 link.expect()
         self._courier.send(request, 1, links)
 
-    @property
-    def _tip(self) -> Head:
-        return self._unchecked[-1].steps[-1].head if self._unchecked else self.head
-
-    def _tip_age(self) -> float:
-        if self._unchecked:
-            return self._lease.age_of(self._tip.date / 1000, self._unchecked[-1].arrival)
-        return self._lease.age()
-
     def _poll(self) -> None:
         if self.rest.resting:
             self.rest.on_asked(self._courier.send(WantOutlook(), 1)[0], self._courier.links)
             self._next_poll.set(OUTLOOK_SECONDS)
             self._misses = 0
-            # The fault may be its entries' alone. The wait spares relays a rush for snapshots.
-            if self.rest.unassured_seconds > self._lazy_seconds:
+            if self.rest.unassured_seconds > self._most_unassured:
                 self._wake()
             return
         if self._leap and not self._misses and self.rest.waking:
             self.rest.end()
-        if self._misses > 1 and self._unchecked:
-            # Perhaps no relay can go on from our tip because it is forged.
-            self._runtime.call_later(0, self.settle)
         super()._poll()
 
     def _follow(self) -> None:
-        self._ask_anyone(Follow(self._tip.height, whole=False, wait=self._misses == 1))
+        self._ask_anyone(Follow(self.height, whole=False, wait=self._misses == 1))
         if self._misses > 1:
             self.witness.on_miss()
         # The relays may have gone on from old disks, and this may be the last word of what they lost.
@@ -304,41 +242,25 @@ class Follower(Tracker):
             self.witness.on_overdue()
 
     def _on_heads(self, link: Link, reply: Heads) -> None:
-        tip, first = self._tip, reply.steps[0].head
+        first = reply.steps[0].head
         # Another relay's reply may have brought the first few steps already.
-        known = (*self._recent, *(step.head for each in self._unchecked for step in each.steps))
-        parent = next((head for head in reversed(known) if head.height + 1 == first.height), None)
-        if not parent or parent.height + len(reply.steps) <= tip.height:
+        parent = next((head for head in self._recent if head.height + 1 == first.height), None)
+        if not parent or parent.height + len(reply.steps) <= self.height:
             return
         page = reply.whole(parent)
-        steps = list(page.steps[tip.height - parent.height :])
-        if first.parent != parent.digest() or steps[0].head.parent != tip.digest():
-            if self._unchecked:
-                self.settle()
-                self._on_heads(link, reply)
-            else:
-                self._misfit = True
-                link.send(MESSAGES.encode(Doubt(tip.height)))
+        steps = page.steps[self.height - parent.height :]
+        if first.parent != parent.digest() or steps[0].head.parent != self.head.digest():
+            self._misfit = True
+            link.send(MESSAGES.encode(Doubt(self.height)))
             return
-        # A new anchor takes two blocks, so it is sought now, and not when a query needs the lease.
-        now, unanchored = self._runtime.now(), False
-        for step in steps:
-            unanchored |= self._lease.ends_anchor(tip.date / 1000, step.head.date / 1000, now)
-            tip = step.head
+        try:
+            check_proof(self.committee, steps[-1].head, page.proof)
+        except PeerError:
+            self._forgers[link.peer] = True
+            raise
         if reply.spare is not None:
             self._spares.append(reply.spare)
-        deltas = [delta for step in steps for delta in DELTAS.decode(step.changes)]
-        discredits = bool(discredited(each for each in deltas if isinstance(each, Judged)))
-        if self._unchecked and not self._unchecked[-1].hands_over:
-            earlier = self._unchecked.pop()
-            steps, discredits = earlier.steps + steps, earlier.discredits or discredits
-        self._unchecked.append(_Unchecked(steps, page.proof, link, now, discredits))
-        # A page ends at a hand-over. One that ends early for any other reason shows that we are far behind.
-        if (reply.more and not tip.successor) or unanchored or not self._can_wait():
-            self.settle(link)
-            self._announce()
-        else:
-            self._misses = 0
+        self._apply(steps, page.proof)
         if self._misses:
             return  # A watcher has hurried us.
         if reply.more or self._eager or (pause := self._pause()) <= 0:
@@ -348,7 +270,6 @@ class Follower(Tracker):
 
     def _on_branch(self, rival: Branch) -> None:
         """Our relays are shown it too, so that they stop if they are on our side."""
-        self.settle()
         head = rival.head
         if self._rival or not self._seated_after < head.height <= self.height:
             return
@@ -357,7 +278,7 @@ class Follower(Tracker):
             check_proof(self.committee, head, rival.proof)
             self._set_rival(rival)
             self._courier.send(rival, len(self._courier.links))
-            self._next_news.set(0)
+            self._tell_watchers(())
 
     def _keep_handover(self, head: Head, proof: Proof, successor: Committee) -> None:
         self._receipts.add_handover(Branch(head, proof))
@@ -376,63 +297,23 @@ class Follower(Tracker):
     def _eager(self) -> bool:
         return self._runtime.now() < self._eager_until
 
-    def _can_wait(self) -> bool:
-        steps = [step for each in self._unchecked for step in each.steps]
-        return (
-            self._lease.age() < self._lazy_seconds
-            and not (self._eager or self._courier.busy or self._stamps)
-            and not (any(each.discredits for each in self._unchecked) and self.busy())
-            and self._unchecked[-1].link.peer not in self._forgers
-            and sum(bool(step.head.successor) for step in steps) <= 1
-            and len(steps) <= PAGE_STEPS
-            and sum(len(step.changes) for step in steps) <= PAGE_BYTES
-        )
-
-    def settle(self, reading: Link | None = None) -> None:
-        """Check and apply the heads that wait. A forgery costs its sender the link, and us a round trip.
-
-        It raises PeerError if the sender is the link whose message we are `reading`.
-        """
-        waiting, self._unchecked = self._unchecked, []
-        for unchecked in waiting:
-            try:
-                check_proof(self.committee, unchecked.steps[-1].head, unchecked.proof)
-            except PeerError:
-                self._forgers[unchecked.link.peer] = True
-                if unchecked.link is reading:
-                    raise
-                self._misses = 0
-                self._poll()
-                self._runtime.call_later(0, unchecked.link.close)
-                return
-            self._apply(unchecked)
-
-    def _apply(self, checked: _Unchecked) -> None:
-        heads, epoch = [step.head for step in checked.steps], self.roster.epoch.number
-        for step in checked.steps:
-            changes = expand(DELTAS.decode(step.changes), self.roster)
-            self._record(changes)
-            self.roster.apply(changes)
-            self._untold += changes
-        self._settle_fork(heads[-1], checked.proof)
-        if stray := self._receipts.add(heads, checked.proof, self.roster.verdict_count):
+    def _apply(self, steps: Sequence[Step], proof: Proof) -> None:
+        heads, epoch, changes = [step.head for step in steps], self.roster.epoch.number, list[Change]()
+        for step in steps:
+            block = expand(DELTAS.decode(step.changes), self.roster)
+            self._record(block)
+            self.roster.apply(block)
+            changes += block
+        self._settle_fork(heads[-1], proof)
+        if stray := self._receipts.add(heads, proof, self.roster.verdict_count):
             self.witness.show(stray)
         # Guard: test_a_witness_on_the_new_branch_shows_its_receipt_again_on_the_same_links
         # Without it: if False:
         if self.roster.epoch.number != epoch:
             self.witness.on_epoch(heads[-1])
-        self._move_to(heads, checked.arrival, checked.hands_over)
-        self._next_news.set(0)  # Not now, since whoever asked for the lease may be in the middle of a step.
-
-    def _announce(self) -> None:
-        if self._next_news.is_set:
-            self._next_news.cancel()
-            self._tell()
-
-    def _tell(self) -> None:
-        changes, self._untold = self._untold, []
+        self._move_to(heads, reseats=any(head.successor for head in heads))
         self._tell_watchers(changes)
-        if self._lazy_seconds and self.rest.unused:
+        if self.rest.unused:
             self._runtime.call_later(0, self._consider_rest)
 
     def _install(self, manifest: Manifest, parts: Mapping[bytes, bytes]) -> None:
@@ -440,20 +321,20 @@ class Follower(Tracker):
         self.roster.restore(IMAGE.decode(b"".join(parts[name] for name in manifest.roster)))
         self._history.on_leap()
         self._receipts.on_leap(manifest.head)
-        self._save_at, self._unchecked, self._untold = 0.0, [], []
-        self._move_to([manifest.head], self._runtime.now(), reseats=True)
+        self._save_at = 0.0
+        self._move_to([manifest.head], reseats=True)
         self._tell_watchers(None)
         if self.witness.key and 0 < seen < self.roster.verdict_count:
             # A host shows relays its last receipt until it has a verdict that follows from it.
             self._history.read(seen, lambda _: None)
 
-    def _move_to(self, heads: list[Head], arrival: float, reseats: bool) -> None:
+    def _move_to(self, heads: list[Head], reseats: bool) -> None:
         before, self.head = self.head, heads[-1]
         self._recent.extend(heads)
         if not before.past:
             self._lineage.review()
         for head in heads:
-            self._lease.on_head(head, arrival)
+            self._lease.on_head(head, self._runtime.now())
         if reseats:
             self.committee = committee_of(self.scheme, self._genesis, self.roster)
             self._seated_after = self.height
@@ -470,7 +351,7 @@ class Follower(Tracker):
     def _pause(self) -> float:
         """Seconds until the next poll. Half of the lease stays in hand for slow blocks and bad relays."""
         parameters = self.roster.parameters
-        return min(parameters.lease_seconds / 2 - self._tip_age(), parameters.epoch_seconds / 4)
+        return min(parameters.lease_seconds / 2 - self._lease.age(), parameters.epoch_seconds / 4)
 
     def _save(self) -> None:
         differing = len(self.addresses().items() ^ self._saved_addresses.items())
@@ -500,7 +381,7 @@ class Follower(Tracker):
         self._redeem(stamp)
         if self._lease.held() and not was_leased:
             self._save()
-            self._tell()
+            self._tell_watchers(())
 
     def _redeem(self, stamp: Stamp) -> None:
         for head in self._recent:

@@ -178,10 +178,10 @@ class History:
         self._store.write(batch | {disk.VERDICTS_COMPLETE: u64(self._linked)})
 
     def _answer(self, after: int) -> list[Verdict] | None:
-        # The lease comes first, since asking for it may apply new heads.
-        at_end = self._leased() and after >= self._roster.verdict_count
-        page = None if at_end else self._page(after, self._roster.verdict_count)
-        return [] if at_end else list(page.verdicts) if page else None
+        if self._leased() and after >= self._roster.verdict_count:
+            return []
+        page = self._page(after, self._roster.verdict_count)
+        return list(page.verdicts) if page else None
 
     def _page(self, after: int, last: int) -> Verdicts | None:
         """The stored verdicts from `after` + 1, up to the first gap."""

@@ -49,11 +49,8 @@ class Lease:
 
     def age(self) -> float:
         """Seconds since the newest head was made, at most. Infinite without an anchor."""
-        return self.age_of(self._head_time, self._arrival)
-
-    def age_of(self, ledger_seconds: float, arrival: float) -> float:
         now = self._runtime.now()
-        return math.inf if self.void else max(self._ledger_time(now) - ledger_seconds, now - arrival)
+        return math.inf if self.void else max(self._ledger_time(now) - self._head_time, now - self._arrival)
 
     def wants_anchor(self) -> bool:
         """Also when the newest head arrived looking old, as all do once clocks are set back a little."""
@@ -72,17 +69,13 @@ class Lease:
 
     def on_head(self, head: Head, arrival: float) -> None:
         """Call this for each head, once every change up to it is applied."""
+        date, slack = head.date / 1000, 2 * CLOCK_TOLERANCE_MS / 1000
+        # A date also jumps after a stall. One from the future means that our own clock stood still.
+        jumped = not -slack <= date - self._head_time <= self._parameters.lease_seconds
         # Guard: test_heads_dated_in_a_clock_jump_give_no_lease_when_their_hour_comes
-        if self.ends_anchor(self._head_time, head.date / 1000, arrival):
+        if jumped or date > self._ledger_time(arrival) + slack:
             self._anchor, self._good_until = None, -math.inf
-        self._head_time, self._arrival = head.date / 1000, arrival
-
-    def ends_anchor(self, parent_seconds: float, ledger_seconds: float, arrival: float) -> bool:
-        """Whether a head's date jumps from its parent's, as it also does after a stall."""
-        slack = 2 * CLOCK_TOLERANCE_MS / 1000
-        jumped = not -slack <= ledger_seconds - parent_seconds <= self._parameters.lease_seconds
-        # A head from the future means that our own clock stood still.
-        return jumped or ledger_seconds > self._ledger_time(arrival) + slack
+        self._head_time, self._arrival = date, arrival
 
     def on_stamp(self, nonce: bytes, path: Path, head: Head) -> bool:
         """Return whether `path` shows that the committed `head` includes a nonce of ours."""

@@ -14,6 +14,9 @@ from hearthnet.net.runtime import Link, Runtime
 # By now following has cost about as much as the snapshot that ends a rest.
 UNUSED_SECONDS = 3600.0
 OUTLOOK_SECONDS = 5.0
+# It wakes after this long without assurance, since the fault may be its entries' alone. Each gateway takes up
+# to a quarter off, which spares relays a rush for snapshots.
+UNASSURED_SECONDS = 120.0
 # How long catching up may go without progress before it counts as an outage: a few blocks, and silent relays.
 WAKING_SECONDS = 12.0
 

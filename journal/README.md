@@ -96,6 +96,7 @@ and a [glossary](../docs/glossary.md).
 | [Who executes](only-voters-execute.md) | Only the committee, and other relays apply its certified writes |
 | [Late blocks](late-blocks.md) | Shrink offers and blocks while blocks are late, and let only one request wait for each |
 | [Following](following-the-ledger.md) | Pull hash-chained heads, and check a certificate only when the roster is needed |
+| [Reading the roster](reading-the-roster.md) | Apply heads as they arrive, so that no read changes anything |
 | [Sending less, resting, and the turn](following.md) | Send only what changed, let unused gateways rest, and pass over steady hosts |
 | [Newcomers](rationing-newcomers.md) | One ration of joins, which opens evenly over the epoch |
 | [Joining](joining-a-network.md) | A link holds the genesis and a checkpoint, and a new relay is dialled back |

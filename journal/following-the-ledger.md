@@ -1,6 +1,6 @@
 # How 40,000 gateways follow the ledger
 
-*Its sizes and keys' lives have been [replaced](following.md). The code, scripts and commands named here are those of commit `707f28b`.*
+*Its sizes and keys' lives have been [replaced](following.md), and so has [lazy checking](reading-the-roster.md). The code, scripts and commands named here are those of commit `707f28b`.*
 
 **Problem.** Every gateway needs a roster that is provably under 20 s old, without a right clock, from three relays of which
 any may lie. One certificate costs 1.6 ms to check. Checking every block would take 40,000 gateways 32 cores, which is more than

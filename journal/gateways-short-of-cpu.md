@@ -1,5 +1,7 @@
 # Gateways short of CPU
 
+*Hand-overs are [no longer put off](reading-the-roster.md).*
+
 Its `Stopwatch` has been replaced by [one clock](one-owner-of-time.md). The rest stands.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Verdicts in mid-answer, and leases after a stall
 
+*Lazy following has been [replaced](reading-the-roster.md). The rules for completing an answer stand.*
+
 Two faults had one cause. A gateway [follows lazily](following-the-ledger.md): it fetches heads every 8 s, and checks them
 only when a query begins. We had reasoned about that as if a query were an instant.
 

@@ -17,7 +17,7 @@ from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.wire import Digest, Id, Record, encode
 from hearthnet.node import system
-from hearthnet.node.errors import SetupError, UnreachableError
+from hearthnet.node.errors import SetupError
 from hearthnet.node.files import read_bytes, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import (
@@ -133,13 +133,13 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
     That is no owner's choice of a branch, so a relay that has no need of a link gets no checkpoint from it.
     """
     if not (relays := folder.permitted(link.relays)):
-        raise UnreachableError("the link's relay is not among your `entries`; add it, or ask for a join file")
+        raise SetupError("the link's relay is not among your `entries`; add it, or ask for a join file")
     runtime = SocketRuntime(asyncio.get_running_loop(), proxy=folder.proxy)
     replies = await ask_relays(runtime, relays, WantGenesis())
     found = [reply.genesis for reply in replies.values() if isinstance(reply, Founding)]
     if not (genesis := next((each for each in found if each.network() == link.network), None)):
         causes = " ".join(reply for reply in replies.values() if isinstance(reply, str))
-        raise UnreachableError(
+        raise SetupError(
             f"the link's relay at {min(relays.values())} did not answer; ask for a join file. {causes}"
         )
     with contextlib.closing(Visit(folder, genesis, relays)) as visitor:
@@ -149,7 +149,7 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
             # A halted ledger may be waiting for a relay that is being restored from its keys.
             restored = folder.config.role == "relay" and folder.key_path.exists()
             if not (restored and visitor.at_halt) or folder.genesis_path.exists():
-                raise UnreachableError(str(error)) from error
+                raise SetupError(str(error)) from error
         # Guard: test_only_a_new_short_link_takes_a_relay_off_its_ledger
         # Without it: keeps = False
         keeps = used and needs_no_link(folder, visitor.ledger.given_up)

@@ -3,7 +3,3 @@
 
 class SetupError(Exception):
     """Something about this machine, a file or an argument is wrong. The message names cause and remedy."""
-
-
-class UnreachableError(SetupError):
-    """What a join link or address names could not be fetched."""

@@ -23,7 +23,7 @@ from hearthnet.ledger.state.transactions import Invite, well_formed
 from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT, proxy_for
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sqlite_file import StoreError
-from hearthnet.node.errors import SetupError, UnreachableError
+from hearthnet.node.errors import SetupError
 from hearthnet.node.files import MAX_FILE_BYTES, read_text, write_file, write_json
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.state import has_bypassed, newest_block, note_founding, recovered_at
@@ -128,7 +128,7 @@ def _download(url: str, proxy: str | None) -> str:
         with opener.open(url, timeout=_FETCH_SECONDS) as reply:
             text: str = reply.read(MAX_FILE_BYTES).decode("utf-8-sig")
     except (OSError, ValueError, http.client.HTTPException) as error:
-        raise UnreachableError(f"can't fetch {url}: {error}; download the file and give its path") from error
+        raise SetupError(f"can't fetch {url}: {error}; download the file and give its path") from error
     return text
 
 

@@ -78,6 +78,7 @@ and a [glossary](../docs/glossary.md).
 | [The gateway's secret draws the readers](readers-by-secret.md) | A held answer is read by the whole pool, and only the jury convicts |
 | [Filing a case again](filing-again.md) | A failed or ungraded case goes to later juries, and a full queue evicts by lot |
 | [Every case ends](every-case-ends.md) | A case that jurors leave alone ends, and its host must then pass one |
+| [A queue that waits](a-queue-that-waits.md) | Refuse nothing early, and drop an overload's backlog once it has ended |
 | [Shedding in rounds](shedding-in-rounds.md) | Refusals stop for a trial, which looks only at how many queries are open |
 | [Checks under overload](checks-under-overload.md) | Finish answers before beginning more, and cancel what no one waits for |
 | [Silence on a working link](silence-on-a-working-link.md) | A stall counts only on a link that is shown to work |

@@ -1,5 +1,7 @@
 # Shedding in rounds
 
+Replaced by [a queue that waits](a-queue-that-waits.md).
+
 ## Problem
 
 [A gateway's queue](waiting-at-the-gateway.md) lets a batch job wait, and sheds an overload. But while it refuses, both look steady. Four fixes had each added a rule:

@@ -15,9 +15,6 @@ and is not part of the project. All testers were models.
 - [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [An entry sees a listed text's length when jurors are sent it](an-entry-sees-a-listed-texts-length.md)
-- [An overload that ends in a trial leaves its backlog](an-overload-that-ends-in-a-trial.md)
-- [A batch whose workers sleep never recovers from an overload beside it](batch_begun_at_once_never_recovers_from_an_overload.md)
-- [A batch that spends seconds between jobs is refused for good](batch_that_pauses_between_jobs_is_refused_for_good.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)
@@ -25,10 +22,10 @@ and is not part of the project. All testers were models.
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Small networks have less room for tool calls than under 0.4.0](small-networks-ask-one-juror-more.md)
-- [Workers that sleep and then take another job can be refused for good](workers-that-nap-are-refused-for-good.md)
 
 ## Partly fixed
 
+- [An overload that ends in a trial leaves its backlog](an-overload-that-ends-in-a-trial.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
 - [Full jurors failed answers that had been shown](full-jurors-failed-shown-answers.md)
 - [Young keys took what their own checks made members decline](young-keys-took-what-members-declined.md)
@@ -74,6 +71,9 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A batch that spends seconds between jobs is refused for good](batch_that_pauses_between_jobs_is_refused_for_good.md)
+- [A batch whose workers sleep never recovers from an overload beside it](batch_begun_at_once_never_recovers_from_an_overload.md)
+- [Workers that sleep and then take another job can be refused for good](workers-that-nap-are-refused-for-good.md)
 - [A seat that woke in a halt blamed the hosts](a-woken-seat-blamed-the-hosts.md)
 - [A host's clock showed in its frames](a-hosts-clock-showed-in-its-frames.md)
 - [One sighting let a stranger test every guess at a field](one-sighting-tested-every-guess.md)

@@ -1,6 +1,8 @@
 # An overload that ends in a trial leaves its backlog
 
-Status: open
+Status: partly fixed
+
+There are no trials now, and the test below passes. A slow network still [recovers late](../a-queue-that-waits.md#cost).
 
 A lead of a tester, a model. It has no script, and we saw it only in the model of the queue.
 

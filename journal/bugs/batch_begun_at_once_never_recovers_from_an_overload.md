@@ -1,6 +1,8 @@
 # A batch whose workers sleep never recovers from an overload beside it
 
-Status: open
+Status: fixed
+
+The queue now [lets every batch wait](../a-queue-that-waits.md), as `tests/gateway/test_batches.py` checks. The rest of this page is from before that.
 
 A tester, a model, found it with `batch_begun_at_once_never_recovers_from_an_overload`. It is a wider form of [a known issue](workers-that-nap-are-refused-for-good.md).
 

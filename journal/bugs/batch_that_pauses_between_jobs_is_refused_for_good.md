@@ -1,6 +1,8 @@
 # A batch that spends seconds between jobs is refused for good
 
-Status: open
+Status: fixed
+
+The queue now [lets every batch wait](../a-queue-that-waits.md), as `tests/gateway/test_batches.py` checks. The rest of this page is from before that.
 
 A tester, a model, found it with `batch_that_pauses_between_jobs_is_refused_for_good`. 0.3.0 has it too. It is a wider form of [a known issue](workers-that-nap-are-refused-for-good.md), whose remedy, to retry each job in its own worker, it showed to be wrong.
 

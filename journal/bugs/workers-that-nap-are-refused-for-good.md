@@ -1,6 +1,8 @@
 # Workers that sleep and then take another job can be refused for good
 
-Status: open
+Status: fixed
+
+The queue now [lets every batch wait](../a-queue-that-waits.md), as `tests/gateway/test_batches.py` checks. The rest of this page is from before that.
 
 Found in a model of the queue, while we [replaced its rules](../shedding-in-rounds.md). It has no script. 0.3.0 had no way out of an overload for any pool of workers.
 

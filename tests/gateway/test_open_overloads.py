@@ -15,7 +15,6 @@ from tests.gateway.rig import tool_request, town
 from tests.gateway.test_overload import documents, done, load, took
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Light users' queues are worked off slowly")
 def test_tool_calls_are_quick_again_15_s_after_an_overload_by_many_light_users():
     network, lot = town(hosts=6, relays=7, gateways=20, entry_rate=10_000.0), Random(1)
     calls, gateways = documents(12_000, 20, tool_request), list(network.gateways.values())

@@ -6,8 +6,8 @@ from random import Random
 import pytest
 
 from hearthnet.gateway import refusals
+from hearthnet.gateway.core import MAX_OPEN_QUERIES
 from hearthnet.gateway.queue import FIRST_WINDOW, Queue
-from hearthnet.gateway.shedding import OVERLOAD_WAIT_SECONDS
 from hearthnet.lab.world import World
 
 ROUND_TRIP = 0.1
@@ -25,7 +25,7 @@ class Hosts:
         self.free = streams
         self.searches = 0
 
-    def load(self, rate, seconds, **shape):
+    def load(self, rate, seconds, /, **shape):
         jobs = []
         for _ in range(round(rate * seconds)):
             jobs.append(Job(self, **shape))
@@ -34,11 +34,11 @@ class Hosts:
 
 
 class Job:
-    under_way = short = piled_up = False
+    under_way = short = begins_checks = False
     blocked = None
 
-    def __init__(self, hosts, flow="", seconds=180.0, ended=lambda: None, mark=None):
-        self.hosts, self.flow, self.ended, self.mark = hosts, flow, ended, mark or object()
+    def __init__(self, hosts, flow="", seconds=180.0, ended=lambda: None):
+        self.hosts, self.flow, self.ended = hosts, flow, ended
         self.waiting_since = hosts.runtime.now()
         self.deadline = self.waiting_since + seconds
         self.waited = self.failure = None
@@ -95,7 +95,7 @@ def test_a_batch_job_waits_its_turn_and_loses_nothing():
         more()
     hosts.world.run(2000 / CAPACITY / 0.9)
     assert len(jobs) == 2000 and all(job.waited for job in jobs)
-    assert max(job.waited for job in jobs) > 2 * OVERLOAD_WAIT_SECONDS
+    assert max(job.waited for job in jobs) > 10
     assert hosts.searches < 2 * len(jobs)
 
 
@@ -103,7 +103,7 @@ def test_a_batch_job_waits_its_turn_and_loses_nothing():
 def test_a_batch_that_follows_an_overload_loses_nothing(after):
     hosts = Hosts()
     hosts.free = 0
-    assert any(job.failure for job in hosts.load(10, 9))
+    assert any(job.failure for job in hosts.load(10, 9, seconds=10))
     assert hosts.world.run_until(lambda: not len(hosts.queue), 10)
     hosts.free = STREAMS
     hosts.world.run(after)
@@ -125,24 +125,6 @@ def test_an_overload_is_shed_and_leaves_nothing_behind(times):
     assert {(each.code, 0 < each.retry_after <= 60) for each in refused} == {("overloaded", True)}
 
 
-def test_an_overload_of_one_prompt_is_shed_as_any_other():
-    hosts = Hosts()
-    for _ in range(120):
-        hosts.load(2 * CAPACITY, 1, mark="the same")
-        assert len(hosts.queue) < 3 * CAPACITY * OVERLOAD_WAIT_SECONDS
-
-
-def test_trying_again_whether_an_overload_is_a_batch_job_adds_little_to_its_queue():
-    """What it adds is still there if the overload ends just then."""
-    hosts, longest = Hosts(), 0
-    hosts.free = 0
-    hosts.load(2, 25)
-    for _ in range(200):
-        hosts.load(2, 0.5)
-        longest = max(longest, len(hosts.queue))
-    assert longest <= 2 * OVERLOAD_WAIT_SECONDS + 3
-
-
 def test_a_light_user_loses_nothing_to_a_passing_hold_up():
     hosts = Hosts()
     hosts.free = 0
@@ -150,40 +132,6 @@ def test_a_light_user_loses_nothing_to_a_passing_hold_up():
     hosts.free = STREAMS
     hosts.world.run(3)
     assert all(job.waited for job in jobs)
-
-
-def test_a_light_users_queue_stays_short_for_as_long_as_an_overload_lasts():
-    hosts = Hosts()
-    hosts.free = 0
-    hosts.load(0.4, 40)
-    for _ in range(20):
-        hosts.load(0.4, 5)
-        assert len(hosts.queue) <= 3
-    hosts.free = STREAMS
-    hosts.load(0.4, 15)
-    hosts.free = 0
-    jobs = hosts.load(0.4, 12)
-    assert not any(job.failure for job in jobs)
-
-
-def test_a_light_user_who_asks_at_random_is_shed_without_a_break():
-    """An overload may end in any break, and many such users' queues add up."""
-    hosts, lot = Hosts(streams=0), Random(1)
-    hosts.load(0.5, 30)
-    jobs = []
-    for _ in range(150):
-        jobs.append(Job(hosts))
-        hosts.world.run(lot.uniform(0.5, 4))
-        waits = [hosts.runtime.now() - job.waiting_since for job in jobs if not job.failure]
-        assert max(waits) < OVERLOAD_WAIT_SECONDS + 1
-
-
-def test_a_light_user_who_asks_nothing_for_a_while_is_still_shed():
-    hosts = Hosts(streams=0)
-    hosts.load(0.4, 40)
-    hosts.world.run(15)
-    hosts.load(0.4, 15)
-    assert len(hosts.queue) <= 3
 
 
 def test_a_lone_question_does_not_wait_behind_a_burst_of_its_own_flow():
@@ -266,3 +214,84 @@ def test_a_query_is_refused_at_half_time_with_its_cause_unless_it_is_under_way()
     begun.blocked = None
     hosts.world.run(1)
     assert begun.waited
+
+
+def after_an_overload(streams, deadline, times, seed):
+    """The queries that come at half load, from 15 s after it."""
+    lot, capacity = Random(seed), CAPACITY * streams / STREAMS
+    hosts = Hosts(streams, partial(lot.uniform, 3, 5))
+
+    def offer(rate, seconds):
+        jobs, until = [], hosts.runtime.now() + seconds
+        while hosts.runtime.now() < until:
+            jobs.append(Job(hosts, seconds=deadline))
+            jobs[-1].queued = len(hosts.queue)
+            hosts.world.run(lot.expovariate(rate))
+        return jobs
+
+    offer(times * capacity, lot.uniform(30, 100))
+    offer(capacity / 2, 15)
+    calm = offer(capacity / 2, 20)
+    hosts.world.run(100)
+    return calm
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("times", [1.5, 5])
+@pytest.mark.parametrize("deadline", [60, 3600])
+def test_service_returns_within_15_s_whenever_a_random_overload_ends(deadline, times, seed):
+    assert max(job.waited for job in after_an_overload(STREAMS, deadline, times, seed)) < 1.1 * ROUND_TRIP
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A slow queue takes longer to show that it shrinks"
+)
+def test_service_returns_within_15_s_on_a_network_that_serves_one_query_a_second():
+    for seed in range(12):
+        assert after_an_overload(4, 180, 1.5, seed)[0].queued < 8
+
+
+@pytest.mark.parametrize("silence", [0, 15])
+@pytest.mark.parametrize("seconds", [40, 140])
+def test_a_light_user_is_served_within_15_s_of_a_long_overloads_end(seconds, silence):
+    hosts = Hosts(streams=0)
+    hosts.load(0.4, seconds)
+    hosts.world.run(silence)
+    hosts.load(0.4, 15)
+    hosts.free = 4
+    hosts.load(0.4, 15)
+    calm = hosts.load(0.4, 15)
+    assert max(job.waited for job in calm) < ANSWER_SECONDS and not len(hosts.queue)
+
+
+def test_one_flow_leaves_others_some_of_the_gateways_places():
+    hosts = Hosts(streams=0)
+    jobs = [Job(hosts) for _ in range(MAX_OPEN_QUERIES)]
+    hosts.world.run(0.5)
+    assert all(job.failure for job in jobs[-500:]) and not any(job.failure for job in jobs[:7000])
+
+
+class Opening(Job):
+    begins_checks, blocked = True, refusals.JURORS_FULL
+
+
+def test_new_conversations_are_refused_within_5_s_while_jurors_are_busy_with_others():
+    hosts = Hosts()
+    new, later = Opening(hosts, "new"), Job(hosts, "later")
+    later.blocked = refusals.JURORS_FULL
+    hosts.world.run(5)
+    assert new.failure.cause == "jurors_full"
+    hosts.world.run(60)
+    assert not later.failure
+
+
+def test_new_conversations_wait_behind_their_own_batch_and_behind_later_turns():
+    hosts = Hosts(streams=4, lengths=lambda: 100)
+    Opening(hosts, "new").blocked = None
+    hosts.load(2, 1, flow="later")
+    new, later = Opening(hosts, "new"), Job(hosts, "later")
+    later.blocked = refusals.JURORS_FULL
+    hosts.world.run(30)
+    new.blocked = later.blocked = None
+    hosts.world.run(1)
+    assert later.waited and not new.waited and not new.failure

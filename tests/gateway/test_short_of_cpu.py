@@ -8,7 +8,6 @@ import pytest
 from hearthnet.gateway.outcome import Completion, Options
 from hearthnet.gateway.pacer import STRETCH_SECONDS, Pacer
 from hearthnet.gateway.query import Query
-from hearthnet.gateway.shedding import OVERLOAD_WAIT_SECONDS
 from hearthnet.lab.world import Machine, World
 from hearthnet.overlay.client.exchange import Exchange
 from tests.gateway.rig import completed, failed, request, town, under_way
@@ -190,7 +189,7 @@ def test_a_heavy_user_is_not_refused_because_turns_of_the_loop_are_long():
     assert max(reading.ended - reading.asked for reading in readings[-40:]) < 3
 
 
-def test_a_gateway_whose_processor_is_full_refuses_soon_and_says_why(spent, monkeypatch):
+def test_a_gateway_whose_processor_is_full_refuses_at_half_time_and_says_why(spent, monkeypatch):
     network = town(profile="instant")
     machine, readings, admit = network.gateway.runtime, [], Query.admit
 
@@ -202,12 +201,12 @@ def test_a_gateway_whose_processor_is_full_refuses_soon_and_says_why(spent, monk
 
     monkeypatch.setattr(Query, "admit", costly)
     for seed in range(400):
-        readings.append(network.ask(request(seed=seed, max_tokens=1), Options(deadline=60)))
+        readings.append(network.ask(request(seed=seed, max_tokens=1), Options(deadline=16)))
         network.world.run(0.05)
     network.finish(*readings)
     refused = [each.endings[0] for each in readings if not isinstance(each.endings[0], Completion)]
     assert {each.cause for each in refused} == {"processor_full"} and len(readings) - len(refused) > 190
-    assert max(each.ended - each.asked for each in readings) < 2 * OVERLOAD_WAIT_SECONDS
+    assert max(each.ended - each.asked for each in readings) < 10
 
 
 def test_a_callback_that_raises_or_is_cancelled_holds_up_no_other():

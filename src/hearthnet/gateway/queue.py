@@ -3,26 +3,25 @@
 - Only a window of queries may be looking for a host or uploading at once. Each that a host accepts widens
   it, and each that finds no room halves it and pauses the queue. Hosts that have no room for a long prompt
   may have some for a short one, so those go on.
-- The next to go is the oldest query of the client that has the fewest under way. But a query that comes
-  alone, after a burst that seems to be its client's, is likely another's. One at a time may go first.
-  An answer under way goes before new queries, unless the uplink has room only for them.
-- A query waits for up to half of its time. But in an overload, which `Shedding` tells from a batch job, it is
-  refused after a short wait, so that little is left to work off when the overload ends.
+- The next turn is for the flow that has the fewest under way. An answer under way goes before new queries,
+  unless the uplink has room only for them.
+- A flow is served oldest first, unless its `Trend` shows that it has room for all that now come.
+- A query waits for up to half of its time, whether it is of a batch job or an overload.
+- Jurors' room is for conversations under way. A new one waits long for it only behind its own flow's.
 """
 
-from collections import deque
+from bisect import bisect
+from collections import defaultdict, deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import takewhile
-from math import inf
+from math import inf, nextafter
 from typing import Protocol
-
-from cachetools import LRUCache
 
 from hearthnet.gateway import refusals
 from hearthnet.gateway.outcome import Failure
-from hearthnet.gateway.shedding import OVERLOAD_WAIT_SECONDS, Phase, Shedding
+from hearthnet.gateway.trend import SLOW_SECONDS, Trend
 from hearthnet.net.runtime import Runtime, Timer, uniform
 
 FIRST_WINDOW = 32
@@ -32,12 +31,12 @@ LONGEST_PAUSE_SECONDS = 1.0
 TICK_SECONDS = 0.25
 # A query that could go, and gets its turn this much later, has waited for the processor.
 HELD_UP_SECONDS = 0.05
-MAX_IDLE_FLOWS = 64
-# A query comes alone if none has come for this long, and so many wait that one more ahead delays them little.
-LONE_SECONDS = 1.0
-BURST_QUERIES = 32
+# A slow answer counts this much less after each later one.
+NEEDED_DECAY = 0.9
+# One flow leaves a sixteenth of the gateway's places to the others.
+MAX_FLOW_QUERIES = 7680
 # The official clients ignore a longer Retry-After.
-LONGEST_RETRY_SECONDS = 60.0
+RETRY_SECONDS = (1.0, 60.0)
 
 
 class Waiter(Protocol):
@@ -46,16 +45,12 @@ class Waiter(Protocol):
     """By the queue's clock."""
     short: bool
     """Whether any host reads its prompt in a moment. All of a flow are alike in this."""
-    piled_up: bool
-    """Whether it came while the gateway stood still. They are alike in this too."""
+    begins_checks: bool
+    """Whether it opens a conversation that needs jurors. They are alike in this too."""
 
     @property
     def flow(self) -> Hashable:
-        """Queries of one flow go in order, and flows share the room fairly."""
-
-    @property
-    def mark(self) -> Hashable:
-        """The same when its request is sent again."""
+        """Flows share the room fairly."""
 
     @property
     def under_way(self) -> bool:
@@ -72,40 +67,64 @@ class Waiter(Protocol):
 
 @dataclass
 class _Flow:
-    shedding: Shedding
     waiting: deque[Waiter] = field(default_factory=deque)
+    """Answers under way, and then the rest by age."""
     open: int = 0
     """Its queries, waiting or not."""
-    arrived_at: float = -inf
-    vacant_since: float = inf
-    """When the first query ended after that. Long ago if that one went first, and so filled no place."""
-    ahead: Waiter | None = None
-    """The open query that went before its turn."""
     cause: Failure | None = None
     """What it last had to wait for."""
+    busy_at: float = -inf
+    """When it was last seen with a query under way."""
+    began: dict[Waiter, tuple[float, float]] = field(default_factory=dict)
+    """When each query was last admitted, and the seconds that it has in all."""
+    needed: float = 0.0
+    """The share of their time that its queries have lately taken after the queue."""
+    trend: Trend = field(default_factory=Trend)
 
-    def add(self, query: Waiter, now: float, pile: int) -> None:
-        self.open += 1
+    @property
+    def admitted(self) -> int:
+        return self.open - len(self.waiting)
+
+    def rank(self) -> tuple[bool, int]:
+        return self.cause is refusals.JURORS_FULL and self.waiting[0].begins_checks, self.admitted
+
+    def add(self, query: Waiter) -> None:
         if not self.waiting:
             self.cause = None
-        oldest = next((each for each in self.waiting if each is not self.ahead), query)
-        self.shedding.note_arrival(query.mark, self.open, now - oldest.waiting_since, pile)
-        # Each query of a slow batch comes alone too, but it takes the place of one that has just ended.
-        replaces = self.vacant_since <= now < self.vacant_since + LONE_SECONDS
-        lone = now >= self.arrived_at + LONE_SECONDS and not replaces
-        self.arrived_at, self.vacant_since = now, inf
-        if lone and not self.ahead and len(self.waiting) >= BURST_QUERIES:
-            self.ahead, self.vacant_since = query, -inf
-            self.waiting.appendleft(query)
-        else:
-            self.waiting.append(query)
+            self.trend.note_empty(query.waiting_since)
+        self.waiting.append(query)
+        self.open += 1
+        self.trend.note_arrival(query.waiting_since, self.open)
 
-    def next(self) -> Waiter:
-        """An answer that moves to another host sends all of itself, so a new query may fit where it can't."""
-        first = self.waiting[0]
-        if first.under_way and first.obstacle():
-            return next((each for each in self.waiting if not each.under_way), first)
-        return first
+    def next(self, now: float) -> Waiter:
+        waiting, trend = self.waiting, self.trend
+        # An answer that moves to another host sends all of itself, so a new query may fit where it can't.
+        if waiting[0].under_way and not waiting[0].obstacle():
+            return waiting[0]
+        if trend.shrinks(now, self.open):
+            # The query that made the peak may be new too, or be the last of a burst.
+            new = self._count_since(nextafter(trend.peaked_at, inf)) or self._count_since(trend.peaked_at)
+            # More would have a queue of their own, and leave the backlog nothing.
+            if 0 < new <= trend.swing(now):
+                return waiting[-new]
+        return waiting[-self._count_since(-inf)]
+
+    def longest_wait(self, query: Waiter, now: float, clock: float) -> float:
+        since = query.waiting_since
+        seconds = clock - since + query.deadline - now
+        limits = [0 if self.trend.is_stale(since) else seconds / 2]
+        # Some costs show only once an answer ends, so a long queue that is let in together doubles them.
+        if self.trend.grows(clock):
+            limits.append(max(SLOW_SECONDS, seconds * (1 - 2 * self.needed)))
+        if query.begins_checks and self.cause is refusals.JURORS_FULL:
+            limits.append(max(0, self.busy_at - since) + SLOW_SECONDS - 2 * TICK_SECONDS)
+        return min(limits)
+
+    def _count_since(self, time: float) -> int:
+        older = bisect(
+            self.waiting, False, key=lambda each: each.waiting_since >= time and not each.under_way
+        )
+        return len(self.waiting) - older
 
 
 class Queue:
@@ -113,11 +132,7 @@ class Queue:
         """`clock` times the waits. It stands still in a pause of the gateway, which shows no want of room."""
         self._runtime = runtime
         self._clock = clock
-        self._flows: dict[Hashable, _Flow] = {}
-        self._idle = LRUCache[Hashable, _Flow](MAX_IDLE_FLOWS)
-        """Flows that are being shed or tried, and have no query open."""
-        self._pile = 0
-        """The open queries that piled up."""
+        self._flows = defaultdict[Hashable, _Flow](_Flow)
         self._opening: set[Waiter] = set()
         self._window: float = FIRST_WINDOW
         self._paused_until = {True: 0.0, False: 0.0}
@@ -130,18 +145,16 @@ class Queue:
         return sum(len(flow.waiting) for flow in self._flows.values())
 
     def add(self, query: Waiter) -> None:
-        if query.flow not in self._flows:
-            idle = query.flow in self._idle
-            self._flows[query.flow] = self._idle.pop(query.flow) if idle else _Flow(Shedding(self._clock))
-        self._flows[query.flow].add(query, self._clock(), 0 if query.piled_up else self._pile)
-        self._pile += query.piled_up
+        self._flows[query.flow].add(query)
         self._wake()
 
     def put_back(self, query: Waiter) -> None:
         """An admitted query needs another host. It goes before those that have waited less."""
         flow = self._flows[query.flow]
-        older = takewhile(lambda other: other.waiting_since < query.waiting_since, flow.waiting)
-        flow.waiting.insert(0 if query.under_way or query is flow.ahead else len(list(older)), query)
+        older = takewhile(
+            lambda each: each.under_way or each.waiting_since < query.waiting_since, flow.waiting
+        )
+        flow.waiting.insert(0 if query.under_way else len(list(older)), query)
         self.release(query)
 
     def no_room(self, query: Waiter, cause: Failure, seconds: float) -> None:
@@ -176,20 +189,16 @@ class Queue:
 
     def remove(self, query: Waiter, waiting: bool) -> None:
         flow = self._flows[query.flow]
+        began, seconds = flow.began.pop(query, (0.0, inf))
         if not waiting:
+            flow.needed = max(min(1, (self._clock() - began) / seconds), NEEDED_DECAY * flow.needed)
             self._paused_until = {True: 0.0, False: 0.0}  # It has left room somewhere.
-            flow.shedding.note_served()
+            flow.trend.note_served()
         elif query in flow.waiting:
             flow.waiting.remove(query)
         flow.open -= 1
-        self._pile -= query.piled_up
-        flow.vacant_since = min(flow.vacant_since, self._clock())
-        if flow.ahead is query:
-            flow.ahead = None
         if not flow.open:
             del self._flows[query.flow]
-            if flow.shedding.phase is not Phase.WAITING:
-                self._idle[query.flow] = flow
         self.release(query)
 
     def _wake(self) -> None:
@@ -198,18 +207,18 @@ class Queue:
 
     def _admit_one(self, due: float) -> None:
         """Only one, so that the `Pacer` can break a burst off."""
-        self._step = None
-        now, full = self._runtime.now(), len(self._opening) >= int(self._window)
+        self._step, now, clock = None, self._runtime.now(), self._clock()
         flows = (flow for flow in self._flows.values() if flow.waiting)
-        for flow in sorted(flows, key=lambda flow: flow.open - len(flow.waiting)):
-            query = flow.next()
-            shut = full or now < self._paused_until[query.short]
+        for flow in sorted(flows, key=_Flow.rank):
+            query = flow.next(clock)
+            shut = len(self._opening) >= int(self._window) or now < self._paused_until[query.short]
             if cause := query.obstacle() or (self._cause if shut else None):
                 self._hold(flow, cause)
             else:
                 if now > due + HELD_UP_SECONDS:
                     self._hold(flow, refusals.PROCESSOR_FULL)
                 flow.waiting.remove(query)
+                flow.began[query] = clock, max(1, query.deadline - now + clock - query.waiting_since)
                 self._opening.add(query)
                 self._wake()
                 query.admit(flow.cause)
@@ -220,16 +229,16 @@ class Queue:
         self._tick = self._tick or self._runtime.call_later(TICK_SECONDS, self._on_tick)
 
     def _on_tick(self) -> None:
-        self._tick, now = None, self._runtime.now()
+        self._tick, now, clock = None, self._runtime.now(), self._clock()
+        least, most = RETRY_SECONDS
         for flow in list(self._flows.values()):
-            sheds = flow.shedding.sheds(flow.open)
-            for query in list(flow.waiting):
-                waited = self._clock() - query.waiting_since
-                late = waited > query.deadline - now or (sheds and waited > OVERLOAD_WAIT_SECONDS)
-                if late and flow.cause and not query.under_way:
+            if flow.admitted > sum(each in flow.began for each in self._opening):
+                flow.busy_at = clock
+            for place, query in enumerate(list(flow.waiting), flow.admitted):
+                waited = clock - query.waiting_since
+                hopeless = place >= MAX_FLOW_QUERIES or waited > flow.longest_wait(query, now, clock)
+                if hopeless and flow.cause and not query.under_way:
                     # Spread out, so that those refused together don't return together.
-                    least = OVERLOAD_WAIT_SECONDS if sheds else waited
-                    retry = min(LONGEST_RETRY_SECONDS, least * (1 + 2 * uniform(self._runtime)))
-                    flow.shedding.note_refusal(query.mark)
+                    retry = min(most, max(least, waited) * (1 + 2 * uniform(self._runtime)))
                     query.fail(replace(flow.cause, retry_after=retry))
         self._wake()

@@ -1,0 +1,67 @@
+"""Whether a flow's queue is shrinking, from the moment that it was last empty.
+
+Oldest first keeps the longest wait least, so a queue that holds its size or grows is served in order. One
+that shrinks has room for all that now come. They go first, and the backlog gets the rest.
+
+A backlog keeps hosts and jurors full, though, which slows even those that pass it. So once new queries pass,
+the part that joined a slow and still growing queue is stale, and is refused. A burst came while the queue was
+new, and a pool of workers doesn't grow, so those lose nothing.
+"""
+
+from collections import deque
+from math import inf
+
+# A queue is slow once it has stood this long.
+SLOW_SECONDS = 5.0
+# A steady flow's size swings, as answers end together and workers think: by two, and by this long's arrivals.
+SWING_QUERIES, SWING_SECONDS = 2, 1.5
+# A flow grows or shrinks only if it does so by this much for each query. So nothing is passed without end.
+LEAST_SLOPE = 0.125
+# A fall of more than so many swings is forgotten, so that the next rise shows soon.
+MEMORY_SWINGS = 3
+# A peak that comes this soon after growth is of its making.
+GROWTH_SECONDS = 15.0
+
+
+class Trend:
+    def __init__(self) -> None:
+        self._vacancies = 0.0
+        """The places that served queries have left. An arrival that finds none is growth."""
+        self.peaked_at = self._grew_at = self._slow_at = self._stale_until = -inf
+        self._peak, self._passed_since = 0.0, inf
+        self._arrivals: deque[float] = deque()
+
+    def note_empty(self, now: float) -> None:
+        """A new queue begins, unless it was refusals that emptied this one. Its overload may go on."""
+        if now > self._stale_until + SLOW_SECONDS:
+            self._slow_at, self._peak, self._vacancies = now + SLOW_SECONDS, 0, 0
+
+    def note_served(self) -> None:
+        self._vacancies += 1 + LEAST_SLOPE
+
+    def note_arrival(self, now: float, open_queries: int) -> None:
+        self._arrivals.append(now)
+        if self._vacancies >= 1:
+            self._vacancies = min(self._vacancies - 1, open_queries / 2)
+        else:
+            self._grew_at = now
+        self._peak = min(self._peak - LEAST_SLOPE, open_queries + MEMORY_SWINGS * self.swing(now))
+        if open_queries >= self._peak:
+            self._peak, self.peaked_at = open_queries, now
+        self._passed_since = min(self._passed_since, now) if self.shrinks(now, open_queries) else inf
+        if now > self._passed_since + SWING_SECONDS and self._grew_at > self.peaked_at - GROWTH_SECONDS:
+            self._stale_until = max(self._passed_since, self._grew_at)
+
+    def grows(self, now: float) -> bool:
+        return now < self._grew_at + SLOW_SECONDS
+
+    def shrinks(self, now: float, open_queries: int) -> bool:
+        return open_queries + self.swing(now) < self._peak
+
+    def is_stale(self, arrived: float) -> bool:
+        return self._slow_at < arrived < self._stale_until
+
+    def swing(self, now: float) -> int:
+        while self._arrivals and self._arrivals[0] <= now - SWING_SECONDS:
+            self._arrivals.popleft()
+        return SWING_QUERIES + len(self._arrivals)

@@ -252,6 +252,10 @@ DOCTORED = {
         "one_order",
         change(Listing, lambda e: e.at > 100, added=(replace(RISE, reputation=1.0), DROP)),
     ),
+    "another reason": (
+        "one_order",
+        change(Listing, lambda e: e.node == HOST and e.at > 50, added=(RISE, replace(DROP, reason="other"))),
+    ),
     "gap": ("one_order", change(Listing, lambda e: e.node == HOST and e.at > 50, added=(DROP,))),
     "another hash": ("one_order", status(HOST, 50, 51, chain="other")),
     "two committees": ("one_committee", status(HOST, 0, 300, committee=("other",))),

@@ -116,6 +116,7 @@ class Verdict(msgspec.Struct, frozen=True):
     standing: str
     reputation: float
     time: float
+    reason: str = ""
 
 
 class Listing(_Tagged):

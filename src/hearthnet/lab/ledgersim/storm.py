@@ -9,10 +9,11 @@
 import math
 from functools import partial
 
+from hearthnet.lab.events import Event
 from hearthnet.lab.ledgersim.cluster import Delivery, Node
 from hearthnet.lab.ledgersim.forgery import forge
 from hearthnet.lab.ledgersim.referee import HONEST_SKEW_SECONDS
-from hearthnet.lab.ledgersim.story import LOPSIDED, Disks, Story, await_seats, copy_disks
+from hearthnet.lab.ledgersim.story import LOPSIDED, Disks, Story, await_seats, copy_disks, furthest
 from hearthnet.ledger.consensus.replica import Replica
 from hearthnet.ledger.consensus.restart import answers_enough
 from hearthnet.ledger.follow import disk
@@ -71,6 +72,19 @@ class Storm(Story):
             relay.machine.skew = max(-HONEST_SKEW_SECONDS, min(relay.machine.skew, HONEST_SKEW_SECONDS))
         self.remove(self.liars[1::2])
         self.world.at(self.world.time + DEAF_SECONDS, self._let_all_resume)
+
+    def calm(self) -> list[Event]:
+        """Most verdicts commit only in the calm. So the follower's are harmed after it, and read again."""
+        history, follower, friend = super().calm(), self.followers[0], furthest(self._honest).replica
+        follower.crash()
+        if self.random.random() < 0.3:
+            self._spoil_verdict(follower)
+        else:
+            follower.lose_disk({})
+        self.give_link(follower, friend)
+        follower.start()
+        assert follower.ledger
+        return history + self.read({follower: follower.ledger}, friend.roster.verdict_count)
 
     def deliveries(self, sender: Node, receiver: Node, message: Message, encoded: bytes) -> list[Delivery]:
         random = self.random

@@ -6,7 +6,7 @@ Unlike a scenario's faults, a story's can strike at a message, and can depend on
 import logging
 from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 
 from hearthnet.lab import events, operators
@@ -81,7 +81,7 @@ class Story(Cluster, ABC):
         story = cls(seed)
         story.rage()
         story.end()
-        return story._calm()
+        return story.calm()
 
     @abstractmethod
     def rage(self) -> None:
@@ -196,7 +196,7 @@ class Story(Cluster, ABC):
         relay.start()
         self.note("recoveries", relay)
 
-    def _calm(self) -> list[Event]:
+    def calm(self) -> list[Event]:
         world, referee = self.world, self.referee
         began, height, count = world.time, referee.height, len(referee.verdicts)
         live = {node: node.ledger for node in self.nodes if node.ledger}
@@ -206,21 +206,26 @@ class Story(Cluster, ABC):
                 raise Violation(f"no progress: {heights}")
             world.run(0.25)
             referee.check_nodes()
-        seconds = round(world.time - began, 2)
+        self._counts["verdicts"] = len(referee.verdicts)
+        self._counts["hand-overs"] = sum(bool(head.successor) for head in referee.heads.values())
+        found = Refereed(referee.height, {**self._counts, "seconds_to_recover": round(world.time - began, 2)})
+        return [*self._planned(), *self.read(live, count), found]
+
+    def read(self, live: Mapping[Node, Replica | Follower], count: int) -> list[Event]:
+        """What these nodes say, and what was committed. Each must list at least `count` verdicts."""
+        world, began = self.world, self.world.time
         lists: dict[Node, tuple[events.Verdict, ...]] = {}
         for node, ledger in live.items():
             readings.list_verdicts(ledger, partial(lists.__setitem__, node), insist=True)
         world.run_until(lambda: len(lists) == len(live), CALM_SECONDS)
-        committed = tuple(readings.as_listed(verdict) for _, verdict in sorted(referee.verdicts.items()))
-        history = [*self._planned(), events.Listing("referee", began, world.time, 0, committed)]
+        committed = tuple(readings.as_listed(each) for _, each in sorted(self.referee.verdicts.items()))
+        history: list[Event] = [events.Listing("referee", began, world.time, 0, committed)]
         for node, ledger in live.items():
             if node not in lists or not count <= len(lists[node]) <= len(committed):
                 raise Violation(f"lost verdict: {node.name} doesn't list the {count} committed")
             history.append(events.Listing(node.name, began, world.time, 0, lists[node]))
             history.append(readings.status(node.name, ledger, began, world.time, ready=True))
-        self._counts["verdicts"] = len(committed)
-        self._counts["hand-overs"] = sum(bool(head.successor) for head in referee.heads.values())
-        return [*history, Refereed(referee.height, {**self._counts, "seconds_to_recover": seconds})]
+        return history
 
     def _planned(self) -> list[Event]:
         """Any host may be convicted here, so all count as cheats."""

@@ -3,7 +3,7 @@
     python experiments/heavy.py [SEED [SECONDS]]
 
 It starts a network with the default `entry_rate` and the audit rate of settled hosts, and runs on 0.4.0 too.
-Every answer is compared with the stand-in's own. The hosts and relays need about three cores, and the gateway one.
+Every answer is compared with the stand-in's own. It needs four cores.
 """
 
 import asyncio

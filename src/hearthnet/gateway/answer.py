@@ -61,7 +61,7 @@ class Answer:
     def extend(self, attempt: Attempt, tokens: list[Token]) -> None:
         self._open_part(attempt.host.id).tokens += len(tokens)
         self.tokens += tokens
-        self.display.add(tokens, attempt.ticks)
+        self.display.add(tokens, attempt.ticks, attempt.frames)
 
     def seal(self, transcript: Transcript) -> None:
         """The newest part is over."""

@@ -1,6 +1,7 @@
 """Turns an answer's tokens into the text that its user may see now.
 
 Each frame's tokens are spread over the ticks until the next frame, and the first share leaves at once.
+Frames that were checked together leave at the pace at which they came.
 """
 
 from collections.abc import Callable
@@ -31,7 +32,7 @@ class Display:
         self._beat = beat
         self._show = show
         self._waiting: list[Token] = []
-        self._ticks_left = 0
+        self._pieces_left, self._stride = 0, 1
         self._ticking = False
         self._pieces: list[str] = []
 
@@ -40,10 +41,11 @@ class Display:
         """All that has been rendered, shown or not."""
         return "".join(self._pieces)
 
-    def add(self, tokens: list[Token], ticks: int) -> None:
-        """`ticks` may pass until the next tokens."""
+    def add(self, tokens: list[Token], ticks: int, frames: int = 1) -> None:
+        """The next tokens may be so many `frames` of so many `ticks` away."""
         self._waiting += tokens
-        self._ticks_left = ticks if self._show else 1
+        pieces, self._stride = (frames, ticks) if frames > 1 else (ticks, 1)
+        self._pieces_left = pieces if self._show else 1
         self._play()
 
     def finish(self) -> None:
@@ -64,12 +66,12 @@ class Display:
             self._play()
 
     def _play(self) -> None:
-        count = -(-len(self._waiting) // max(1, self._ticks_left))
+        count = -(-len(self._waiting) // max(1, self._pieces_left))
         tokens, self._waiting = self._waiting[:count], self._waiting[count:]
-        self._ticks_left -= 1
+        self._pieces_left -= 1
         if self._waiting and not self._ticking:
             self._ticking = True
-            self._beat.at_next(1, self._on_tick)
+            self._beat.at_next(1, self._on_tick, skip=self._stride - 1)
         self._put(self.renderer.feed(tokens))
 
     def _put(self, text: str, last: bool = False) -> None:

@@ -3,10 +3,9 @@
 from cachetools import LRUCache
 
 from hearthnet.gateway.outcome import Completion
-from hearthnet.models.outline import BYTES_PER_TOKEN
 from hearthnet.models.request import Request
 from hearthnet.models.sharing import Caching, opens
-from hearthnet.net.wire import encode
+from hearthnet.models.text import estimate_tokens
 
 # A slow host takes a second for this many.
 LONG_TOKENS = 1000
@@ -31,7 +30,8 @@ class Rereads:
     def note(self, request: Request, caching: Caching, completion: Completion) -> None:
         if not opens(request):
             return
-        head = encode((request.tools, [each for each in request.messages if each.role == "system"]))
-        if (tokens := min(len(head) // BYTES_PER_TOKEN, completion.prompt_tokens)) >= LONG_TOKENS:
+        system = tuple(each for each in request.messages if each.role == "system")
+        head = Request("", system, 0, tools=request.tools)
+        if (tokens := min(estimate_tokens(head), completion.prompt_tokens)) >= LONG_TOKENS:
             again = hash(head) in self._heads and 2 * completion.cached_tokens < tokens
             self._heads[hash(head)] = tokens * (again and caching == "shared")

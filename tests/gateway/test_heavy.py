@@ -1,0 +1,58 @@
+"""A gateway with many streams, which checks several frames at once."""
+
+from itertools import pairwise
+
+import pytest
+
+from hearthnet.crypto import signing
+from hearthnet.host.stream import Stream
+from hearthnet.models.engine import Token
+from hearthnet.overlay.client import switchboard
+from tests.gateway.rig import completed, request, right_answer, town, under_way
+
+
+@pytest.fixture(autouse=True)
+def crowded(monkeypatch):
+    monkeypatch.setattr(switchboard, "MANY_CIRCUITS", 0)
+
+
+def test_text_flows_at_the_pace_of_its_frames_with_under_half_of_the_checks(monkeypatch):
+    network, checks, verify = town(), [], signing.verify
+
+    def counted(signer, statement, signature):
+        checks.append(statement.startswith(b"hearthnet frame"))
+        return verify(signer, statement, signature)
+
+    monkeypatch.setattr(signing, "verify", counted)
+    completed(network, reading := network.ask(request(max_tokens=800)))
+    times = [time for time, _ in reading.pieces]
+    assert 0 < sum(checks) < (times[-1] - times[0]) / 0.4 / 2
+    assert times[0] - reading.asked < 0.3 and max(b - a for a, b in pairwise(times)) < 0.61
+
+
+@pytest.mark.parametrize("frame", range(2, 8))
+def test_unsigned_text_is_never_shown_whichever_frame_of_a_batch_has_it(frame, monkeypatch):
+    network, steps, advance = town(), [], Stream._advance
+
+    def forge(stream):
+        advance(stream)
+        steps.append(stream)
+        if len(steps) == frame:
+            stream.tokens[-1] = Token(1, b"FORGED")
+
+    monkeypatch.setattr(Stream, "_advance", forge)
+    assert len(completed(network, network.ask(request(max_tokens=300))).hosts) == 2
+
+
+@pytest.mark.parametrize("seconds", [1.0, 1.4, 1.8])
+@pytest.mark.parametrize("lost", ["host", "path"])
+def test_an_answer_goes_on_from_its_checked_text(lost, seconds):
+    network = town()
+    reading, host = under_way(network, request(max_tokens=400))
+    network.world.run(seconds)
+    if lost == "host":
+        next(network.machines[key] for key, each in network.hosts.items() if each is host).crash()
+    else:
+        next(link for link, circuits in network.gateway.client._circuits.items() if circuits).close()
+    assert right_answer(reading.request) != reading.text
+    assert len(completed(network, reading).hosts) == (2 if lost == "host" else 1)

@@ -4,18 +4,9 @@ from graphlib import TopologicalSorter
 
 import grimp
 
-# Each of these closes a circle that has yet to be broken.
-REMAINING = {
-    "hearthnet.audit.summons": {"hearthnet.audit.case"},
-    "hearthnet.lab.routesim.commons": {"hearthnet.lab.routesim.network"},
-}
-
 
 def test_imports_form_no_circle():
     graph = grimp.build_graph("hearthnet", cache_dir=None)
-    imports = {
-        module: graph.find_modules_directly_imported_by(module) - REMAINING.get(module, set())
-        for module in graph.modules
-    }
+    imports = {module: graph.find_modules_directly_imported_by(module) for module in graph.modules}
     order = list(TopologicalSorter(imports).static_order())  # It raises CycleError, which names the circle.
     assert order.index("hearthnet.net.wire") < order.index("hearthnet.gateway.core")

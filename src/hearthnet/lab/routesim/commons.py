@@ -1,22 +1,25 @@
 """The simulator's doors and bulletin, with the real rules of each, and the colluders' misuse of them."""
 
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from functools import partial
+from random import Random
 from statistics import fmean
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from hearthnet.lab.peak import COLLUDING
+from hearthnet.lab.scripted import ScriptedLedger
+from hearthnet.lab.world import Machine
 from hearthnet.ledger.bulletin import Allowance, Listing, Wish
+from hearthnet.ledger.records import Node
 from hearthnet.ledger.state.slots import grant
 from hearthnet.overlay.client.exchange import PATHS
 from hearthnet.overlay.wire.cells import Crowding
 from hearthnet.relay.core import HOUSEKEEPING_SECONDS
 from hearthnet.relay.crowding import Crowds
+from hearthnet.routing.hosts import Hosts
 from hearthnet.routing.prompt import Prompt
 from hearthnet.routing.slots import Slots, find
-
-if TYPE_CHECKING:
-    from hearthnet.lab.routesim.network import Network, SimulatedHost
 
 # From a host's request for a slot to the gateways, by way of the ledger.
 LEDGER_SECONDS = 4.0
@@ -27,14 +30,40 @@ SWAMPED_SHARE = 0.23
 FURTHER_SLOTS = 4
 
 
+class HostView(Protocol):
+    """What doors and the bulletin know of a simulated host."""
+
+    node: Node
+    colludes: bool
+    cheat: frozenset[str]
+    alive: bool
+
+
+class NetworkView(Protocol):
+    """What they know of its network."""
+
+    model: str
+    runtime: Machine
+    random: Random
+    cheat: frozenset[str]
+    table: Hosts
+    counts: Counter[str]
+
+    @property
+    def ledger(self) -> ScriptedLedger: ...
+
+    @property
+    def hosts(self) -> Sequence[HostView]: ...
+
+
 class Doors:
-    def __init__(self, network: "Network", count: int) -> None:
+    def __init__(self, network: NetworkView, count: int) -> None:
         self._network = network
         self.crowds = [Crowds(network.runtime.now) for _ in range(count)]
         self._colluders = range(round(COLLUDING * count) if "doors" in network.cheat else 0)
         network.runtime.call_later(HOUSEKEEPING_SECONDS, self._review)
 
-    def refusals(self, host: "SimulatedHost", tolerates: Crowding, shares: int) -> list[Crowding]:
+    def refusals(self, host: HostView, tolerates: Crowding, shares: int) -> list[Crowding]:
         """What those of a request's doors say that turn it away. After one refusal, a third is asked."""
         said: list[Crowding] = []
         for asked, door in enumerate(self._network.random.sample(host.node.doors, PATHS)):
@@ -49,7 +78,7 @@ class Doors:
     def _review(self) -> None:
         network = self._network
         network.runtime.call_later(HOUSEKEEPING_SECONDS, self._review)
-        guests: list[list[SimulatedHost]] = [[] for _ in self.crowds]
+        guests: list[list[HostView]] = [[] for _ in self.crowds]
         for host in network.hosts:
             for door in host.node.doors if host.alive else ():
                 guests[door].append(host)
@@ -62,9 +91,9 @@ class Doors:
 
 
 class Bulletin:
-    def __init__(self, network: "Network") -> None:
+    def __init__(self, network: NetworkView) -> None:
         self._network = network
-        self._allowances: defaultdict[SimulatedHost, Allowance] = defaultdict(Allowance)
+        self._allowances: defaultdict[HostView, Allowance] = defaultdict(Allowance)
         self._tokens: Counter[bytes] = Counter()
         self._demand: Counter[bytes] = Counter()
         if network.cheat & {"widen", "scatter"}:
@@ -76,11 +105,11 @@ class Bulletin:
             self._tokens[listing.tag] = end.tokens
             self._demand[listing.tag] += 1
 
-    def ask(self, host: "SimulatedHost", wish: Wish) -> None:
+    def ask(self, host: HostView, wish: Wish) -> None:
         if host.alive and "hoard" not in host.cheat:
             self._network.runtime.call_later(LEDGER_SECONDS, partial(self._commit, host, wish))
 
-    def _commit(self, host: "SimulatedHost", wish: Wish) -> bool:
+    def _commit(self, host: HostView, wish: Wish) -> bool:
         ledger = self._network.ledger
         if granted := grant(ledger.roster, host.node, self._allowances[host], wish, ledger.time):
             change, self._allowances[host] = granted

@@ -151,6 +151,7 @@ and a [glossary](../docs/glossary.md).
 | [Own forms of call](own-forms-of-call.md) | Find a template's form of tool call by rendering one, and translate it before the hold-back |
 | [Does the template show it?](does-the-template-show-it.md) | Render each request with labels first, and rearrange or refuse what a template would drop |
 | [Between two steps](between-two-steps.md) | Draw in C on llama.cpp's threads, do the rest beside the step, and keep a stream's cells together |
+| [On a real GPU](on-a-real-gpu.md) | What an H200 showed, beside llama-server, and what is still unmeasured |
 | [A true memory cap](a-true-memory-cap.md) | Ask llama.cpp what a model takes, shrink for judged models, and let jurors abstain |
 | [An engine that dies](an-engine-that-dies.md) | Why AMX killed every host, and a self-test in a process of its own |
 | [A budget for thoughts](a-budget-for-thoughts.md) | A mask closes the thought, and jurors derive the same one |

@@ -74,4 +74,4 @@ A trained mixture of experts came later: Granite 3.1 1B-A400M at Q4_K_M, calibra
 answers passed, at 68% of a tolerance and 19% of proof at most. Q3_K_M was in doubt in 41 of 48. So was the *better* Q8_0 made from the original weights, in 34 of 48: a host must run
 the ledger's own file. Its margin's tolerance is 2.4 logits against SmolLM2's 0.8, which gives a drafting cheat more room.
 
-There has still been no GPU. `honest.py gpu:cpu cpu:gpu` and `speed.py` are kept for whoever has one.
+[A GPU came later](on-a-real-gpu.md), but no published model has run on one. `honest.py gpu:cpu cpu:gpu` and `speed.py` are kept for whoever has one.

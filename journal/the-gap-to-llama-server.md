@@ -63,6 +63,6 @@ queries away.
 These times include tokenizing, up to 19 ms, which is over before a wait is announced. Counted from the announcement, the
 first guess takes the GPU's figure from 62 to 88. **On a real machine, nine in ten is still not shown.**
 
-## Still no GPU
+## No GPU at the time
 
-We built llama.cpp for CUDA and rehearsed the whole comparison on a CPU, but no machine with a GPU could be had.
+We built llama.cpp for CUDA and rehearsed the whole comparison on a CPU, but no machine with a GPU could be had. [One came later](on-a-real-gpu.md).

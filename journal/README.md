@@ -174,4 +174,5 @@ and a [glossary](../docs/glossary.md).
 | [Checking privacy](checking-privacy.md) | Search all that each node receives, and what that found |
 | [Names](nothing-names-a-gateway.md) | Compare gateways with different pasts, field by field |
 | [A faster CI](a-faster-ci.md) | Remember signatures, give simulated tests the idle cores, and check the guards |
+| [Needless code](one-mechanism-for-each-job.md) | What a search of the ledger, the node and the commands saved, and which mechanisms only look like duplicates |
 | [Fuzzing](fuzzing.md) | Mutate live traffic inside the encryption |

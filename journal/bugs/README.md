@@ -14,7 +14,6 @@ and is not part of the project. All testers were models.
 - [A new relay displaces a lone entry, and strands conversations](a-new-relay-displaces-a-lone-entry.md)
 - [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
-- [An entry sees a listed text's length when jurors are sent it](an-entry-sees-a-listed-texts-length.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)
@@ -53,7 +52,7 @@ and is not part of the project. All testers were models.
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
-- [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
+- [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
 - [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
@@ -71,6 +70,7 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
 - [A batch that spends seconds between jobs is refused for good](batch_that_pauses_between_jobs_is_refused_for_good.md)
 - [A batch whose workers sleep never recovers from an overload beside it](batch_begun_at_once_never_recovers_from_an_overload.md)
 - [Workers that sleep and then take another job can be refused for good](workers-that-nap-are-refused-for-good.md)

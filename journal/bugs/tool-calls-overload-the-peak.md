@@ -1,6 +1,6 @@
 # With a fifth of conversations calling tools, the peak is refused
 
-Status: partly fixed
+Status: fixed
 
 Found by [measuring 0.4.0 against 0.3.0](../comparing-releases.md): at `057ad84`, 8 to 9% of queries were refused, where 0.3.0 refused none. It has no script.
 
@@ -87,4 +87,4 @@ did not end the refusals. Half of later turns still leave their homes at this lo
 
 **Tests.** `test_a_conversation_that_moves_to_another_host_keeps_the_jurors_that_both_have`,
 `test_no_more_jurors_are_asked_while_all_are_about_equally_slow` and `test_a_juror_that_is_far_slower_than_other_slow_ones_is_not_waited_for`.
-`tests/gateway/test_open_overloads.py::test_the_peak_is_served_with_a_fifth_of_conversations_calling_tools` is expected to fail.
+`tests/gateway/test_open_overloads.py::test_the_peak_is_served_with_a_fifth_of_conversations_calling_tools` passes now that circles [keep listed texts and read early](../what-jurors-keep.md).

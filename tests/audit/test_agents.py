@@ -87,7 +87,7 @@ def test_kept_jurors_are_sent_only_what_is_new_unless_they_have_forgotten_the_re
     client.ask = Mock(wraps=client.ask)
     for number in range(3):
         if number == 2:
-            town.hosts[heard[0][0]].juror._histories._held.clear()
+            town.hosts[heard[0][0]].juror.histories._held.clear()
         client.ask.reset_mock()
         asked = step(number, context=10_000)
         results = town.confirm(town.signed_answer(town.honest[0], asked), CONVERSATION)

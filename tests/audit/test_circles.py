@@ -1,7 +1,7 @@
 """A conversation with tools keeps one circle, of whom one writes and the others check."""
 
 from collections import Counter
-from itertools import count
+from itertools import count, pairwise
 
 from msgspec.structs import replace
 
@@ -38,7 +38,8 @@ def test_an_agent_of_fifty_steps_outlives_an_epoch_and_its_host():
     steps, heard, epoch = agent(town, 1200), overhear(town), town.gateway.ledger.roster.epoch.number
     seconds, endings = zip(*(next(steps) for _ in range(50)), strict=True)
     assert endings[-1].prompt_tokens > 60_000 and town.gateway.ledger.roster.epoch.number > epoch + 1
-    assert max(seconds) < 1.5 * min(seconds)
+    # Past 48,000 tokens, each step restores a little more from main memory.
+    assert max(seconds) < 2 and all(later < 1.1 * earlier for earlier, later in pairwise(seconds))
     members = {juror for juror, hearing in heard if hearing.held}
     assert len(members) == HELD_LEAD
     town.machines[endings[-1].hosts[0]].crash()

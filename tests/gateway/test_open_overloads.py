@@ -47,7 +47,6 @@ class Unchecked(Player):
         return True, True
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Six jurors a call take all of the hosts' time")
 def test_the_peak_is_served_with_a_fifth_of_conversations_calling_tools():
     network = town(hosts=16, relays=7, gateways=4, profile="peak", audit_rate=0.025, tick_seconds=0.8)
     gateways = list(network.gateways.values())

@@ -12,6 +12,8 @@ from hearthnet.gateway.outcome import Options
 from hearthnet.lab.network import Network
 from hearthnet.models.request import Message
 from hearthnet.overlay.client import paths
+from hearthnet.overlay.client.exchange import Exchange
+from hearthnet.overlay.client.exposure import Aside
 from hearthnet.overlay.wire import cells
 from hearthnet.overlay.wire.cells import Fault
 from tests.gateway.rig import TOOL, completed, lost_to, request, tool_request
@@ -73,13 +75,18 @@ def test_plain_answers_to_requests_with_tools_outlast_a_short_drop_among_six_peo
     assert not lost_to("no_jury", network, *readings)
 
 
+def is_aside(exchange):
+    return isinstance(exchange, Exchange) and isinstance(exchange._paths._exposure, Aside)
+
+
 @pytest.fixture
 def routes(monkeypatch):
     """The client, entry and host of every path that is opened."""
     opened, open_path = [], paths.Path.open
 
     def recorded(path, host, *rest):
-        if path._listener is not path._board.checkup:  # Those carry no request.
+        # Checkups and polls carry no prompt.
+        if path._listener is not path._board.checkup and not is_aside(path._listener):
             opened.append((path._board, path.entry, host))
         return open_path(path, host, *rest)
 
@@ -220,7 +227,7 @@ def test_a_tool_call_outlives_one_dead_and_one_refusing_carrier(routes, monkeypa
         "_add_host",
         lambda self, i, how, _: add_host(self, i, how, self._relay_operators[max(0, i - 2)]),
     )
-    network = Network(1, 6, 8, profile="mid").start()
+    network = Network(2, 6, 8, profile="mid").start()
     routes.clear()
     reading = network.ask(tool_request("q0", seed=0))
     network.world.run(0.3)

@@ -2,14 +2,11 @@
 
 import pytest
 
-from hearthnet.gateway.outcome import Options
-from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.network import Network
 from hearthnet.lab.peak import COLLUDING
 from hearthnet.lab.privacy import linking
 from hearthnet.ledger.records import Parameters
-from hearthnet.models.request import Tool
-from hearthnet.overlay.client.exchange import Exchange
+from tests.audit.test_borrowed import agent, holders, listed_town, uploads
 from tests.gateway.rig import request, town
 from tests.lab.test_routesim import simulate
 
@@ -43,19 +40,13 @@ def test_a_host_cannot_link_two_requests_that_begin_alike():
     assert len(set(salts)) == len(salts)
 
 
-@known("jurors are sent the whole prompt")
-def test_an_entry_does_not_see_the_length_of_a_listed_text_with_tools(monkeypatch):
-    network, sizes, begin = town(hosts=12), [], Exchange.__init__
-    tools = (Tool("tide", prose("tide", 2000), ""),)
-    network.finish(network.ask(request("When?", tools=tools, max_tokens=4), Options(cache="public")))
-    network.world.run(30)
-
-    def note(exchange, client, host, payload, *rest, **named):
-        sizes.append(len(payload) * (client is network.gateway.client))
-        begin(exchange, client, host, payload, *rest, **named)
-
-    monkeypatch.setattr(Exchange, "__init__", note)
-    network.finish(network.ask(request("Where?", tools=tools, max_tokens=4)))
+@known("a host that is no slot is sent the whole of a prompt without tools")
+def test_an_entry_does_not_see_the_length_of_a_listed_text_when_its_slots_are_full(monkeypatch):
+    network = listed_town(tools=False)
+    full = {host.key.id for host in holders(network)[1]}
+    network.gateway.auditor.usable = lambda host: host.id not in full
+    sizes = uploads(network, monkeypatch)
+    network.finish(network.ask(agent("Where?", tools=False)))
     assert max(sizes) < 2000
 
 

@@ -7,7 +7,9 @@ import pytest
 
 from hearthnet.lab.bench.workload import prose
 from hearthnet.models.engine import Busy, Grade, latest
+from hearthnet.models.placement import Placement
 from hearthnet.models.profiles import SLOW
+from hearthnet.models.scheduler import MAX_READ_AHEAD
 from hearthnet.models.standin import STANDIN, reference
 from tests.models.test_scheduler import Host, chat
 
@@ -79,3 +81,34 @@ def test_an_engine_that_is_closed_leaves_no_audit_waiting():
     juror.engine.close()
     juror.world.run(60)
     assert grades == [None, None]
+
+
+@pytest.mark.parametrize("tokens", [20, 1000])
+def test_a_flood_of_audits_that_claim_a_waiting_user_leaves_prompts_a_third_of_the_time(tokens):
+    juror = Juror()
+    for number in range(200):
+        juror.keep_lane_full(b"%d" % (number // 10), tokens, held=True)
+    juror.world.run(10)
+    began = juror.world.time
+    for number in range(10):
+        juror.answer(chat(prose(f"p{number}", 1000), max_tokens=1), f"p{number}", patience=5)
+    assert juror.world.time - began < 3 * 10
+
+
+def test_reading_ahead_delays_no_shorter_job_and_leaves_an_audit_only_the_answer():
+    alone, juror, kept = Juror().seconds_to_judge(100), Juror(), Placement(salt=b"kept")
+    for number in range(100):
+        juror.engine.read_ahead(chat(prose(f"flood{number}", 20_000)), Placement(salt=b"%d" % number))
+    juror.engine.read_ahead(chat(prose("the audit that matters", 3000)), kept)
+    assert len(juror.engine._background) == MAX_READ_AHEAD
+    assert juror.seconds_to_judge(100) == pytest.approx(alone)
+    juror.world.run(2)
+    assert juror.seconds_to_judge(3000, placement=kept) == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.parametrize(("tokens", "behind"), [(3000, True), (20_000, False)])
+def test_only_audits_that_another_would_wait_for_put_a_juror_behind(tokens, behind):
+    juror = Juror()
+    for number in range(4):
+        juror.hear(f"h{number}", tokens, held=True)
+    assert juror.engine.is_behind(4096) is behind and juror.engine.is_behind(32_768) is not behind

@@ -14,6 +14,8 @@ from hearthnet.audit.escalation import DOUBTS_LEAD, PANEL_MAJORITY, Result
 from hearthnet.audit.lottery import Lottery
 from hearthnet.audit.messages import PETITIONS, Complaint, Hearing
 from hearthnet.audit.plan import DRAWN_LEAD, SPARED_SHARE, Order, Plan
+from hearthnet.audit.polls import Polls
+from hearthnet.audit.previews import send_previews
 from hearthnet.audit.probation import Probation, Probations
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.jury import MEMBER_RATE, jury, may_spare, pool_of, readers_can_suspend, votes
@@ -25,6 +27,7 @@ from hearthnet.ledger.state.transactions import Finding, Opinion
 from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.placement import UNPLACED, Placement
+from hearthnet.models.request import Request
 from hearthnet.models.text import estimate_tokens
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import Runtime
@@ -71,6 +74,7 @@ class Auditor:
         names = ("cases", "hearings", "complaints", "passed", "failed", "undecided")
         self.counters: dict[str, float] = {f"audit_{name}": 0 for name in names}
         self.lottery = Lottery(runtime, ledger)
+        self.polls = Polls(client)
         self.probations = Probations()
         self.trusted: frozenset[bytes] = frozenset()
         """The user's `trusted_jurors`."""
@@ -134,6 +138,12 @@ class Auditor:
             return []
         pool = pool_of(self._ledger.roster, model)
         return Order(self._plan(model, salt), pool, exposure.may_read).of(pool)[: HELD_LEAD + 1]
+
+    def preview(self, request: Request, placement: Placement, exposure: Exposure, writer: Node) -> None:
+        """Show a prompt to those who would be the first to hear this writer's answer."""
+        if not self.trusts_a_reader(writer, exposure):
+            plan = replace(self._plan(request.model, placement.salt), placement=placement)
+            send_previews(self._client, request, plan, exposure, writer)
 
     def trusts_a_reader(self, host: Node, exposure: Exposure) -> bool:
         return any(each.operator != host.operator for each in self._trusted_readers(host.model, exposure))
@@ -209,7 +219,7 @@ class Auditor:
         """Check an answer that a user waits for. Returns a function that cancels the check."""
         request = transcript.terms.request
         goes_on = request.tools or any(message.role == "assistant" for message in request.messages)
-        kept = placement if goes_on and placement.salt else UNPLACED
+        kept = placement if goes_on and placement.salt else Placement(texts=placement.texts)
         # Hearings go ahead of prompts so that hosts begin only what can be checked. But a long answer's
         # come minutes after it began, and a heavy user's would then keep every host from light users.
         spare = placement.spare and len(transcript.answer.tokens) > estimate_tokens(request)
@@ -379,7 +389,8 @@ class Auditor:
         host = self._ledger.roster.nodes.get(case.host)
         # Guard: test_one_blunder_on_a_users_request_suspends_it
         if host and case.convicts and 2 * blunders > len(said) >= DOUBTS_LEAD:
-            payload = PETITIONS.encode(Hearing(case.transcript, case.epoch, self._runtime.random(32)))
+            hearing = Hearing(case.transcript, case.epoch, self._runtime.random(32))
+            payload = PETITIONS.encode(hearing.abridged(self._client.histories, b"", case.exposure.listed))
             wait = BLUNDER_WAITS * case.patience
             for juror in (each for each in self._readers(host, case.exposure) if each.id not in said):
                 self._client.ask(juror, payload, wait, lambda reply: None, case.exposure, background=True)
@@ -390,6 +401,6 @@ class Auditor:
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         if self._cases and (changes is None or changes):
-            # Later, because an advance can be noticed in the middle of a case's own step.
+            # Later, once the ledger's other watchers have seen the change.
             for case in [case for cases in self._cases.values() for case in cases]:
                 self._runtime.call_later(0, case.advance)

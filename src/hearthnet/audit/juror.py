@@ -7,6 +7,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from typing import Protocol
 
 from cachetools import TTLCache
 from msgspec.structs import replace
@@ -24,6 +25,8 @@ from hearthnet.audit.messages import (
     Disagreement,
     Hearing,
     Ping,
+    Poll,
+    Preview,
     SignedFinding,
     case_digest,
     opinion_on,
@@ -41,6 +44,8 @@ from hearthnet.ledger.roster import Change, Watched, on_trial
 from hearthnet.ledger.state.transactions import Finding, Opinion, Transaction
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import Engine, Grade
+from hearthnet.models.placement import Placement
+from hearthnet.models.request import Request
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import PeerError, Runtime, uniform
 from hearthnet.net.store import Store
@@ -77,7 +82,21 @@ _UNINVITED_LANE = b"uninvited"
 READING_LANES = 32
 
 
+class ListedTexts(Protocol):
+    """As `host.borrowed.Borrowed`."""
+
+    def copy(self, tag: bytes) -> Request | None: ...
+
+    def fetch(self, tag: bytes, ready: Callable[[], object]) -> Cancel | None: ...
+
+    def pin(self, request: Request, placement: Placement) -> None: ...
+
+
 class Juror:
+    """Its host sets `texts`, and writes with the same `histories`, since any juror may become the writer."""
+
+    texts: ListedTexts
+
     def __init__(
         self,
         runtime: Runtime,
@@ -98,7 +117,9 @@ class Juror:
         self._clerk = Clerk(runtime, ledger, key, store)
         self.vouching = Vouching(runtime, ledger, key)
         self._scoring = Scoring(runtime, self.counters)
-        self._histories = HeldHistories(runtime)
+        self.histories = HeldHistories(runtime)
+        self._fetching: dict[int, Transcript] = {}
+        """Those of the hearings that wait for a listed text."""
         self._probing: dict[bytes, dict[int, None]] = {}
         """The hosts being probed, each with the epochs whose juries want the result."""
         self._complained: TTLCache[bytes, bool] = TTLCache(MAX_PROBES, COMPLAINT_GAP_SECONDS, runtime.now)
@@ -111,27 +132,66 @@ class Juror:
         Raises PeerError if the petition is malformed or forged.
         """
         match PETITIONS.decode(payload):
-            case Hearing() as hearing:
-                return self._hear_whole(hearing, reply)
+            case Hearing() | Preview() as petition:
+                return self._fetch_text(petition, reply)
             case Challenge(transcript, epoch):
                 return self._examine(transcript, epoch, reply)
             case Disagreement() as disagreement:
                 self._forward(disagreement)
             case Complaint(host):
                 self._on_complaint(host)
-            case Ping(statement) if self._scoring.holds(statement):
+            case Ping(statement) if self._is_at_work(statement):
                 reply(AT_WORK)
+                return nothing
+            case Poll(model, tokens) if (engine := self._engine(model)) and engine.is_behind(tokens):
+                reply(FULL)
                 return nothing
         reply(NO_FINDING)
         return nothing
 
-    def _hear_whole(self, hearing: Hearing, reply: Reply) -> Cancel:
-        transcript = hearing.transcript
-        if terms := self._histories.restore(transcript.terms, hearing.placement.salt, hearing.omitted):
-            return self._hear(
-                replace(hearing, transcript=replace(transcript, terms=terms), omitted=None), reply
-            )
-        reply(FORGOTTEN)
+    def _engine(self, name: str) -> Engine | None:
+        model = self._ledger.roster.models.get(name)
+        return self._engine_for(model) if model else None
+
+    def _is_at_work(self, statement: bytes) -> bool:
+        # A statement covers the whole prompt, so only its signature names a transcript that lacks a part.
+        lacking = ((each.terms.host, statement, each.signature) for each in self._fetching.values())
+        return self._scoring.holds(statement) or any(signing.verify(*signed) for signed in lacking)
+
+    def _fetch_text(self, petition: Hearing | Preview, reply: Reply) -> Cancel:
+        def ready() -> None:
+            self._fetching.pop(id(petition), None)
+            try:
+                stops.append(self._restore(petition, reply))
+            except PeerError:
+                self._decline(reply)
+
+        def cancel() -> None:
+            self._fetching.pop(id(petition), None)
+            stops[-1]()
+
+        tag = petition.omitted.listed if petition.omitted else None
+        if not (tag and (stop := self.texts.fetch(tag, ready))):
+            return self._restore(petition, reply)
+        stops = [stop]
+        if isinstance(petition, Hearing):
+            self._fetching[id(petition)] = petition.transcript
+        return cancel
+
+    def _restore(self, petition: Hearing | Preview, reply: Reply) -> Cancel:
+        sent = petition.terms if isinstance(petition, Preview) else petition.transcript.terms
+        if not (
+            terms := self.histories.restore(sent, petition.placement.salt, petition.omitted, self.texts.copy)
+        ):
+            reply(FORGOTTEN)
+        elif isinstance(petition, Hearing):
+            whole = replace(petition.transcript, terms=terms)
+            return self._hear(replace(petition, transcript=whole, omitted=None), reply)
+        else:
+            self.histories.note(terms, petition.placement.salt, ())
+            if engine := self._engine(terms.request.model):
+                engine.read_ahead(terms.request, petition.placement)
+            reply(NO_FINDING)
         return nothing
 
     def _hear(self, hearing: Hearing, reply: Reply) -> Cancel:
@@ -141,7 +201,7 @@ class Juror:
         host, its_jury = seat
         on_jury = its_jury.includes(self._key.id)
         statement = self._authenticate(transcript)
-        self._histories.note(transcript.terms, hearing.placement.salt, transcript.answer.tokens)
+        self.histories.note(transcript.terms, hearing.placement.salt, transcript.answer.tokens)
         case = case_digest(hearing.salt, statement)
         lane = _UNINVITED_LANE if host.standing is Standing.PENDING and not host.member else host.id
         # Guard: test_hosts_whose_jury_a_juror_is_not_on_share_a_few_lanes
@@ -163,6 +223,8 @@ class Juror:
                 self._decline(reply, FULL)
             else:
                 self._find(epoch, host.id, case, _HEARING, reply, grade, on_jury)
+            if grade:
+                self.texts.pin(transcript.terms.request, hearing.placement)
 
         return self._grade(job, find)
 

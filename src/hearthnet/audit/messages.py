@@ -3,13 +3,16 @@
 from typing import Annotated
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.state.transactions import MAX_SIDES, Finding, Opinion, Transaction
+from hearthnet.models.outline import Mark
 from hearthnet.models.placement import UNPLACED, Placement
 from hearthnet.net.wire import Codec, Count, Id, Record
-from hearthnet.overlay.wire.messages import Omitted
-from hearthnet.overlay.wire.transcript import Transcript
+from hearthnet.overlay.wire.history import SentHistories
+from hearthnet.overlay.wire.messages import Omitted, Tokens
+from hearthnet.overlay.wire.transcript import Terms, Transcript
 
 
 class Hearing(Record, tag=1):
@@ -26,7 +29,11 @@ class Hearing(Record, tag=1):
     placement: Placement = UNPLACED
     """With a salt, the juror caches the conversation for its next step."""
     omitted: Omitted | None = None
-    """What the transcript's request leaves out, because the juror has heard it under that salt."""
+    """What the transcript's request leaves out, since the juror has heard it or can fetch it."""
+
+    def abridged(self, histories: SentHistories, salt: bytes, listed: tuple[bytes, Mark] | None) -> "Hearing":
+        terms, omitted = histories.abridge(self.transcript.terms, salt, listed)
+        return replace(self, transcript=replace(self.transcript, terms=terms), omitted=omitted)
 
 
 class Disagreement(Record, tag=2):
@@ -55,6 +62,21 @@ class Ping(Record, tag=5):
     """What the transcript signs. Only its host, its gateway and its jurors know that."""
 
 
+class Preview(Record, tag=6):
+    """A prompt whose answer the juror is about to hear. It reads that meanwhile, if it is idle."""
+
+    terms: Terms
+    placement: Placement
+    omitted: Omitted | None = None
+
+
+class Poll(Record, tag=7):
+    """Asks whether the juror would keep a prompt of up to so many tokens waiting. If so, it says `Full`."""
+
+    model: Annotated[str, Meta(max_length=256)]
+    tokens: Tokens
+
+
 class SignedFinding(Record, tag=1):
     finding: Transaction
 
@@ -75,7 +97,7 @@ class Full(Record, tag=5):
     """The juror has too many hearings like this one, and may have room for it later."""
 
 
-Petition = Hearing | Disagreement | Complaint | Challenge | Ping
+Petition = Hearing | Disagreement | Complaint | Challenge | Ping | Preview | Poll
 PETITIONS: Codec[Petition] = Codec(Petition)
 Response = SignedFinding | NoFinding | AtWork | Forgotten | Full
 REPLIES: Codec[Response] = Codec(Response)

@@ -4,7 +4,8 @@
 - A juror that has a hearing is pinged, and is no longer counted on if it ignores that.
 - The transcript is sent again only to a juror that has just said, to a ping, that it doesn't have it.
 - A juror that is full is waited for, if the answer has been shown and so can't start over.
-- A kept juror is first sent only what is new in the conversation. Any further hearing is whole.
+- A kept juror is first sent only what is new in the conversation. No juror is sent a listed text, until it
+  says that it can't fetch it.
 - Only a juror's first return restarts its case's wait, so one that comes and goes holds up no other.
 - A finding counts only if this juror signed it over this case.
 - A first ping stands in for an upload. All cases' further pings share a fixed part of the entries' rate.
@@ -12,8 +13,6 @@
 
 from functools import partial
 from math import inf
-
-from msgspec.structs import replace
 
 from hearthnet.audit.brief import Brief
 from hearthnet.audit.escalation import JurorState
@@ -33,7 +32,7 @@ from hearthnet.ledger.state.transactions import Opinion, Transaction
 from hearthnet.net.runtime import PeerError, Timer, Wait
 from hearthnet.overlay.client.core import Client, Unanswered
 from hearthnet.overlay.client.uplink import QUEUE_SECONDS
-from hearthnet.overlay.wire.messages import MAX_WAIT
+from hearthnet.overlay.wire.messages import MAX_WAIT, Omitted
 
 # Bounds on the wait before a juror that has failed is pinged again.
 FIRST_RETRY_SECONDS = 0.5
@@ -65,7 +64,8 @@ class Summons:
         self._retry = FIRST_RETRY_SECONDS
         self._began = client.runtime.clock.running()
         self._reached = inf
-        self._has_returned = self._abridged = self._has_sent = self._full = False
+        self._has_returned = self._lacks_text = self._has_sent = self._full = False
+        self._omitted: Omitted | None = None
         self._salt = b""
         """Under which the juror keeps the conversation."""
         self._hearing: Timer | None = None
@@ -132,10 +132,12 @@ class Summons:
         background = background or self._client.uplink.seconds > QUEUE_SECONDS
         hearing = case.hearing(juror)
         self._salt = hearing.placement.salt
-        if not self._has_sent:
-            terms, omitted = self._client.histories.abridge(case.transcript.terms, self._salt)
-            hearing = replace(hearing, transcript=replace(case.transcript, terms=terms), omitted=omitted)
-        self._has_sent, self._abridged = True, hearing.omitted is not None
+        salt, listed = (
+            b"" if self._has_sent else self._salt,
+            None if self._lacks_text else case.exposure.listed,
+        )
+        hearing = hearing.abridged(self._client.histories, salt, listed)
+        self._has_sent, self._omitted = True, hearing.omitted
         self._hearing = self._client.ask(
             juror,
             PETITIONS.encode(hearing),
@@ -181,7 +183,8 @@ class Summons:
             transcript = self._case.transcript
             self._client.histories.note(transcript.terms, self._salt, transcript.answer.tokens)
             self._case.advance()
-        elif reply == FORGOTTEN and self._abridged:
+        elif reply == FORGOTTEN and self._omitted:
+            self._lacks_text = bool(self._omitted.listed)
             self.cancel()
             self._hear()
         else:

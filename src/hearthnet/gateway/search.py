@@ -6,6 +6,7 @@ from functools import partial
 from math import inf
 
 from hearthnet.audit.auditor import Auditor
+from hearthnet.audit.previews import expects_call
 from hearthnet.gateway import refusals
 from hearthnet.gateway.endings import ENDINGS, Blame
 from hearthnet.gateway.outcome import Failure, Options
@@ -15,6 +16,7 @@ from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.models.engine import Busy
 from hearthnet.models.outline import BYTES_PER_TOKEN
 from hearthnet.models.request import Request
+from hearthnet.models.sharing import opens
 from hearthnet.models.text import estimate_tokens
 from hearthnet.overlay.client.attempt import Attempt, End
 from hearthnet.overlay.client.core import Client
@@ -23,6 +25,7 @@ from hearthnet.overlay.wire.messages import Declined
 from hearthnet.routing.circle import CircleRoute
 from hearthnet.routing.core import Choice, NoRoom, Route, Router
 from hearthnet.routing.prompt import Prompt
+from hearthnet.routing.slots import find
 
 # Behind a longer upload, a choice of host would be stale before its prompt had left.
 LONGEST_BACKLOG_SECONDS = 0.5
@@ -51,6 +54,8 @@ class Search:
         circle = partial(auditor.circle, request.model, exposure=self.exposure)
         route = partial(CircleRoute, circle) if request.tools else Route
         self.route = route(router, request, self._usable, prompt, options.members_only)
+        self._opens = self.needs_jurors and opens(request)
+        self._unpreviewed = request if expects_call(request) else None
         self._client = client
         self._size = UPLOAD_FACTOR * BYTES_PER_TOKEN * estimate_tokens(request)
         self._heard_within = heard_within
@@ -83,7 +88,14 @@ class Search:
             return refusals.UPLINK_FULL
         if not under_way and (self._auditor.full or (self.needs_jurors and not self._auditor.has_room())):
             return refusals.JURORS_FULL
-        return None
+        return refusals.JURORS_FULL if not under_way and self._is_shut_out() else None
+
+    def accepted(self, host: Node) -> bool:
+        """Whether the host should go on. Jurors were polled while it was asked, and may have no room."""
+        if self._is_shut_out():
+            return False
+        self._preview(host)
+        return True
 
     def next(self, any_health: bool) -> Choice | NoRoom | Failure:
         """With `any_health`, a host that is a last choice is better than none."""
@@ -91,7 +103,11 @@ class Search:
             return refusals.READ_BY_ENTRIES
         self._any_health, self._no_host = any_health, refusals.NO_HOST
         self._stale = is_stale(self._client.ledger.roster, self._heard_within)
+        texts = find(self._client.ledger, self.model.name, self._prompt.families).matches
+        self.exposure.listed = (texts[0].listing.tag, texts[0].end) if texts else None
         if found := self.route.next():
+            if isinstance(found, Choice) and not self._opens:
+                self._preview(found.host)
             return found
         # With no third host to ask, two are believed.
         doubted = (end for end, attempts in self._failed.items() if len(attempts) > 1 and _doubted(end))
@@ -144,6 +160,18 @@ class Search:
         self.begin_again()
         self._unpassed.update(unpassed)
         self._skipped |= self._unpassed
+
+    def _is_shut_out(self) -> bool:
+        return (
+            self._opens
+            and not self._auditor.trusted
+            and not self._auditor.polls.has_room(self.model.name, self._prompt.tokens)
+        )
+
+    def _preview(self, writer: Node) -> None:
+        if request := self._unpreviewed:
+            self._unpreviewed = None
+            self._auditor.preview(request, self.route.placement, self.exposure, writer)
 
     def _failure(self, end: End) -> Failure:
         if end is End.REFUSED:

@@ -1,8 +1,10 @@
-"""A reply of one frame: a decline, or a juror's answer."""
+"""A reply of one frame: a decline, a juror's answer, or word that the true reply will be late."""
 
 from collections.abc import Callable
 
-from hearthnet.overlay.server.inbox import Call, WayBack
+from hearthnet.net.wire import encode
+from hearthnet.overlay.server.inbox import Call, Responder, WayBack
+from hearthnet.overlay.wire.messages import Preparing
 from hearthnet.overlay.wire.onion import ROOM_BYTES
 
 # A larger reply takes only the first path.
@@ -34,3 +36,26 @@ class Reply:
         if self.cancelled and self._reply is None:
             self.cancelled()
         self.cancelled = None
+
+
+class Postponed:
+    """Says that a query is being prepared, until `resume` puts the true responder in its place."""
+
+    def __init__(self, call: Call, respond: Callable[[], Responder]) -> None:
+        self.stop: Callable[[], object] | None = None
+        self._call = call
+        self._respond = respond
+
+    def resume(self) -> None:
+        self.stop = None
+        responder = self._call.responder = self._respond()
+        for way in self._call.ways[:]:
+            responder.on_way(way)
+
+    def on_way(self, way: WayBack) -> None:
+        self._call.send(way, encode(Preparing()))
+
+    def on_cancel(self) -> None:
+        if stop := self.stop:
+            self.stop = None
+            stop()

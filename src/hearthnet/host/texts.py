@@ -109,6 +109,9 @@ class Texts:
         # Without it: return text.request if text else None
         return text.request if text and entry and entry.text == text.name else None
 
+    def is_slot(self, tag: bytes) -> bool:
+        return tag in self._held and self._held[tag].pinned_until > -inf
+
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         roster = self._ledger.roster
         for change in changes or ():
@@ -141,7 +144,7 @@ class Texts:
         if entry and not self.copy(tag):
             self._forget(tag)
             if tag not in self._asking:
-                self._seek(tag, self._holders(entry))
+                self._seek(tag, self.holders(entry))
             return
         self._missed.pop(tag, None)
         if text := self._held.get(tag):
@@ -153,7 +156,7 @@ class Texts:
             elif now >= text.kept_until:
                 self._forget(tag)
             elif now >= text.pinned_until:
-                self._engine().unpin(tag + text.name)
+                self._unpin(tag)
 
     def _pin(self, name: bytes, text: _Text) -> None:
         """Each try tokenizes the text, so junk that never fits is tried ever more seldom."""
@@ -173,16 +176,18 @@ class Texts:
         keeps = slot or entry.sponsor == host.number or any(h.id == host.id for h in counters(pool, tag))
         return entry if keeps else None, slot
 
-    def _holders(self, entry: Listing) -> list[int]:
-        """The numbers of some hosts that should have the text. The last is the likeliest."""
+    def holders(self, entry: Listing) -> list[Node]:
+        """Some other hosts that should have the text. The last is the likeliest."""
         pool = self._hosts.pool(entry.model)
         slots = Slots(pool, entry, self._ledger.time)
         numbers = (int(uniform(self._runtime) * slots.width), *range(LEAST_WIDTH)) if len(pool) else ()
         hosts = [host.number for host in (*map(slots.slot, numbers), *counters(pool, entry.tag))]
         sponsors = [] if entry.sponsor is None else [entry.sponsor]
-        return [number for number in dict.fromkeys(hosts) if number not in sponsors] + sponsors
+        order = [number for number in dict.fromkeys(hosts) if number not in sponsors] + sponsors
+        found = filter(None, map(self._ledger.roster.numbered.get, order))
+        return [host for host in found if offering(host) and host.id != self._id]
 
-    def _seek(self, tag: bytes, holders: list[int], copy: Request | None = None) -> None:
+    def _seek(self, tag: bytes, holders: list[Node], copy: Request | None = None) -> None:
         """Take the last holder's copy, or ask the next."""
         self._asking.discard(tag)
         entry, now = self._ledger.roster.bulletin.get(tag), self._runtime.now()
@@ -191,12 +196,10 @@ class Texts:
         if copy and copy.model == entry.model and (end := Outline.of(copy).end(entry.text)):
             self.keep(tag, copy, end)
             return
-        while holders:
-            host = self._ledger.roster.numbered.get(holders.pop())
-            if host and offering(host) and host.id != self._id:
-                self._asking.add(tag)
-                self._fetch(host, tag, partial(self._seek, tag, holders))
-                return
+        if holders:
+            self._asking.add(tag)
+            self._fetch(holders.pop(), tag, partial(self._seek, tag, holders))
+            return
         since, timer = self._missed.get(tag, (now, None))
         if timer:
             timer.cancel()
@@ -209,5 +212,11 @@ class Texts:
         )
 
     def _forget(self, tag: bytes) -> None:
-        if text := self._held.pop(tag, None):
-            self._engine().unpin(tag + text.name)
+        self._unpin(tag)
+        self._held.pop(tag, None)
+
+    def _unpin(self, tag: bytes) -> None:
+        """Any other pin of that name is a borrowed text's."""
+        if self.is_slot(tag):
+            self._held[tag].pinned_until = -inf
+            self._engine().unpin(tag + self._held[tag].name)

@@ -39,6 +39,9 @@ class Room:
 class Task(Protocol):
     """A context to be read. It does nothing until `Backend.read` names it."""
 
+    kind: str
+    """What its reading is counted as: "prefill" or "audit"."""
+
     @property
     def context(self) -> bytes:
         """The ids of the prompt's tokens, and of the answer's so far."""

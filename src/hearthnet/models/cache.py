@@ -215,18 +215,22 @@ class Cache:
         return cuts
 
     def _leave_memory(self) -> None:
+        names = frozenset[int]().union(*(entry.copies.values() for entry in self._entries()))
+        if len(names) <= self._room.saved // BLOCK_TOKENS:
+            self._backend.keep(names)
+            return
         holders = Counter(chain.from_iterable(entry.copies.values() for entry in self._entries()))
-        excess = len(holders) - self._room.saved // BLOCK_TOKENS
         restoring = [entry for entry, task in self._running.items() if not task]
         victims = self._cheapest(lambda entry: bool(entry.copies) and entry not in restoring, True)
-        while excess > 0:
+        while len(holders) > self._room.saved // BLOCK_TOKENS:
             entry = next(victims)
             end = max(entry.copies) + 1
             for block in range(self._step(entry, end), end):
                 if (name := entry.copies.pop(block, None)) is not None:
                     holders[name] -= 1
-                    excess -= not holders[name]
-        self._backend.keep(frozenset(+holders))
+                    if not holders[name]:
+                        del holders[name]
+        self._backend.keep(frozenset(holders))
 
     def _step(self, entry: Entry, blocks: int) -> int:
         """How many of them it keeps at a cut."""

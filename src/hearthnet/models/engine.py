@@ -172,6 +172,9 @@ class Engine(Protocol):
     def vocabulary(self) -> Sequence[bytes]:
         """Each token's text, by its id. It is empty if the ids are too many to list."""
 
+    def is_behind(self, tokens: int) -> bool:
+        """Whether an audit of so many tokens would wait long. Longer jobs don't count, as it passes them."""
+
     def prepare(self, request: Request, ready: Callable[[], object]) -> Cancel | None:
         """None if `generate` can take this request quickly. Otherwise it can within `ready`, called later.
 
@@ -204,16 +207,20 @@ class Engine(Protocol):
     ) -> Cancel:
         """Judge the host's own tokens, their text, the prompt length and the ending in one pass.
 
-        If a user waits for it, it is `held`, and queues like a prompt. Otherwise it runs behind them, but
-        never starves. Lanes share the audits' time, and one with no `lane` goes first. The caller limits how
-        many wait. `done` is called later, with None if this engine could not judge. Returns what cancels it.
+        If a user waits for it, it is `held`, and queues like a prompt while a budget lasts. Otherwise it runs
+        behind them, but never starves. Lanes share the audits' time, and one with no `lane` goes first. The
+        caller limits how many wait. `done` is called later, with None if this engine could not judge. Returns
+        what cancels it.
         """
 
-    def pin(self, name: bytes, request: Request, rank: float, head: bytes = b"") -> None:
+    def read_ahead(self, request: Request, placement: Placement) -> None:
+        """Bring a prompt into its conversation's cache, in time that no prompt needs, or not at all."""
+
+    def pin(self, name: bytes, request: Request, rank: float, head: bytes = b"", salt: bytes = b"") -> None:
         """Keep a public text for the prompts that name it, or change its rank. `request` ends where it does.
 
-        `head` names a pin that it begins with. A text that finds no room, or gives way to one of higher
-        rank, is forgotten. Calling again brings back whatever it has lost.
+        `head` names a pin that it begins with, and `salt` a conversation that has read it. A text that finds
+        no room, or gives way to one of higher rank, is forgotten. Calling again brings back what it has lost.
         """
 
     def unpin(self, name: bytes) -> None: ...

@@ -85,6 +85,33 @@ def test_a_next_turn_and_a_pinned_system_prompt_hit_and_a_strangers_copy_does_no
 
 
 @pytest.mark.parametrize("family", tiny.LAYERS)
+def test_a_member_of_a_circle_reads_each_token_once_in_any_role(driver, start, family, passes):
+    (host, is_right), (other, _), kept = start(family), start(family), Placement(b"kept")
+    texts = [words(0, 710), words(1, 300)]
+    for step, writes in enumerate([False, True, False, False, True]):
+        [written] = finish(driver, other, [request := chat(*texts)], [b"other"])
+        passes.clear()
+        if writes:
+            [written] = finish(driver, host, [request], [kept.salt])
+        else:
+            host.read_ahead(request, kept)
+            driver.run_until(lambda: not (host._background or host._unprepared))
+            host.score(request, written.answer(), (grades := []).append, kept, held=True)
+            driver.run_until(grades.__len__)
+            assert grades == [Grade.PASS]
+        read = sum(len(run.ids) for runs in passes for run in runs)
+        assert read < 710 * (not step) + 300 + 4 * BLOCK_TOKENS and is_right(request, written)
+        texts += "Yes.", words(step + 2, 300)
+    passes.clear()
+    host.pin(b"brief", chat(texts[0], "\0"), -1, salt=kept.salt)
+    driver.run_until(lambda: host.pinned(b"brief") and not host._queue)
+    # A hybrid can't go back to where the text ends.
+    assert passes[0][0].position == (0 if family == "lfm2" else 704)
+    [new] = finish(driver, host, [request := chat(texts[0], "Hi")], [b"new"], (b"brief",))
+    assert new.generation.cached_tokens == 704 and is_right(request, new)
+
+
+@pytest.mark.parametrize("family", tiny.LAYERS)
 def test_branches_hit_their_trunk(driver, start, family, passes):
     (host, is_right), hits = start(family), []
     for number in range(4):

@@ -132,7 +132,7 @@ class Standin:
 class _Task:
     """Reading is a timer. A block's state is worked out when it is asked for."""
 
-    time_counter = "model_prefill_seconds"
+    kind = "prefill"
     cpu_counter = "model_cpu_generation_seconds"
 
     def __init__(
@@ -192,7 +192,8 @@ class _Task:
             self._timer = None
 
     def _book(self, read: int) -> None:
-        self._backend.counters[self.time_counter] += self._backend.read_seconds(round(self._read), read)
+        backend = self._backend
+        backend.counters[f"model_{self.kind}_seconds"] += backend.read_seconds(round(self._read), read)
         self._read, self._since = read, None
 
     def _on_timer(self) -> None:
@@ -225,7 +226,7 @@ class _Task:
 
 
 class _Check(_Task):
-    time_counter = "model_audit_seconds"
+    kind = "audit"
     cpu_counter = "model_cpu_audit_seconds"
 
     def __init__(

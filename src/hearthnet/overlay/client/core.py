@@ -61,3 +61,9 @@ class Client(Switchboard):
         What no user waits for is `background`, and gets at most half of a busy uplink.
         """
         return Question(self, host, encode(Ask(payload)), timeout, done, exposure, background, acknowledged)
+
+    def ask_once(self, host: Node, payload: bytes, done: Done, exposure: Exposure) -> None:
+        """As `ask`, for what a query can do without. It gets one round, and no one is blamed for silence."""
+        Question(
+            self, host, encode(Ask(payload)), self.timing.reply, done, exposure, background=True, once=True
+        )

@@ -13,6 +13,7 @@ Middles and doors see neither address nor text, so a reader's relay may be eithe
 from collections.abc import Sequence
 
 from hearthnet.ledger.records import Node
+from hearthnet.models.outline import Mark
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
 from hearthnet.overlay.client.entries import Entries
@@ -37,6 +38,8 @@ class Exposure:
         """Whether any host has been heard about this prompt."""
         self.sent = False
         """Whether any share of it has left. An entry may have delivered that, and swallowed the reply."""
+        self.listed: tuple[bytes, Mark] | None = None
+        """The tag and the end of its listed text. Jurors fetch that, or an entry would see its length."""
         self._entries = entries
 
     def may_read(self, node: Node) -> bool:

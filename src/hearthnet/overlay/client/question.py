@@ -27,6 +27,7 @@ class Question:
         exposure: Exposure,
         background: bool,
         acknowledged: Callable[[], object] | None = None,
+        once: bool = False,
     ) -> None:
         self._client = client
         self._host = host.id
@@ -34,7 +35,9 @@ class Question:
         self._done = done
         self._acknowledged = acknowledged
         self._timer: Timer | None = None
-        self._exchange = Exchange(client, host, payload, self, exposure, steady=False, background=background)
+        self._exchange = Exchange(
+            client, host, payload, self, exposure, steady=False, background=background, once=once
+        )
 
     def cancel(self) -> None:
         self._close(cancel=True)

@@ -1,0 +1,61 @@
+# What jurors keep, and when they read
+
+**The problem.** With a fifth of conversations calling tools, a call waited 1 s for its jurors at the median and 24 s at p99, even on an aged network with main memory. Jurors took 43% of all hosts' time.
+Over half of that was first steps, most of which is a listed text that only its slots held.
+
+Runs are of `experiments/audits/held.py`: whole nodes in simulated time, with link delays, on `peak-ram`, aged for two hours. A wait runs from the last token's arrival at the gateway to the release.
+A run has about 400 calls, so its p99 is the fourth slowest, and is rough.
+
+| Each adds to the one above. 48 hosts, `--tools 0.2`, seed 6100 | Median | p90 | p99 | Plain queries' p99 |
+|---|---|---|---|---|
+| Before | 1.01 | 5.8 | 23.5 | 1.71 |
+| One circle writes and checks, and fetches its listed text | 0.78 | 3.4 | 11.7 | 1.97 |
+| Its members pin that text | 0.49 | 2.0 | 9.0 | 1.38 |
+| They read while the call is written | 0.31 | 1.2 | 7.5 | 1.06 |
+
+## Listed texts
+
+An entry that [sees a listed text's length](bugs/an-entry-sees-a-listed-texts-length.md) can name the application. So jurors must get the text from someone else.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Pad every hearing | To 256 KB, seven times, on a home link |
+| Every host holds every text | 43 MB among 3,000 hosts at the peak, and ten times that at the design's size (computed). Junk is free, and would push real texts out |
+| **Fetch it when it is first needed** | A round trip, once for each host and text. The holder learns that this host reads a prompt with it |
+
+A borrowed pin takes its blocks from the conversation that has just read them. Our first idea was to pin the text before the hearing. But that reading could not be cancelled, and went ahead of prompts with no budget.
+Our second was an empty pin that its first reader fills. Then a stranger could plant one, and see whether a plain prompt had passed.
+
+## Early reading
+
+A circle is sent the prompt when its writer is, and reads it as a host reads a declined prompt: behind every accepted one. The hearing then costs the answer and half a block.
+It is sent only if a call is required or the last message is a tool's result, or a chat that merely offers tools would have seven readers.
+A new conversation's is sent once its writer has accepted, so that a refused one costs the circle nothing.
+
+**Cost.** Each step sends twice as many messages. An agent's last step, which makes no call, is read for nothing. A context that is larger than the device's cache is restored twice a step:
+at 60,000 tokens a step takes 1.9 s, and 1.2 s under 48,000.
+
+## The budget
+
+Anyone can say that a user waits for a hearing, and a juror can't tell a circle from a stranger. So there is no flag for circles. Held hearings join the queue by their length, for up to 3 s at once and
+a third of the time after that. The rest wait in the line of audits, which has another third if it needs it. So a flood leaves prompts a third.
+
+We also tried letting only hearings of under 0.3 s go first, ahead of everything. In the run above, p90 rose from 1.2 s to 1.6 s, p99 was 7.0 s, and plain queries' p99 fell to 0.85 s.
+
+## Overload
+
+Six hosts carry about one new call of 3,000 tokens a second. Twenty gateways sent five a second for 25 s and then 0.5, while three agents went on with their steps. One run each, in seconds:
+
+| Who refuses | A refusal takes | Median of those served | Median 15 to 30 s later | The agents' slowest step |
+|---|---|---|---|---|
+| The gateway, at half of the deadline | 60 | 32 | 33 | 45 |
+| The gateway, once hosts have been full for 4.5 s | 5.0 | 17 | 12 | 8.8 |
+| A writer whose own hearings are behind | 4.7 | 7.7 | 3.0 | 7.8 |
+| **Most of five jurors, polled by lot** | 4.7 | 15 | 4.2 | 1.8 |
+
+The third row looks best, but those hosts were all alike. With the peak's mix, fast hosts are never behind, and a declined query looks for a fast host (reasoned, not run). Its declines also
+made the gateway keep its other conversations from that host.
+
+A juror counts only jobs that are no longer than the polled prompt's class. At first it counted all, and then three long transcripts, shown to every juror, would have shut out all new conversations.
+
+**Cost.** Five small messages for a new conversation with tools, and no wait. A refused prompt has been read by a writer. Colluders who are 15% have most of 2.7% of polls (computed), and each such poll delays its conversations by 1.5 s.

@@ -1,0 +1,153 @@
+"""Jurors fetch a prompt's listed text and keep it, and read each token of a conversation once."""
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.gateway.outcome import Options
+from hearthnet.host.borrowed import MAX_WAITING, SEARCH_SECONDS
+from hearthnet.lab.bench.workload import prose
+from hearthnet.models.engine import KEEP_SECONDS
+from hearthnet.models.request import Message
+from hearthnet.overlay.client.exchange import Exchange
+from tests.gateway.rig import completed, tool_request, town
+
+TOKENS = 2000
+
+
+def agent(question, rules="rules", tools=True):
+    asked = tool_request(question) if tools else replace(tool_request(question), tools=(), must_call=False)
+    return replace(asked, messages=(Message("system", prose(rules, TOKENS)), *asked.messages), max_tokens=40)
+
+
+def listed_town(tools=True, **parameters):
+    """Its one answer is too short to be a call, so no juror has read the text."""
+    network = town(hosts=16, **parameters)
+    network.finish(
+        network.ask(
+            replace(agent("First?", tools=tools), max_tokens=1), Options(cache="public", calls_only=True)
+        )
+    )
+    network.world.run(10)
+    network.gateway.ledger.hurry()
+    network.world.run(1)
+    assert network.gateway.ledger.roster.bulletin
+    return network
+
+
+def uploads(network, monkeypatch):
+    sizes, begin = [], Exchange.__init__
+
+    def note(exchange, client, host, payload, *rest, **named):
+        sizes.extend([len(payload)] * (client is network.gateway.client))
+        begin(exchange, client, host, payload, *rest, **named)
+
+    monkeypatch.setattr(Exchange, "__init__", note)
+    return sizes
+
+
+def tokens_read(network):
+    """By each host."""
+    engines = [host.engine for host in network.hosts.values()]
+    return [
+        e.speed * (e.counters["model_audit_seconds"] + e.counters["model_prefill_seconds"]) for e in engines
+    ]
+
+
+def holders(network):
+    (tag,) = network.gateway.ledger.roster.bulletin
+    return tag, [host for host in network.hosts.values() if host.texts.copy(tag)]
+
+
+def next_step(reading, result):
+    added = Message("assistant", reading.text), Message("tool", result, name="look")
+    return replace(reading.request, messages=(*reading.request.messages, *added))
+
+
+@pytest.mark.parametrize("kind", ["call", "held", "sampled"])
+def test_an_entry_does_not_see_the_length_of_a_listed_text_that_jurors_read(monkeypatch, kind):
+    network = listed_town(tools=kind == "call", audit_rate=float(kind == "sampled"))
+    sizes = uploads(network, monkeypatch)
+    for number in range(3):
+        asked = agent(f"{number}?", tools=kind == "call")
+        completed(network, network.ask(asked, Options(audit_always=kind == "held")))
+    assert len(sizes) >= 6 and max(sizes) < 2000
+
+
+def test_a_circle_that_has_lost_the_conversation_is_still_not_sent_its_listed_text(monkeypatch):
+    completed(network := listed_town(), first := network.ask(agent("Where?")))
+    for host in network.hosts.values():
+        host.juror.histories._held.clear()
+    sizes = uploads(network, monkeypatch)
+    completed(network, network.ask(next_step(first, "Here.")))
+    assert max(sizes) < 2000
+
+
+@pytest.mark.parametrize("hostile", ["silent", "forging"])
+def test_one_honest_holder_is_enough(monkeypatch, hostile):
+    network = listed_town()
+    tag, (honest, *others) = holders(network)
+    for host in others:
+        if hostile == "silent":
+            network.machines[host.key.id].pause()
+        else:
+            host.copies.answer = lambda order, text, plain=host.copies.answer: plain(
+                order, agent("?", "false")
+            )
+    borrower, done = next(host for host in network.hosts.values() if not host.texts.copy(tag)), []
+    borrower.borrowed.fetch(tag, lambda: done.append(borrower.borrowed.copy(tag)))
+    network.world.run(SEARCH_SECONDS)
+    assert done == [honest.texts.copy(tag)] and not borrower.texts.copy(tag)
+
+
+def test_a_call_is_released_though_no_holder_gives_its_text():
+    network = listed_town()
+    for host in network.hosts.values():
+        host.copies.answer = lambda order, text: b""
+    completed(network, network.ask(agent("Where?")))
+
+
+def test_only_so_many_wait_for_texts_and_none_for_one_that_is_not_listed():
+    tag, held = holders(network := listed_town())
+    borrowed, done = next(host for host in network.hosts.values() if host not in held).borrowed, []
+    assert borrowed.fetch(bytes(len(tag)), done.clear) is None
+    *cancels, refused = (borrowed.fetch(tag, lambda n=n: done.append(n)) for n in range(MAX_WAITING + 1))
+    cancels[0]()
+    network.world.run(1)
+    assert refused is None and done == list(range(1, MAX_WAITING))
+
+
+def test_a_juror_reads_a_listed_text_once_for_all_conversations_and_then_forgets_it():
+    before = tokens_read(network := listed_town())
+    for number in range(8):
+        completed(network, network.ask(agent(f"{number}?")))
+    read = [now - then for now, then in zip(tokens_read(network), before, strict=True)]
+    assert max(read) < 2 * TOKENS < sum(read) / 4
+    network.world.run(KEEP_SECONDS)
+    tag, held = holders(network)
+    others = [host for host in network.hosts.values() if host not in held]
+    assert not any(host.borrowed.copy(tag) or len(host.engine.cache) for host in others)
+
+
+def test_a_private_prompt_leaves_no_listed_text_with_its_jurors():
+    tag, held = holders(network := listed_town())
+    completed(network, network.ask(agent("Where?"), Options(cache="private")))
+    assert [host for host in network.hosts.values() if host.borrowed.copy(tag)] == held
+    assert all(host in held for host in network.hosts.values() if host.engine.cache.pins)
+
+
+def test_each_member_reads_a_token_once_whoever_writes():
+    network, asked, writers = town(hosts=6), agent("Where?"), set()
+    for step, writer in enumerate(list(network.hosts)[:4]):
+        network.gateway.auditor.usable = lambda host, writer=writer: host.id == writer
+        writers.update(completed(network, reading := network.ask(asked)).hosts)
+        asked = next_step(reading, prose(f"result{step}", 500))
+    assert len(writers) == 4 and max(tokens_read(network)) < TOKENS + 3 * 500 + 4 * 200
+
+
+@pytest.mark.parametrize("required", [True, False])
+def test_a_circle_reads_while_the_call_is_written_if_one_is_expected(required):
+    network = town()
+    network.ask(replace(agent("Where?"), must_call=required))
+    network.world.run(0.6)
+    readers = sum(bool(host.juror.histories._held) for host in network.hosts.values())
+    assert readers >= 3 if required else readers == 0

@@ -103,8 +103,6 @@ class Node:
         self.build: Callable[..., Replica] = CheapReplica
         self.presence: Presence | None = None
         self.invitation = b""
-        self.lazy = False
-        """Whether a follower is lazy, as a gateway is."""
         self.inquiry: Inquiry | None = None
         """A seat's last that the blank witnesses answered."""
         self.entries: list[Node] = []
@@ -136,7 +134,7 @@ class Node:
                 )
             cluster.link_anew(self)
         else:
-            self.ledger = CheapFollower(machine, cluster.genesis, machine.store, self.lazy)
+            self.ledger = CheapFollower(machine, cluster.genesis, machine.store)
             self.ledger.witness.invitation = self.invitation
             self.entries = list(cluster.entries_of(self))
             for relay in self.entries:

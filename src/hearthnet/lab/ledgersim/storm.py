@@ -7,6 +7,7 @@
 """
 
 import math
+from collections.abc import Sequence
 from functools import partial
 
 from hearthnet.lab.events import Event
@@ -30,8 +31,12 @@ HOUR = 3600.0
 class Storm(Story):
     sizes = tuple((seats + spare, seats) for spare in range(3) for seats in (4, 4, 4, 5, 7, 7) * 3)
     present = False
-    losses = (0, 0, 0.02, 0.15)
-    latenesses = (0, 0.03, 0.2)
+    losses: Sequence[float] = (0, 0, 0.02, 0.15)
+    latenesses: Sequence[float] = (0, 0.03, 0.2)
+    paces: Sequence[float] = (1.0, 2.0, 4.0)
+    """The most seconds between two faults."""
+    splits: Sequence[float] = (0.2, 0.5)
+    """The share of the nodes that a partition cuts off."""
 
     def __init__(self, seed: int) -> None:
         super().__init__(seed)
@@ -50,7 +55,7 @@ class Storm(Story):
         self._cast()
         began = self.world.time
         faults = (*[self._partition] * 2, self._heal, self._crash, self._pause, self._fill_disk)
-        pace = random.choice((1.0, 2.0, 4.0))
+        pace = random.choice(self.paces)
         blackout = random.choice((0, random.uniform(0, STORM_SECONDS / 2), math.inf, math.inf, math.inf))
         while self.world.time < began + STORM_SECONDS:
             self.world.run(random.uniform(0, pace))
@@ -134,7 +139,7 @@ class Storm(Story):
     def _partition(self) -> None:
         self.world.heal()
         sides: tuple[list[Node], list[Node]] = ([], [])
-        share = self.random.choice((0.2, 0.5))
+        share = self.random.choice(self.splits)
         for node in self._honest + self.followers:
             sides[self.random.random() < share].append(node)
         for index, twin in enumerate(self.liars):
@@ -247,11 +252,12 @@ class Lopsided(Storm):
 
     trees = LOPSIDED
     present = True
+    # A miscounted quorum shows only if both sides of a partition are large, and have peace to commit.
+    losses, latenesses, paces, splits = Story.losses, Story.latenesses, (5.0,), (0.5,)
 
     def _cast(self) -> None:
-        self.raging = False
+        self._ambush = 0
         await_seats(self.start(), self.referee)
-        self.raging = True
         self.referee.excuse_absence(*self.relays)
         votes = self.referee.committee
         room = votes.total() - quorum_of(votes.total()) if self.random.random() < 0.8 else 0

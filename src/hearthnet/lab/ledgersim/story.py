@@ -60,7 +60,6 @@ class Story(Cluster, ABC):
             doors=1,
         )
         super().__init__(seed, relays, 1, parameters or brisk, self.hosts, name)
-        self.followers[0].lazy = self.random.random() < 0.5
         for tree, size in enumerate(trees):
             for _ in range(size - 1):
                 self.invite_relay(tree)

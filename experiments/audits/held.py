@@ -68,7 +68,7 @@ class Watch:
             later = any(message.role == "assistant" for message in request.messages)
             role = "writer" if job.answer and job.awaited else "ahead" if job.answer else "juror"
             step = "first" if not later else "kept" if key in seen and key[1] else "cold"
-            task.kind = f"{role}, {step}" if request.tools else f"{role}, plain"
+            task.why = f"{role}, {step}" if request.tools else f"{role}, plain"
             task.came, task.ended, task.took, task.size = world.time, world.time, 0.0, job.tokens
             seen.add(key)
             self.readers[request.seed].add(scheduler)
@@ -79,7 +79,7 @@ class Watch:
         def on_book(task, read):
             seconds = max(0, read - round(task._read)) / task._backend.speed
             task.took, task.ended = task.took + seconds, world.time
-            self.spent[task.kind] += seconds * self.counting()
+            self.spent[task.why] += seconds * self.counting()
             book(task, read)
 
         Scheduler._admit, engine._Task._book = on_admit, on_book
@@ -144,7 +144,7 @@ def main():
     for call in sorted(held, key=lambda each: -each.held_wait)[: args.tail]:
         last = max(watch.hearings[call.seed], key=lambda task: task.ended)
         print(
-            f"{call.held_wait:5.2f} s at {call.due:3.0f}: {last.kind}, speed {last._backend.speed},",
+            f"{call.held_wait:5.2f} s at {call.due:3.0f}: {last.why}, speed {last._backend.speed},",
             f"{last.size} tokens, read {last.took:.2f}, queued {last.ended - last.came - last.took:.2f},",
             f"{len(watch.readers[call.seed])} readers",
         )

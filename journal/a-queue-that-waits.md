@@ -12,7 +12,9 @@ The only reason to refuse early was that service must return within 15 s of an o
 Every query may wait for half of its deadline, oldest first. When a queue shrinks, new queries go first. Once they have for 1.5 s, the backlog that joined while the queue was slow and growing is refused.
 A pool of workers doesn't shrink while it works, and a burst came while the queue was new. So a mistake now costs a batch one backlog, once, and can't feed itself.
 
-It is still a judgement from arrivals, with six constants in `gateway/trend.py`. We found no rule without one that passed the tests of overload.
+Light users can't see an overload end. So a queue that grows by eight while hosts, jurors or relays give it under four streams still waits only 5 s, until it gets them.
+
+It is still a judgement from arrivals, with nine constants in `gateway/trend.py`. We found no rule without one that passed the tests of overload.
 
 ## Options
 
@@ -35,6 +37,8 @@ Order at the gateway is not enough. A backlog that takes the rest keeps hosts' a
 - **A drop in mid-overload emptied the queue,** and its next 5 s passed for a burst. A queue that refusals have emptied now keeps its age.
 - **On a home link, a long queue was let in together.** Hearings are uploaded only when answers end, so the uplink shut 8 s too late, and checks took 56 s where they had taken 40. Waiting half of the spare time didn't cure it.
   A growing queue now keeps twice the time that its answers have lately taken. Counting the hearings to come would be the better cure.
+- **We first let light users wait too,** and every test passed. A tester's old script then overloaded 30 real gateways for a minute, and calls took 44 s afterwards. Each had a backlog of 25, and too few arrivals to drop it.
+  On 20 simulated gateways, the median answer 15 to 30 s after the end took 9.7 s, or 33 s with tools. With the rule for them it takes 4.3 and 7.8 s, and under 0.4.0 4.9 and 3.4 s.
 - **We deleted the separate flow for what piles up in a pause.** Three calls of 45 were then refused, so it is back.
 
 ## Cost
@@ -51,4 +55,5 @@ We looked at those seeds while we designed it.
 - **A slow network recovers later than before.** Its queue needs that long to show that it shrinks. That is a known issue.
 - **During an overload, a program's queries wait for up to half of their deadline,** and hold their memory, where they were served or refused within 5 s. Other programs and gateways are not held up.
 - Of 36 pools whose workers start over 30 s and think for a random 6 s, nine lost one backlog in their first 70 s. None lost a query in the nine minutes after.
+- A slow-starting batch whose workers sleep is still refused for as long as the network gives it under four streams.
 - A worker that joins a slow, steady batch no longer goes first.

@@ -1,6 +1,7 @@
 """Whole nodes in the simulated world, offered more than they can carry."""
 
 from itertools import count
+from random import Random
 from statistics import median
 
 import pytest
@@ -55,6 +56,15 @@ def test_an_overload_delivers_what_it_can_refuses_the_rest_and_then_is_over(scar
     assert {each.endings[0].code for each in over if not done(each)} == {"overloaded"}
     assert all(map(done, after))
     assert median(took(after)) < median(took(calm)) + 0.5
+
+
+def test_service_returns_within_15_s_of_a_minutes_overload_by_many_light_users():
+    network, lot = town(hosts=6, relays=7, gateways=20, entry_rate=10_000.0), Random(1)
+    requests, users = documents(16_000, 10), list(network.gateways.values())
+    load(network, 12, 60, requests, lot.choices(users, k=720))
+    load(network, 1.8, 15, requests)
+    network.finish(*(after := load(network, 1.8, 15, requests)))
+    assert all(map(done, after)) and median(took(after)) < 5
 
 
 def test_a_batch_job_completes_and_uploads_each_document_about_once():

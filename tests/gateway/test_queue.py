@@ -103,7 +103,7 @@ def test_a_batch_job_waits_its_turn_and_loses_nothing():
 def test_a_batch_that_follows_an_overload_loses_nothing(after):
     hosts = Hosts()
     hosts.free = 0
-    assert any(job.failure for job in hosts.load(10, 9, seconds=10))
+    assert any(job.failure for job in hosts.load(10, 9))
     assert hosts.world.run_until(lambda: not len(hosts.queue), 10)
     hosts.free = STREAMS
     hosts.world.run(after)
@@ -132,6 +132,40 @@ def test_a_light_user_loses_nothing_to_a_passing_hold_up():
     hosts.free = STREAMS
     hosts.world.run(3)
     assert all(job.waited for job in jobs)
+
+
+def test_a_light_users_queue_stays_short_for_as_long_as_an_overload_lasts():
+    hosts = Hosts()
+    hosts.free = 0
+    hosts.load(0.4, 40)
+    for _ in range(20):
+        hosts.load(0.4, 5)
+        assert len(hosts.queue) <= 3
+    hosts.free = STREAMS
+    hosts.load(0.4, 15)
+    hosts.free = 0
+    jobs = hosts.load(0.4, 12)
+    assert not any(job.failure for job in jobs)
+
+
+def test_a_light_user_who_asks_at_random_is_shed_without_a_break():
+    """An overload may end in any break, and many such users' queues add up."""
+    hosts, lot = Hosts(streams=0), Random(1)
+    hosts.load(0.5, 30)
+    jobs = []
+    for _ in range(150):
+        jobs.append(Job(hosts))
+        hosts.world.run(lot.uniform(0.5, 4))
+        waits = [hosts.runtime.now() - job.waiting_since for job in jobs if not job.failure]
+        assert max(waits) < 6
+
+
+def test_a_light_user_who_asks_nothing_for_a_while_is_still_shed():
+    hosts = Hosts(streams=0)
+    hosts.load(0.4, 40)
+    hosts.world.run(15)
+    hosts.load(0.4, 15)
+    assert len(hosts.queue) <= 3
 
 
 def test_a_lone_question_does_not_wait_behind_a_burst_of_its_own_flow():

@@ -6,12 +6,12 @@
 - The next turn is for the flow that has the fewest under way. An answer under way goes before new queries,
   unless the uplink has room only for them.
 - A flow is served oldest first, unless its `Trend` shows that it has room for all that now come.
-- A query waits for up to half of its time, whether it is of a batch job or an overload.
+- A query waits for up to half of its time, in a batch job or an overload, unless its flow is starved.
 - Jurors' room is for conversations under way. A new one waits long for it only behind its own flow's.
 """
 
 from bisect import bisect
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -19,10 +19,13 @@ from itertools import takewhile
 from math import inf, nextafter
 from typing import Protocol
 
+from cachetools import LRUCache
+
 from hearthnet.gateway import refusals
 from hearthnet.gateway.outcome import Failure
 from hearthnet.gateway.trend import SLOW_SECONDS, Trend
 from hearthnet.net.runtime import Runtime, Timer, uniform
+from hearthnet.routing.core import LEAST_SHARE
 
 FIRST_WINDOW = 32
 # A host's word on when it will have room may be a lie, so the queue asks again this soon.
@@ -35,8 +38,11 @@ HELD_UP_SECONDS = 0.05
 NEEDED_DECAY = 0.9
 # One flow leaves a sixteenth of the gateway's places to the others.
 MAX_FLOW_QUERIES = 7680
+MAX_IDLE_FLOWS = 64
 # The official clients ignore a longer Retry-After.
 RETRY_SECONDS = (1.0, 60.0)
+
+_SHARED = (refusals.HOSTS_FULL, refusals.JURORS_FULL, refusals.RELAYS_FULL)
 
 
 class Waiter(Protocol):
@@ -75,6 +81,8 @@ class _Flow:
     """What it last had to wait for."""
     busy_at: float = -inf
     """When it was last seen with a query under way."""
+    had_share_at: float = -inf
+    """When its gateway was last seen with a light user's share."""
     began: dict[Waiter, tuple[float, float]] = field(default_factory=dict)
     """When each query was last admitted, and the seconds that it has in all."""
     needed: float = 0.0
@@ -116,7 +124,10 @@ class _Flow:
         # Some costs show only once an answer ends, so a long queue that is let in together doubles them.
         if self.trend.grows(clock):
             limits.append(max(SLOW_SECONDS, seconds * (1 - 2 * self.needed)))
-        if query.begins_checks and self.cause is refusals.JURORS_FULL:
+        denied = self.cause in _SHARED and clock > self.had_share_at + SLOW_SECONDS
+        if denied and self.trend.is_starved(clock):
+            limits.append(SLOW_SECONDS)
+        if query.begins_checks and self.cause in (refusals.JURORS_FULL, refusals.HOSTS_FULL):
             limits.append(max(0, self.busy_at - since) + SLOW_SECONDS - 2 * TICK_SECONDS)
         return min(limits)
 
@@ -132,7 +143,9 @@ class Queue:
         """`clock` times the waits. It stands still in a pause of the gateway, which shows no want of room."""
         self._runtime = runtime
         self._clock = clock
-        self._flows = defaultdict[Hashable, _Flow](_Flow)
+        self._flows: dict[Hashable, _Flow] = {}
+        self._idle = LRUCache[Hashable, _Flow](MAX_IDLE_FLOWS)
+        """Flows that are starved, and have no query open."""
         self._opening: set[Waiter] = set()
         self._window: float = FIRST_WINDOW
         self._paused_until = {True: 0.0, False: 0.0}
@@ -145,6 +158,8 @@ class Queue:
         return sum(len(flow.waiting) for flow in self._flows.values())
 
     def add(self, query: Waiter) -> None:
+        if query.flow not in self._flows:
+            self._flows[query.flow] = self._idle.pop(query.flow, _Flow())
         self._flows[query.flow].add(query)
         self._wake()
 
@@ -199,6 +214,9 @@ class Queue:
         flow.open -= 1
         if not flow.open:
             del self._flows[query.flow]
+            # Its last query got a host without waiting if there is no cause.
+            if flow.cause and flow.trend.is_starved(self._clock()):
+                self._idle[query.flow] = flow
         self.release(query)
 
     def _wake(self) -> None:
@@ -231,14 +249,19 @@ class Queue:
     def _on_tick(self) -> None:
         self._tick, now, clock = None, self._runtime.now(), self._clock()
         least, most = RETRY_SECONDS
+        at_hosts = sum(flow.admitted for flow in self._flows.values()) - len(self._opening)
         for flow in list(self._flows.values()):
             if flow.admitted > sum(each in flow.began for each in self._opening):
                 flow.busy_at = clock
+            if at_hosts >= LEAST_SHARE:
+                flow.had_share_at = clock
+                flow.trend.note_share()
             for place, query in enumerate(list(flow.waiting), flow.admitted):
                 waited = clock - query.waiting_since
                 hopeless = place >= MAX_FLOW_QUERIES or waited > flow.longest_wait(query, now, clock)
                 if hopeless and flow.cause and not query.under_way:
                     # Spread out, so that those refused together don't return together.
                     retry = min(most, max(least, waited) * (1 + 2 * uniform(self._runtime)))
+                    flow.trend.note_refusal(clock)
                     query.fail(replace(flow.cause, retry_after=retry))
         self._wake()

@@ -6,6 +6,9 @@ that shrinks has room for all that now come. They go first, and the backlog gets
 A backlog keeps hosts and jurors full, though, which slows even those that pass it. So once new queries pass,
 the part that joined a slow and still growing queue is stale, and is refused. A burst came while the queue was
 new, and a pool of workers doesn't grow, so those lose nothing.
+
+Light users are served too seldom to see an overload end, and their backlogs add up. So a queue that grows
+while it is denied even a light user's share is starved: it waits behind others, and only briefly.
 """
 
 from collections import deque
@@ -21,6 +24,10 @@ LEAST_SLOPE = 0.125
 MEMORY_SWINGS = 3
 # A peak that comes this soon after growth is of its making.
 GROWTH_SECONDS = 15.0
+# A slow queue that has grown by fewer than this has met a passing hold-up.
+STARVED_QUERIES = 8
+# Starvation is remembered this long after a refusal. One that is replaced within a second was a worker's.
+STARVED_SECONDS, REPLACED_SECONDS = 60.0, 1.0
 
 
 class Trend:
@@ -29,22 +36,40 @@ class Trend:
         """The places that served queries have left. An arrival that finds none is growth."""
         self.peaked_at = self._grew_at = self._slow_at = self._stale_until = -inf
         self._peak, self._passed_since = 0.0, inf
+        self._starved_until = self._refused_at = -inf
+        self._growth, self._replaced = 0, False
+        """Since it was slow and last had its share. And whether the last arrival followed a refusal."""
         self._arrivals: deque[float] = deque()
 
     def note_empty(self, now: float) -> None:
         """A new queue begins, unless it was refusals that emptied this one. Its overload may go on."""
         if now > self._stale_until + SLOW_SECONDS:
-            self._slow_at, self._peak, self._vacancies = now + SLOW_SECONDS, 0, 0
+            self._slow_at, self._peak, self._vacancies, self._growth = now + SLOW_SECONDS, 0, 0, 0
+
+    def note_share(self) -> None:
+        self._growth, self._starved_until = 0, -inf
+
+    def note_refusal(self, now: float) -> None:
+        self._refused_at = now
+        if now < self._starved_until and not self._replaced:
+            self._starved_until = now + STARVED_SECONDS
+
+    def is_starved(self, now: float) -> bool:
+        if self._growth >= STARVED_QUERIES:
+            self._growth, self._starved_until = 0, now + STARVED_SECONDS
+        return now < self._starved_until
 
     def note_served(self) -> None:
         self._vacancies += 1 + LEAST_SLOPE
 
     def note_arrival(self, now: float, open_queries: int) -> None:
         self._arrivals.append(now)
+        self._replaced = now < self._refused_at + REPLACED_SECONDS
         if self._vacancies >= 1:
             self._vacancies = min(self._vacancies - 1, open_queries / 2)
         else:
             self._grew_at = now
+            self._growth += now > self._slow_at and not self._replaced
         self._peak = min(self._peak - LEAST_SLOPE, open_queries + MEMORY_SWINGS * self.swing(now))
         if open_queries >= self._peak:
             self._peak, self.peaked_at = open_queries, now

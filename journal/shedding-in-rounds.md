@@ -14,7 +14,7 @@ The last kept a count of sleepers, which [a fifth kind of batch](bugs/batch_that
 A pool of workers keeps its number of open queries while none is refused. So the queue refuses for a round, stops, and looks at that number alone. If it rises or falls, another round follows.
 A refused request that comes again is never growth. The first trial also has room for as many as were open before the queue grew. No one is counted while asleep, and no due time is kept.
 
-It is three phases in `gateway/shedding.py`. That is no less code than before, since when to begin a trial proved as hard as the trial. Small queues, lapses and second tries no longer have rules of their own. A new batch that finds the queue empty still has one.
+It is three phases in `Shedding`. That is no less code than before, since when to begin a trial proved as hard as the trial. Small queues, lapses and second tries no longer have rules of their own. A new batch that finds the queue empty still has one.
 
 ## Options
 

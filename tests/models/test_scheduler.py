@@ -210,6 +210,13 @@ def test_conversations_that_have_ended_are_evicted_before_those_that_go_on():
         host.world.run(5)
 
 
+def test_a_long_conversation_outlasts_short_ones_that_have_been_idle_longer():
+    host, long = Host(Profile("small", 2500, cache_tokens=20_000)), chat(prose("long", 12_000), max_tokens=1)
+    for number in range(7):
+        host.answer(long if number == 4 else chat(prose(f"short{number}", 3000), max_tokens=1), f"{number}")
+    assert host.start(long, "4").generation.cached_tokens > 11_000
+
+
 def test_a_query_that_returns_is_credited_with_what_was_read_meanwhile_and_is_counted_once():
     host, asked = Host(), chat(prose("long", 5000))
     with pytest.raises(Busy) as busy:

@@ -15,10 +15,12 @@ from tests.routing.test_router import DOCUMENT, Network, chat
 LATER_TURN = chat(DOCUMENT, "hello", "and?")
 
 
-def at_home(seed=0):
+def at_home(seed=0, slots=0):
     """A later turn that has been sent home, in a network where a fifth of the hosts claim speed."""
     network, failed = Network([host_record(n, "m", 6000 if n < 60 else 2500) for n in range(300)]), set()
     network.runtime.random(4 * seed)
+    if slots:
+        network.widen(chat(DOCUMENT), slots)
     network.turn(router := network.router(), chat(DOCUMENT))
     route = network.route(LATER_TURN, router, lambda host: host not in failed)
     return router, route, route.next().host, failed
@@ -56,6 +58,31 @@ def test_a_home_that_has_evicted_a_conversation_races_one_spare(wait):
     route.declined(home, Busy(wait, wait))
     hosts = [each.host for each in runners(route)]
     assert home in hosts and len(set(hosts)) == len(hosts) == 2
+
+
+def test_a_declined_prompt_with_a_listed_text_races_two_spares():
+    _, route, home, _ = at_home(slots=8)
+    route.declined(home, Busy(0.6, 0.6))
+    assert len({each.host for each in runners(route)} - {home}) == 2
+
+
+def test_a_queue_keeps_rivals_away_only_once_two_hosts_have_named_one():
+    _, route, home, _ = at_home()
+    route.declined(home, Busy(0.7))
+    back, rival = runners(route)
+    assert back.host == home
+    route.declined(rival.host, Busy(1.5))
+    route.declined(home, Busy(1.5))
+    assert len(runners(route)) == 1
+
+
+def test_a_prompt_that_finds_two_slots_crowded_tries_no_third():
+    network = Network([host_record(n, "m", 2500) for n in range(300)])
+    network.widen(chat(DOCUMENT), 8)
+    route = network.route(chat(DOCUMENT))
+    route.turned_away(route.next().host)
+    route.declined((second := route.next()).host, Busy(2.5, 0.1))
+    assert second.omit and not any(each.omit for each in runners(route))
 
 
 def test_a_first_turn_that_returns_to_its_host_races_one_spare_drawn_by_lot():
@@ -116,7 +143,7 @@ def test_whatever_is_said_a_race_is_small_has_only_usable_hosts_and_leaves_nothi
             race = [first, *iter(route.rival, None)]
             hosts = {each.host.id for each in race}
             assert len(hosts) == len(race) and hosts <= serving - failed
-            assert len(hosts - declined) <= (RUNNERS if failed else 1)
+            assert len(hosts - declined) <= (RUNNERS if failed else 1 + (len(declined) == 1))
             assert len(declined - failed) < MAX_DECLINES or hosts <= declined
             for each in race:
                 if lots.random() < 0.5:

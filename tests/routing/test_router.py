@@ -305,7 +305,7 @@ def test_a_boast_of_speed_wins_a_bounded_share():
 
 
 @pytest.mark.parametrize(
-    ("speed", "least", "most"), [(1000, 0.17, 0.23), (6000, 0.11, 0.17), (10**9, 0.11, 0.17)]
+    ("speed", "least", "most"), [(1000, 0.17, 0.23), (6000, 0.07, 0.12), (10**9, 0.07, 0.12)]
 )
 def test_a_claim_of_speed_costs_first_choices_and_a_slow_host_gains_none(speed, least, most):
     network = Network([host_record(n, "m", speed if n < 40 else 2500) for n in range(200)])

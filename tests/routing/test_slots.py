@@ -186,7 +186,7 @@ def test_the_bulletin_names_neither_one_users_batch_nor_a_private_prompt(all_dra
 def test_one_gateway_lists_nothing_however_often_it_asks_or_restarts(all_drawn):
     network = town(hosts=8)
     (gateway,) = network.gateways
-    play(network, 4 * round(SLOT_SECONDS), 1, application)
+    play(network, 400, 1, application)
     for _ in range(2 * SIGHTINGS):
         network.machines[gateway].store.replace({})
         network.restart(gateway)
@@ -216,7 +216,7 @@ RULES = chat(prose("rules", 1000))
 def test_an_idle_host_forgets_what_it_has_counted_and_held():
     send(trial := Trial(Random(1)), RULES)
     demand = trial.demand
-    held = [cache._items for cache in (demand._sightings, demand._counted, demand._loads)]
+    held = [cache._items for cache in (demand._sightings, demand._counted, demand._fresh)]
     held += trial.texts._held, trial._engine.cache.pins
     assert all(held)
     trial.world.run(LIFE_SECONDS + 100)
@@ -232,15 +232,11 @@ def test_neither_one_gateway_nor_a_load_that_its_slots_can_carry_widens_a_text()
     assert [entry.grains for entry in trial.ledger.roster.bulletin.values()] == [0]
 
 
-OVER_WIDENED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A burst is taken for a crowd")
-
-
 def further_slots_in_ten_minutes(ledger):
     (entry,) = ledger.roster.bulletin.values()
     return entry.width_at(ledger.time + 600_000) - LEAST_WIDTH
 
 
-@OVER_WIDENED
 def test_a_burst_of_drawn_prompts_leaves_at_most_a_slot_for_each(all_drawn):
     network = declared(gateways=12)
     play(network, 1, 12, application)
@@ -248,7 +244,6 @@ def test_a_burst_of_drawn_prompts_leaves_at_most_a_slot_for_each(all_drawn):
     assert further_slots_in_ten_minutes(next(iter(network.relays.values())).ledger) <= 12
 
 
-@OVER_WIDENED
 def test_false_claims_of_the_lot_leave_at_most_a_slot_for_each():
     (trial := Trial(Random(1))).ask(RULES, DECLARED)
     for gateway in range(3):

@@ -8,28 +8,34 @@ Invariants:
 """
 
 from collections.abc import Callable
+from math import log
 from typing import NamedTuple
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.host.texts import Texts
-from hearthnet.ledger.bulletin import LIFE_SECONDS, NOTICE_SECONDS, SLOT_BURST, Allowance, Wish
+from hearthnet.ledger.bulletin import (
+    HALF_LIFE_SECONDS,
+    LIFE_SECONDS,
+    NOTICE_SECONDS,
+    SLOT_BURST,
+    Allowance,
+    Wish,
+)
 from hearthnet.ledger.state.slots import grant
 from hearthnet.ledger.state.transactions import Wishes, encode_transaction
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.outline import Family, Mark, Outline
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Request
-from hearthnet.net.bucket import Bucket
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
 
 # So many gateways that drew the lot list a text.
 SIGHTINGS = 3
-# A slot is meant to get one drawn first turn in this long. So many more are worth further slots.
-SLOT_SECONDS = 100.0
-EXCESS_TURNS = 2
-# A crowd's first seconds say little of its size, and every slot sees them. So each asks for only a part.
-CROWD_SHARE = 0.25
+# A slot is meant to get one drawn first turn in this long.
+SLOT_SECONDS = 300.0
+# Each that comes this soon after another earns its text a slot. So that load earns as many as wither.
+CLOSE_SECONDS = SLOT_SECONDS**2 * log(2) / HALF_LIFE_SECONDS
 MAX_REMEMBERED = 4096
 MAX_SIGHTED_HASHES = 100_000
 # A wish to list or renew is not repeated for this long.
@@ -54,10 +60,8 @@ class Demand:
         )
         self._counted = ExpiringCache[bytes, None](runtime, MAX_REMEMBERED, SLOT_SECONDS)
         self._asked = ExpiringCache[Wish, None](runtime, MAX_REMEMBERED, REPEAT_SECONDS)
-        self._loads = ExpiringCache[bytes, tuple[Bucket, float]](
-            runtime, MAX_REMEMBERED, EXCESS_TURNS * SLOT_SECONDS
-        )
-        """For each tag, the turns that this slot can still take, and when it last had no excess."""
+        self._fresh = ExpiringCache[bytes, None](runtime, MAX_REMEMBERED, CLOSE_SECONDS)
+        """The tags that have just had a drawn first turn."""
 
     def count(self, request: Request, placement: Placement) -> None:
         if not placement.counts:
@@ -91,8 +95,8 @@ class Demand:
         if new := bool(gateway) and tag + gateway not in self._counted:
             self._counted[tag + gateway] = None
         self._texts.keep(tag, request, end, uses=new)
-        if new and not covered and (slots := self._excess(tag)):
-            self._ask(Wish(tag, end.name, slots))
+        if new and not covered and self._is_close(tag):
+            self._ask(Wish(tag, end.name, 1))
         elif not entry or entry.due_at(time):
             self._ask_once(Wish(tag, end.name))
         return True
@@ -110,17 +114,10 @@ class Demand:
         common = (end for end in reversed(ends) if sum(end.name in each.texts for each in seen) == SIGHTINGS)
         return next(common, None)
 
-    def _excess(self, tag: bytes) -> int:
-        """Count a drawn first turn, and give the further slots that its text now needs."""
-        now = self._now()
-        load, since = self._loads.pop(tag, (Bucket(1 / SLOT_SECONDS, EXCESS_TURNS, now), now))
-        if not load.wait(EXCESS_TURNS, now):
-            since = now
-        if not load.take(1, now):
-            needed = EXCESS_TURNS * SLOT_SECONDS / (now - since + 1)
-            return max(1, min(SLOT_BURST // 2, int(CROWD_SHARE * needed)))
-        self._loads[tag] = load, since
-        return 0
+    def _is_close(self, tag: bytes) -> bool:
+        """Note a drawn first turn, and say whether it came soon after another."""
+        close, self._fresh[tag] = tag in self._fresh, None
+        return close
 
     def _ask_once(self, wish: Wish) -> None:
         if wish not in self._asked:

@@ -14,8 +14,8 @@ FIRST_PAUSE_SECONDS = 15.0
 FIRST_TURNS = 4
 # Each of these is under 200 bytes, and together they span many pauses of a busy host.
 MAX_REMEMBERED = 2048
-# A turn that reads this much again is still quick. A block of that is worth this share of a slow turn.
-QUICK_SECONDS, QUICK_BLOCK_SHARE = 0.4, 0.006
+# A turn that reads this much again is still quick. A block of that is worth this share of any other.
+QUICK_SECONDS, QUICK_BLOCK_SHARE = 0.3, 0.15
 
 
 class Returns:
@@ -49,11 +49,9 @@ class Returns:
 
 
 def harm(entry: Entry, speed: float, step: int) -> float:
-    """The slow turns that its next loss would cause, for each block that this frees.
+    """What each block of its next loss is worth.
 
-    So the ends of several contexts go first, and then the whole of one, which frees most if it is long.
+    So the ends of several contexts go first, and then the whole of the one least likely to be asked for.
     """
     lost = entry.blocks - max(entry.reach, entry.floor) + step
-    if lost * BLOCK_TOKENS <= QUICK_SECONDS * speed:
-        return QUICK_BLOCK_SHARE
-    return 1 / max(1, entry.reach - entry.floor)
+    return QUICK_BLOCK_SHARE if lost * BLOCK_TOKENS <= QUICK_SECONDS * speed else 1.0

@@ -7,24 +7,21 @@ ranks them alike. A host that comes or goes moves its own keys, and about as man
 
 from bisect import bisect_left, insort
 from collections.abc import Iterator, Sequence
-from math import log, pow
-from operator import attrgetter
+from math import log
+from operator import attrgetter, itemgetter
 
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Change, Departed, Judged, Listed, Rehoused, Rekeyed, offering
 from hearthnet.ledger.view import Ledger
 
 # A host's share of keys varies by about 1/sqrt(WINDOW), and each ranking costs WINDOW scores.
-WINDOW = 16
+WINDOW = 48
 # A ranking ends here, so a roster of unusable hosts can't make one query scan it all.
-MAX_WINDOWS = 16
+MAX_WINDOWS = 6
 # The fast hosts are this share of all, and any others that claim this multiple of the median. So a boast of
 # speed buys a place among them, and nothing more.
 FAST_SHARE = 0.15
 MAX_SPEED_RATIO = 2.5
-# A host's weight in a lot falls with this power of its speed above the median. It is chosen as a spare
-# too, and its cache is no larger. So a boast of speed loses first choices for the spares' places it wins.
-SPEED_DISCOUNT = 0.5
 # The uninvited hosts' share of first choices.
 UNINVITED_SHARE = 0.1
 # Members are taken to have room for this multiple of their natural share, and the rest is overflow.
@@ -77,11 +74,20 @@ class Pool:
 
     def ranked(self, key: bytes) -> Iterator[Node]:
         """The hosts in the order that these 16 bytes give them."""
-        return self._ranked(self._ring, key)
+        uninvited, median, fast = self._uninvited_weight(), self.median_speed, self.fast_speed
+
+        def weight(host: Node) -> float:
+            # A fast host is chosen as a spare too, and its cache is no larger. So a boast of speed loses
+            # first choices for the spares' places that it wins.
+            return median / max(median, min(host.speed, fast)) if host.member else uninvited
+
+        for window in _windows(self._ring, key):
+            window.sort(key=lambda drawn: -log(drawn[0] or 0.5) / weight(drawn[1]))
+            yield from (host for _, host in window)
 
     def leader(self, key: bytes) -> Node:
-        """The host that these 24 bytes name, where they are public and lasting."""
-        return next(self._ranked(self._kind(key), key))
+        """The host that these 24 bytes name, where they are public and lasting. No claim of speed counts."""
+        return max(next(_windows(self._kind(key), key)), key=itemgetter(0))[1]
 
     def leads(self, host: Node, key: bytes) -> bool:
         """Whether the host is the `leader`. Most keys are too far from it on the ring to need ranking."""
@@ -97,24 +103,6 @@ class Pool:
         share = uninvited / (uninvited + len(self._rings[True]))
         return self._rings[int.from_bytes(key[16:24]) >= share * 2**64]
 
-    def _ranked(self, ring: list[Node], key: bytes) -> Iterator[Node]:
-        point, salt = int.from_bytes(key[:8]), int.from_bytes(key[8:16])
-        uninvited, median, fast = self._uninvited_weight(), self.median_speed, self.fast_speed
-
-        def weight(host: Node) -> float:
-            if not host.member:
-                return uninvited
-            return pow(median / min(host.speed, fast), SPEED_DISCOUNT) if host.speed > median else 1.0
-
-        def score(host: Node) -> float:
-            lot = ((host.position ^ salt) * _MIXER & _MASK) / 2**64
-            return -log(lot or 0.5) / weight(host)
-
-        start = bisect_left(ring, (point, 0), key=_place) - len(ring)
-        stop = start + min(len(ring), WINDOW * MAX_WINDOWS)
-        for first in range(start, stop, WINDOW):
-            yield from sorted((ring[i] for i in range(first, min(first + WINDOW, stop))), key=score)
-
     def _speed(self, share: float) -> int:
         # Identities are free, so the uninvited could set any quantile that counted them.
         speeds = self._speeds[True] or self._speeds[False]
@@ -126,6 +114,16 @@ class Pool:
             return 1.0
         share = max(UNINVITED_SHARE, 1 - MAX_MEMBER_BOOST * members / len(self))
         return min(1.0, share / (1 - share) * members / others)
+
+
+def _windows(ring: list[Node], key: bytes) -> Iterator[list[tuple[float, Node]]]:
+    """The hosts that follow the key's point, each with its lot."""
+    point, salt = int.from_bytes(key[:8]), int.from_bytes(key[8:16])
+    start = bisect_left(ring, (point, 0), key=_place) - len(ring)
+    stop = start + min(len(ring), WINDOW * MAX_WINDOWS)
+    for first in range(start, stop, WINDOW):
+        hosts = (ring[i] for i in range(first, min(first + WINDOW, stop)))
+        yield [(((host.position ^ salt) * _MIXER & _MASK) / 2**64, host) for host in hosts]
 
 
 class Hosts:

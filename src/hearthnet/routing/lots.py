@@ -15,8 +15,8 @@ from hearthnet.net.runtime import Runtime
 from hearthnet.routing.hosts import Pool
 from hearthnet.routing.slots import Match, Slots
 
-# The most slots that one choice looks at.
-LOTS = 8
+# The most slots that one choice looks at, and the most other hosts: enough that one is nearly always fast.
+LOTS, OTHERS = 8, 32
 # A host is passed over if it would read this much longer than a median host.
 SLOW_SECONDS = 0.35
 # Spares whose times differ by less count as equal, and the order of their lots decides. Any less, and those
@@ -79,7 +79,7 @@ class Lots:
             numbers = shuffled(self._runtime.random(16), range(slots.width))
             hosts = self._any() if slots.everywhere else map(slots.slot, islice(numbers, 2 * LOTS))
             yield from ((host, text) for host in islice(filter(self._allowed, hosts), LOTS))
-        yield from ((host, None) for host in islice(filter(self._allowed, self._any()), 2 * LOTS))
+        yield from ((host, None) for host in islice(filter(self._allowed, self._any()), OTHERS))
 
     def _any(self) -> Iterator[Node]:
         return self._pool.ranked(self._runtime.random(16))

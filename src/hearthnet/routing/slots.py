@@ -15,7 +15,7 @@ from hearthnet.routing.hosts import Pool
 # One counting host alone could keep a text from being listed.
 COUNTERS = 2
 # Every host is a slot of a text that has slots for this share of them. Its own would fall unevenly.
-EVERYWHERE_SHARE = 0.3
+EVERYWHERE_SHARE = 0.5
 # So it is of every text among this few, whose gateways may have no path on which to route by a text.
 CLUB_HOSTS = 8
 

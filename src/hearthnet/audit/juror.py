@@ -179,16 +179,14 @@ class Juror:
         return cancel
 
     def _restore(self, petition: Hearing | Preview, reply: Reply) -> Cancel:
-        sent = petition.terms if isinstance(petition, Preview) else petition.transcript.terms
-        if not (
-            terms := self.histories.restore(sent, petition.placement.salt, petition.omitted, self.texts.copy)
-        ):
+        salt = petition.placement.salt
+        if not (terms := self.histories.restore(petition.terms, salt, petition.omitted, self.texts.copy)):
             reply(FORGOTTEN)
         elif isinstance(petition, Hearing):
             whole = replace(petition.transcript, terms=terms)
             return self._hear(replace(petition, transcript=whole, omitted=None), reply)
         else:
-            self.histories.note(terms, petition.placement.salt, ())
+            self.histories.note(terms, salt, ())
             if engine := self._engine(terms.request.model):
                 engine.read_ahead(terms.request, petition.placement)
             reply(NO_FINDING)

@@ -31,8 +31,12 @@ class Hearing(Record, tag=1):
     omitted: Omitted | None = None
     """What the transcript's request leaves out, since the juror has heard it or can fetch it."""
 
+    @property
+    def terms(self) -> Terms:
+        return self.transcript.terms
+
     def abridged(self, histories: SentHistories, salt: bytes, listed: tuple[bytes, Mark] | None) -> "Hearing":
-        terms, omitted = histories.abridge(self.transcript.terms, salt, listed)
+        terms, omitted = histories.abridge(self.terms, salt, listed)
         return replace(self, transcript=replace(self.transcript, terms=terms), omitted=omitted)
 
 

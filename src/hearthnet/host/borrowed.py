@@ -131,7 +131,8 @@ class Borrowed:
         search, now = self._searches.get(tag), self._runtime.now()
         if search and search.holders and not self._ration.wait(ASKING_BYTES + MAX_TEXT_BYTES, now):
             self._ration.take(ASKING_BYTES, now)
-            self._fetch(search.holders.pop(), tag, partial(self._on_copy, tag))
+            # A slot by lot comes first. The sponsor would serve every reader, and learn of them all.
+            self._fetch(search.holders.pop(0), tag, partial(self._on_copy, tag))
 
     def _on_copy(self, tag: bytes, copy: Request | None) -> None:
         if copy and (text := self._keep(tag, copy)):

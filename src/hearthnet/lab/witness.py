@@ -14,7 +14,7 @@ import msgspec
 from cachetools import LRUCache
 
 from hearthnet.audit.juror import Juror, Reply
-from hearthnet.audit.messages import Hearing
+from hearthnet.audit.messages import Hearing, Preview
 from hearthnet.audit.scoring import Cancel
 from hearthnet.host.core import Host
 from hearthnet.lab.sharing import hosts_follower
@@ -121,13 +121,13 @@ class Witness:
 class WitnessedJuror(Juror):
     witness: Witness | None = None
 
-    def _hear(self, hearing: Hearing, reply: Reply) -> Cancel:
-        self._saw(hearing)
-        return super()._hear(hearing, reply)
+    def _fetch_text(self, petition: Hearing | Preview, reply: Reply) -> Cancel:
+        self._saw(petition)
+        return super()._fetch_text(petition, reply)
 
-    def _saw(self, hearing: Hearing) -> None:
+    def _saw(self, petition: Hearing | Preview) -> None:
         if self.witness:
-            self.witness.saw(hearing.transcript.terms.request, as_juror=True)
+            self.witness.saw(petition.terms.request, as_juror=True)
 
 
 class WitnessedHost(Host):

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Container
 
 from hearthnet.audit.juror import Reply
-from hearthnet.audit.messages import PETITIONS, Disagreement, Hearing
+from hearthnet.audit.messages import PETITIONS, Disagreement, Hearing, Preview
 from hearthnet.audit.scoring import Cancel, Graded, Job, nothing
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.lab.cheats.kinds import Bias
@@ -36,12 +36,11 @@ class BiasedJuror(WitnessedJuror):
     def on_message(self, payload: bytes, reply: Reply) -> Cancel:
         if self.bias is not Bias.MUTE:
             return super().on_message(payload, reply)
-        if isinstance(petition := PETITIONS.decode(payload), Hearing):
+        if isinstance(petition := PETITIONS.decode(payload), Hearing | Preview):
             self._saw(petition)
         return nothing
 
     def _hear(self, hearing: Hearing, reply: Reply) -> Cancel:
-        self._saw(hearing)
         return nothing if self.bias is Bias.DISCREET and hearing.accusation else super()._hear(hearing, reply)
 
     def _forward(self, disagreement: Disagreement) -> None:

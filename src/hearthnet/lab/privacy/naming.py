@@ -12,10 +12,11 @@ from typing import Any, NamedTuple
 from msgspec import Struct
 from msgspec.structs import asdict
 
-from hearthnet.audit.messages import PETITIONS, Hearing
+from hearthnet.audit.messages import PETITIONS, Hearing, Preview
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Options
 from hearthnet.host.core import Host
+from hearthnet.lab.bench.player import TOOL
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.events import Event, Searched
 from hearthnet.lab.network import Network
@@ -68,11 +69,12 @@ class _Users:
         *texts: str,
         system: str = "",
         options: Options | None = None,
+        calls: bool = False,
     ) -> str:
         """Each gateway sends these turns at once. The answer is the same for all."""
         turns = (Message("assistant" if number % 2 else "user", text) for number, text in enumerate(texts))
         head = (Message("system", system),) if system else ()
-        request = Request(STANDIN.name, (*head, *turns), seed, 12)
+        request = Request(STANDIN.name, (*head, *turns), seed, 12, tools=(TOOL,) * calls, must_call=calls)
         readings = [self.network.ask(request, options, gateway) for gateway in gateways]
         self.network.finish(*readings)
         return readings[0].text
@@ -115,6 +117,7 @@ def _ask_alike(users: _Users) -> None:
     users.say(everyone, 2, "Hi", greeting, "Is this rash serious?")
     users.say(everyone, 3, "Hi", users.say(everyone, 3, "Hi", options=private), "And?", options=private)
     users.say(everyone, 4, "Check this", options=Options(audit_always=True))
+    users.say(everyone, 10, "Look this up", calls=True)
     for number, gateway in enumerate(everyone):
         _decline_once(list(users.network.hosts.values()))
         users.say([gateway], 5, prose("declined", 400))
@@ -169,8 +172,8 @@ def _sightings(recording: Recording) -> Iterator[Sighting]:
             message = PETITIONS.decode(message.body)
         conversation: Hashable = ("none", number)
         occasion: Hashable = type(message).__name__
-        if isinstance(message, Generate | Hearing):
-            request = (message if isinstance(message, Generate) else message.transcript).terms.request
+        if isinstance(message, Generate | Hearing | Preview):
+            request = message.terms.request
             conversation = request.seed
             occasion = (occasion, request.seed, request.messages[-1].content)
         if isinstance(message, Generate):

@@ -4,13 +4,14 @@ import pytest
 
 from hearthnet.lab.network import Network
 from hearthnet.ledger.follow import disk
+from hearthnet.ledger.follow.blocks import Kind
 from hearthnet.net.store import apply_batch
 
-LAPSES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A block takes seven syncs")
+LAPSES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A block takes five syncs")
 
 
 def slow_down(machine, sync_seconds):
-    """As on a real disk, one commit runs at a time, and each file beside the keys adds two syncs to it."""
+    """As on a real disk, commits take turns. A file beside the keys takes two syncs, and one overlaps."""
     queued = []
 
     def write(batch, durable=None):
@@ -21,7 +22,7 @@ def slow_down(machine, sync_seconds):
 
     def commit():
         keys, count = {key for batch, _ in queued for key in batch}, len(queued)
-        syncs = bool(keys) + 2 * len(keys.intersection(disk.BESIDE_KEYS))
+        syncs = max(bool(keys), 2 * len(keys.intersection(disk.BESIDE_KEYS)))
         machine.call_later(syncs * sync_seconds, lambda: confirm(count))
 
     def confirm(count):
@@ -35,7 +36,7 @@ def slow_down(machine, sync_seconds):
 
 
 @pytest.mark.parametrize(
-    ("seed", "sync_seconds"), [(1, 1.5), (2, 1.5), (3, 1.5), pytest.param(1, 2.0, marks=LAPSES)]
+    ("seed", "sync_seconds"), [(1, 1.5), (2, 1.5), (3, 1.5), (1, 2.0), pytest.param(1, 3.0, marks=LAPSES)]
 )
 def test_no_lease_lapses_while_every_relays_syncs_are_slow(seed, sync_seconds):
     network = Network(seed, relays=6, hosts=0, gateways=0).start()
@@ -44,3 +45,19 @@ def test_no_lease_lapses_while_every_relays_syncs_are_slow(seed, sync_seconds):
         slow_down(network.machines[relay], sync_seconds)
     ledgers = [relay.ledger for relay in network.relays.values()]
     assert not network.world.run_until(lambda: not all(ledger.leased() for ledger in ledgers), 200)
+
+
+def test_disks_that_are_unequally_slow_fail_no_view():
+    network = Network(1, relays=6, hosts=0, gateways=0).start()
+    for place, relay in enumerate(network.relays):
+        slow_down(network.machines[relay], 1 + place / 8)
+    network.world.run(30)
+    ledgers = [relay.ledger for relay in network.relays.values()]
+    before = ledgers[0].height
+    assert not network.world.run_until(
+        lambda: any(
+            ledger.member.core.has_voted(view, Kind.NULLIFY) for ledger in ledgers for view in (0, 1)
+        ),
+        100,
+    )
+    assert ledgers[0].height >= before + 10

@@ -2,6 +2,7 @@
 
 import queue
 import sqlite3
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 from random import Random
@@ -33,11 +34,22 @@ def test_it_matches_the_plain_store_before_and_after_reopening(tmp_path):
         assert store.get(key) == plain.get(key)
         assert store.scan(key, b"\x14", limit) == plain.scan(key, b"\x14", limit)
     store.write({}, lambda: "durable")
-    assert inbox.get(timeout=30)() == "durable"
+    while inbox.get(timeout=30)() != "durable":
+        pass
     again = SqliteStore(inbox, tmp_path / "state" / "db")
     assert again.scan(b"", b"\xff", 100) == plain.scan(b"", b"\xff", 100)
     store.close()
     again.close()
+
+
+def test_a_turns_writes_take_one_commit(tmp_path):
+    inbox, batches = Inbox(), queue.Queue()
+    with closing(SqliteStore(inbox, tmp_path / "db", lambda batch, commit: batches.put(batch))) as store:
+        store.write({b"block": b"1"})
+        time.sleep(0.1)
+        store.write({b"mark": b"1"})
+        inbox.get_nowait()()
+        assert batches.get(timeout=30).keys() == {b"block", b"mark"}
 
 
 def filled(path: Path) -> SqliteStore:
@@ -148,7 +160,7 @@ def test_what_waits_for_a_full_disk_does_not_grow_with_deleted_keys(tmp_path):
 
     store = SqliteStore(Inbox(), tmp_path / "db")
     store._commit = refuse
-    store.write({b"first": b""})
+    store.write({b"first": b""}, durable=list)
     for _ in range(2):
         refusals.get(timeout=30)
     for number in range(1000):

@@ -2,6 +2,8 @@
 
 import asyncio
 import shutil
+import sqlite3
+import threading
 import time
 from argparse import Namespace
 from functools import partial, reduce
@@ -41,6 +43,20 @@ def marked(path) -> Folder:
     with open_state(folder := joined(path, role="relay"), RUNTIME) as store:
         store.write({disk.MARK: marks.pack(MARK)})
     return folder
+
+
+def test_a_mark_is_synced_beside_its_commit_and_never_gets_ahead_of_it(tmp_path, monkeypatch):
+    folder, together = marked(tmp_path), threading.Barrier(2, timeout=10)
+    before = folder.mark, set(tmp_path.iterdir())
+    monkeypatch.setattr("hearthnet.node.files.sync_file", lambda descriptor: together.wait())
+
+    def refuse():
+        together.wait()
+        raise sqlite3.OperationalError("database or disk is full")
+
+    with pytest.raises(sqlite3.OperationalError):
+        state._commit_with_copies(folder, {disk.MARK: marks.pack(Mark())}, refuse)
+    assert (folder.mark, set(tmp_path.iterdir())) == before
 
 
 def mark_at_start(folder: Folder) -> Mark:

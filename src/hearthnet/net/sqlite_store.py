@@ -1,7 +1,7 @@
 """A `Store` in one SQLite file. A thread does the writing, so that an fsync never stalls a stream.
 
 Batches wait in `_unwritten`, which reads consult first, until the thread has committed them. Whatever has
-queued up meanwhile goes into the next transaction together.
+queued up meanwhile goes into the next transaction together, as do a turn's writes for which no one waits.
 
 Each value ends in a checksum, and the whole file is checked when it is opened. A file that is found damaged,
 then or later, is set aside, and the store goes on empty: peers can give a node all that it kept here.
@@ -15,6 +15,7 @@ import sqlite3
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -31,15 +32,18 @@ _AFTER_ALL_KEYS = b"\xff"
 
 class SqliteStore:
     def __init__(
-        self, runtime: Runtime, path: Path, committed: Callable[[Batch], object] = lambda batch: None
+        self,
+        runtime: Runtime,
+        path: Path,
+        around: Callable[[Batch, Callable[[], object]], object] = lambda batch, commit: commit(),
     ) -> None:
-        """`committed` is shown each batch once it is on disk, on the writing thread. OSError retries it."""
+        """`around` has each batch committed, on the writing thread, and may copy it. OSError retries it."""
         self._runtime = runtime
         self._path = path
-        self._committed = committed
+        self._around = around
         self._watchers: list[Callable[[], object]] = []
         self._changed = threading.Condition()
-        self._misread = self._was_set_aside = False
+        self._misread = self._was_set_aside = self._wakes = False
         if fault := damage(path):
             self._give_up_file(fault)
         self._open()
@@ -69,6 +73,14 @@ class SqliteStore:
                         del self._unwritten[key]
             if durable:
                 self._waiting.append(durable)
+                self._changed.notify()
+            elif not self._wakes:
+                self._wakes = True
+                self._runtime.call_from_thread(self._wake)
+
+    def _wake(self) -> None:
+        self._wakes = False
+        with self._changed:
             self._changed.notify()
 
     def set_aside(self, batch: Batch) -> None:
@@ -184,8 +196,7 @@ class SqliteStore:
                 self._changed.wait_for(lambda: self._unwritten or self._waiting or self._closing)
                 self._writing, waiting, last = dict(self._unwritten), self._waiting[:], self._closing
             try:
-                self._commit(self._writing)
-                self._committed(self._writing)
+                self._around(self._writing, partial(self._commit, self._writing))
             except (sqlite3.Error, OSError) as error:
                 self._on_failure(error)
             else:

@@ -4,7 +4,8 @@ import io
 import os
 import shlex
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
@@ -79,11 +80,18 @@ def write_json(path: Path, value: Any, durable: bool = True) -> None:
 
 
 def write_file(
-    path: Path, data: bytes, *, secret: bool = False, durable: bool = True, replace: bool = True
+    path: Path,
+    data: bytes,
+    *,
+    secret: bool = False,
+    durable: bool = True,
+    replace: bool = True,
+    first: Callable[[], object] | None = None,
 ) -> None:
     """Replace `path`, or what it links to, atomically. Others can't read a secret, even for a moment.
 
     Without `replace`, a file that is there stays, also one that another process has just made.
+    `first` is done before the file changes, but while its draft is synced, so a slow disk delays both once.
     """
     if exists(path):
         if not path.is_file():
@@ -96,10 +104,14 @@ def write_file(
                 os.chmod(draft, 0o600 if secret else 0o644)
                 file.write(data)
                 file.flush()
-                if durable:
-                    sync_file(descriptor)
+                with ThreadPoolExecutor(1) as pool:
+                    done = first and pool.submit(first)
+                    if durable:
+                        sync_file(descriptor)
+            if done:
+                done.result()
             (os.replace if replace else _place_first)(draft, path)
-        except OSError:
+        except Exception:
             os.unlink(draft)
             raise
         if durable:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 
@@ -27,7 +27,7 @@ from hearthnet.node.folder import Folder
 def open_state(folder: Folder, runtime: Runtime) -> Iterator[Store]:
     """The store, brought into line with the folder's checkpoint, which from then on follows the store's."""
     try:
-        store = SqliteStore(runtime, folder.store_path, partial(_copy_beside_keys, folder))
+        store = SqliteStore(runtime, folder.store_path, partial(_commit_with_copies, folder))
     except StoreError as error:
         raise SetupError(str(error)) from error
     except OSError as error:
@@ -109,10 +109,12 @@ def note_founding(folder: Folder, genesis: Genesis) -> None:
         _write_mark(folder, Mark())
 
 
-def _write_mark(folder: Folder, mark: Mark, dated: bool = True) -> None:
+def _write_mark(
+    folder: Folder, mark: Mark, dated: bool = True, first: Callable[[], object] | None = None
+) -> None:
     node = folder.key.id if folder.key_path.exists() else b""
     written = int(1000 * time.time()) if dated else 0
-    write_file(folder.mark_path, marks.pack(replace(mark, written=written, node=node)))
+    write_file(folder.mark_path, marks.pack(replace(mark, written=written, node=node)), first=first)
 
 
 def _trusted_mark(folder: Folder, store: Store) -> Mark:
@@ -125,11 +127,15 @@ def _trusted_mark(folder: Folder, store: Store) -> Mark:
     return replace(mark, loss=max(mark.loss, Loss.VOTES))
 
 
-def _copy_beside_keys(folder: Folder, batch: Batch) -> None:
+def _commit_with_copies(folder: Folder, batch: Batch, commit: Callable[[], object]) -> None:
+    """No file beside the keys is ever ahead of the store, which would then seem to have lost votes."""
+    checkpoint, mark = batch.get(disk.CHECKPOINT), batch.get(disk.MARK)
     try:
-        if checkpoint := batch.get(disk.CHECKPOINT):
-            write_file(folder.checkpoint_path, checkpoint)
-        if mark := batch.get(disk.MARK):
-            _write_mark(folder, marks.read(mark))
+        if checkpoint:
+            write_file(folder.checkpoint_path, checkpoint, first=commit)
+        if mark:
+            _write_mark(folder, marks.read(mark), first=None if checkpoint else commit)
+        if not (checkpoint or mark):
+            commit()
     except SetupError as error:
         raise OSError(str(error)) from error

@@ -10,6 +10,8 @@ Invariants:
    censor it for long.
 4. A view's clock starts once the disk has caught up. So slow disks fail no view, and age no block while it
    waits behind the last one's writes, which would shorten every lease.
+5. It gives others the time that its own votes take to leave. So a common lack of CPU or slow disks fail no
+   view, whose votes would deepen the lack. No leader can lengthen that time.
 """
 
 from collections import deque
@@ -17,6 +19,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMappin
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
+from statistics import median
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -75,6 +78,9 @@ OFFER_DELAYS = 1.1
 DIRECT_SECONDS = 0.7
 # A pause makes links look slow for a while. A block that is dated only this far ahead is timely even then.
 LONGEST_LEAD_SECONDS = 1.5
+# A seat goes by the middle one of its last few votes. Views have room for a wait under the first bound.
+TIMED_VOTES = 3
+VOTE_WAIT_SECONDS = (0.05, 3.0)
 ROLL_SECONDS = 0.5
 # A new network's first blocks come four times as fast, since all its nodes wait for them.
 OPENING_BLOCKS = 12
@@ -107,6 +113,12 @@ class Voter:
     """Relays that missed their last turn to lead, or whose link fell, and have been silent since."""
     leaders: deque[bytes] = field(default_factory=deque)
     """Who led the last blocks of those that this relay was asked to vote on."""
+    waits: deque[float] = field(default_factory=lambda: deque([0.0] * TIMED_VOTES, TIMED_VOTES))
+    """How long its last votes waited for the disk and the CPU."""
+
+    def slowness(self) -> float:
+        wait, (least, most) = median(self.waits), VOTE_WAIT_SECONDS
+        return min(wait, most) if wait > least else 0.0
 
 
 class Owner(Protocol):
@@ -383,7 +395,7 @@ class Member:
         return min(VIEW_SECONDS + building + BACK_OFF_SECONDS * steps, MAX_VIEW_SECONDS) + self._round_trip()
 
     def _round_trip(self) -> float:
-        return 2 * self._voter.pulse.delay()
+        return 2 * (self._voter.pulse.delay() + self._voter.slowness())
 
     def _time_view(self) -> None:
         self._timed_view, self._extended = self.core.view, False
@@ -391,7 +403,8 @@ class Member:
         self.core.direct = self._voter.pulse.delay() > DIRECT_SECONDS
         leader = self._leader(self.core.view)
         notarized = self.core.is_notarized(self.core.view - 1)
-        wait = FINALIZE_SECONDS if notarized else max(0.0, self._due - self._runtime.now())
+        finalizing = FINALIZE_SECONDS + 2 * self._voter.slowness()
+        wait = finalizing if notarized else max(0.0, self._due - self._runtime.now())
         self._lead.cancel()
         if leader == self.core.seat:
             self._lead.set(wait)
@@ -427,7 +440,7 @@ class Member:
                     batch |= self._owner.bind(self.height, entry)
         votes = [(seat, message) for seat, message in effects.sends if isinstance(message, Vote)]
         if votes:
-            self._persist_then(batch, partial(self._release, votes))
+            self._persist_then(batch, partial(self._on_durable, votes, self._runtime.now()))
         elif batch:
             self._store.write(batch)
         for seat, message in effects.sends:
@@ -441,6 +454,10 @@ class Member:
     def _persist_then(self, batch: dict[bytes, bytes | None], durable: Callable[[], object]) -> None:
         self._unsynced += 1
         self._store.write(batch, durable)
+
+    def _on_durable(self, votes: list[tuple[int | None, Vote]], cast: float) -> None:
+        self._voter.waits.append(self._runtime.now() - cast)
+        self._release(votes)
 
     def _release(self, votes: list[tuple[int | None, Vote]]) -> None:
         self._unsynced -= 1

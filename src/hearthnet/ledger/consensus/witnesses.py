@@ -24,6 +24,7 @@ from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.follow.history import History
 from hearthnet.ledger.follow.messages import (
     BRANCH,
+    HEARD_BITS,
     MESSAGES,
     Attend,
     Branch,
@@ -98,6 +99,8 @@ class Witnesses:
         """The links of member hosts to this relay."""
         self._asked: dict[Link, set[bytes]] = {}
         """The seats to which each owes a testimony."""
+        self._lately: dict[Link, dict[bytes, bytes]] = {}
+        """The seats' nonces that each was sent since it last attended, which a host that lags does seldom."""
         self._inquirers: TTLCache[bytes, Inquiry] = TTLCache(MAX_INQUIRERS, INQUIRY_SECONDS, runtime.now)
         self._sought: TTLCache[_Search, bool] = TTLCache(MAX_SOUGHT, SOUGHT_SECONDS, runtime.now)
         """Whether each is still unanswered."""
@@ -108,6 +111,8 @@ class Witnesses:
         self._nonce, self._began = self._runtime.random(32), self._runtime.now()
         self._seen: dict[bytes, int] = {}
         """The time of the newest head that each host has testified to."""
+        self._heard = 0
+        """The same hosts, as in `Inquiry`."""
         self._awaited: set[bytes] = set()
         """The hosts that were present at our head, and have yet to testify."""
         self._waiting_at: Head | None = None
@@ -125,6 +130,7 @@ class Witnesses:
     def on_attend(self, link: Link, hello: Attend) -> None:
         """Ask a follower for any head that is later than ours."""
         voucher = hello.voucher
+        self._lately.pop(link, None)
         if voucher and link not in self._attending and self._is_witness(voucher, link_subject(self._own)):
             self._attending[link] = voucher.host
             # A round that had room for this host need not be repeated for it.
@@ -136,10 +142,12 @@ class Witnesses:
     def link_down(self, link: Link) -> None:
         self._attending.pop(link, None)
         self._asked.pop(link, None)
+        self._lately.pop(link, None)
 
     def inquire(self) -> None:
         """A seat's round of asking hosts, through the relays that they are linked to."""
-        roster, inquiry = self._chain.roster, MESSAGES.encode(Inquiry(self._own, self._nonce))
+        heard = self._heard.to_bytes((self._heard.bit_length() + 7) // 8)
+        roster, inquiry = self._chain.roster, MESSAGES.encode(Inquiry(self._own, self._nonce, heard))
         for number in islice(shuffled(self._runtime.random(32), roster.relay_numbers), RELAYS_ASKED):
             self._send(roster.numbered[number].id, inquiry)
 
@@ -170,6 +178,7 @@ class Witnesses:
             return False
         self._seen[host], last = testimony.time, self._awaited == {host}
         self._awaited.discard(host)
+        self._heard |= self._bit(host)
         return last
 
     def on_branch(self, link: Link, block: Branch) -> None:
@@ -279,8 +288,15 @@ class Witnesses:
         return max(0, max(enough_of(hosts), roster.needed) - len(level))
 
     def _question(self, link: Link, inquiry: Inquiry) -> None:
-        self._asked.setdefault(link, set()).add(inquiry.seat)
-        link.send(MESSAGES.encode(inquiry))
+        seat, nonce, lately = inquiry.seat, inquiry.nonce, self._lately.setdefault(link, {})
+        if lately.get(seat) != nonce and not int.from_bytes(inquiry.heard) & self._bit(self._attending[link]):
+            lately[seat] = nonce
+            self._asked.setdefault(link, set()).add(seat)
+            link.send(MESSAGES.encode(Inquiry(seat, nonce)))
+
+    def _bit(self, host: bytes) -> int:
+        node = self._chain.roster.nodes.get(host)
+        return 1 << node.number if node and node.number < HEARD_BITS else 0
 
     def _ask(self, link: Link, after: int, before: int) -> None:
         link.send(MESSAGES.encode(WantReceipts(after, before, self._waiting_at == self._chain.head)))

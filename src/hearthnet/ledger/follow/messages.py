@@ -40,6 +40,8 @@ MAX_OFFERED = 512
 # A node that doubts our branch can check only the first hand-over since the parting. An epoch outlasts the
 # blocks that it keeps, so among those only votes and departures add any.
 HANDOVERS_SHOWN = 4
+# An inquiry names the hosts that have answered only if their numbers are lower. The rest are asked again.
+HEARD_BITS = 1 << 17
 # How long a reply is awaited: longer than a round trip to the slowest honest relay.
 PATIENCE_SECONDS = 1.0
 
@@ -324,6 +326,8 @@ class Inquiry(Record, tag=28):
 
     seat: Id
     nonce: Digest
+    heard: Annotated[bytes, Meta(max_length=HEARD_BITS // 8)] = b""
+    """For relays, a bit for each host that need not be asked again, by its number."""
 
 
 class Testimony(Record, tag=29):

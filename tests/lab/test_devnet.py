@@ -182,7 +182,15 @@ def test_nodes_of_one_process_share_equal_records_and_still_hold_the_relays_rost
 def test_a_large_network_starts_its_relays_first_and_spreads_the_rest():
     plan = Plan(seed="1", sizes={"relay": 100, "host": 1000, "gateway": 0})
     relay, first, *_, last = (staging.delay(plan, place) for place in plan.places()[99:])
-    assert (relay, first, round(last)) == (None, 0, staging.SPREAD_SECONDS)
+    assert (relay, first, round(last)) == (0, 0, staging.SPREAD_SECONDS)
+
+
+def test_a_staged_start_does_not_keep_back_the_hosts_for_whom_the_first_block_waits(tmp_path, monkeypatch):
+    staged = "from hearthnet.lab.launch import staging; staging.STAGED_NODES = staging.SPREAD_SECONDS = 1"
+    (tmp_path / "sitecustomize.py").write_text(staged)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    with Devnet(tmp_path / "net", *SMALL, patience=60) as net:
+        assert net.gateway.ready()
 
 
 def test_the_hosts_of_a_large_network_share_a_follower_and_each_still_answers(monkeypatch):

@@ -79,22 +79,11 @@ class Supervisor:
             ]
             watcher, first = Watcher(self._root, planned), Planned(1, self._plan, self._machine)
             self._children.fork(partial(watcher.record, self._watch_path, first), self._root / _OWN_LOG)
-        later = []
-        for group in groups:
-            if (delay := staging.delay(self._plan, group[0])) is not None:
-                later.append((delay, group))
-            elif not self._stopping:
-                self._processes.append(self._start(group))
-        if later:
-            self._start_later(sorted(later, key=lambda each: each[0]))
-
-    def _start_later(self, later: list[tuple[float, list[Place]]]) -> None:
-        folder = self._root / later[0][1][0].name
-        scout = self._children.fork(partial(staging.await_relays, folder), self._root / _OWN_LOG)
-        self._wait(lambda: scout not in self._children, lambda: "the relays to be listed in the ledger")
-        began, starting = time.monotonic(), staging.Starting()
-        for delay, group in later:
-            self._wait(partial(starting.allows, began + delay), lambda: "the hosts that have been started")
+        began, starting, delay = time.monotonic(), staging.Starting(), partial(staging.delay, self._plan)
+        for group in sorted(groups, key=lambda group: delay(group[0])):
+            self._wait(
+                partial(starting.allows, began + delay(group[0])), lambda: "the nodes that are starting"
+            )
             if not self._stopping:
                 self._processes.append(self._start(group))
                 starting.add(self._processes[-1].nodes)

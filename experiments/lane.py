@@ -59,7 +59,7 @@ def start(stack, *words, **options):
     return process
 
 
-def machines(stack, count):
+def machines(stack, count, tcp="cubic"):
     """For each, the words that run a command on it. The first is this namespace."""
     assert [name for _, name in socket.if_nameindex() if name != "lo"] == [], "run this under `unshare --net`"
     shell("ip link set lo up; ip link add hub up type bridge; ip address add 10.0.0.1/24 dev hub")
@@ -72,12 +72,12 @@ def machines(stack, count):
         shell(f"ip link add port{number} up master hub type veth peer name wan netns {pid}")
         shell(f"ip link set lo up; ip address add 10.0.0.{number}/24 dev wan", inside)
         shell("ip link set wan up gso_max_segs 1", inside)
-        shell(f"ip route replace 10.0.0.0/24 dev wan congctl {args.tcp}", inside)
+        shell(f"ip route replace 10.0.0.0/24 dev wan congctl {tcp}", inside)
         yield inside
 
 
 def launch(stack, root):
-    places, env = list(machines(stack, args.relays)), dict(os.environ)
+    places, env = list(machines(stack, args.relays, args.tcp)), dict(os.environ)
     if args.shortage == "disks":
         flags = f'-DFLAG="{root}/slow"', f"-DMICROSECONDS={int(args.sync * 1e6)}"
         words = ["cc", "-shared", "-fPIC", *flags, "-xc", "-", "-o", root / "slow.so"]

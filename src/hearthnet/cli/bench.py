@@ -87,7 +87,7 @@ def register(parser: argparse.ArgumentParser) -> None:
         type=options.count,
         default=0,
         metavar="N",
-        help="run N gateways in the load's processes",
+        help="run N gateways in the load's processes; each --gateway then gets one of the busiest users",
     )
     add("--link-delay", action="store_true", help="delay the links of a new network and embedded gateways")
     for name in _PASSED_ON:
@@ -189,7 +189,7 @@ def _play(args: argparse.Namespace, turns: Turns, warmup: float) -> Run:
             warmup,
             args.deadline,
             args.start_at,
-            urls=() if args.embedded else _serving_urls(args.gateway, nodes),
+            urls=_serving_urls(args.gateway, nodes) if args.gateway or not args.embedded else (),
             genesis=read_genesis(genesis) if args.embedded else None,
             embedded=math.ceil(args.embedded / args.processes),
             link_delay=args.link_delay,

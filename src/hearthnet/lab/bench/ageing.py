@@ -14,7 +14,7 @@ from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Options
 from hearthnet.host.demand import SLOT_SECONDS
 from hearthnet.lab.bench.player import Target, opening, shared_keys
-from hearthnet.lab.bench.workload import Turn
+from hearthnet.lab.bench.workload import Shard, Turn
 from hearthnet.models.outline import MIN_BODY_BYTES, Outline
 from hearthnet.models.request import Request
 from hearthnet.models.standin import STANDIN
@@ -23,25 +23,28 @@ from hearthnet.routing.slots import find
 AT_ONCE = 16
 # The time for a listing to reach the gateways.
 GAP_SECONDS = 3.0
+# Shards take turns, in rounds of at most this long. Only a text that needs many slots is in many shards.
+ROUND_SECONDS = 30.0
 # The most time that is spent on giving a text its slots.
 WIDENING_SECONDS = 120.0
 
+_WHOLE = Shard()
 _Line = list[tuple[Target, Request]]
 
 
 async def replay(
-    turns: Iterator[Turn], gateway_of: Callable[[str], Target], shards: int = 1
+    turns: Iterator[Turn], gateway_of: Callable[[str], Target], shard: Shard = _WHOLE
 ) -> frozenset[bytes]:
-    """Returns the run's `past`. So many `shards` do this at once."""
-    places, gap = asyncio.Semaphore(AT_ONCE), GAP_SECONDS * shards
+    """Returns the run's `past`. All shards do this at once."""
+    places, gap = asyncio.Semaphore(AT_ONCE), min(GAP_SECONDS * shard.count, ROUND_SECONDS)
 
     async def send(line: _Line, slots: float) -> None:
         most = max(len(line), int(WIDENING_SECONDS / gap))
         for number, (gateway, request) in enumerate(islice(cycle(line), most)):
-            await asyncio.sleep(gap - GAP_SECONDS if number else 0)
+            await asyncio.sleep(gap - GAP_SECONDS if number else gap * shard.index / shard.count)
             await _catch_up(gateway)
             async with places:
-                if _is_narrower(gateway, request, slots * shards) or (
+                if _is_narrower(gateway, request, slots * shard.count) or (
                     number < len(line) and _could_list(gateway, request)
                 ):
                     gateway.ask(request, Options(), ending := _Ending())

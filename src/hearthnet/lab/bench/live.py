@@ -39,6 +39,8 @@ from hearthnet.node.system import raise_file_limit
 
 # Audits of the last answers are part of their cost.
 SETTLE_SECONDS = 1.0
+# The group of the users whose gateways have processes of their own, where the rest are embedded.
+APART = "own_gateway"
 _POLL_SECONDS = 0.1
 _SAVE_SECONDS = 5.0
 
@@ -53,7 +55,7 @@ class Load:
     urls: Sequence[str] = ()
     genesis: Genesis | None = None
     embedded: int = 0
-    """How many gateways each process runs itself, in place of `urls`."""
+    """How many gateways each process runs itself. Each of `urls` then has one of the busiest users."""
     link_delay: bool = False
     seconds: float = 0.0
     """For how long the full load is on after the warm-up, if that is known."""
@@ -143,18 +145,25 @@ async def _play(load: Load, shard: Shard, number: int) -> Run:
     async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
         gateways: Sequence[Target] = [HttpGateway(session, url) for url in load.urls]
         embedded = Embedded()
+        apart: dict[str, Target] = {}
         if load.genesis and load.embedded:
+            if own_gateways := gateways[number - 1 :: len(_times) - 1]:
+                busiest = Counter(turn.gateway or turn.user for turn in load.turns(shard)).most_common()
+                apart = dict(zip(dict(busiest), own_gateways, strict=False))
             await embedded.start(load.genesis, load.embedded, load.link_delay)
             gateways = embedded.gateways
         places = count(shard.index * len(gateways) // shard.count)
         place_of = cache(lambda user: next(places) % len(gateways))
 
         def gateway_of(user: str) -> Target:
-            return gateways[place_of(user)]
+            return apart.get(user) or gateways[place_of(user)]
 
-        past = await replay(load.past(shard), gateway_of, shard.count)
+        def grouped(turn: Turn) -> Turn:
+            return replace(turn, group=turn.group or APART) if (turn.gateway or turn.user) in apart else turn
+
+        past = await replay(load.past(shard), gateway_of, shard)
         player = await asyncio.to_thread(
-            Player, runtime, STANDIN, load.turns(shard), gateway_of, load.deadline
+            Player, runtime, STANDIN, map(grouped, load.turns(shard)), gateway_of, load.deadline
         )
         player.number_of = lambda user: place_of(user) * shard.count + shard.index
         # A full collection of many gateways' rosters would pause them all for seconds.

@@ -160,6 +160,7 @@ and a [glossary](../docs/glossary.md).
 | **The lab** | |
 | [Test networks](starting-test-networks.md) | Every machine derives the same plan, and forks its share |
 | [One lab](one-lab.md) | A scenario as data, two backends, and one list of checks |
+| [Stories in one lab](stories-in-one-lab.md) | The separate simulators share one command, history and judge, and mutants show what that cost |
 | [Scenarios of change](scenarios-of-change.md) | Models, moves, growth, restores and recoveries as faults, and a search with stricter checks |
 | [Judging from notes](judging-from-notes.md) | Hosts note what they read; fuzzing is a fault, and privacy a check |
 | [Measuring large runs](measuring-large-runs.md) | Reduce on each machine, reuse the judge, and keep the load generator out of the figures |

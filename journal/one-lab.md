@@ -1,6 +1,6 @@
 # One lab, and scenarios that no one wrote
 
-*Old names on this page are those of commit `707f28b`.*
+*The simulators that this page leaves apart are now [stories](stories-in-one-lab.md). Old names here are those of commit `707f28b`.*
 
 **Problem.** The first release had four simulators, five load players, five record formats and four judges. All were green while
 38 faults stood that lose data, give wrong results or collapse. Each harness met only the adversary that its author had in mind: every

@@ -5,7 +5,7 @@ import pytest
 from hearthnet.lab.bench.traffic import SHAPES, Traffic
 from hearthnet.lab.bench.workload import Shard
 from hearthnet.lab.delays import MEAN_DELAY
-from hearthnet.lab.routesim import network
+from hearthnet.lab.routesim import gateway
 from hearthnet.lab.routesim.simulation import Simulation, Trouble
 from hearthnet.ledger.bulletin import LEAST_WIDTH
 
@@ -18,7 +18,9 @@ def prepare(shape, hosts=30, warmup=40, seconds=36, load=1.0, age=0, **trouble):
 
 
 def simulate(*given, **named):
-    return prepare(*given, **named).run()[1]
+    figures = prepare(*given, **named).run()[1]
+    assert figures["promises"]["one_ending"]["examples"] == []
+    return figures
 
 
 def test_an_aged_network_has_listed_its_popular_texts_and_serves_them_from_cache():
@@ -58,7 +60,7 @@ def test_a_flash_crowds_busiest_host_has_under_twice_the_mean_load():
 def test_at_twice_its_capacity_the_network_refuses_quickly_and_stays_full(monkeypatch, queued):
     """Routing takes under 3 s to find that there is no room, with the gateway's queue or without it."""
     if not queued:
-        monkeypatch.setattr(network, "OVERLOAD_WAIT_SECONDS", 0)
+        monkeypatch.setattr(gateway, "OVERLOAD_WAIT_SECONDS", 0)
     figures = simulate("chat", hosts=6, warmup=60, seconds=30, load=6.4)
     full = simulate("chat", hosts=6, warmup=60, seconds=30, load=3.2)
     assert figures["answers_per_second"] > 0.9 * full["answers_per_second"]

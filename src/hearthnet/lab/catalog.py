@@ -7,9 +7,8 @@ takes a seed and options. Both give a history, which the same checks judge.
 from collections.abc import Callable
 
 from hearthnet.lab import changes, scenes, search
-from hearthnet.lab.events import Event, Planned, Refereed
+from hearthnet.lab.events import UNPLANNED, Event, Planned, Refereed
 from hearthnet.lab.fuzz import engines, limits
-from hearthnet.lab.launch.plan import ROLES, Plan
 from hearthnet.lab.ledgersim import doors, life, recoveries, restores, stories, storm, town
 from hearthnet.lab.ledgersim.mutants import MUTANTS
 from hearthnet.lab.ledgersim.referee import Violation
@@ -65,5 +64,4 @@ def play(story: str, seed: int, **options: object) -> list[Event]:
         history = STORIES[story](seed, **options)
     except Violation as violation:
         history = [Refereed(1, violations=(f"{story}: {violation}",))]
-    unplanned = Planned(1, Plan(seed=str(seed), sizes=dict.fromkeys(ROLES, 0)), 0)
-    return history if isinstance(history[0], Planned) else [unplanned, *history]
+    return history if isinstance(history[0], Planned) else [UNPLANNED, *history]

@@ -13,7 +13,7 @@ import msgspec
 
 from hearthnet.lab.bench.records import KEY_BYTES, Record
 from hearthnet.lab.faults import Fault
-from hearthnet.lab.launch.plan import Plan
+from hearthnet.lab.launch.plan import ROLES, Plan
 from hearthnet.lab.listing import has_joined
 from hearthnet.lab.usage import Sending, Usage
 from hearthnet.lab.witness import Read
@@ -34,6 +34,10 @@ class Planned(_Tagged):
     version: Literal[1]
     plan: Plan
     machine: int
+
+
+# Begins the history of a run whose nodes no plan made.
+UNPLANNED = Planned(1, Plan(seed="", sizes=dict.fromkeys(ROLES, 0)), 0)
 
 
 class Named(_Tagged):

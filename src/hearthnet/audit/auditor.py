@@ -95,9 +95,12 @@ class Auditor:
         """How long findings on held answers have lately taken, as a share of their cases' patience."""
         self._complained = self._memory(COMPLAINT_GAP_SECONDS)
         self._complaints = Bucket(COMPLAINT_RATE, COMPLAINT_BURST, runtime.now())
-        rate = PING_SHARE * ledger.roster.parameters.entry_rate
-        self._pings = Bucket(rate, max(1, rate * PING_BURST_SECONDS), runtime.now())
+        self._pings = Bucket(*self._ping_allowance(), runtime.now())
         ledger.watch(self._on_advance)
+
+    def _ping_allowance(self) -> tuple[float, float]:
+        rate = PING_SHARE * self._ledger.roster.parameter("entry_rate")
+        return rate, max(1, rate * PING_BURST_SECONDS)
 
     def _has_cases(self) -> bool:
         return bool(self._cases)
@@ -400,6 +403,7 @@ class Auditor:
         self._file(filing.transcript, filing.exposure, HELD_LEAD, filing.count + 1)
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
+        self._pings.resize(*self._ping_allowance())
         if self._cases and (changes is None or changes):
             # Later, once the ledger's other watchers have seen the change.
             for case in [case for cases in self._cases.values() for case in cases]:

@@ -63,7 +63,9 @@ class Lottery:
     def rate(self, host: Node) -> float:
         roster, time = self._ledger.roster, self._ledger.time
         alarmed = time < self._alarm.until and roster.parameters.audit_rate is None
-        return max(audit_rate(roster, host, time), ALARM_RATE if alarmed else 0)
+        return max(
+            audit_rate(roster, host, time), roster.parameter("audit_rate"), ALARM_RATE if alarmed else 0
+        )
 
     def draws(self, host: Node, transcript: Transcript, cancelled: bool) -> bool:
         return uniform(self._runtime) < self.chance(host, transcript, cancelled)

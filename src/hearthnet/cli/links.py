@@ -7,6 +7,7 @@ are trusted as the sender is: one gives the genesis, and the ledger is followed 
 import asyncio
 import contextlib
 import os
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from hearthnet.node import system
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import read_bytes, write_file
 from hearthnet.node.folder import Folder
+from hearthnet.node.invitation_links import Ticket, redeem
 from hearthnet.node.joining import (
     LINK_PREFIX,
     JoinFile,
@@ -31,7 +33,7 @@ from hearthnet.node.joining import (
     read_source,
     unpack_link,
 )
-from hearthnet.node.visit import Visit
+from hearthnet.node.visit import Visit, visit
 from hearthnet.relay.checkup import ask_relays
 from hearthnet.relay.reach import Founding, WantGenesis
 
@@ -95,13 +97,16 @@ def read_offer(source: str, folder: Folder) -> Offer:
 def take_offer(offer: Offer, folder: Folder) -> None:
     """Keep what it brings. Neither a full disk nor a file that once worked stops a restart."""
     joined, known = folder.genesis_path.exists(), _sources(folder)
+    ticket = Ticket.read(offer.file.invitation)
     try:
-        join(folder, offer.file, folder.config.role)
+        join(folder, replace(offer.file, invitation=b"") if ticket else offer.file, folder.config.role)
     except SetupError as error:
         if not (joined and (isinstance(error.__cause__, OSError) or _has_worked(offer.names, folder))):
             raise
         _go_without(error, folder)
         return
+    if ticket and folder.config.role != "gateway":
+        visit(folder, partial(redeem, ticket))
     if new := [name for name in offer.names if name not in known]:
         with contextlib.suppress(SetupError):
             write_file(folder.source_path, b"".join([*new, *known][:_MAX_SOURCES]))

@@ -18,9 +18,11 @@ from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.book import genesis_image
 from hearthnet.ledger.state.founding import GenesisError, found, founding_quotas
 from hearthnet.ledger.state.transactions import Invite, encode_transaction
+from hearthnet.net.wire import encode
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import read_text, write_json
 from hearthnet.node.folder import Folder, network_name
+from hearthnet.node.invitation_links import Ticket, issue, revoke_all
 from hearthnet.node.joining import JoinFile, parse_join_file
 from hearthnet.node.listed import is_barred, is_dropped, is_member
 from hearthnet.node.lock import editing
@@ -32,6 +34,7 @@ from hearthnet.node.visit import Visit, visit
 # The longest link, since Linux passes at most 128 KB in one argument, and the longest that any chat carries.
 _MAX_LINK = 100_000
 _CHAT_MESSAGE = 2000
+_MAX_LINK_DAYS = 90
 
 _BANNED = "that node or its operator is banned for good, and no invitation brings it back"
 
@@ -53,8 +56,14 @@ def register(parser: argparse.ArgumentParser) -> None:
     options.add_network(create)
     action("share", _share, "make a link or file with which anyone can join, with a recent checkpoint")
     invite = action("invite", _invite, "make a relay or host a member")
-    invite.add_argument("node", metavar="ID|CARD")
+    whom = invite.add_mutually_exclusive_group()
+    whom.add_argument("node", nargs="?", metavar="ID|CARD", help="without it, make a link for one use")
+    whom.add_argument("--days", type=float, default=7, metavar="N", help="that link's life (default: 7)")
     invite.add_argument("--quota", type=options.count, default=0, metavar="N", help="invitations to hand on")
+    summary = "revoke all of this node's unused invitation links"
+    revoke = actions.add_parser("revoke-links", help=summary, description=summary)
+    revoke.set_defaults(act=_revoke_links)
+    options.add_any_dir(revoke)
     votes.register(actions.add_parser)
 
 
@@ -116,6 +125,9 @@ async def _join_file(visitor: Visit) -> JoinFile:
 
 
 def _invite(args: argparse.Namespace) -> None:
+    if args.node is None:
+        _invite_by_link(args)
+        return
     body = Invite(options.node_id(args.node), args.quota)
     folder = options.joined(args.dir, options.LISTED_ROLES)[0]
     card = options.path(args.node)
@@ -125,9 +137,31 @@ def _invite(args: argparse.Namespace) -> None:
         _tell("Send that to the node's owner, who gives it with --join. It is of use to no other node.")
 
 
-async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> JoinFile | None:
-    """A host that is listed already needs no file."""
-    offer, roster, key = await _join_file(visitor), visitor.ledger.roster, visitor.folder.key
+def _invite_by_link(args: argparse.Namespace) -> None:
+    if not 0 < args.days <= _MAX_LINK_DAYS:
+        raise SetupError(f"--days must be over 0, and at most {_MAX_LINK_DAYS}")
+
+    async def make(visitor: Visit) -> JoinFile:
+        offer = await _join_file(visitor)
+        _check_member(visitor)
+        _check_quota(visitor, args.quota)
+        return replace(offer, invitation=encode(issue(visitor, args.quota, args.days * 86_400)))
+
+    folder = options.joined(args.dir, options.LISTED_ROLES)[0]
+    _deliver(visit(folder, make), args.out, folder)
+    _tell(
+        f"Send that in private. The first to use it within {args.days:g} days becomes a member, with:",
+        "  hearthnet host --join LINK",
+    )
+
+
+def _revoke_links(args: argparse.Namespace) -> None:
+    visit(folder := options.joined(args.dir, options.LISTED_ROLES)[0], revoke_all)
+    _tell(f"The unused invitation links of the node in {folder.path} are revoked.")
+
+
+def _check_member(visitor: Visit) -> None:
+    roster, key = visitor.ledger.roster, visitor.folder.key
     if not is_member(roster, key.id):
         raise SetupError(
             f"only a listed member can invite, and the node in {visitor.folder.path} is not one; "
@@ -135,6 +169,25 @@ async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> J
         )
     if is_dropped(roster, key.id):
         raise SetupError(f"the node in {visitor.folder.path} has been dropped for good, so it can't invite")
+
+
+def _check_quota(visitor: Visit, handed_on: int) -> None:
+    roster, key = visitor.ledger.roster, visitor.folder.key
+    if (quota := roster.nodes[key.id].quota) is None:
+        quota = founding_quotas(visitor.folder.genesis).get(key.id)
+    if quota is not None and quota <= handed_on:
+        raise SetupError(
+            f"that takes {handed_on + 1} of this node's invitations, and it has {quota}; "
+            f"founders grant more with: hearthnet network grant-quota {key.id.hex()} N"
+        )
+    if quota:
+        _tell(f"This node has {quota} invitations. One that you send is counted once it is used.")
+
+
+async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> JoinFile | None:
+    """A host that is listed already needs no file."""
+    offer, roster, key = await _join_file(visitor), visitor.ledger.roster, visitor.folder.key
+    _check_member(visitor)
     barred = operator and body.invitee not in roster.nodes and is_barred(roster, operator)
     if barred or is_dropped(roster, body.invitee):
         raise SetupError(_BANNED)
@@ -145,15 +198,7 @@ async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> J
         holds = f", with {has} invitations" if has else ""
         _tell(f"That node is a member already{holds}, so no invitation was spent.")
         return None
-    if (quota := roster.nodes[key.id].quota) is None:
-        quota = founding_quotas(visitor.folder.genesis).get(key.id)
-    if quota is not None and quota <= body.quota:
-        raise SetupError(
-            f"that takes {body.quota + 1} of this node's invitations, and it has {quota}; "
-            f"founders grant more with: hearthnet network grant-quota {key.id.hex()} N"
-        )
-    if quota:
-        _tell(f"This node has {quota} invitations. One that you send is counted once it is used.")
+    _check_quota(visitor, body.quota)
     if body.invitee not in roster.nodes:
         await _check_unlisted(body, operator, visitor)
         return replace(offer, invitation=encode_transaction(roster.network, key, body))
@@ -192,7 +237,7 @@ def _deliver(offer: JoinFile, out: Path | None, sender: Folder | None = None) ->
     if out:
         with editing(out):
             before = _join_file_at(out)
-            write_json(out, offer)
+            write_json(out, offer, secret=Ticket.read(offer.invitation) is not None)
         other = before and before.network != offer.network and network_name(before.genesis)
         _tell(f"Wrote {out}, in place of the file of {other}." if other else f"Wrote {out}.")
     elif sender and (link := short_link(offer, sender)):

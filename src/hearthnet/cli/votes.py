@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from hearthnet.cli import options, texts
 from hearthnet.cli.terminal import printable
+from hearthnet.ledger import overrides
 from hearthnet.ledger.records import Model, Standing
 from hearthnet.ledger.roster import Carried, Change, Roster, Voted
 from hearthnet.ledger.state.decrees import model_fault, objection
@@ -25,6 +26,7 @@ from hearthnet.ledger.state.transactions import (
     Order,
     Restrict,
     RetireModel,
+    SetParameter,
     Shrink,
 )
 from hearthnet.ledger.state.votes import order_digest
@@ -65,6 +67,8 @@ def register(add_parser: Callable[..., argparse.ArgumentParser]) -> None:
     shrink = action("shrink", "accept a smaller size, which reopens a closed network", _shrink)
     for option, members in (("--hosts", "member hosts"), ("--relays", "relays")):
         shrink.add_argument(option, type=options.count, default=0, metavar="N", help=f"{members} that remain")
+    setting = action("set", "change a parameter, from the next epoch", _set)
+    setting.add_argument("setting", metavar="KEY=VALUE", help=f"one of {', '.join(overrides.BOUNDS)}")
     action("restrict", "take only invited hosts", lambda args: Restrict(True))
     action("unrestrict", "take uninvited hosts again", lambda args: Restrict(False))
     expel = action("expel", "take an operator's hosts, relays, vote and quota for good", _expel)
@@ -110,6 +114,17 @@ def _grant_quota(args: argparse.Namespace) -> Order:
     if not 0 < args.quota <= _MAX_GRANT:
         raise SetupError(f"a grant is of 1 to {_MAX_GRANT} invitations")
     return GrantQuota(options.node_id(args.node), args.quota)
+
+
+def _set(args: argparse.Namespace) -> Order:
+    name, _, text = args.setting.partition("=")
+    try:
+        value = float(text) + 0.0  # -0.0 would be another vote.
+    except ValueError:
+        raise SetupError("give a parameter and a number, such as entry_rate=200") from None
+    if fault := overrides.fault(name, value):
+        raise SetupError(fault)
+    return SetParameter(name, value)
 
 
 def _shrink(args: argparse.Namespace) -> Order:
@@ -214,7 +229,7 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit) -> st
                 "check its arguments, or try again in a minute"
             )
     if not counted or {signed, counted[0].order} & carried:
-        return "That carried, and is in effect."
+        return f"That carried, and is in effect{' from the next epoch' * isinstance(order, SetParameter)}."
     tally = _tally(roster, counted[0].order)
     return f"Your vote is counted: {tally}. The others run:\n  hearthnet network {counted[0].words}"
 
@@ -231,6 +246,10 @@ async def _list(visitor: Visit) -> None:
     lines += _ids("Not seen for four weeks", founders.amendments.away)
     lines += _ids("Expelled", founders.amendments.expelled)
     lines += _ids("May have a third of the committee", roster.exemptions)
+    for each in roster.overrides:
+        lines.append(
+            f"  {each.name} is {each.value:g} from epoch {each.epoch}, and this is {roster.epoch.number}."
+        )
     # Sorting puts a vote's words after the empty ones that an earlier release left.
     motions = dict(sorted((aye.order, aye.words) for ayes in roster.ayes.values() for aye in ayes))
     for order, words in sorted(motions.items(), key=lambda motion: motion[1]):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.bulletin import Listing, Widened, carried_into
 from hearthnet.ledger.founders import UNAMENDED, Amendments, Aye, Exemption, Founders
+from hearthnet.ledger.overrides import Override, added
 from hearthnet.ledger.records import (
     UNSEATED_REPUTATION,
     Epoch,
@@ -175,6 +176,7 @@ Change = (
     | Awaited
     | Expelled
     | Exempted
+    | Override
 )
 
 
@@ -199,6 +201,7 @@ class RosterImage(Record):
     expelled: tuple[bytes, ...] = ()
     exemptions: tuple[Exemption, ...] = ()
     bulletin: tuple[Listing, ...] = ()
+    overrides: tuple[Override, ...] = ()
 
 
 CHANGES: Codec[tuple[Change, ...]] = Codec(tuple[Change, ...])
@@ -244,6 +247,7 @@ class Roster:
         """Each founder's open votes. A draft shares it, so a change makes it anew."""
         self.bulletin: MutableMapping[bytes, Listing] = {entry.tag: entry for entry in image.bulletin}
         self.awaited = image.awaited
+        self.overrides = image.overrides
         self._expelled = image.expelled
         self.exemptions = {each.tree: each for each in image.exemptions}
         self.pools: dict[str, frozenset[int]] = {}
@@ -289,7 +293,16 @@ class Roster:
             self._expelled,
             tuple(self.exemptions.values()),
             tuple(self.bulletin[tag] for tag in sorted(self.bulletin)),
+            self.overrides,
         )
+
+    def parameter(self, name: str, epochs_ahead: int = 0) -> float:
+        """One that founders may have changed."""
+        value = getattr(self.parameters, name) or 0.0
+        for each in self.overrides:
+            if each.name == name and each.epoch <= self.epoch.number + epochs_ahead:
+                value = each.value
+        return value
 
     def is_expelled(self, operator: bytes) -> bool:
         """Of those whom earlier releases expelled, it knows the founders, and whoever ran a relay."""
@@ -364,6 +377,8 @@ class Roster:
                     self._expelled += (operator,)
                 case Exempted(exemptions):
                     self.exemptions = {each.tree: each for each in exemptions}
+                case Override():
+                    self.overrides = added(self.overrides, change)
                 case Restricted(invited_only):
                     self.invited_only = invited_only
                 case Voted(voter, ayes):

@@ -7,6 +7,9 @@ class Bucket:
         self._burst = self._tokens = burst
         self._filled = now
 
+    def resize(self, rate: float, burst: float) -> None:
+        self._rate, self._burst = rate, burst
+
     def take(self, cost: float, now: float) -> bool:
         if self.wait(cost, now):
             return False

@@ -237,6 +237,9 @@ def _place(folder: Folder, roster: Roster, verdict: Verdict | None) -> Iterator[
             "Have a member run this. If it prints a link, start the node again with that after --join:",
             _invite(folder),
         )
+    elif node and not node.member and node.sealing_key and folder.invitation:
+        text = "It is no member yet. Its invitation may have expired, been used or revoked, or lack quota."
+        yield Problem(Cause.LACKING, text, "If this lasts, have a member run:", _invite(folder))
     if not (isinstance(config, HostConfig) and config.model):
         return
     if config.model not in roster.models:

@@ -75,8 +75,8 @@ def read_json(path: Path, kind: type[T], what: str) -> T:
         raise SetupError(f"{path} is not {what}: {error}") from error
 
 
-def write_json(path: Path, value: Any, durable: bool = True) -> None:
-    write_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n", durable=durable)
+def write_json(path: Path, value: Any, durable: bool = True, secret: bool = False) -> None:
+    write_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n", secret=secret, durable=durable)
 
 
 def write_file(

@@ -44,4 +44,6 @@ async def ask_membership(
     if not (answers := poll.answers.values()):
         return None
     members, barred = sum(each.member for each in answers), sum(each.barred for each in answers)
-    return Membership(2 * members > len(answers), 2 * barred > len(answers))
+    lapse, votes = Counter(each.lapse for each in answers).most_common(1)[0]
+    half = len(answers) / 2
+    return Membership(members > half, barred > half, lapse if votes > half else 0)

@@ -44,7 +44,7 @@ RELAYS_ASKED = 16
 CATCH_UP_BLOCKS = 8
 _CATCH_UP_SLACK_SECONDS = 5.0
 # The blocks after which a transaction that has had no effect is taken for lost.
-_COMMIT_BLOCKS = 5
+COMMIT_BLOCKS = 5
 # A year of hand-overs takes a few minutes to fetch.
 LEAP_SECONDS = 900.0
 
@@ -144,8 +144,8 @@ class Visit:
     async def commits(self, done: Callable[[Roster], object]) -> bool:
         """Whether what was just submitted has this effect."""
         ledger, parameters = self.ledger, self.ledger.roster.parameters
-        last = ledger.height + _COMMIT_BLOCKS
-        seconds = 2 * _COMMIT_BLOCKS * parameters.block_seconds + parameters.lease_seconds
+        last = ledger.height + COMMIT_BLOCKS
+        seconds = 2 * COMMIT_BLOCKS * parameters.block_seconds + parameters.lease_seconds
         if not await self.wait(lambda: bool(done(ledger.roster)) or ledger.height >= last, seconds):
             raise SetupError("the ledger stopped advancing; run hearthnet doctor, and then try again")
         return bool(done(ledger.roster))

@@ -26,11 +26,19 @@ class Allowance:
 
 class AddressLimits:
     def __init__(self, runtime: Runtime, rate: float) -> None:
-        self.max_circuits = max(LEAST_LINKS, int(rate * STREAM_SECONDS))
         self._runtime = runtime
         self._rate = rate
         self._addresses: dict[str, Allowance] = {}
         self._links: dict[Link, Allowance] = {}
+
+    @property
+    def max_circuits(self) -> int:
+        return max(LEAST_LINKS, int(self._rate * STREAM_SECONDS))
+
+    def set_rate(self, rate: float) -> None:
+        self._rate = rate
+        for allowance in self._addresses.values():
+            allowance.queries.resize(rate, max(rate * BURST_SECONDS, 1))
 
     def admit_link(self, link: Link) -> bool:
         allowance = self._addresses.setdefault(

@@ -122,6 +122,7 @@ class Feed:
         if isinstance(request, WantParts):
             return self._chain.archive.parts(request)
         if isinstance(request, WantMembership):
-            book = self._chain.book
-            return Membership(book.has_member(request.node), book.bars(request.node, request.operator))
+            book, node = self._chain.book, request.node
+            barred, lapse = book.bars(node, request.operator), book.lapse(node, request.invitation)
+            return Membership(book.has_member(node), barred, lapse)
         return self._history.serve(request)

@@ -36,7 +36,7 @@ from hearthnet.ledger.follow.messages import (
 from hearthnet.ledger.follow.witness import is_authentic, link_subject, receipt_subject, testimony_subject
 from hearthnet.ledger.records import Role
 from hearthnet.ledger.roster import judging
-from hearthnet.ledger.state.transactions import invitation_for
+from hearthnet.ledger.state.invitations import invitation_for
 from hearthnet.net.runtime import Link, Runtime
 from hearthnet.net.store import Store
 from hearthnet.net.wire import encode

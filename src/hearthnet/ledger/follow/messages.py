@@ -23,6 +23,7 @@ from hearthnet.ledger.follow.blocks import (
     recovery_in,
 )
 from hearthnet.ledger.records import Verdict
+from hearthnet.ledger.state.transactions import EncodedInvitation
 from hearthnet.net.wire import LEDGER, Codec, Count, Digest, Id, Record, Signature
 
 # A page of any kind stops growing here, so that with its last item it still fits in one link message.
@@ -265,7 +266,7 @@ class Voucher(Record):
 
     host: Id
     signature: Signature
-    invitation: Annotated[bytes, Meta(max_length=256)] = b""
+    invitation: EncodedInvitation = b""
     """The host's, with a receipt, since the block in which it joined may be lost too."""
 
 
@@ -297,6 +298,7 @@ class WantMembership(Record, tag=24):
 
     node: Id
     operator: Id | None = None
+    invitation: EncodedInvitation = b""
 
 
 class Membership(Record, tag=25):
@@ -304,6 +306,8 @@ class Membership(Record, tag=25):
 
     member: bool
     barred: bool
+    lapse: Count = 0
+    """The invitation's `Lapse`."""
 
 
 class Attend(Record, tag=26):

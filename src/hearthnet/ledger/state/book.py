@@ -21,6 +21,7 @@ from hearthnet.ledger.state import (
     calls,
     court,
     epochs,
+    invitations,
     membership,
     pools,
     slots,
@@ -49,6 +50,7 @@ _HANDLERS: dict[type, Callable[[Draft, bytes, Any], None]] = {
     tx.Renew: membership.renew,
     tx.Leave: membership.leave,
     tx.Invite: membership.invite,
+    tx.Revoke: invitations.revoke,
     tx.Decree: votes.cast,
     tx.Finding: court.hear,
     tx.Dispute: court.hear_dispute,
@@ -119,6 +121,12 @@ class Book:
     def may_invite(self, node: bytes) -> bool:
         account = self._tables.accounts.get(node)
         return account is not None and account.quota > 0
+
+    def lapse(self, node: bytes, invitation: bytes) -> invitations.Lapse:
+        found = invitations.invitation_for(node, self.roster.network, invitation)
+        return (
+            invitations.lapse(self._draft(self._registers.time), found) if found else invitations.Lapse.NONE
+        )
 
     def bars(self, node: bytes, operator: bytes | None) -> bool:
         """Whether this node has been dropped, or is new and would be turned away for its operator."""
@@ -241,7 +249,9 @@ class Book:
     def _execute(self, draft: Draft, data: bytes) -> tx.Body | None:
         """The transaction's body, if it had an effect."""
         transaction = tx.well_formed(data)
-        if not (transaction and transaction.authentic(self.roster.network)):
+        if not (transaction and type(transaction.body) in _HANDLERS):
+            return None
+        if not transaction.authentic(self.roster.network):
             return None
         before, body = draft.edits(), transaction.body
         _HANDLERS[type(body)](draft, transaction.signer, body)

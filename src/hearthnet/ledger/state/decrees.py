@@ -1,4 +1,4 @@
-"""The founders' few powers: models, quota, the network's size, whom it takes, founders, seats and texts."""
+"""The founders' few powers: models, quota, the network's size, whom it takes, seats, texts and so on."""
 
 import math
 import re
@@ -7,6 +7,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
+from hearthnet.ledger import overrides
 from hearthnet.ledger.founders import Exemption
 from hearthnet.ledger.records import Model, Node, Role, Standing, was_granted
 from hearthnet.ledger.roster import Expelled, ModelAdded, ModelRetired, Restricted, Roster
@@ -23,6 +24,7 @@ from hearthnet.ledger.state.transactions import (
     Reserve,
     Restrict,
     RetireModel,
+    SetParameter,
     Shrink,
 )
 from hearthnet.net.wire import encode
@@ -76,6 +78,8 @@ def words(order: Order) -> str:
             return f"add-founder {operator.hex()}"
         case Exempt(founder, exempt):
             return f"{'exempt' if exempt else 'unexempt'} {founder.hex()}"
+        case SetParameter(name, value):
+            return f"set {name}={value}".removesuffix(".0")
         case Reserve(name, tag, text):
             verb = "release" if text is None else "reserve" if text else "block"
             return f"{verb}-text {(tag + (text or b'')).hex()}@{name}"
@@ -121,6 +125,10 @@ def objection(roster: Roster, order: Order, record: Callable[[bytes], Node | Non
             return "that founder is not exempt"
         case Reserve(name) if not (_MODEL_NAME.fullmatch(name) and slots.changes_reservation(roster, order)):
             return "that is so already" if name in models else f"the network has no model {name}"
+        case SetParameter(name, value):
+            if fault := overrides.fault(name, value):
+                return fault
+            return "that is so already" if value == roster.parameter(name, epochs_ahead=1) else None
         case Shrink(relays, hosts) if not roster.shrinks_to(hosts, relays):
             return "the network remembers no larger size than that"
     return None
@@ -160,6 +168,8 @@ def enact(draft: Draft, order: Order) -> None:
             trees.publish(draft)
         case Exempt(founder, exempt):
             trees.set_exempt(draft, founder, exempt)
+        case SetParameter(name, value):
+            draft.emit(overrides.Override(name, value, draft.epoch + 1))
         case Reserve():
             slots.reserve(draft, order)
 

@@ -88,6 +88,10 @@ class Account(Record, gc=False):
     """The jurors that have vouched for its last epoch, each with a count of its answers."""
     sponsored: tuple[bytes, ...] = ()
     """The tags that it has lately listed or renewed."""
+    links: tuple[bytes, ...] = ()
+    """The keys of its invitation links that have been used."""
+    revoked: int = 0
+    """The time of the block that took its last `Revoke`."""
 
 
 Hosts = list[tuple[Node, Account]]

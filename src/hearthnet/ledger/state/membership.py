@@ -24,7 +24,7 @@ from hearthnet.crypto.hashing import digest, u64
 from hearthnet.ledger import seating
 from hearthnet.ledger.records import Founder, Node, Role, Standing
 from hearthnet.ledger.roster import Called, Departed, Listed, Rekeyed, judging, on_trial
-from hearthnet.ledger.state import court, doors, moves, pools, trees, usual
+from hearthnet.ledger.state import court, doors, invitations, moves, pools, usual
 from hearthnet.ledger.state.draft import Account, Draft, Hosts
 from hearthnet.ledger.state.transactions import (
     FRESH_MS,
@@ -33,7 +33,6 @@ from hearthnet.ledger.state.transactions import (
     Join,
     Leave,
     Renew,
-    invitation_for,
 )
 
 # A presence lasts two whole epochs, and long enough to outlive a restart when epochs are short.
@@ -55,8 +54,8 @@ def join(draft: Draft, signer: bytes, body: Join) -> None:
     known = draft.record(signer)
     if not _is_news(draft, signer, body) or (known and not _may_restate(known, application)):
         return
-    carried = invitation_for(signer, draft.roster.network, application.invitation)
-    invitation = carried if carried and _may_invite(draft, *carried) else None
+    carried = invitations.invitation_for(signer, draft.roster.network, application.invitation)
+    invitation = carried if carried and invitations.is_good(draft, carried) else None
     member = invitation is not None or (known is not None and known.member)
     listed = signer in draft.roster.nodes
     if not member and (application.role is Role.RELAY or draft.roster.invited_only):
@@ -84,7 +83,7 @@ def join(draft: Draft, signer: bytes, body: Join) -> None:
     elif node != draft.roster.nodes[signer]:
         draft.emit(Listed(node))
     if invitation:
-        _spend(draft, *invitation)
+        invitations.spend(draft, invitation)
     # Guard: test_a_conviction_binds_the_operator
     if not known and node.role is Role.HOST and node.operator in draft.barred:
         court.drop(draft, draft.roster.nodes[signer], court.BARRED)
@@ -116,8 +115,9 @@ def leave(draft: Draft, signer: bytes, body: Leave) -> None:
 
 def invite(draft: Draft, signer: bytes, body: Invite) -> None:
     """Make a listed host a member. A node that isn't listed brings its invitation in its `Join`."""
-    if body.invitee in draft.roster.nodes and _may_invite(draft, signer, body):
-        _spend(draft, signer, body)
+    invitation = invitations.Invitation(signer, body.invitee, body.quota)
+    if body.invitee in draft.roster.nodes and invitations.is_good(draft, invitation):
+        invitations.spend(draft, invitation)
         _staff(draft, body.invitee)
 
 
@@ -292,7 +292,7 @@ def _presence_interval(draft: Draft) -> int:
 
 def ration(draft: Draft) -> int:
     """How many uninvited joins this epoch allows so far. Most are released over time, so there is no rush."""
-    cap = max(draft.parameters.admissions, draft.roster.present // 10)
+    cap = max(int(draft.roster.parameter("admissions")), draft.roster.present // 10)
     elapsed = min(draft.time - draft.roster.epoch.start, draft.epoch_ms)
     return -(-cap * (draft.epoch_ms + 3 * elapsed) // (4 * draft.epoch_ms))
 
@@ -363,17 +363,3 @@ def _unlist(draft: Draft, node: Node) -> None:
     _end_call(draft, node)
     draft.amend(node.id, absent=replace(node, sealing_key=b"", doors=(), called=False))
     draft.emit(Departed(node.number))
-
-
-def _may_invite(draft: Draft, inviter: bytes, body: Invite) -> bool:
-    invitee = draft.record(body.invitee)
-    if invitee and (invitee.member or invitee.standing is Standing.DROPPED):
-        return False
-    return inviter in draft.accounts and draft.accounts[inviter].quota > body.quota
-
-
-def _spend(draft: Draft, inviter: bytes, body: Invite) -> None:
-    draft.amend(inviter, quota=draft.accounts[inviter].quota - body.quota - 1)
-    draft.amend(body.invitee, inviter=inviter, quota=body.quota)
-    founder = trees.inherited(draft, draft.roster.nodes[body.invitee])
-    draft.relist(body.invitee, member=True, quota=body.quota, founder=founder)

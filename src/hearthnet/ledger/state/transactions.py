@@ -31,6 +31,7 @@ MAX_VOUCHED = 64
 MAX_SPEED = 1_000_000
 
 SealingKey = Annotated[bytes, Meta(min_length=32, max_length=32)]
+EncodedInvitation = Annotated[bytes, Meta(max_length=384)]
 _Name = Annotated[str, Meta(max_length=260)]
 
 
@@ -46,8 +47,8 @@ class Application(Record):
     possession: Annotated[bytes, Meta(max_length=96)] = b""
     model: _Name = ""
     speed: Annotated[int, Meta(ge=0, le=MAX_SPEED)] = 0
-    invitation: Annotated[bytes, Meta(max_length=256)] = b""
-    """A member's encoded `Invite` for this node."""
+    invitation: EncodedInvitation = b""
+    """An encoded `Invite` or `Redeem` for this node."""
 
     @classmethod
     def for_relay(
@@ -106,6 +107,29 @@ class Invite(Record, tag=4):
     quota: Count = 0
 
 
+class Offer(Record, tag=22):
+    """Lets the holder of a link's key make one node a member, as an `Invite` would."""
+
+    key: Id
+    time: Count
+    expires: Count
+    quota: Count
+
+
+class Redeem(Record, tag=23):
+    """A link's key names its node. It counts only inside a `Join`."""
+
+    invitee: Id
+    offer: bytes
+    """The member's encoded `Offer` of that key."""
+
+
+class Revoke(Record, tag=24):
+    """Voids all of the signer's earlier offers."""
+
+    time: Count
+
+
 class AddModel(Record, tag=1):
     model: Model
 
@@ -155,7 +179,23 @@ class Reserve(Record, tag=12):
     """If it is empty, none may be listed. None leaves the tag to the members again."""
 
 
-Order = AddModel | RetireModel | GrantQuota | Shrink | Restrict | Expel | AddFounder | Exempt | Reserve
+class SetParameter(Record, tag=13):
+    name: _Name
+    value: float
+
+
+Order = (
+    AddModel
+    | RetireModel
+    | GrantQuota
+    | Shrink
+    | Restrict
+    | Expel
+    | AddFounder
+    | Exempt
+    | Reserve
+    | SetParameter
+)
 
 
 class Decree(Record, tag=5):
@@ -245,7 +285,22 @@ class Wishes(Record, tag=21):
     wishes: Annotated[tuple[Wish, ...], Meta(max_length=SLOT_BURST)]
 
 
-Body = Join | Renew | Leave | Invite | Decree | Finding | Dispute | Call | Abstain | Vouch | Wishes
+Body = (
+    Join
+    | Renew
+    | Leave
+    | Invite
+    | Decree
+    | Finding
+    | Dispute
+    | Call
+    | Abstain
+    | Vouch
+    | Wishes
+    | Offer
+    | Redeem
+    | Revoke
+)
 
 
 class Transaction(Record):
@@ -283,19 +338,6 @@ def well_formed(data: bytes) -> Transaction | None:
     """As `decode_transaction`, where anything else is only passed over."""
     with suppress(PeerError):
         return decode_transaction(data)
-    return None
-
-
-def invitation_for(invitee: bytes, network: bytes, data: bytes) -> tuple[bytes, Invite] | None:
-    """The inviter and its word, if that is what `data` holds. It may have no quota."""
-    found = well_formed(data)
-    if (
-        found
-        and isinstance(found.body, Invite)
-        and found.body.invitee == invitee
-        and found.authentic(network)
-    ):
-        return found.signer, found.body
     return None
 
 

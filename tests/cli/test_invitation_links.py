@@ -1,0 +1,61 @@
+"""One command and one link make a friend a member host, and founders vote on a parameter."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from hearthnet.lab.devnet import Devnet
+from hearthnet.node.folder import Folder
+from tests.cli.person import Person
+
+pytestmark = pytest.mark.real
+
+
+@pytest.fixture(scope="module")
+def net(tmp_path_factory):
+    options = "--relays", 4, "--hosts", 6, "--set", "block_seconds=0.5"
+    with Devnet(tmp_path_factory.mktemp("net"), *options) as net:
+        yield net
+
+
+def test_a_link_makes_one_member_host_and_then_says_why_it_does_not(tmp_path, net):
+    friend, other = Person(tmp_path / "friend", net), Person(tmp_path / "other", net)
+    member = "--dir", net.relays[0].dir
+
+    def new_link(*words):
+        said = other.run("network", "invite", *words, *member).split()
+        return next(word for word in said if word.startswith("hearthnet:"))
+
+    def refusal(link):
+        return other.run("host", "--join", link, "--http", other.http, status=1)
+
+    friend.run("card", "relay", "--address", friend.address)
+    link = new_link()
+    assert len(link) < 500
+    with friend.running("host", "--join", link, "--http", friend.http):
+        assert "a member already" in other.run("network", "invite", friend.status()["id"], *member)
+    assert Folder(friend.home / "host").operator.id == Folder(friend.home / "relay").operator.id
+    assert "has been used" in refusal(link)
+    assert "has expired" in refusal(new_link("--days", "1e-9"))
+    other.run("network", "invite", "--out", file := tmp_path / "link.json", *member)
+    assert not file.stat().st_mode & 0o077
+    assert "are revoked" in other.run("network", "revoke-links", *member)
+    assert "has been revoked" in refusal(file)
+    with (
+        friend.running("host", "--join", link),
+        other.running("host", "--join", new_link(), "--http", other.http),
+    ):
+        assert "a member already" in other.run("network", "invite", other.status()["id"], *member)
+
+
+def test_founders_vote_on_a_parameter(tmp_path, net):
+    founder = Person(tmp_path, net)
+
+    def vote(node, setting="entry_rate=250", status=0):
+        return founder.run("network", "set", setting, "--dir", node.dir, status=status)
+
+    assert "can change only" in vote(net.hosts[0], "lease_seconds=60", 1)
+    with ThreadPoolExecutor(5) as pool:
+        assert all("network set entry_rate=250\n" in said for said in pool.map(vote, net.hosts[:5]))
+    assert "from the next epoch" in vote(net.hosts[5], "entry_rate=250.0")
+    assert "entry_rate is 250 from epoch" in founder.run("network", "votes", "--dir", net.hosts[0].dir)

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.audit.lottery import ALARM_SECONDS, Lottery, looks_like_junk
+from hearthnet.lab.scripted import ScriptedLedger
 from hearthnet.lab.world import World
 from hearthnet.ledger.jury import NEWCOMER_MS
 from hearthnet.ledger.records import Node, Parameters, Role, Standing, Verdict
@@ -24,13 +25,8 @@ def host(number=0, member=True, verified_at=-NEWCOMER_MS, **fields):
 
 
 def lottery(hosts=(), **parameters):
-    roster = SimpleNamespace(
-        present=0,
-        founded=-NEWCOMER_MS,
-        parameters=Parameters(**parameters),
-        models={STANDIN.name: STANDIN},
-        nodes={n.id: n for n in hosts},
-    )
+    roster = ScriptedLedger(STANDIN, hosts).roster
+    roster.founded, roster.parameters = -NEWCOMER_MS, Parameters(**parameters)
     watchers = []
     ledger = SimpleNamespace(roster=roster, time=0, watch=watchers.append, watchers=watchers)
     return Lottery(World(1).machine("gateway"), ledger), ledger

@@ -66,7 +66,7 @@ def test_running_entries_admit_a_voted_rate():
         return {getattr(reading.endings[0], "status", 200) for reading in readings}
 
     assert 429 in statuses()
-    for node in *network.relays, *network.hosts:
+    for node in *network.relays.values(), *network.hosts.values():
         vote = Decree(node.ledger.time, SetParameter("entry_rate", 100.0))
         node.ledger.submit(encode_transaction(node.ledger.roster.network, node.key, vote))
     network.world.run(60)

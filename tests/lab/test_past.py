@@ -1,8 +1,9 @@
 """The history that `--age` gives a network."""
 
+import asyncio
 from collections import Counter
 
-from hearthnet.lab.bench import past
+from hearthnet.lab.bench import ageing, past
 from hearthnet.lab.bench.traffic import SHAPES, Traffic
 from hearthnet.lab.bench.workload import Said, Shard, Turn
 
@@ -30,3 +31,20 @@ def test_a_workload_is_cut_at_its_age_and_no_conversation_loses_its_beginning():
     rest = [(turn.at, [said.content for said in turn.messages[::2]]) for turn in past.after(10, turns)]
     assert rest == [(0, ["c10"]), (2, ["a1", "a5", "a12"]), (10, ["a20"])]
     assert list(past.after(0, turns)) == turns
+
+
+def test_only_the_last_minutes_turns_with_tools_are_sent_for_their_jurors(monkeypatch):
+    class Gateway:
+        def ask(self, request, options, listener):
+            asked.append(request.messages[0].content)
+            listener.on_complete(None)
+
+    def opening(at, text, tools=True):
+        messages = Said("system", text), Said("user", "?")
+        return Turn(at=at, user="u", conversation=f"c{at}", messages=messages, tools=tools)
+
+    monkeypatch.setattr(ageing, "_could_list", lambda gateway, request: False)
+    asked, popular = [], [opening(at, "popular") for at in range(500, 539)]
+    turns = [opening(1, "old"), opening(400, "plain", tools=False), *popular, opening(600, "rare")]
+    asyncio.run(ageing.replay(iter(turns), lambda user: Gateway()))
+    assert asked == ["popular", "popular", "rare"]

@@ -3,12 +3,15 @@
 They go through their own users' gateways and the real rules, and nothing is declared public. Prompts that
 begin alike go in their order, one at a time, so that none looks like a crowd. Once their text is listed they
 go on only until it has a slot for each drawn first turn that the past sent in `SLOT_SECONDS`.
+
+Jurors keep the listed texts that they have lately read. So the last first turns with tools are sent too.
 """
 
 import asyncio
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
 from itertools import cycle, islice
+from math import ceil
 
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Options
@@ -27,6 +30,10 @@ GAP_SECONDS = 3.0
 ROUND_SECONDS = 30.0
 # The most time that is spent on giving a text its slots.
 WIDENING_SECONDS = 120.0
+# The first turns with tools of so many last seconds are sent, in so many rounds. No text gets more
+# turns than one round has, since by then most jurors have read it.
+RECENT_SECONDS = 300.0
+RECENT_ROUNDS = 20
 
 _WHOLE = Shard()
 _Line = list[tuple[Target, Request]]
@@ -52,8 +59,25 @@ async def replay(
                 else:
                     return
 
-    lines, past = await _line_up(turns, gateway_of)
+    async def send_recent() -> None:
+        while recent:
+            turn = recent.popleft()
+            sent[alike := _beginning(request := opening(STANDIN, turn))] += 1
+            if sent[alike] <= at_once:
+                gateway_of(turn.gateway or turn.user).ask(request, Options(), ending := _Ending())
+                await ending.wait()
+
+    def note(turn: Turn) -> Turn:
+        recent.extend([turn] if turn.tools else [])
+        while recent and recent[0].at < turn.at - RECENT_SECONDS:
+            recent.popleft()
+        return turn
+
+    recent = deque[Turn]()
+    lines, past = await _line_up(map(note, turns), gateway_of)
     await asyncio.gather(*(send(*line) for line in lines))
+    sent, at_once = Counter[object](), ceil(len(recent) / RECENT_ROUNDS)
+    await asyncio.gather(*(send_recent() for _ in range(at_once)))
     return past
 
 

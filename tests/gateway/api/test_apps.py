@@ -38,6 +38,7 @@ def send(front, path, part):
     [
         ("messages", document(type="text", media_type="text/plain", data=TEXT)),
         ("messages", document(type="base64", media_type="text/plain", data=ENCODED)),
+        ("messages", document(type="base64", data=f"{ENCODED[:8]}\n{ENCODED[8:]}\n")),
         ("messages", document(type="content", content=[{"type": "text", "text": TEXT}])),
         ("chat/completions", {"type": "file", "file": FILE}),
         ("responses", {"type": "input_file"} | FILE),
@@ -87,6 +88,13 @@ def test_an_alias_names_a_model_in_each_api_and_never_leaves_the_machine(open_fr
     assert [each.id for each in front.client().models.list()] == [MODEL, "gpt-4o"]
     with pytest.raises(ValueError, match="NAME=MODEL"):
         GatewayConfig(aliases=("gpt-4o",))
+
+
+@pytest.mark.parametrize(("name", "model"), [("opus[1m]", MODEL), ("opus1", "opus1"), ("listed", MODEL)])
+def test_only_a_star_is_special_in_an_alias_and_its_model_may_have_ollama_s_tag(open_front, name, model):
+    front = open_front(aliases=(f"opus[1m]={MODEL}", f"listed={MODEL}:latest"))
+    front.chat(model=name).read()
+    assert front.gateway.queries[-1].request.model == model
 
 
 @pytest.mark.parametrize(

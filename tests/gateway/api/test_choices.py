@@ -10,9 +10,10 @@ import pytest
 from hearthnet.gateway.api.completions import parse_completion
 from hearthnet.gateway.api.parameters import MAX_N, MAX_QUERIES
 from hearthnet.gateway.outcome import AuditState
+from hearthnet.ledger.records import Standing, Verdict
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import RequestError
-from tests.gateway.api.front import HELLO, LOST, MODEL, complete
+from tests.gateway.api.front import HELLO, HOST, LOST, MODEL, RELAY, complete
 
 pytestmark = pytest.mark.real
 
@@ -21,7 +22,7 @@ def play_in_turn(front, *scripts):
     ask, left = front.gateway.ask, iter(scripts)
 
     def next_script(*asked):
-        front.play(*next(left))
+        front.gateway.script = next(left)
         return ask(*asked)
 
     front.gateway.ask = next_script
@@ -99,3 +100,27 @@ def test_the_limits_are_kept(fields):
     with pytest.raises(RequestError) as refusal:
         queries(**fields)
     assert refusal.value.param == next(iter(fields))
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(
+    ("host", "reachable", "code"),
+    [(HOST, True, "answer_disproved"), (RELAY, True, None), (RELAY, False, "no_relays")],
+)
+def test_an_early_answer_whose_host_is_banned_meanwhile_is_not_completed(
+    front, stream, host, reachable, code
+):
+    ledger = front.gateway.ledger
+    ledger.reachable = reachable
+
+    def slow():
+        yield from "Bbb"
+        ledger.judge(Verdict(1, host, Standing.DROPPED, 0, 1, "Wrong."))
+        yield complete()
+
+    play_in_turn(front, ["A", complete()], slow())
+    try:
+        reply = front.chat(n=2, stream=stream).read().decode()
+    except IncompleteRead as broken:
+        reply = broken.partial.decode()
+    assert (code in reply and '"stop"' not in reply) if code else reply.count('"stop"') == 2

@@ -18,6 +18,7 @@ from hearthnet.gateway.api.bodies import json_reply, read_body, refusal
 from hearthnet.gateway.api.catalog import NO_MODEL, Catalog, describe_for_ollama
 from hearthnet.gateway.api.chat_reply import ChatReply
 from hearthnet.gateway.api.chat_request import parse_chat
+from hearthnet.gateway.api.choices import NO_VERDICTS
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.completions import CompletionReply, parse_completion
 from hearthnet.gateway.api.embeddings import EmbeddingRequests
@@ -38,7 +39,7 @@ from hearthnet.gateway.api.stopping import Stop, Stopped
 from hearthnet.gateway.bans import Bans
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Completion, Failure, Options
-from hearthnet.gateway.refusals import DEADLINE, DISPROVED, NO_PATH, STOPPING, invalid
+from hearthnet.gateway.refusals import DEADLINE, DISPROVED, STOPPING, invalid
 from hearthnet.gateway.rereads import Rereads
 from hearthnet.gateway.web import chats
 from hearthnet.gateway.web import routes as page
@@ -73,9 +74,6 @@ _BANNED = Failure(
     DISPROVED.code,
     "The stored conversation has an answer whose host has since been banned or expelled, and must not "
     "be trusted. Go on from before it.",
-)
-_NO_VERDICTS = replace(
-    NO_PATH, message="No relay gives the verdicts that the conversation is checked by. Try again."
 )
 
 PRIVACY_NOTICE = """\
@@ -160,7 +158,7 @@ class _Api:
         except Stopped:
             return refusal(STOPPING)
         if found is None:
-            return refusal(self._gateway.cut_off() or _NO_VERDICTS)
+            return refusal(self._gateway.cut_off() or NO_VERDICTS)
         bans = [
             {"host": ban.host.hex(), "standing": ban.standing.name.lower(), "time": ban.time} for ban in found
         ]
@@ -222,14 +220,14 @@ class _Api:
         except _UNREADABLE as error:
             return refusal(_fault(error), form)
         if banned is not False:
-            return refusal(_BANNED if banned else self._gateway.cut_off() or _NO_VERDICTS, form)
+            return refusal(_BANNED if banned else self._gateway.cut_off() or NO_VERDICTS, form)
         if model := self._catalog.find(name):
             reply.context = model.context
         elif not queries:
             return refusal(NO_MODEL, form)
         with self._programs.naming(http, reply.parsed.request) as client:
             options = replace(options, whole=options.whole or not reply.parsed.stream, client=client)
-            exchange = HttpExchange(http, reply)
+            exchange = HttpExchange(http, reply, self._bans)
             with ExitStack() as asked:
                 for answer, (request, prompt) in zip(exchange.answer, queries, strict=True):
                     own = replace(options, waited=options.waited + self._now() - read_at, prompt=prompt)

@@ -1,5 +1,6 @@
 """The network's models under the names that clients ask for, and the routes that list them."""
 
+import glob
 from collections.abc import Sequence
 from fnmatch import fnmatchcase
 
@@ -32,13 +33,10 @@ class Catalog:
         return self._ledger.roster.models.get(self.resolve(name))
 
     def resolve(self, name: str) -> str:
-        """The network's name for a model. No alias hides one. Ollama's clients add a default tag."""
-        spellings = name, name.removesuffix(":latest"), _tagged(name)
-        own = (each for each in spellings if each in self._ledger.roster.models)
-        aliased = (
-            to for alias, to in self._aliases.items() for each in spellings if fnmatchcase(each, alias)
-        )
-        return next(own, None) or next(aliased, spellings[1])
+        """The network's name for a model. No alias hides one."""
+        meant = next((to for alias, to in self._aliases.items() if _matches(name, alias)), name)
+        known = (each for each in _spellings(name) + _spellings(meant) if each in self._ledger.roster.models)
+        return next(known, meant.removesuffix(":latest"))
 
     async def models(self, http: web.Request) -> web.Response:
         models = [_describe(name, model) for name, model in self._listed().items()]
@@ -77,6 +75,17 @@ def describe_for_ollama(name: str, model: Model) -> Json:
         "capabilities": ["completion", "tools"] if "tools" in model.features else ["completion"],
         "model_info": {"general.architecture": model.engine, f"{model.engine}.context_length": model.context},
     }
+
+
+def _matches(name: str, alias: str) -> bool:
+    """Only a star is special, since some apps' names have brackets."""
+    pattern = "*".join(map(glob.escape, alias.split("*")))
+    return any(fnmatchcase(each, pattern) for each in _spellings(name))
+
+
+def _spellings(name: str) -> tuple[str, ...]:
+    """Ollama's clients add a default tag."""
+    return name, name.removesuffix(":latest"), _tagged(name)
 
 
 def _tagged(name: str) -> str:

@@ -61,7 +61,7 @@ def _read_source(source: Fields) -> str:
 def _decode(file: Fields, name: str) -> str:
     """Base64, bare or as a data URL. Clients label files loosely, so only the bytes say what is text."""
     try:
-        data = base64.b64decode(file.text(name).split(";base64,", 1)[-1], validate=True)
+        data = base64.b64decode("".join(file.text(name).split(";base64,", 1)[-1].split()), validate=True)
         if not data.startswith(b"%PDF-") and b"\0" not in data:
             return data.decode("utf-8-sig")
     except ValueError:

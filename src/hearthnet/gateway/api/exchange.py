@@ -20,6 +20,7 @@ from aiohttp.http import StreamWriter
 from hearthnet.gateway.api.bodies import json_reply, refusal
 from hearthnet.gateway.api.choices import Choices
 from hearthnet.gateway.api.reply import Reply
+from hearthnet.gateway.bans import Bans
 from hearthnet.gateway.outcome import Completion, Failure
 
 # The silence after which a stream gets a ping. Proxies give up at 60 s, and nearly all
@@ -42,9 +43,10 @@ _STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
 
 
 class HttpExchange:
-    def __init__(self, http: web.Request, reply: Reply) -> None:
+    def __init__(self, http: web.Request, reply: Reply, bans: Bans) -> None:
         self._http = http
         self._reply = reply
+        self._bans = bans
         self._loop = asyncio.get_running_loop()
         self._woken = asyncio.Event()
         self.answer = Choices(reply.parsed, self._woken.set)
@@ -69,7 +71,7 @@ class HttpExchange:
         await self._sleep()
         while whole and answer.ending is None:
             await self._sleep()
-        answer.expire()
+        await answer.confirm(self._bans)
         if isinstance(answer.ending, Failure):
             response: web.StreamResponse = refusal(answer.ending, type(reply))
         elif answer.ending and not reply.parsed.stream:
@@ -117,7 +119,7 @@ class HttpExchange:
                 await self._write(reply.ping())
             else:
                 await self._sleep()
-        answer.expire()
+        await answer.confirm(self._bans)
         assert answer.ending
         if isinstance(answer.ending, Completion):
             await self._write(reply.closing(answer, answer.ending))

@@ -3,6 +3,8 @@
 import asyncio
 from collections import Counter
 
+import pytest
+
 from hearthnet.lab.bench import ageing, past
 from hearthnet.lab.bench.traffic import SHAPES, Traffic
 from hearthnet.lab.bench.workload import Said, Shard, Turn
@@ -33,6 +35,7 @@ def test_a_workload_is_cut_at_its_age_and_no_conversation_loses_its_beginning():
     assert list(past.after(0, turns)) == turns
 
 
+@pytest.mark.real
 def test_only_the_last_minutes_turns_with_tools_are_sent_for_their_jurors(monkeypatch):
     class Gateway:
         def ask(self, request, options, listener):

@@ -35,7 +35,7 @@ def main():
         case.pass_mark = raised
     held.main()
     # In a large network, where all colluders claim to be fast.
-    counts, honest = list(map(len, readers.values())), 0.85 if draw == "even" else 0.82
+    counts, honest = list(map(len, readers.values())), 0.85 if draw == "even" else 0.825
     read = 1 - fmean(honest**count for count in counts)
     print(f"{draw}: {fmean(counts):.2f} readers a conversation, and colluders read {read:.1%}")
 

@@ -76,20 +76,20 @@ def test_the_circle_checks_both_parts_of_a_call_whose_writer_dies_in_the_middle(
 
 
 def test_a_circle_follows_from_the_gateways_secret_and_the_conversation():
-    town = Town(hosts=20, gateways=2)
+    town = Town(hosts=20, gateways=2, profile="mid")
     one, other = town.gateways.values()
     assert circle(one, b"a") == circle(one, b"a") not in (circle(one, b"b"), circle(other, b"a"))
     seats = Counter(member for salt in range(2000) for member in circle(one, salt.to_bytes(2)))
     assert seats.keys() == town.hosts.keys() and 620 < min(seats.values()) < max(seats.values()) < 780
 
 
-def test_by_day_a_sixth_of_a_pool_is_spared_for_being_slow_and_no_host_gains_more_than_their_places():
+def test_by_day_some_of_a_pool_are_spared_for_being_slow_and_no_host_gains_more_than_their_places():
     town = Town(hosts=30, jury_size=7)
-    assert may_spare(town.gateway.ledger.roster, STANDIN.name) == 5
+    assert may_spare(town.gateway.ledger.roster, STANDIN.name) == 4
     seats = Counter(member for salt in range(2000) for member in circle(town.gateway, salt.to_bytes(2)))
     for host, times in seats.items():
-        share = 4 / 9 if town.node(host).speed == SLOW.speed else 1
-        assert 0.8 < times / (2000 * share * 7 / 25) < 1.2
+        share = 5 / 9 if town.node(host).speed == SLOW.speed else 1
+        assert 0.8 < times / (2000 * share * 7 / 26) < 1.2
 
 
 def test_a_banned_member_is_replaced_at_once():

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 from hearthnet.audit.escalation import JurorState, Result, reading
 from hearthnet.ledger.jury import may_spare, pass_mark
-from hearthnet.ledger.odds import Draw, most_by_lot
+from hearthnet.ledger.odds import Draw, most_by_lot, safe_lead
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import hindrance, lack_of_readers, refusal
 from hearthnet.ledger.state.transactions import AddModel, Opinion
-from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS
+from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS, colluders_among, drawn_evenly
 from tests.ledger.book_rig import MODEL, Rig, names
 from tests.ledger.day import (
     FOUNDERS,
@@ -128,13 +128,21 @@ def test_colluders_gain_nothing_when_slow_jurors_are_asked_last(peak, present):
     rig, colluders, _ = night(peak, present)
     host, roster = colluders[0], rig.follower
     readers, spared = readers_of(rig, host), may_spare(roster, MODEL.name)
-    assert spared == max(0, present - peak + peak // 6)
+    assert spared == max(0, present - peak + (peak - 1) // 7)
     mark = pass_mark(roster, roster.epoch.number, rig.node(host), bench_of(rig, host), readers, spared=spared)
     first, seats = present - spared, min(present - spared - 1, MAX_READERS)
     assert Draw(first - 1, len(colluders) - 1, seats).forgery(mark.lead, mark.passes) <= TARGET
     # Nor by choosing which of a circle writes, in any of a conversation's steps.
     assert Draw(first, len(colluders), seats + 1).forgery(mark.lead + 1, mark.passes + 1) <= TARGET
     assert mark.lead <= HELD_LEAD + 1 or not spared
+
+
+@pytest.mark.parametrize("peak", [*range(14, 48), 60, 80, 100, 200, 1000, 3000])
+def test_by_day_colluders_are_in_at_most_81_percent_of_circles(peak):
+    first, colluders = drawn_evenly(peak), colluders_among(peak)
+    others = Draw(first - 1, colluders - 1, min(first - 1, MAX_READERS))
+    size = 1 + max(HELD_LEAD, safe_lead(others, first, TARGET))
+    assert Draw(first, colluders, size).at_least(1) <= Fraction(81, 100)
 
 
 def with_models(members, count):

@@ -135,10 +135,9 @@ def pool_of(roster: Roster, model: str) -> list[Node]:
 
 
 def may_spare(roster: Roster, model: str) -> int:
-    """How many of a pool may be asked last for being slow. None at night, or where all sit on every jury."""
+    """How many of a pool may be asked last for being slow. None at night."""
     peak = share_of(roster, model, max(roster.peak, roster.usual))
-    spare = attendance(roster, model)[1] - thresholds.drawn_evenly(peak)
-    return max(0, spare) if peak > roster.parameters.jury_size + 1 else 0
+    return max(0, attendance(roster, model)[1] - thresholds.drawn_evenly(peak))
 
 
 def most_readers(roster: Roster) -> int:

@@ -92,8 +92,11 @@ def colluders_among(peak: int) -> int:
 
 
 def drawn_evenly(peak: int) -> int:
-    """The fewest among whom a lot picks the first readers. Colluders are 18% of them."""
-    return peak - peak // 6
+    """The fewest among whom a lot picks the first readers.
+
+    Colluders are at most 17.5% of them, and at any size are in at most 81% of circles.
+    """
+    return peak - (peak - 1) // 7
 
 
 def quorum_among(size: int) -> int:

@@ -75,6 +75,18 @@ def test_the_circle_checks_both_parts_of_a_call_whose_writer_dies_in_the_middle(
     assert town.total("model_audit_seconds") < 1.6 * read
 
 
+def test_a_juror_that_learns_of_an_epoch_after_the_gateway_is_sent_nothing_again():
+    town = Town(hosts=14, epoch_seconds=30, audit_rate=0.0)
+    ledger, epoch = town.gateway.ledger, town.gateway.ledger.roster.epoch.number
+    while ledger.roster.epoch.number == epoch:
+        ledger.use()
+        ledger.hurry()
+        town.world.run(0.05)
+    assert sum(host.ledger.roster.epoch.number == epoch for host in town.hosts.values()) > 8
+    assert settle(town, town.signed_answer(town.honest[0], step(0))) is Result.PASSED
+    assert town.gateway.auditor.counters["audit_hearings"] == HELD_LEAD
+
+
 def test_a_circle_follows_from_the_gateways_secret_and_the_conversation():
     town = Town(hosts=20, gateways=2, profile="mid")
     one, other = town.gateways.values()

@@ -64,6 +64,10 @@ MAX_PROBES = 64
 # The time over which a jury spreads the probes that the ledger asks for, so that they don't make a host busy.
 PROBE_SPREAD_SECONDS = 3.0
 
+# A gateway may learn of an epoch first. So many of its hearings wait this long for the juror to learn of it.
+MAX_EARLY = 8
+CATCH_UP_SECONDS = 0.5
+
 # Anyone may have chosen the request of a hearing, and no one that of a challenge.
 _HEARING = {
     Grade.PASS: Opinion.PASS,
@@ -120,6 +124,8 @@ class Juror:
         self.histories = HeldHistories(runtime)
         self._fetching: dict[int, Transcript] = {}
         """Those of the hearings that wait for a listed text."""
+        self._early: dict[Cancel, None] = {}
+        """What takes up each hearing of an epoch that this juror has yet to see."""
         self._probing: dict[bytes, dict[int, None]] = {}
         """The hosts being probed, each with the epochs whose juries want the result."""
         self._complained: TTLCache[bytes, bool] = TTLCache(MAX_PROBES, COMPLAINT_GAP_SECONDS, runtime.now)
@@ -184,13 +190,33 @@ class Juror:
             reply(FORGOTTEN)
         elif isinstance(petition, Hearing):
             whole = replace(petition.transcript, terms=terms)
-            return self._hear(replace(petition, transcript=whole, omitted=None), reply)
+            # Guard: test_a_juror_that_learns_of_an_epoch_after_the_gateway_is_sent_nothing_again
+            # Without it: hear = self._hear
+            hear = self._catch_up if petition.epoch == self._ledger.roster.epoch.number + 1 else self._hear
+            return hear(replace(petition, transcript=whole, omitted=None), reply)
         else:
             self.histories.note(terms, salt, ())
             if engine := self._engine(terms.request.model):
                 engine.read_ahead(terms.request, petition.placement)
             reply(NO_FINDING)
         return nothing
+
+    def _catch_up(self, hearing: Hearing, reply: Reply) -> Cancel:
+        def resume() -> None:
+            cancel()
+            stops.append(self._hear(hearing, reply))
+
+        def cancel() -> None:
+            self._early.pop(resume, None)
+            stops[-1]()
+
+        self._authenticate(hearing.transcript)
+        self._ledger.hurry()
+        if len(self._early) >= MAX_EARLY:
+            return self._decline(reply)
+        self._early[resume] = None
+        stops: list[Cancel] = [self._runtime.call_later(CATCH_UP_SECONDS, resume).cancel]
+        return cancel
 
     def _hear(self, hearing: Hearing, reply: Reply) -> Cancel:
         transcript, epoch, accusation = hearing.transcript, hearing.epoch, hearing.accusation
@@ -325,6 +351,8 @@ class Juror:
             self._probe(epoch, host, scored=False)
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
+        while changes and self._early:
+            next(iter(self._early))()
         for watched in (change for change in changes or () if isinstance(change, Watched)):
             host = self._ledger.roster.numbered.get(watched.number)
             if host and self._seat(watched.epoch, host.id):

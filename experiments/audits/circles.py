@@ -12,7 +12,7 @@ from statistics import fmean
 
 import held
 
-from hearthnet.audit import auditor, case
+from hearthnet.audit import auditor, case, previews
 from hearthnet.ledger.thresholds import HELD_LEAD
 
 
@@ -32,7 +32,7 @@ def main():
     if draw == "even":
         auditor.may_spare = lambda roster, model: 0
     if draw == "eight":
-        case.pass_mark = raised
+        case.pass_mark = previews.pass_mark = raised
     held.main()
     # In a large network, where all colluders claim to be fast.
     counts, honest = list(map(len, readers.values())), 0.85 if draw == "even" else 0.825

@@ -128,7 +128,7 @@ def test_a_member_that_is_never_quite_late_holds_up_only_a_few_steps():
             host = town.hosts[heard[0][0]]
             later, real = host.runtime.call_later, host.engine.score
             host.engine.score = lambda *job, later=later, real=real: later(4, lambda: real(*job)).cancel
-    assert took[1] > 4 and max(took[4:]) < 1
+    assert took[1] > 4 and max(took[5:]) < 1
 
 
 def test_colluders_who_forge_boast_and_vouch_pass_no_call_of_any_conversation():

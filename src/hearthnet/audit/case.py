@@ -33,11 +33,11 @@ from hearthnet.overlay.wire.transcript import Transcript
 PATIENCE_SECONDS = 4.0
 PATIENCE_PREFILLS = 4
 # Where a user waits, a juror is late once it has taken this many times as long as half of the others, and as
-# long again as replacing it costs: a moment, and two more readings. When most are slow they are busy, and
+# long again as replacing it costs: a moment, and a slow host's reading. When most are slow they are busy, and
 # asking more would make them slower. Then they get so many waits.
 PACE_FACTOR = 2
 REPLACING_SECONDS = 1.0
-REPLACING_PREFILLS = 2
+REPLACING_PREFILLS = 3
 PACE_WAITS = 3
 # How many such waits make a case overdue: enough for two jurors in a row to have let it wait.
 OVERDUE_FACTOR = 2

@@ -77,6 +77,7 @@ and a [glossary](../docs/glossary.md).
 | [Thresholds follow who is present](thresholds-by-presence.md) | Exact odds set each held answer's lead, and most readers decide in a small network |
 | [The gateway's secret draws the readers](readers-by-secret.md) | A held answer is read by the whole pool, and only the jury convicts |
 | [Filing a case again](filing-again.md) | A failed or ungraded case goes to later juries, and a full queue evicts by lot |
+| [Circles](circles.md) | One of a conversation's readers writes, slow jurors are asked last by day, and a case has one clock |
 | [Every case ends](every-case-ends.md) | A case that jurors leave alone ends, and its host must then pass one |
 | [A queue that waits](a-queue-that-waits.md) | Refuse nothing early, and drop an overload's backlog once it has ended |
 | [Shedding in rounds](shedding-in-rounds.md) | Refusals stop for a trial, which looks only at how many queries are open |

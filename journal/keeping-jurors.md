@@ -1,6 +1,6 @@
 # A conversation keeps its jurors
 
-In part replaced: they now [outlast hosts and epochs](readers-by-secret.md).
+In part replaced: they now [outlast hosts and epochs](readers-by-secret.md), and [no step waits for a fresh juror](circles.md).
 
 *The scripts named here ran last at commit `7632f51`.*
 

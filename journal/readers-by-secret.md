@@ -1,5 +1,7 @@
 # The gateway's secret draws the readers
 
+In part replaced: [circles](circles.md) have no fresh reader, and ask slow jurors last.
+
 ## The problem
 
 A held answer was read by its host's jury, which is public. Forgeries passed under 1 time in 25,000 only on average over juries. [Those that were drawn](thresholds-by-presence.md#what-is-left)

@@ -12,7 +12,6 @@ and is not part of the project. All testers were models.
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A leaver's seats can pass to a relay that is down](a-leavers-seats-pass-to-a-relay-that-is-down.md)
 - [A new relay displaces a lone entry, and strands conversations](a-new-relay-displaces-a-lone-entry.md)
-- [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
@@ -24,6 +23,7 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)
 - [An overload that ends in a trial leaves its backlog](an-overload-that-ends-in-a-trial.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
 - [Full jurors failed answers that had been shown](full-jurors-failed-shown-answers.md)
@@ -480,3 +480,4 @@ and is not part of the project. All testers were models.
 - [A whole tool call was thrown away when its model's last host stopped](whole_tool_call_is_thrown_away_when_its_models_last_host_stops.md)
 - [A grammar that broke in mid-answer was called an outage](word_limit_pattern_is_called_an_outage.md)
 - [The stand-in refuses Codex CLI's first request](standin_refuses_codex_first_request.md)
+- [One of several answers was completed after its host's ban](a-banned-hosts-choice-was-completed.md)

@@ -1,6 +1,6 @@
 # A tool call waits out its deadline for slow jurors
 
-Status: open
+Status: partly fixed
 
 It has no script. Seeds 710713 and 710714 of `hearthnet lab run random` showed it, at `5f18d1b`. It is a form of [slow jurors filling up](slow-jurors-fill-up-first.md).
 
@@ -59,4 +59,7 @@ We kept none of the three, though they lose fewer in all. In an overload most ca
 And hearings go ahead of prompts, so a user who only chats pays: in two seeds of four, that gateway refused 10 and 12 queries as `overloaded`, where it had refused none. The other two rules refuse as many in those two seeds.
 In 711009, too, the calls that no longer miss their deadline are matched by refusals, or nearly.
 
-**Test.** `tests/audit/test_agents.py::test_a_long_tool_call_does_not_wait_out_its_deadline_for_two_jurors_while_others_are_idle` is expected to fail. It passes with the first attempt, and with the first and last of the rules that go by the deadline.
+**The fix.** With [circles](../circles.md#late-jurors), a juror is late at twice the others' time plus the cost of replacing it. In a load like the last one, no plain query was refused.
+Waits still take no account of the deadline, so a call can miss it while most of its jurors are busy. The three seeds were not run again.
+
+**Test.** `tests/audit/test_agents.py::test_a_long_tool_call_does_not_wait_out_its_deadline_for_two_jurors_while_others_are_idle`.

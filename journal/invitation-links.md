@@ -22,8 +22,9 @@ My first rule stored the revocation's own time. A member could then have sent on
 
 ## What a newcomer is told
 
-No roster shows a link's fate, so `--join` asks up to 16 relays, and believes most of those that answer. A member starts whatever they say, since `--join` may stay in its command.
-If two friends pass that check at once, the slower runs as an uninvited host, and its `status` says so. Where only invited hosts are taken it waits, and is told at its next start.
+No roster shows a link's fate, so `--join` asks up to 16 relays, and believes most of those that answer. A folder that has taken the link asks no more, since `--join` may stay in its command.
+If two friends pass that check at once, the slower runs as an uninvited host, and its `status` says so. Where only invited hosts are taken it waits, and says why.
+At first [every start asked](bugs/the-slower-friend-could-not-restart.md).
 
 ## Witnesses
 

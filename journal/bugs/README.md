@@ -481,3 +481,4 @@ and is not part of the project. All testers were models.
 - [A grammar that broke in mid-answer was called an outage](word_limit_pattern_is_called_an_outage.md)
 - [The stand-in refuses Codex CLI's first request](standin_refuses_codex_first_request.md)
 - [One of several answers was completed after its host's ban](a-banned-hosts-choice-was-completed.md)
+- [The slower of two friends with one link could not restart](the-slower-friend-could-not-restart.md)

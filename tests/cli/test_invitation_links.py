@@ -6,6 +6,8 @@ import pytest
 
 from hearthnet.lab.devnet import Devnet
 from hearthnet.node.folder import Folder
+from hearthnet.node.invitation_links import Ticket
+from hearthnet.node.joining import parse_join_file
 from tests.cli.person import Person
 
 pytestmark = pytest.mark.real
@@ -46,6 +48,20 @@ def test_a_link_makes_one_member_host_and_then_says_why_it_does_not(tmp_path, ne
         other.running("host", "--join", new_link(), "--http", other.http),
     ):
         assert "a member already" in other.run("network", "invite", other.status()["id"], *member)
+
+
+def test_the_slower_of_two_friends_starts_again_with_its_command(tmp_path, net):
+    quick, slow, file = Person(tmp_path / "quick", net), Person(tmp_path / "slow", net), tmp_path / "link"
+    quick.run("network", "invite", "--out", file, "--dir", net.relays[1].dir)
+    slow.run("card", "host")
+    # What its first start leaves, if relays are asked before the other friend is listed.
+    folder, offer = Folder(slow.home / "host"), parse_join_file(file.read_text(), "link")
+    folder.write_invitation(Ticket.read(offer.invitation).invitation(offer.genesis.network(), folder.key.id))
+    with (
+        quick.running("host", "--join", file, "--http", quick.http),
+        slow.running("host", "--join", file, "--http", slow.http),
+    ):
+        assert "been used" in str(slow.status()["problems"])
 
 
 def test_founders_vote_on_a_parameter(tmp_path, net):

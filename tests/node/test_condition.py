@@ -13,7 +13,7 @@ from hearthnet.lab.launch.nodes import GENESIS, write_folder
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.lab.world import World
 from hearthnet.ledger.records import Standing, Verdict
-from hearthnet.ledger.roster import Amended, Averaged, Departed, Judged, Listed, Rekeyed, Roster
+from hearthnet.ledger.roster import Amended, Averaged, Departed, Judged, Listed, Rekeyed, Restricted, Roster
 from hearthnet.ledger.state.book import genesis_image
 from hearthnet.ledger.state.transactions import AddModel
 from hearthnet.net.link import OTHER_VERSION
@@ -172,6 +172,16 @@ def test_a_relay_that_gets_blocks_and_is_not_listed_names_its_invitation(folders
     relay.key = folders["gateway"].key
     (problem,) = assess(relay, ledger, Contact(linked=True, waited=1))
     assert "quota" in problem.text and problem.command.endswith(relay.key.id.hex())
+
+
+def test_a_host_that_a_restricted_network_does_not_list_is_not_told_to_wait_for_a_place(folders, ledger):
+    host, own = folders["host"], [Problem(Cause.WAITING, "It can wait for a place.")]
+    host.key = folders["gateway"].key
+    host.write_invitation(b"a link that another has used")
+    assert assess(host, ledger, LINKED, own=own) == own
+    ledger.roster.apply([Restricted(True)])
+    (problem,) = assess(host, ledger, LINKED, own=own)
+    assert "been used" in problem.text and problem.command.endswith(host.key.id.hex())
 
 
 def test_a_node_whose_relays_run_another_release_is_not_sent_to_its_connection(folders, ledger):

@@ -3,11 +3,12 @@
 import json
 import lzma
 import tarfile
-from functools import cache, reduce
+from functools import cache, partial, reduce
 from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway.outcome import Completion, Failure
@@ -20,7 +21,15 @@ from hearthnet.ledger.follow.committee import BLS
 from hearthnet.ledger.follow.history import History
 from hearthnet.ledger.records import Genesis, Role, Standing
 from hearthnet.ledger.roster import extend_verdict_chain
-from hearthnet.ledger.state.transactions import Decree, Restrict, encode_transaction
+from hearthnet.ledger.state.transactions import (
+    Decree,
+    Invite,
+    Offer,
+    Redeem,
+    Restrict,
+    SetParameter,
+    encode_transaction,
+)
 from hearthnet.models.request import Message, Request
 from hearthnet.node.folder import Folder
 from hearthnet.node.state import open_state
@@ -212,6 +221,29 @@ def test_votes_that_were_cast_under_the_release_still_count(release):
         network.ledger.submit(encode_transaction(network.genesis.network(), network.keys[voter], vote))
         network.world.run(5)
     assert network.ledger.roster.invited_only
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_a_resumed_network_votes_on_a_parameter_and_takes_both_kinds_of_invitation(release):
+    network = Resumed(release, "end of an epoch, committed by all")
+    network.world.run(15)
+    sign, time = partial(encode_transaction, network.genesis.network()), network.ledger.time
+    for founder in network.genesis.founders:
+        network.ledger.submit(sign(network.keys[founder.id], Decree(time, SetParameter("entry_rate", 77.0))))
+    member, link = network.keys[next(iter(network.relays))], SigningKey(bytes(32))
+    offer = sign(member, Offer(link.id, time, time + 60_000, 0))
+    by_card, by_link = network.join(), network.join()
+    for host, invitation in (
+        (by_card, sign(member, Invite(by_card))),
+        (by_link, sign(link, Redeem(by_link, offer))),
+    ):
+        network.machines[host].crash()
+        network.applications[host] = replace(network.applications[host], invitation=invitation)
+        network.restart(host)
+    network.world.run(30)
+    roster = network.gateway.ledger.roster
+    assert roster.nodes[by_card].member and roster.nodes[by_link].member
+    assert roster.parameter("entry_rate", epochs_ahead=1) == 77
 
 
 @pytest.mark.parametrize("release", RELEASES)

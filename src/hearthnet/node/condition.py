@@ -35,6 +35,8 @@ from hearthnet.overlay.client.checkup import OTHERS_ANSWER
 CUT_OFF_SECONDS = 5.0
 LOOK_AROUND = "To ask each relay, and see who is missing:"
 """The end of each remedy whose command is `status --network`."""
+_LAPSED = "its invitation has expired, been used or revoked, or lacks quota"
+_INVITE_AGAIN = "If this lasts, have a member who has quota run this, and give the link after --join:"
 
 
 class Cause(StrEnum):
@@ -202,8 +204,8 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact) -> Problem:
             return Problem(
                 Cause.CATCHING_UP,
                 "Catching up with the ledger, and asking to be listed. That fails if it has no invitation, "
-                "its inviter has no quota left, or its operator is banned.",
-                "If this lasts, have a member who has quota run this, and give the link after --join:",
+                f"if {_LAPSED}, or if its operator is banned.",
+                _INVITE_AGAIN,
                 _invite(folder),
             )
         return Problem(Cause.CATCHING_UP, "Catching up with the ledger.")
@@ -237,6 +239,9 @@ def _place(folder: Folder, roster: Roster, verdict: Verdict | None) -> Iterator[
             "Have a member run this. If it prints a link, start the node again with that after --join:",
             _invite(folder),
         )
+    elif needs_invitation and not node and folder.invitation:
+        text = f"Asking to be listed. That fails if {_LAPSED}."
+        yield Problem(Cause.UNINVITED, text, _INVITE_AGAIN, _invite(folder))
     elif node and not node.member and node.sealing_key and folder.invitation:
         text = "It is no member yet. Its invitation may have expired, been used or revoked, or lack quota."
         yield Problem(Cause.LACKING, text, "If this lasts, have a member run:", _invite(folder))

@@ -235,3 +235,4 @@ class Folder:
         text = f"{invitation.hex()}\n".encode()
         if not (self.invitation_path.exists() and read_bytes(self.invitation_path) == text):
             write_file(self.invitation_path, text, durable=durable)
+        self.invitation = invitation

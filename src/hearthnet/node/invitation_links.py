@@ -45,12 +45,15 @@ def issue(visitor: Visit, quota: int, seconds: float) -> Ticket:
 async def redeem(ticket: Ticket, visitor: Visit) -> None:
     """Give the folder its invitation, unless relays say that the link has lapsed.
 
-    `--join` may be in the command of every start, so a member starts whatever has become of the link.
+    `--join` may be in the command of every start, so a link that was taken once stops no later one.
     """
     folder, network = visitor.folder, visitor.ledger.roster.network
     invitation = ticket.invitation(network, folder.key.id)
     if not invitation_for(folder.key.id, network, invitation):
         raise SetupError("the link's invitation is damaged; ask for another")
+    # Guard: test_the_slower_of_two_friends_starts_again_with_its_command
+    if invitation == folder.invitation:
+        return
     found = await _ask(visitor, ticket)
     if found and found.member:
         return

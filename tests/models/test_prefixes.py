@@ -149,6 +149,24 @@ def test_pins_take_half_of_each_memory_by_rank_and_a_conversation_outlasts_its_p
     assert waits() == [0.4, 0.4, 0.02, 0.02, 0.4, 0.4]
 
 
+@pytest.mark.parametrize(("rank", "kept"), [(0, 6), (-1, 4)])
+def test_borrowed_pins_leave_conversations_three_quarters_of_main_memory(rank, kept):
+    host = Host(Profile("small", 2500, cache_tokens=5000, saved_tokens=9000))
+    for number in range(8):
+        host.pin(b"%d" % number, chat(prose(f"text{number}", 1000)), rank)
+    assert len(host.engine.cache.pins) == kept
+
+
+def test_a_pin_in_main_memory_takes_its_room_once_however_many_conversations_restore_it():
+    host, text = Host(Profile("small", 2500, cache_tokens=7000, saved_tokens=8200)), prose("text", 4000)
+    named = host.pin(b"text", chat(text))
+    others = [chat(prose(f"other{number}", 1000)) for number in range(9)]
+    for number, other in enumerate(others):
+        host.answer(other, f"other{number}")
+    host.answer(chat(text + prose("question", 200)), "asker", **named)
+    assert all(host.cached(other, f"other{number}") > 900 for number, other in enumerate(others))
+
+
 def test_a_text_that_gives_way_before_it_is_read_costs_no_reading():
     host = Host(Profile("small", 2500, cache_tokens=10_000))
     for rank in range(20):

@@ -4,7 +4,8 @@ Invariants:
 - A prompt finds only the contexts of its own salt, and the pins that it names. Nothing else, not even the
   same tokens, leads to a block.
 - A pin's rank alone decides whether it is kept, and where. So a use leaves no trace on it.
-- Pins take at most `PIN_SHARE` of the device's cache, and of main memory.
+- Pins take at most `PIN_SHARE` of the device's cache, and of main memory. One of negative rank stays in
+  main memory only within half of that.
 - A block that leaves the device goes to main memory, unless it has a copy there already.
 - Idle contexts make room first, by what their loss is expected to cost. Then waiting jobs do, and then pins.
 """
@@ -138,11 +139,12 @@ class Cache:
         self._update()
         self.pins[name], entry.rank = entry, rank
         left = [PIN_SHARE * tokens / BLOCK_TOKENS for tokens in (self._room.cache, self._room.saved)]
+        half = left[True] / 2
         self._overflow.clear()
         for each, pin in sorted(self.pins.items(), key=lambda pair: -pair[1].rank):
             if saved := pin.blocks > left[0]:
                 self._overflow.add(pin)
-            if pin.blocks > left[saved]:
+            if pin.blocks > left[saved] - (half if saved and pin.rank < 0 else 0):
                 self.unpin(each)
             else:
                 left[saved] -= pin.blocks
@@ -248,6 +250,8 @@ class Cache:
                 return 2 if in_place else -1, entry.rank, -entry.sequence, entry
             if copies and entry.reach == entry.held:
                 return 0, 0.0, entry.sequence, entry  # The device has those blocks too.
+            if not copies and not self._overflow.isdisjoint(map(self.pins.get, entry.texts)):
+                return 0, 0.0, entry.sequence, entry  # Main memory has its listed text too.
             idle = now - entry.touched if entry in self._idle else 0.0
             return 0, self.returns.rate(idle) * harm(entry, speed, STEP_BLOCKS), entry.sequence, entry
 

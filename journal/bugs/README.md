@@ -6,7 +6,6 @@ and is not part of the project. All testers were models.
 ## Open
 
 - [With several models, silent colluders withhold held answers at night](silent-colluders-veto-in-a-divided-pool.md)
-- [A burst gives a listed text too many slots](a-burst-over-widens-a-text.md)
 - [Very slow disks lapse leases](slow-disks-lapse-leases.md)
 - [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
@@ -70,6 +69,7 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A burst gives a listed text too many slots](a-burst-over-widens-a-text.md)
 - [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
 - [A batch that spends seconds between jobs is refused for good](batch_that_pauses_between_jobs_is_refused_for_good.md)
 - [A batch whose workers sleep never recovers from an overload beside it](batch_begun_at_once_never_recovers_from_an_overload.md)

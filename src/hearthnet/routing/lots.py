@@ -17,8 +17,6 @@ from hearthnet.routing.slots import Match, Slots
 
 # The most slots that one choice looks at, and the most other hosts: enough that one is nearly always fast.
 LOTS, OTHERS = 8, 32
-# A host is passed over if it would read this much longer than a median host.
-SLOW_SECONDS = 0.35
 # Spares whose times differ by less count as equal, and the order of their lots decides. Any less, and those
 # that are fastest, or say so, would get nearly all that others decline, and be as slow for their queues.
 EQUAL_SECONDS = 0.2

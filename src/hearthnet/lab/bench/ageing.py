@@ -1,8 +1,8 @@
 """Ages a running network, by sending it those of its past's prompts that could change what it lists.
 
 They go through their own users' gateways and the real rules, and nothing is declared public. Prompts that
-begin alike go in their order, one at a time, so that none looks like a crowd. Once their text is listed they
-go on only until it has a slot for each drawn first turn that the past sent in `SLOT_SECONDS`.
+begin alike go in their order, one at a time. Once their text is listed they go on, a few at a time, only
+until it has a slot for each drawn first turn that the past sent in `SLOT_SECONDS`.
 
 Jurors keep the listed texts that they have lately read. So the last first turns with tools are sent too.
 """
@@ -10,8 +10,8 @@ Jurors keep the listed texts that they have lately read. So the last first turns
 import asyncio
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
-from itertools import cycle, islice
-from math import ceil
+from itertools import cycle, islice, starmap
+from math import ceil, inf
 
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Options
@@ -30,6 +30,8 @@ GAP_SECONDS = 3.0
 ROUND_SECONDS = 30.0
 # The most time that is spent on giving a text its slots.
 WIDENING_SECONDS = 120.0
+# A prompt earns one slot at most. A round has one for this share of those that lack, so as not to overshoot.
+WIDENING_SHARE = 1 / 3
 # The first turns with tools of so many last seconds are sent, in so many rounds. No text gets more
 # turns than one round has, since by then most jurors have read it.
 RECENT_SECONDS = 300.0
@@ -45,19 +47,21 @@ async def replay(
     """Returns the run's `past`. All shards do this at once."""
     places, gap = asyncio.Semaphore(AT_ONCE), min(GAP_SECONDS * shard.count, ROUND_SECONDS)
 
+    async def ask(gateway: Target, request: Request) -> None:
+        async with places:
+            gateway.ask(request, Options(), ending := _Ending())
+            await ending.wait()
+
     async def send(line: _Line, slots: float) -> None:
-        most = max(len(line), int(WIDENING_SECONDS / gap))
-        for number, (gateway, request) in enumerate(islice(cycle(line), most)):
+        prompts, lacking = cycle(line), 0.0
+        for number in range(max(len(line), int(WIDENING_SECONDS / gap)) if line else 0):
             await asyncio.sleep(gap - GAP_SECONDS if number else gap * shard.index / shard.count)
-            await _catch_up(gateway)
-            async with places:
-                if _is_narrower(gateway, request, slots * shard.count) or (
-                    number < len(line) and _could_list(gateway, request)
-                ):
-                    gateway.ask(request, Options(), ending := _Ending())
-                    await ending.wait()
-                else:
-                    return
+            due = list(islice(prompts, max(1, int(WIDENING_SHARE * lacking / shard.count))))
+            await asyncio.gather(*(_catch_up(gateway) for gateway, _ in due))
+            lacking = max(0.0, slots * shard.count - _width(*due[0]))
+            if not lacking and not (number < len(line) and _could_list(*due[0])):
+                return
+            await asyncio.gather(*starmap(ask, due))
 
     async def send_recent() -> None:
         while recent:
@@ -113,11 +117,12 @@ def _could_list(gateway: Target, request: Request) -> bool:
     return not isinstance(gateway, Gateway) or gateway.router.could_list(request)
 
 
-def _is_narrower(gateway: Target, request: Request, slots: float) -> bool:
+def _width(gateway: Target, request: Request) -> float:
+    """That of its longest listed text. Without one there is nothing to widen."""
     if not isinstance(gateway, Gateway):
-        return False
-    longest = find(gateway.ledger, request.model, Outline.of(request).families).matches[:1]
-    return any(match.listing.width_at(gateway.ledger.time) < slots for match in longest)
+        return inf
+    matches = find(gateway.ledger, request.model, Outline.of(request).families).matches
+    return matches[0].listing.width_at(gateway.ledger.time) if matches else inf
 
 
 async def _catch_up(gateway: Target) -> None:

@@ -53,6 +53,8 @@ We looked at those seeds while we designed it.
 | 1 | 1.5, 2, 5 | 6 and 17, 5 and 10, 7 and 12 | **27 and over 60, 19 and 24, 20 and 26** |
 
 - **A slow network recovers later than before.** Its queue needs that long to show that it shrinks. That is a known issue.
+- **That tester's script still fails, and by more than under 0.4.0.** Of 18 calls sent 15 to 30 s after the end, 14 were refused. Under 0.4.0 one was, and the median took 16 s. Each is one run on a busy machine.
+  Jurors and hosts have changed too, and we haven't traced it.
 - **During an overload, a program's queries wait for up to half of their deadline,** and hold their memory, where they were served or refused within 5 s. Other programs and gateways are not held up.
 - Of 36 pools whose workers start over 30 s and think for a random 6 s, nine lost one backlog in their first 70 s. None lost a query in the nine minutes after.
 - A slow-starting batch whose workers sleep is still refused for as long as the network gives it under four streams.

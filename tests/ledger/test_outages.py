@@ -121,8 +121,12 @@ def test_doors_deliver_nothing_once_the_network_is_closed():
     for host in list(network.hosts)[3:]:
         network.machines[host].crash()
     rosters = [relay.ledger.roster for relay in network.relays.values()]
+    hear, later = network.gateway.ledger.on_message, network.gateway.runtime.call_later
+    network.gateway.ledger.on_message = lambda *news: later(3, lambda: hear(*news))
     assert network.world.run_until(lambda: all(map(closure, rosters)), 10)
     assert network.gateway.ledger.leased() and not closure(network.gateway.ledger.roster)
+    for seed in range(30):  # Most hosts are dead, so one query would seldom try a live one.
+        network.ask(Request("standin", (Message("user", f"{seed} how"),), seed, 8))
     assert "The network is closed" in ending(network).message
     assert not any(host.queries for host in network.hosts.values())
 

@@ -159,13 +159,15 @@ def test_a_replacement_entry_carries_new_conversations_and_never_reads_those(sid
     entries = network.gateway.client.entries
     (entry,) = entries.kept
     network.machines[entry].crash()
-    completed(network, turn := network.ask(request()))
+    turns = [network.ask(request(f"Name {count} rivers.")) for count in range(8)]
+    network.finish(*turns)
     ((standby, _),) = entries.usable()
     network.restart(entry)
     network.world.run(RETURN_SECONDS + 15)
     assert entries.kept == [entry] and network.gateway.client.exposure().may_read(standby)
     for _ in range(6):
-        completed(network, turn := network.ask(next_turn(turn), AUDITED))
+        for turn in (turns := [network.ask(next_turn(turn), AUDITED) for turn in turns]):
+            completed(network, turn)
     assert standby.operator not in {reader for _, reader in sides}
 
 

@@ -11,6 +11,7 @@ import asyncio
 import gc
 import json
 import selectors
+import sys
 import time
 from collections import Counter, defaultdict
 from functools import cache, lru_cache, partial
@@ -32,6 +33,7 @@ from hearthnet.models.scheduler import Scheduler
 from hearthnet.models.sharing import LOT_ODDS, draws_lot
 from hearthnet.models.standin import STANDIN, engine
 
+QUICK = "--traffic peak-agents --tools 0.5 --hosts 5 --warmup 0 --seconds 2 --tail 1"
 RELAYS = 30
 # Users who drew the sharing lot have a gateway each, and the others share these.
 SHARED_GATEWAYS = 40
@@ -91,16 +93,17 @@ def build(args):
     drawn = [f"u{user}" for user in range(users) if random.random() < 1 / LOT_ODDS]
     # Fewer blocks and frames save CPU, and change no wait that is measured here.
     parameters = Parameters(audit_rate=0.025, entry_rate=10_000.0, block_seconds=4.0, tick_seconds=0.8)
-    count = SHARED_GATEWAYS + len(drawn)
-    network = Network(args.seed, RELAYS, args.hosts, count, profile=args.profile, parameters=parameters)
+    shared, relays = (2, 5) if "--quick" in sys.argv else (SHARED_GATEWAYS, RELAYS)
+    count = shared + len(drawn)
+    network = Network(args.seed, relays, args.hosts, count, profile=args.profile, parameters=parameters)
     delay = cache(lambda a, b: link_delay(random.random()) + SLOW_RELAY_DELAY * (a.ip == "10.1.0.1"))
     network.world.delay = delay
     gateways = list(network.start().gateways.values())
     for number, gateway in enumerate(gateways):
-        while draws_lot(gateway.router.secret) != (number >= SHARED_GATEWAYS):
+        while draws_lot(gateway.router.secret) != (number >= shared):
             gateway.router.secret = random.randbytes(32)
-    own = dict(zip(drawn, gateways[SHARED_GATEWAYS:], strict=True))
-    return network, lambda user: own.get(user) or gateways[int(user[1:]) % SHARED_GATEWAYS]
+    own = dict(zip(drawn, gateways[shared:], strict=True))
+    return network, lambda user: own.get(user) or gateways[int(user[1:]) % shared]
 
 
 def brief(figures):
@@ -115,7 +118,8 @@ def main():
     parser.add_argument("--profile", default="peak-ram")
     parser.add_argument("--silent", type=float, default=0.0, help="the share of jurors that never reply")
     parser.add_argument("--tail", type=int, default=0)
-    args = parser.parse_args()
+    parser.add_argument("--quick", action="store_true", help="only show that the script runs")
+    args = parser.parse_args(QUICK.split() if "--quick" in sys.argv else None)
 
     gc.set_threshold(200_000, 50, 1000)
     # All nodes check the same signatures, which would be a third of the CPU.

@@ -80,13 +80,14 @@ def _by_lasting_lot(draft: Draft, relays: Iterable[Node]) -> list[Node]:
 def _fill(draft: Draft, order: list[Node], size: int, untried: set[bytes]) -> list[Node]:
     """Pass over the last untried relay, until the seats survive as many losses as the tried would alone."""
     exemptions, away = draft.roster.exemptions, _away(draft)
-    tried = [relay for relay in order if relay.id not in untried]
-    alone = seating.margin(seating.seated(tried, size, exemptions, away))
+    tried, alone = [relay for relay in order if relay.id not in untried], None
     while True:
         seats = seating.seated(order, size, exemptions, away)
-        empty = untried.intersection(relay.id for relay in seats)
+        if not (empty := untried.intersection(relay.id for relay in seats)):
+            return seats
+        alone = alone or seating.margin(seating.seated(tried, size, exemptions, away))
         spare = seating.margin(seats, untried)
-        if not empty or (spare.seats >= alone.seats and spare.relays >= alone.relays):
+        if spare.seats >= alone.seats and spare.relays >= alone.relays:
             return seats
         last = next(relay for relay in reversed(order) if relay.id in empty)
         order = [relay for relay in order if relay is not last]

@@ -191,7 +191,8 @@ def overdue_relays(draft: Draft) -> list[Node]:
 
 def expire_relays(draft: Draft, gone: Set[bytes]) -> list[Node]:
     """Unlist the overdue relays among `gone`, and return them."""
-    relays = [relay for relay in overdue_relays(draft) if relay.id in gone][: _expirable_relays(draft)]
+    overdue = overdue_relays(draft) if any(map(draft.roster.is_relay, gone)) else []
+    relays = [relay for relay in overdue if relay.id in gone][: _expirable_relays(draft)]
     unlist_relays(draft, relays)
     return relays
 

@@ -1,5 +1,7 @@
 """The hosts that an epoch's turn must look at, set apart from the steady ones."""
 
+from itertools import chain
+
 from hearthnet.ledger.state.draft import Draft, Hosts
 
 
@@ -8,9 +10,8 @@ class Survey:
         """A host that was last seen in `last_stale`, or before, is not steady."""
         self._draft = draft
         index = draft.sorted_hosts()
-        lapsed = [
-            number for number, each in (index.members | index.uninvited).items() if each.seen <= last_stale
-        ]
+        steady = chain(index.members.items(), index.uninvited.items())
+        lapsed = [number for number, each in steady if each.seen <= last_stale]
         for number in lapsed:
             index.members.pop(number, None)
         self.steady = index.members
@@ -19,6 +20,6 @@ class Survey:
 
     def others(self) -> Hosts:
         """The hosts that were not steady, as they are now, by number."""
-        draft = self._draft
-        found = ((draft.known(name), each) for name in self._others if (each := draft.accounts.get(name)))
+        account, nodes = self._draft.accounts.get, self._draft.nodes
+        found = ((each.absent or nodes[name], each) for name in self._others if (each := account(name)))
         return sorted(found, key=lambda host: host[0].number)

@@ -232,6 +232,13 @@ def report():
         print(f"{name}: {brief(those)}")
         if 0 < len(own := [each for each in those if each.record.group == APART]) < len(those):
             print(f"  own gateways: {brief(own)}")
+        if name.startswith("cut"):
+            loaded, site = (
+                layout()["gateway"],
+                next(f["machines"] for f in scenario["fault"] if f["kind"] == "cut"),
+            )
+            others = [each for each in those if loaded[each.record.gateway_number % len(loaded)] not in site]
+            print(f"  outside the site: {brief(others)}")
     print("Load's lag", figures["load_generator_lag_seconds"]["p99"], "CPU, ms", figures["cpu_ms_per_query"])
     print("Returns", figures["promises"]["service_returns"]["figures"])
     for name in broken(figures):

@@ -1,8 +1,11 @@
 """What gateways and hosts share when a process holds many, so that a large network fits on few machines."""
 
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
+from functools import lru_cache
 
 from hearthnet.ledger.follow import disk
+from hearthnet.ledger.follow.committee import BLS
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.records import Genesis, Node
 from hearthnet.ledger.roster import Change, Listed, Rekeyed
@@ -50,6 +53,12 @@ def share_records(ledger: Ledger, least: int = LARGE_ROSTER) -> None:
 
     if len(roster.nodes) >= least:
         ledger.watch(swap)
+
+
+def share_checks() -> None:
+    """The process's followers check each certificate once between them, and not all in the same second."""
+    remembered = lru_cache(BLS.verify)
+    Follower.scheme = replace(BLS, verify=lambda keys, *signed: remembered(tuple(keys), *signed))
 
 
 def _changed(changes: Sequence[Change]) -> Iterable[int]:

@@ -28,6 +28,7 @@ from hearthnet.lab.bench.player import Player, Target
 from hearthnet.lab.bench.records import Run
 from hearthnet.lab.bench.workload import Shard, Turn
 from hearthnet.lab.launch.watch import Watcher
+from hearthnet.lab.sharing import share_checks
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.state.book import genesis_image
 from hearthnet.models.standin import STANDIN
@@ -150,6 +151,7 @@ async def _play(load: Load, shard: Shard, number: int) -> Run:
             if own_gateways := gateways[number - 1 :: len(_times) - 1]:
                 busiest = Counter(turn.gateway or turn.user for turn in load.turns(shard)).most_common()
                 apart = dict(zip(dict(busiest), own_gateways, strict=False))
+                share_checks()
             await embedded.start(load.genesis, load.embedded, load.link_delay)
             gateways = embedded.gateways
         places = count(shard.index * len(gateways) // shard.count)

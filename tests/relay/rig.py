@@ -15,6 +15,7 @@ from hearthnet.node.config import RelayConfig
 from hearthnet.node.files import write_json, write_key
 from hearthnet.node.folder import Folder
 from hearthnet.node.state import open_state
+from hearthnet.relay import ledger_worker
 from hearthnet.relay.ledger_process import LedgerProcess
 from hearthnet.relay.ledger_worker import plain_runtimes
 
@@ -55,6 +56,11 @@ class Labouring(Replica):
 class CountingMembers(Replica):
     def obstacle(self):
         return str(sum(isinstance(each, Member) for each in gc.get_objects()))
+
+
+def impatient(folder):
+    ledger_worker.HUNG_SECONDS = 1.5
+    return plain_runtimes(folder)
 
 
 def collecting_only_by_the_clock(folder):

@@ -120,6 +120,18 @@ def test_blocks_are_made_and_stored_while_the_forwarders_loop_stands_still(with_
     with_ledger(scene)
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells")
+def test_the_ledger_stops_for_a_forwarder_that_hangs_but_not_for_a_busy_one(with_ledger, folder):
+    async def scene(ledger, saved):
+        give_up, target = time.monotonic() + 30, floor_of(folder) + 30
+        while floor_of(folder) < target:
+            assert time.monotonic() < give_up
+        time.sleep(1.5)
+        assert floor_of(folder) <= target + 3
+
+    with_ledger(scene, rig.Replica, rig.impatient)
+
+
 def test_the_ledger_is_paused_and_killed_with_its_forwarder_and_holds_the_lock_as_long(folder):
     with subprocess.Popen([sys.executable, "-c", FORWARDER, folder.path]) as forwarder:
         try:

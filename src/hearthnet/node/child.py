@@ -45,6 +45,11 @@ def is_idle(pid: int) -> bool:
     return _state(pid) not in (b"R", b"D", None)
 
 
+def is_busy(pid: int) -> bool:
+    """Whether the process has work in hand, though it may get no CPU for it. Only Linux tells."""
+    return _state(pid) in (b"R", b"D", b"T")
+
+
 def _state(pid: int) -> bytes | None:
     with contextlib.suppress(OSError), open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
         return file.read(128).rpartition(b") ")[2][:1]

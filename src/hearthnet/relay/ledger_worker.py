@@ -38,8 +38,8 @@ from hearthnet.relay.lane import Guesses, Lane
 
 log = logging.getLogger(__name__)
 
-# A forwarder that has sent no ping for this long hangs. One that is only full is a few seconds late.
-HUNG_SECONDS = 15.0
+# A forwarder that is silent for this long hangs. A busy one may only be short of CPU, and gets longer.
+HUNG_SECONDS, BUSY_SECONDS = 15.0, 120.0
 # How often, at most, the forwarder is looked at for a pause.
 LOOK_SECONDS = 0.02
 # Links to take in one turn of the loop. Each costs a handshake, of under a millisecond.
@@ -172,7 +172,9 @@ class Worker(Lane):
         self._looked_at = now
         while child.is_paused(os.getppid()):
             time.sleep(LOOK_SECONDS)
-        if now > self._called_at + HUNG_SECONDS and not self._pipe.writer.is_closing():
+        silence = now - self._called_at
+        hangs = silence > BUSY_SECONDS or (silence > HUNG_SECONDS and not child.is_busy(os.getppid()))
+        if hangs and not self._pipe.writer.is_closing():
             select.select([self._pipe.writer.get_extra_info("socket")], [], [])
 
     def _take_links(self, handoff: socket.socket) -> None:

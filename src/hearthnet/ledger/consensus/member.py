@@ -19,7 +19,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMappin
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
-from statistics import median
+from statistics import median_high
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -30,7 +30,7 @@ from hearthnet.ledger.consensus.chain import Candidate, Chain, Outcome
 from hearthnet.ledger.consensus.journal import Journal
 from hearthnet.ledger.consensus.mempool import Inbox, fitting
 from hearthnet.ledger.consensus.own_calls import OwnCalls
-from hearthnet.ledger.consensus.pulse import Pulse
+from hearthnet.ledger.consensus.pulse import LONGEST_DELAY_SECONDS, Pulse
 from hearthnet.ledger.consensus.restart import BYSTANDERS_ASKED, COMPLAIN_SECONDS, RECOVER, Roll
 from hearthnet.ledger.consensus.simplex import Simplex
 from hearthnet.ledger.consensus.witnesses import Witnesses
@@ -78,9 +78,11 @@ OFFER_DELAYS = 1.1
 DIRECT_SECONDS = 0.7
 # A pause makes links look slow for a while. A block that is dated only this far ahead is timely even then.
 LONGEST_LEAD_SECONDS = 1.5
-# A seat goes by the middle one of its last few votes. Views have room for a wait under the first bound.
-TIMED_VOTES = 3
-VOTE_WAIT_SECONDS = (0.05, 3.0)
+# A seat is slow if half of its last few votes waited longer than this. Views have room for less.
+TIMED_VOTES = 4
+USUAL_WAIT_SECONDS = 0.1
+# Where all are slow, a leader or the last seat of a quorum is behind by about this many such waits.
+WAITS_BEHIND = 6
 ROLL_SECONDS = 0.5
 # A new network's first blocks come four times as fast, since all its nodes wait for them.
 OPENING_BLOCKS = 12
@@ -117,8 +119,9 @@ class Voter:
     """How long its last votes waited for the disk and the CPU."""
 
     def slowness(self) -> float:
-        wait, (least, most) = median(self.waits), VOTE_WAIT_SECONDS
-        return min(wait, most) if wait > least else 0.0
+        """The seconds by which it lengthens every wait after which it would send more."""
+        wait = median_high(self.waits)
+        return min(WAITS_BEHIND * wait, LONGEST_DELAY_SECONDS) if wait > USUAL_WAIT_SECONDS else 0.0
 
 
 class Owner(Protocol):
@@ -173,7 +176,9 @@ class Member:
         self._lacks_since: float | None = None
         """When the height was decided for a block that isn't here."""
         self._roll: Roll | None = None
-        self._due = runtime.now() + max(self._pause(), OFFER_DELAYS * voter.pulse.delay())
+        self._due = runtime.now() + max(
+            self._pause(), OFFER_DELAYS * voter.pulse.delay(), voter.slowness() / 2
+        )
         self._lead = Alarm(runtime, self._propose)
         self._timeout = Alarm(runtime, self._on_timeout)
         self._next_call = Alarm(runtime, self._call_roll)
@@ -400,7 +405,7 @@ class Member:
     def _time_view(self) -> None:
         self._timed_view, self._extended = self.core.view, False
         self._allowed = self._round_trip()
-        self.core.direct = self._voter.pulse.delay() > DIRECT_SECONDS
+        self.core.direct = self._voter.pulse.delay() > DIRECT_SECONDS + self._voter.slowness()
         leader = self._leader(self.core.view)
         notarized = self.core.is_notarized(self.core.view - 1)
         finalizing = FINALIZE_SECONDS + 2 * self._voter.slowness()
@@ -422,7 +427,7 @@ class Member:
             return
         if self.core.view not in self._heard and not self.core.has_voted(self.core.view, Kind.NULLIFY):
             self._voter.absent.add(self._seats[self._leader(self.core.view)].id)
-        self._timeout.set(REPEAT_SECONDS)
+        self._timeout.set(REPEAT_SECONDS + self._voter.slowness())
         if not self._unsynced:
             self.core.on_timeout()
             self._act()

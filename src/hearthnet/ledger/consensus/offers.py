@@ -27,11 +27,13 @@ class Offers:
         answers: Answers,
         own: bytes,
         send: Callable[[bytes, bytes], object],
+        slowness: Callable[[], float],
     ) -> None:
         self._chain = chain
         self._answers = answers
         self._own = own
         self._send = send
+        self._slowness = slowness
         self.outbox = Outbox(chain.book.priority, chain.relay_count)
         self.desk = NonceDesk()
         self._next = Alarm(runtime, self.make)
@@ -45,7 +47,7 @@ class Offers:
 
     def make_soon(self) -> None:
         if not self._next.is_set:
-            self._next.set(max(OFFER_SECONDS, self._chain.relay_count / OFFERS_A_SECOND))
+            self._next.set(max(OFFER_SECONDS, self._chain.relay_count / OFFERS_A_SECOND, self._slowness()))
 
     def make(self) -> None:
         self._next.cancel()

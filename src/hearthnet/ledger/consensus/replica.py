@@ -112,7 +112,9 @@ class Replica(Tracker):
         self.head, self.committee = self.chain.head, self.chain.committee
         self._send = send
         self._feed = Feed(runtime, self.chain, self._history, self.spare_seats)
-        self._offers = self.offers_type(runtime, self.chain, self._answers, key.id, self.send)
+        self._offers = self.offers_type(
+            runtime, self.chain, self._answers, key.id, self.send, self.voter.slowness
+        )
         self._inbox, self._next_inbox = Inbox(), Inbox()
         self._early: dict[tuple[bytes, type], Consensus] = {}
         """Members' newest message of each kind for the height after next."""
@@ -562,7 +564,7 @@ class Replica(Tracker):
         if self.voter.id not in self.chain.seat_of or ((self._rival or self._overtaken()) and not recovery):
             self._poll()
             return
-        self._next_poll.set(self._until_next_block() + PATIENCE_SECONDS)
+        self._next_poll.set(self._until_next_block() + PATIENCE_SECONDS + 2 * self.voter.slowness())
         self.member = self.member_type(self._runtime, self._store, self.chain, self.voter, self._inbox, self)
         for (relay, _), message in early.items():
             self._runtime.call_later(0, partial(self._replay, relay, message))

@@ -190,3 +190,52 @@ def test_a_home_holds_nine_tenths_of_a_common_beginning_and_a_short_one_has_none
 
 def test_the_longest_prompt_takes_few_entries():
     assert len(prompt(user("x" * MAX_REQUEST_BYTES)).beginnings) < 120
+
+
+def call(arguments):
+    return Message("assistant", "", tool_calls=(ToolCall("look", arguments),))
+
+
+def work(gateway, task, rewrite=lambda talk: talk):
+    """The salts of an agent's six steps."""
+    talk, salts = [system(LONG), user(task)], set()
+    for number in range(6):
+        answer = call(f'{{"path":"{number}","depth":1.0}}')
+        salts.add(gateway.ask(*rewrite(talk), answer=format_call(*answer.tool_calls)))
+        talk += [answer, Message("tool", f"File {number}")]
+    return salts
+
+
+def test_a_call_that_comes_back_with_sorted_keys_and_shorter_numbers_is_the_same_turn():
+    answer = format_call(ToolCall("look", '{"path":"a","depth":1.0}'))
+    following = prompt(user("Go."), call('{"depth":1,"path":"a"}'), Message("tool", "Done."))
+    assert following.exchanges == (prompt(user("Go.")).exchange(answer),)
+
+
+@pytest.mark.parametrize(
+    "rewrite",
+    [
+        lambda talk: [Message("tool", "Cut.") if m.role == "tool" else m for m in talk[:-3]] + talk[-3:],
+        lambda talk: talk[:2] + talk[2:][-4:],
+        lambda talk: [system(f"Step {len(talk)}. {LONG}"), *talk[1:]],
+    ],
+    ids=["old results are cut", "old steps are dropped", "the system prompt changes"],
+)
+def test_an_agent_that_rewrites_its_past_keeps_its_salt(rewrite):
+    assert len(work(Gateway(), "Go.", rewrite)) == 1
+
+
+def test_agents_that_take_the_same_steps_share_no_salt():
+    gateway = Gateway()
+    one, other = work(gateway, "Go."), work(gateway, "Look around.")
+    assert len(one) == len(other) == 1 and one != other
+    past = (user("Other."), Message("tool", "File 0"), call('{"path":"1","depth":1.0}'))
+    assert gateway.ask(*past, Message("tool", "File 1")) not in one | other
+
+
+def test_only_a_step_in_the_middle_of_a_task_is_known_by_the_last_one_and_only_with_the_same_cache():
+    gateway = Gateway()
+    salts = work(gateway, "Go.")
+    past = (user("Other."), Message("tool", "File 0"), call('{"path":"1","depth":1.0}'))
+    assert gateway.ask(*past, Message("tool", "File 1"), private=True) not in salts
+    assert gateway.ask(*past, Message("tool", "File 1"), assistant("Done."), user("And?")) not in salts

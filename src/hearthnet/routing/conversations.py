@@ -3,6 +3,8 @@
 A salt tells a host that two requests are one user's. So a request gets an earlier one's salt only if their
 text says as much:
 - It is the next turn: it has the earlier prompt, and that prompt's answer.
+- It is an agent's next step, whatever that has rewritten: it has the earlier prompt's last message, the call
+  that answered it, and then a result. No other conversation has had those two.
 - It is a branch: the two have a long beginning in common, beyond what other users are likely to send too.
 - Or its user has chosen `own`, and the two have a system prompt or tools in common that no host pins for it.
 """
@@ -50,6 +52,10 @@ class Conversations:
             runtime, MAX_EXCHANGES, CONVERSATION_SECONDS
         )
         """With each home, whether the exchange is too short to tell one conversation from another."""
+        self._steps = ExpiringCache[tuple[bytes, str], Home | None](
+            runtime, MAX_EXCHANGES, CONVERSATION_SECONDS
+        )
+        """By tail and choice of cache. None for one that several conversations have had."""
         self._beginnings = ExpiringCache[bytes, _Sent](runtime, MAX_BEGINNINGS, CONVERSATION_SECONDS)
         self._public_from = ExpiringCache[bytes, float](runtime, MAX_BEGINNINGS, CONVERSATION_SECONDS)
         """For each mark of a head that was sent, when it began to count as an application's text."""
@@ -58,7 +64,7 @@ class Conversations:
         """`pinned` is how many of its tokens the prompt would find at a slot."""
         turn = next(filter(None, map(self._exchanges.get, prompt.exchanges)), None)
         homes = filter(None, (turn and turn[0], self._branch(prompt, pinned)))
-        home = max(homes, key=lambda home: home.tokens, default=None)
+        home = max(homes, key=lambda home: home.tokens, default=None) or self._last_step(prompt)
         return home and home._replace(tokens=min(home.tokens, prompt.tokens))
 
     def sent(self, prompt: Prompt, salt: bytes, host: bytes, pending: bool = True) -> None:
@@ -82,6 +88,16 @@ class Conversations:
         home = Home(salt, host, prompt.tokens + len(answer.encode()) // BYTES_PER_TOKEN)
         own = prompt.tokens - self._common(prompt, prompt.head)
         self._exchanges[prompt.exchange(answer)] = home, own < MIN_OWN_TOKENS
+        before = self._steps.get(step := (prompt.tail(answer), prompt.cache), home)
+        # Guard: test_agents_that_take_the_same_steps_share_no_salt
+        # Without it: self._steps[step] = home
+        self._steps[step] = home if before and before.salt == salt else None
+
+    def _last_step(self, prompt: Prompt) -> Home | None:
+        if not (prompt.after_call and (home := self._steps.get((prompt.tails[0], prompt.cache)))):
+            return None
+        nearest = self._nearest(prompt)
+        return home._replace(tokens=nearest[1] if nearest and nearest[0].salt == home.salt else 0)
 
     def _nearest(self, prompt: Prompt) -> tuple[_Sent, int] | None:
         """The latest request of those that have the longest beginning in common with this, and its tokens."""

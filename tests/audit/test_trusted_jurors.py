@@ -97,3 +97,14 @@ def test_a_trusted_juror_overrides_no_closure():
 def test_only_a_whole_id_names_one(name):
     with pytest.raises(ValueError, match="trusted_jurors"):
         GatewayConfig(trusted_jurors=(name,))
+
+
+@pytest.mark.parametrize("present", [True, False])
+def test_only_one_that_can_read_lets_a_conversation_begin_while_other_jurors_are_full(present):
+    town, *_ = with_a_friend()
+    town.gateway.auditor.polls.has_room = lambda *_: False
+    if present:
+        completed(town, town.ask(tool_request()))
+    else:
+        town.gateway.auditor.trusted = frozenset([bytes(32)])
+        assert failed(town, town.ask(tool_request())).code == "overloaded"

@@ -1,8 +1,10 @@
 """The gateway's side of audits: it draws answers, runs their cases, and says which hosts to avoid."""
 
+from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
+from itertools import accumulate
 from math import inf
 from statistics import median_low
 
@@ -18,7 +20,7 @@ from hearthnet.audit.polls import Polls
 from hearthnet.audit.previews import send_previews
 from hearthnet.audit.probation import Probation, Probations
 from hearthnet.crypto.hashing import digest
-from hearthnet.ledger.jury import MEMBER_RATE, jury, may_spare, pool_of, readers_can_suspend, votes
+from hearthnet.ledger.jury import MEMBER_RATE, jury, may_spare, readers_can_suspend, votes
 from hearthnet.ledger.records import Age, Node
 from hearthnet.ledger.refusals import lack_of_readers
 from hearthnet.ledger.roster import Change, judging, serving
@@ -136,11 +138,20 @@ class Auditor:
         return 0
 
     def circle(self, model: str, salt: bytes, exposure: Exposure) -> list[Node]:
-        """A conversation's writer and its first jurors. It has none while a trusted juror reads it."""
+        """A conversation's writer and its first jurors. It has none while a trusted juror reads it.
+
+        The model's hosts that judge another are ranked among them, and may only write.
+        """
         if self._trusted_readers(model, exposure):
             return []
-        pool = pool_of(self._ledger.roster, model)
-        return Order(self._plan(model, salt), pool, exposure.may_read).of(pool)[: HELD_LEAD + 1]
+        roster = self._ledger.roster
+        pool, listed = roster.pools.get(model, ()), filter(None, map(roster.numbered.get, roster.pooled))
+        # Guard: test_a_host_draws_no_calls_by_serving_the_model_that_it_judges
+        # Without it: hosts = [each for each in listed if each.number in pool and judging(each)]
+        hosts = [each for each in listed if (each.number in pool or each.model == model) and judging(each)]
+        ranked = Order(self._plan(model, salt), hosts, exposure.may_read).of(hosts)
+        jurors = list(accumulate(each.number in pool for each in ranked))
+        return ranked[: bisect_left(jurors, HELD_LEAD + 1) + 1]
 
     def preview(self, request: Request, placement: Placement, exposure: Exposure, writer: Node) -> None:
         """Show a prompt to those who would be the first to hear this writer's answer."""
@@ -171,6 +182,10 @@ class Auditor:
         """
         backed_up = self._slowness > MAX_SLOWNESS and any(map(_awaits_most, self._waiting))
         return not backed_up and self._open_bytes < MAX_OPEN_BYTES // 2
+
+    def can_begin(self, model: str, tokens: int, exposure: Exposure) -> bool:
+        """Whether jurors have room for a new conversation of this length."""
+        return bool(self._trusted_readers(model, exposure)) or self.polls.has_room(model, tokens)
 
     def can_confirm(self, host: Node, exposure: Exposure, lead: int = HELD_LEAD) -> bool:
         """Whether the jurors who may read this prompt, and seem to be there, could pass its answer."""
@@ -316,23 +331,26 @@ class Auditor:
         """Only its jury can convict a host for what readers find, or age its key by what they pass."""
         if case.referred or not (host := self._ledger.roster.nodes.get(case.host)):
             return
-        lead = 0
+        plan = None
         # Guard: test_a_forgery_that_readers_fail_is_convicted_by_its_hosts_jury
         if case.doubted and not case.convicts:
-            lead = PANEL_MAJORITY
-        elif case.closed and case.result is Result.PASSED:
+            # A reader can lie at every step for nothing, so a conversation keeps these jurors too.
+            # Guard: test_a_member_that_lies_at_every_step_has_no_juror_read_the_conversation_twice
+            # Without it: plan = Plan(self._runtime.random(32), PANEL_MAJORITY)
+            plan = Plan(digest(b"referral", case.plan.seed), PANEL_MAJORITY, case.plan.placement)
+        elif case.plan.held and case.closed and case.result is Result.PASSED:
             # Colluders can tell when they are a whole circle, so its answers are sampled as any are.
             # Guard: test_a_sample_convicts_a_host_whose_whole_circle_colludes
             # Without it: sampled = False
             sampled = case.plan.placement.salt and self._is_drawn(case.transcript, cancelled=True)
-            lead = DRAWN_LEAD if sampled or (young(host) and not case.convicts) else 0
-        if lead:
+            if sampled or (young(host) and not case.convicts):
+                plan = Plan(self._runtime.random(32), DRAWN_LEAD)
+        if plan:
             case.referred = True
-            self._file(case.transcript, case.exposure, lead, filings=2)
+            self._file(case.transcript, case.exposure, plan, filings=2)
 
-    def _file(self, transcript: Transcript, exposure: Exposure, lead: int, filings: int) -> None:
-        plan = Plan(self._runtime.random(32), lead, held=False, filings=filings)
-        self._open(transcript, exposure, plan, lambda result: None)
+    def _file(self, transcript: Transcript, exposure: Exposure, plan: Plan, filings: int) -> None:
+        self._open(transcript, exposure, replace(plan, held=False, filings=filings), lambda result: None)
 
     def _judge_host(self, case: Case) -> None:
         cases, result = self._cases[case.host], case.result
@@ -400,7 +418,9 @@ class Auditor:
 
     def _file_again(self, filing: Filing) -> None:
         """With a smaller lead, a colluder who is asked first would end the case."""
-        self._file(filing.transcript, filing.exposure, HELD_LEAD, filing.count + 1)
+        self._file(
+            filing.transcript, filing.exposure, Plan(self._runtime.random(32), HELD_LEAD), filing.count + 1
+        )
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         self._pings.resize(*self._ping_allowance())

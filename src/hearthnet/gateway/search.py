@@ -162,10 +162,8 @@ class Search:
         self._skipped |= self._unpassed
 
     def _is_shut_out(self) -> bool:
-        return (
-            self._opens
-            and not self._auditor.trusted
-            and not self._auditor.polls.has_room(self.model.name, self._prompt.tokens)
+        return self._opens and not self._auditor.can_begin(
+            self.model.name, self._prompt.tokens, self.exposure
         )
 
     def _preview(self, writer: Node) -> None:

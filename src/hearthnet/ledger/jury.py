@@ -136,6 +136,9 @@ def pool_of(roster: Roster, model: str) -> list[Node]:
 
 def may_spare(roster: Roster, model: str) -> int:
     """How many of a pool may be asked last for being slow. None at night."""
+    # The lead allows for a pool that has far over its share of colluders, and would rise steeply.
+    if len(roster.pools.get(model, ())) < len(roster.pooled):
+        return 0
     peak = share_of(roster, model, max(roster.peak, roster.usual))
     return max(0, attendance(roster, model)[1] - thresholds.drawn_evenly(peak))
 

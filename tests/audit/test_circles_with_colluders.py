@@ -1,0 +1,65 @@
+"""What colluders could gain from a circle, short of passing a forgery: work, readers and jurors' time."""
+
+from collections import Counter
+from statistics import fmean
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.audit.escalation import PANEL_MAJORITY, Result
+from hearthnet.ledger.jury import may_spare
+from hearthnet.ledger.thresholds import HELD_LEAD
+from hearthnet.models.engine import Grade
+from hearthnet.models.standin import STANDIN, STANDIN_SMALL
+from tests.audit.support import Town
+from tests.audit.test_agents import CONVERSATION, overhear, step
+from tests.audit.test_circles import agent
+from tests.audit.test_readers import rule, settle
+from tests.gateway.rig import completed, tool_request
+
+MODELS = (STANDIN, *(replace(STANDIN, name=f"model-{number}") for number in range(3)))
+
+
+def test_a_host_draws_no_calls_by_serving_the_model_that_it_judges():
+    town = Town(hosts=48, jury_size=7, profile="mid", models=MODELS, audit_rate=0.0)
+    calls = (completed(town, town.ask(tool_request(f"Task {number}", number))) for number in range(120))
+    written, roster = Counter(each.hosts[0] for each in calls), town.gateway.ledger.roster
+    hosts, pool = [each for each in roster.hosts() if each.model == STANDIN.name], roster.pools[STANDIN.name]
+    jurors = fmean(written[each.id] for each in hosts if each.number in pool)
+    assert jurors < 1.5 * fmean(written[each.id] for each in hosts if each.number not in pool)
+
+
+def test_no_juror_is_spared_where_models_divide_the_members():
+    town = Town(hosts=40, jury_size=7, models=MODELS[:2])
+    assert not may_spare(town.gateway.ledger.roster, STANDIN.name)
+
+
+@pytest.mark.parametrize("lie", [Grade.FAIL, Grade.DOUBT])
+def test_a_member_that_lies_at_every_step_has_no_juror_read_the_conversation_twice(lie):
+    town = Town(hosts=30, jury_size=15, profile="mid", audit_rate=0.0)
+    steps, heard = agent(town, 600), overhear(town)
+    next(steps)
+    rule(town, [heard[0][0]], lie)
+    for _ in range(12):
+        next(steps)
+    town.world.run(10)
+    readers = HELD_LEAD + 2 + PANEL_MAJORITY
+    assert len(dict(heard)) <= readers
+    assert town.total("model_audit_seconds") < readers * town.total("model_prefill_seconds")
+
+
+def test_a_forger_is_convicted_though_its_friends_hear_all_of_a_conversations_fails_first():
+    town = Town(hosts=30, jury_size=15, epoch_seconds=30, audit_rate=0.0)
+    cheat, heard = town.honest[0], overhear(town)
+
+    def check(number, model=STANDIN):
+        result = settle(town, town.signed_answer(cheat, step(number), model), placement=CONVERSATION)
+        town.world.run(2)
+        return result
+
+    check(0)
+    rule(town, [heard[0][0]], Grade.DOUBT)
+    check(1)
+    rule(town, [juror for juror, hearing in heard if not hearing.held], Grade.PASS)
+    assert check(2, STANDIN_SMALL) is Result.FAILED
+    assert town.load(70, lambda: town.is_out(cheat), rate=1)

@@ -31,6 +31,14 @@ The colluders' share is computed from each conversation's count of readers, whic
 | **After, with a seventh spared, and two readings allowed to a late juror** | | | | |
 | 3 | Seven | 0.49 / 3.4 / 14.1 | 8.6 | 74.0% |
 | 3 | Eight | 0.52 / 2.1 / 8.1 | 8.8 | 81.2% |
+| 3 | Eight, 15% silent | 0.86 / 4.3 / 14.6 | 10.3 | |
+| **With three readings allowed, as now** | | | | |
+| 3 | Eight | 0.42 / 2.2 / 8.2 | 8.7 | 80.7% |
+| 4 | Seven | 0.33 / 1.9 / 8.4 | 7.8 | 71.3% |
+| 4 | Eight | 0.38 / 1.5 / 5.1 | 8.6 | 80.6% |
+| 4 | Eight, 15% silent | 0.94 / 4.8 / 17.5 | 10.6 | |
+
+No other run refused a query. Routing also changed between the groups. With silent jurors, the slowest calls were queued at slow replacements.
 
 We chose eight. Up to about 200 hosts the lead stays six, so there the circle has seven.
 
@@ -43,6 +51,7 @@ Each juror that isn't counted on brings in two who must read everything, so hast
 While most are slow, none is late for three whole waits. In a circle, lesser delays add up to the same limit, or a member could hold up every step by just less.
 
 A dead or mute juror is found sooner, by a ping after 0.7 s. A colluder can answer pings, and then gets the longer wait, once in ten minutes of a conversation. None of this changes the order or the lead.
+At first its replacements still waited for the case's first finding, which made a reading of 10 s take 21. The silent runs above are from before that was mended.
 
 Earlier tries at asking sooner [cost plain queries](bugs/a-tool-call-waits-out-its-deadline.md). So four gateways sent such calls to 20 simulated hosts for a minute, with a deadline of 30 s, beside one plain query a second.
 

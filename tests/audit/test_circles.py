@@ -87,6 +87,15 @@ def test_a_juror_that_learns_of_an_epoch_after_the_gateway_is_sent_nothing_again
     assert town.gateway.auditor.counters["audit_hearings"] == HELD_LEAD
 
 
+def test_a_mute_member_is_replaced_while_the_others_still_read():
+    town = Town(hosts=20, profile="mid", audit_rate=0.0)
+    writer, mute, *_ = circle(town.gateway, CONVERSATION.salt)
+    town.hosts[mute].juror.on_message = lambda *_: lambda: None
+    answer, began = town.signed_answer(writer, step(0, context=25_000)), town.world.time
+    assert settle(town, answer, placement=CONVERSATION) is Result.PASSED
+    assert 10 < town.world.time - began < 13
+
+
 def test_a_circle_follows_from_the_gateways_secret_and_the_conversation():
     town = Town(hosts=20, gateways=2, profile="mid")
     one, other = town.gateways.values()

@@ -282,11 +282,13 @@ class Case(Brief):
         At first, as many hearings may be open as the lead. Each finding allows two more, since it shows that
         jurors can answer. Each patience spent waiting allows only one, since asking more slow jurors makes
         them slower. An outage allows none, or its end would send the transcript to half of the jury.
+        But where a user waits, a few who ignore pings are replaced at once.
         """
         rounds = round(self._age / self.patience)
         findings = sum(map(states.count, (JurorState.PASS, JurorState.DOUBT, JurorState.FAIL)))
         unanswered = states.count(JurorState.AWAITED) + states.count(JurorState.MISSING)
-        return max(0, lead + 2 * findings + rounds - unanswered)
+        deaf = self.held * min(lead // 2, sum(each.deaf for each in self.summonses.values()))
+        return max(0, lead + 2 * (findings + deaf) + rounds - unanswered)
 
     def _findings(self, its_jury: Jury, state: JurorState) -> list[Transaction]:
         seated = (self.summonses.get(juror.id) for juror in its_jury.jurors)

@@ -58,6 +58,8 @@ class Summons:
         """Whether the case waited for this juror in vain."""
         self.at_work = False
         """Whether it says that it is scoring the transcript."""
+        self.deaf = False
+        """Whether it acknowledged its last ping, and gave no reply."""
         self._client = client
         self._case = case
         self._juror = juror
@@ -202,8 +204,8 @@ class Summons:
         )
 
     def _on_ping(self, reply: bytes | Unanswered) -> None:
-        self.at_work = reply == AT_WORK
-        if reply is Unanswered.LATE:
+        self.at_work, self.deaf = reply == AT_WORK, reply is Unanswered.LATE
+        if self.deaf:
             self.give_up()
             self._wait(self._case.patience)
             self._case.advance()

@@ -69,6 +69,8 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [An agent that rewrote its past lost its circle at most steps](an-agent-lost-its-circle-at-every-step.md)
+- [Circles gave colluders work, and jurors' time](what-circles-gave-colluders.md)
 - [A burst gives a listed text too many slots](a-burst-over-widens-a-text.md)
 - [With a fifth of conversations calling tools, the peak is refused](tool-calls-overload-the-peak.md)
 - [A batch that spends seconds between jobs is refused for good](batch_that_pauses_between_jobs_is_refused_for_good.md)

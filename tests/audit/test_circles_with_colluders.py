@@ -11,7 +11,7 @@ from hearthnet.ledger.jury import may_spare
 from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.models.engine import Grade
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
-from tests.audit.support import Town
+from tests.audit.support import Town, question
 from tests.audit.test_agents import CONVERSATION, overhear, step
 from tests.audit.test_circles import agent
 from tests.audit.test_readers import rule, settle
@@ -22,8 +22,11 @@ MODELS = (STANDIN, *(replace(STANDIN, name=f"model-{number}") for number in rang
 
 def test_a_host_draws_no_calls_by_serving_the_model_that_it_judges():
     town = Town(hosts=48, jury_size=7, profile="mid", models=MODELS, audit_rate=0.0)
-    calls = (completed(town, town.ask(tool_request(f"Task {number}", number))) for number in range(120))
-    written, roster = Counter(each.hosts[0] for each in calls), town.gateway.ledger.roster
+    calls, roster = [], town.gateway.ledger.roster
+    for number in range(80):
+        calls.append(town.ask(tool_request(f"Task {number}", number)))
+        town.world.run(0.1)
+    written = Counter(completed(town, each).hosts[0] for each in calls)
     hosts, pool = [each for each in roster.hosts() if each.model == STANDIN.name], roster.pools[STANDIN.name]
     jurors = fmean(written[each.id] for each in hosts if each.number in pool)
     assert jurors < 1.5 * fmean(written[each.id] for each in hosts if each.number not in pool)
@@ -63,3 +66,11 @@ def test_a_forger_is_convicted_though_its_friends_hear_all_of_a_conversations_fa
     rule(town, [juror for juror, hearing in heard if not hearing.held], Grade.PASS)
     assert check(2, STANDIN_SMALL) is Result.FAILED
     assert town.load(70, lambda: town.is_out(cheat), rate=1)
+
+
+def test_jurors_keep_nothing_of_a_first_turn_without_tools_and_are_drawn_anew():
+    town = Town(hosts=20, audit_rate=0.0)
+    heard = overhear(town)
+    for number in range(3):
+        settle(town, town.signed_answer(town.honest[0], question(number)), placement=CONVERSATION)
+    assert len(dict(heard)) > HELD_LEAD + 2 and not any(hearing.placement.salt for _, hearing in heard)

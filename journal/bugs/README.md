@@ -69,6 +69,7 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A failed answer was forgotten in a long closure](a-fail-was-lost-in-a-long-closure.md)
 - [An agent that rewrote its past lost its circle at most steps](an-agent-lost-its-circle-at-every-step.md)
 - [Circles gave colluders work, and jurors' time](what-circles-gave-colluders.md)
 - [A burst gives a listed text too many slots](a-burst-over-widens-a-text.md)

@@ -5,6 +5,7 @@ import pytest
 from hearthnet.audit import docket
 from hearthnet.audit.escalation import Result
 from hearthnet.audit.probation import Probation
+from hearthnet.ledger.state import epochs
 from hearthnet.models.engine import Grade
 from hearthnet.models.standin import STANDIN_SMALL
 from tests.audit.support import Town, question
@@ -65,3 +66,19 @@ def test_a_case_that_no_one_can_grade_is_given_up_and_keeps_its_host_in_use(monk
     auditor.probations.lift(host)
     assert not town.world.run_until(lambda: not auditor.usable(town.node(host)), 2 * EPOCH_SECONDS)
     assert (cases(town), auditor.open_cases, auditor.probations.of(host)) == (2, 0, Probation.NONE)
+
+
+@pytest.mark.parametrize("jury_size", [7, 45], ids=["failed by readers", "failed by its jury"])
+def test_a_failed_answer_convicts_after_a_closure_that_outlasts_its_epochs(monkeypatch, jury_size):
+    monkeypatch.setattr(epochs, "OPEN_SECONDS", 60)
+    town = without_probes(Town(hosts=14, jury_size=jury_size, epoch_seconds=30, audit_rate=0.0))
+    host, *others = town.honest
+    sleepers = sorted(others, key=town.jury(host).includes)[-9:]
+    for each in sleepers:
+        town.machines[each].crash()
+    town.confirm(town.signed_answer(host, question(1), STANDIN_SMALL))
+    town.load(200, rate=0.5)
+    assert town.gateway.ledger.roster.closed and town.total("audit_found_fail") and not town.is_out(host)
+    for each in sleepers:
+        town.restart(each)
+    assert town.world.run_until(lambda: town.is_out(host), 60)

@@ -155,6 +155,7 @@ class Case(Brief):
         host = roster.nodes.get(self.host)
         model = self.transcript.terms.request.model
         over = self.epoch < roster.epoch.number if self.stalled else self.epoch not in roster.epochs
+        self.stalled |= over  # A closure can outlast its epoch, and a later jury must have it.
         # Jurors hear a host only under its own model.
         if not host or over or model != host.model or model not in roster.models:
             self.close()

@@ -3,12 +3,14 @@
 Colluders may have a veto in one epoch's jury, and a host can flood its jurors. So such a case goes to each
 later epoch's jury, until one passes or doubts it or the host is banned. A case that is filed again can only
 convict. If it could release an answer, waiting would give colluders another draw.
+A closure uses up no filing.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from hearthnet.audit.scoring import bytes_to_keep
+from hearthnet.ledger.jury import in_session
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.runtime import Runtime, Timer
@@ -67,7 +69,7 @@ class Docket:
             host = roster.nodes.get(host_id)
             if not host or host.standing is not Standing.VERIFIED:
                 del self._filings[host_id]
-            elif filing.epoch < roster.epoch.number:
+            elif filing.epoch < roster.epoch.number and in_session(roster, host.model):
                 del self._filings[host_id]
                 self._file(filing)
         self._look_later()

@@ -61,3 +61,16 @@ def test_disks_that_are_unequally_slow_fail_no_view():
         100,
     )
     assert ledgers[0].height >= before + 10
+
+
+def test_dead_leaders_cost_no_more_beside_slow_disks():
+    network = Network(1, relays=7, hosts=0, gateways=0).start()
+    for relay in network.relays:
+        slow_down(network.machines[relay], 0.15)
+    network.world.run(20)
+    watched, *dead = list(network.relays)[:3]
+    for relay in dead:
+        network.machines[relay].crash()
+    before = (ledger := network.relays[watched].ledger).height
+    network.world.run(60)
+    assert ledger.height >= before + 27

@@ -81,8 +81,10 @@ LONGEST_LEAD_SECONDS = 1.5
 # A seat is slow if half of its last few votes waited longer than this. Views have room for less.
 TIMED_VOTES = 4
 USUAL_WAIT_SECONDS = 0.1
-# Where all are slow, a leader or the last seat of a quorum is behind by about this many such waits.
+# Where all lack CPU, a leader or the last seat of a quorum is behind by about this many waits for it.
 WAITS_BEHIND = 6
+# The process gives up its core before a timer of this length fires.
+LAG_TIMER_SECONDS = 0.02
 ROLL_SECONDS = 0.5
 # A new network's first blocks come four times as fast, since all its nodes wait for them.
 OPENING_BLOCKS = 12
@@ -117,11 +119,21 @@ class Voter:
     """Who led the last blocks of those that this relay was asked to vote on."""
     waits: deque[float] = field(default_factory=lambda: deque([0.0] * TIMED_VOTES, TIMED_VOTES))
     """How long its last votes waited for the disk and the CPU."""
+    lags: deque[float] = field(default_factory=lambda: deque([0.0] * TIMED_VOTES, TIMED_VOTES))
+    """For the CPU alone, by a timer that is set with each."""
 
     def slowness(self) -> float:
         """The seconds by which it lengthens every wait after which it would send more."""
-        wait = median_high(self.waits)
-        return min(WAITS_BEHIND * wait, LONGEST_DELAY_SECONDS) if wait > USUAL_WAIT_SECONDS else 0.0
+        return max(_unusual(self.waits, 1), self.starvation())
+
+    def starvation(self) -> float:
+        """The same for want of CPU alone, which can make a leader seem absent."""
+        return _unusual(self.lags, WAITS_BEHIND)
+
+
+def _unusual(waits: Iterable[float], factor: int) -> float:
+    wait = median_high(waits)
+    return min(factor * wait, LONGEST_DELAY_SECONDS) if wait > USUAL_WAIT_SECONDS else 0.0
 
 
 class Owner(Protocol):
@@ -177,7 +189,7 @@ class Member:
         """When the height was decided for a block that isn't here."""
         self._roll: Roll | None = None
         self._due = runtime.now() + max(
-            self._pause(), OFFER_DELAYS * voter.pulse.delay(), voter.slowness() / 2
+            self._pause(), OFFER_DELAYS * voter.pulse.delay(), voter.starvation() / 2
         )
         self._lead = Alarm(runtime, self._propose)
         self._timeout = Alarm(runtime, self._on_timeout)
@@ -414,7 +426,8 @@ class Member:
         if leader == self.core.seat:
             self._lead.set(wait)
         absent = self._seats[leader].id in self._voter.absent
-        self._timeout.set(wait + (ABSENT_VIEW_SECONDS + self._round_trip() if absent else self._patience()))
+        brief = ABSENT_VIEW_SECONDS + 2 * (self._voter.pulse.delay() + self._voter.starvation())
+        self._timeout.set(wait + (brief if absent else self._patience()))
 
     def _on_timeout(self) -> None:
         if (longer := self._round_trip() - self._allowed) > 0:
@@ -445,7 +458,8 @@ class Member:
                     batch |= self._owner.bind(self.height, entry)
         votes = [(seat, message) for seat, message in effects.sends if isinstance(message, Vote)]
         if votes:
-            self._persist_then(batch, partial(self._on_durable, votes, self._runtime.now()))
+            self._persist_then(batch, partial(self._on_durable, votes, cast := self._runtime.now()))
+            self._runtime.call_later(LAG_TIMER_SECONDS, partial(self._note_lag, cast + LAG_TIMER_SECONDS))
         elif batch:
             self._store.write(batch)
         for seat, message in effects.sends:
@@ -459,6 +473,9 @@ class Member:
     def _persist_then(self, batch: dict[bytes, bytes | None], durable: Callable[[], object]) -> None:
         self._unsynced += 1
         self._store.write(batch, durable)
+
+    def _note_lag(self, due: float) -> None:
+        self._voter.lags.append(self._runtime.now() - due)
 
     def _on_durable(self, votes: list[tuple[int | None, Vote]], cast: float) -> None:
         self._voter.waits.append(self._runtime.now() - cast)

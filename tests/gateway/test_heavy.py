@@ -56,3 +56,22 @@ def test_an_answer_goes_on_from_its_checked_text(lost, seconds):
         next(link for link, circuits in network.gateway.client._circuits.items() if circuits).close()
     assert right_answer(reading.request) != reading.text
     assert len(completed(network, reading).hosts) == (2 if lost == "host" else 1)
+
+
+@pytest.mark.parametrize("seconds", [1.0, 1.4, 1.8])
+def test_a_new_path_does_not_show_the_host_that_frames_wait_unchecked(seconds, monkeypatch):
+    cursors, on_way = [], Stream.on_way
+    monkeypatch.setattr(
+        Stream, "on_way", lambda stream, way: (cursors.append(way.cursor), on_way(stream, way))
+    )
+
+    def resumes_at(many_circuits):
+        monkeypatch.setattr(switchboard, "MANY_CIRCUITS", many_circuits)
+        network = town()
+        reading, _ = under_way(network, request(max_tokens=400))
+        network.world.run(seconds)
+        next(link for link, circuits in network.gateway.client._circuits.items() if circuits).close()
+        completed(network, reading)
+        return cursors[-1]
+
+    assert resumes_at(0) == resumes_at(256) > 0

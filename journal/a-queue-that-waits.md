@@ -55,7 +55,7 @@ We looked at those seeds while we designed it.
 - **A slow network recovers later than before.** Its queue needs that long to show that it shrinks. That is a known issue.
 - **That tester's script still fails, and by more than under 0.4.0.** Of 18 calls sent 15 to 30 s after the end, 14 were refused. Under 0.4.0 one was, and the median took 16 s. Each is one run on a busy machine.
   Jurors and hosts have changed too, and we haven't traced it.
-- **During an overload, a program's queries wait for up to half of their deadline,** and hold their memory, where they were served or refused within 5 s. Other programs and gateways are not held up.
+- **During an overload, a program's queries wait for up to half of their deadline,** and hold their memory, where they were served or refused within 5 s. At first that [shut other programs out](bugs/a-long-queue-shut-others-out.md).
 - Of 36 pools whose workers start over 30 s and think for a random 6 s, nine lost one backlog in their first 70 s. None lost a query in the nine minutes after.
-- A slow-starting batch whose workers sleep is still refused for as long as the network gives it under four streams.
+- A slow-starting batch whose workers sleep is [refused at first](bugs/a-batch-with-few-streams-is-refused.md) if the network gives it under four streams.
 - A worker that joins a slow, steady batch no longer goes first.

@@ -22,6 +22,7 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [A batch that got under four streams was refused for good](a-batch-with-few-streams-is-refused.md)
 - [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)
 - [An overload that ends in a trial leaves its backlog](an-overload-that-ends-in-a-trial.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
@@ -485,3 +486,5 @@ and is not part of the project. All testers were models.
 - [The stand-in refuses Codex CLI's first request](standin_refuses_codex_first_request.md)
 - [One of several answers was completed after its host's ban](a-banned-hosts-choice-was-completed.md)
 - [The slower of two friends with one link could not restart](the-slower-friend-could-not-restart.md)
+- [One program's long queue shut out the others, and its own new queries](a-long-queue-shut-others-out.md)
+- [A new path showed the host that its gateway was crowded](a-new-path-showed-a-crowded-gateway.md)

@@ -76,10 +76,7 @@ def test_a_batch_loses_nothing_to_a_slow_start_or_a_few_extra_queries(streams, w
     assert sum(bool(job.waited) for job in batch.jobs) > 0.9 * 165 * streams / 4.6
 
 
-@pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize(("streams", "workers"), [(4, 40), (12, 120), (40, 400)])
-def test_workers_that_think_for_random_times_lose_nothing_once_all_have_had_a_turn(streams, workers, seed):
-    """Before that, their arrival and a chance dip can be just what an overload and its end would send."""
+def thinkers_jobs(streams, workers, seed):
     hosts, jobs, lot = varied(streams), [], Random(seed)
 
     def work():
@@ -88,7 +85,39 @@ def test_workers_that_think_for_random_times_lose_nothing_once_all_have_had_a_tu
     for _ in range(workers):
         hosts.runtime.call_later(lot.uniform(0, 30), work)
     hosts.world.run(400)
+    return jobs
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize(("streams", "workers"), [(4, 40), (12, 120), (40, 400)])
+def test_workers_that_think_for_random_times_lose_nothing_once_all_have_had_a_turn(streams, workers, seed):
+    """Before that, their arrival and a chance dip can be just what an overload and its end would send."""
+    jobs = thinkers_jobs(streams, workers, seed)
     assert len(jobs) > 80 * streams and not refused(job for job in jobs if job.waiting_since > 120)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A chance dip looks like an overload's end")
+def test_workers_that_think_for_random_times_lose_nothing_as_they_start():
+    assert not any(refused(thinkers_jobs(12, 120, seed)) for seed in range(12))
+
+
+LIKE_LIGHT_USERS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="They return when no one told them to"
+)
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [{}, {"retries": 2}, {"naps": True}, pytest.param({"retries": 2, "pause": 6}, marks=LIKE_LIGHT_USERS)],
+    ids=str,
+)
+def test_a_batch_that_gets_few_streams_recovers_from_a_slow_start(kind):
+    for streams in (1, 2, 3):
+        batch = Batch(varied(streams), **kind).start(12 * streams + 4, ramp=30)
+        batch.hosts.world.run(200)
+        batch.jobs.clear()
+        batch.hosts.world.run(200)
+        assert len(batch.jobs) > 35 * streams and not refused(batch.jobs)
 
 
 @KINDS

@@ -21,7 +21,7 @@ class Hosts:
         self.lengths = lengths
         self.world = World(1)
         self.runtime = self.world.machine("10.0.0.1")
-        self.queue = Queue(self.runtime, self.runtime.now)
+        self.queue = Queue(self.runtime, self.runtime.now, MAX_OPEN_QUERIES)
         self.free = streams
         self.searches = 0
 
@@ -285,6 +285,20 @@ def test_service_returns_within_15_s_on_a_network_that_serves_one_query_a_second
         assert after_an_overload(4, 180, 1.5, seed)[0].queued < 8
 
 
+@pytest.mark.parametrize("seed", [0, 2])
+@pytest.mark.parametrize("lengths", [(6, 9), (7.4, 7.6)])
+def test_new_queries_keep_passing_what_a_steep_overload_began_with(lengths, seed):
+    """Its first 5 s are kept as a burst, and are over a minute's work."""
+    lot = Random(seed)
+    hosts, calm = Hosts(96, partial(lot.uniform, *lengths)), []
+    hosts.load(190, 20)
+    for _ in range(220):
+        calm.append(Job(hosts))
+        hosts.world.run(lot.expovariate(6.3))
+    hosts.world.run(8)
+    assert all(job.waited and job.waited < 8 for job in calm[95:])
+
+
 @pytest.mark.parametrize("silence", [0, 15])
 @pytest.mark.parametrize("seconds", [40, 140])
 def test_a_light_user_is_served_within_15_s_of_a_long_overloads_end(seconds, silence):
@@ -303,6 +317,17 @@ def test_one_flow_leaves_others_some_of_the_gateways_places():
     jobs = [Job(hosts) for _ in range(MAX_OPEN_QUERIES)]
     hosts.world.run(0.5)
     assert all(job.failure for job in jobs[-500:]) and not any(job.failure for job in jobs[:7000])
+
+
+@pytest.mark.parametrize("flows", [2, 8])
+def test_several_flows_together_leave_a_light_user_a_place(flows):
+    """One program's short and long prompts are two flows, and so are two sets of settings."""
+    hosts = Hosts(streams=0)
+    for number in range(MAX_OPEN_QUERIES - 1):
+        Job(hosts, number % flows)
+    light = Job(hosts, "light")
+    hosts.world.run(0.5)
+    assert 7000 < len(hosts.queue) < MAX_OPEN_QUERIES - 500 and not light.failure
 
 
 class Opening(Job):

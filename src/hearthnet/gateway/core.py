@@ -64,6 +64,7 @@ class Gateway:
         runtime = Pacer(runtime)
         self.members_only = False
         """Whether its owner's queries ask for that. It is then not ready on uninvited hosts alone."""
+        self.places = MAX_OPEN_QUERIES
         self.ledger = Follower(runtime, genesis, store, rests=True)
         named = NamedEntries(entries, genesis, store) if entries else None
         secret, recent = key.derive(b"entries"), Recent(runtime, store)
@@ -88,7 +89,9 @@ class Gateway:
             Setbacks(self.runtime),
             counters,
         )
-        self._queues: defaultdict[str, Queue] = defaultdict(lambda: Queue(runtime, runtime.clock.running))
+        self._queues: defaultdict[str, Queue] = defaultdict(
+            lambda: Queue(runtime, runtime.clock.running, self.places)
+        )
         self._draining = False
         self._told = (self.ledger.roster.verdict_count, self.ledger.time)
         """How many verdicts the queries have been told of, and the ledger's time then."""
@@ -186,7 +189,7 @@ class Gateway:
             check_request(model, request)
         except RequestError as error:
             return refusals.invalid(error)
-        return refusals.GATEWAY_FULL if len(self._services.open) >= MAX_OPEN_QUERIES else None
+        return refusals.GATEWAY_FULL if len(self._services.open) >= self.places else None
 
     def _closed(self, model: str) -> Failure | None:
         """Why no attempt may begin."""

@@ -16,7 +16,7 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import takewhile
-from math import inf, nextafter
+from math import ceil, inf, nextafter
 from typing import Protocol
 
 from cachetools import LRUCache
@@ -36,8 +36,8 @@ TICK_SECONDS = 0.25
 HELD_UP_SECONDS = 0.05
 # A slow answer counts this much less after each later one.
 NEEDED_DECAY = 0.9
-# One flow leaves a sixteenth of the gateway's places to the others.
-MAX_FLOW_QUERIES = 7680
+# Past this share of the gateway's places the largest flow gives way, so that the others find some free.
+FULL_SHARE = 15 / 16
 MAX_IDLE_FLOWS = 64
 # The official clients ignore a longer Retry-After.
 RETRY_SECONDS = (1.0, 60.0)
@@ -113,7 +113,7 @@ class _Flow:
             # The query that made the peak may be new too, or be the last of a burst.
             new = self._count_since(nextafter(trend.peaked_at, inf)) or self._count_since(trend.peaked_at)
             # More would have a queue of their own, and leave the backlog nothing.
-            if 0 < new <= trend.swing(now):
+            if 0 < new <= max(trend.swing(now), trend.drained(self.open)):
                 return waiting[-new]
         return waiting[-self._count_since(-inf)]
 
@@ -139,10 +139,11 @@ class _Flow:
 
 
 class Queue:
-    def __init__(self, runtime: Runtime, clock: Callable[[], float]) -> None:
+    def __init__(self, runtime: Runtime, clock: Callable[[], float], places: int) -> None:
         """`clock` times the waits. It stands still in a pause of the gateway, which shows no want of room."""
         self._runtime = runtime
         self._clock = clock
+        self._most = int(FULL_SHARE * places)
         self._flows: dict[Hashable, _Flow] = {}
         self._idle = LRUCache[Hashable, _Flow](MAX_IDLE_FLOWS)
         """Flows that are starved, and have no query open."""
@@ -250,7 +251,9 @@ class Queue:
         self._tick, now, clock = None, self._runtime.now(), self._clock()
         least, most = RETRY_SECONDS
         at_hosts = sum(flow.admitted for flow in self._flows.values()) - len(self._opening)
-        for flow in list(self._flows.values()):
+        excess = sum(flow.open for flow in self._flows.values()) - self._most
+        for flow in sorted(self._flows.values(), key=lambda flow: -len(flow.waiting)):
+            places, excess = flow.open - excess, 0
             if flow.admitted > sum(each in flow.began for each in self._opening):
                 flow.busy_at = clock
             if at_hosts >= LEAST_SHARE:
@@ -258,10 +261,10 @@ class Queue:
                 flow.trend.note_share()
             for place, query in enumerate(list(flow.waiting), flow.admitted):
                 waited = clock - query.waiting_since
-                hopeless = place >= MAX_FLOW_QUERIES or waited > flow.longest_wait(query, now, clock)
+                hopeless = place >= places or waited > flow.longest_wait(query, now, clock)
                 if hopeless and flow.cause and not query.under_way:
                     # Spread out, so that those refused together don't return together.
-                    retry = min(most, max(least, waited) * (1 + 2 * uniform(self._runtime)))
-                    flow.trend.note_refusal(clock)
+                    retry = min(most, ceil(max(least, waited) * (1 + 2 * uniform(self._runtime))))
+                    flow.trend.note_refusal(clock, retry)
                     query.fail(replace(flow.cause, retry_after=retry))
         self._wake()

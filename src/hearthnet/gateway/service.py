@@ -16,6 +16,7 @@ from hearthnet.node.condition import Cause, Problem, command
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.service import Service, wait_until
+from hearthnet.node.system import raise_file_limit
 
 _RESTING = "Nobody has used it for an hour, so it has stopped following the ledger. A query wakes it."
 _ON_SHOW = "\nUntil it stops, whoever can use this gateway can read its last requests.\n"
@@ -41,6 +42,8 @@ class GatewayService(Service):
             entries = folder.spell_out_entries([relay.id for relay in roster.relays()])
         self._gateway = Gateway(runtime, folder.genesis, store, folder.key, entries=entries)
         self._gateway.members_only = config.members_only
+        # Each query holds a socket. With none left, it could hear no other program, and dial no relay.
+        self._gateway.places = min(self._gateway.places, raise_file_limit() * 7 // 8)
         self._gateway.auditor.trusted = frozenset(map(bytes.fromhex, config.trusted_jurors))
         super().__init__(folder, self._gateway)
 

@@ -12,6 +12,7 @@ while it is denied even a light user's share is starved: it waits behind others,
 """
 
 from collections import deque
+from heapq import heappop, heappush
 from math import inf
 
 # A queue is slow once it has stood this long.
@@ -22,12 +23,16 @@ SWING_QUERIES, SWING_SECONDS = 2, 1.5
 LEAST_SLOPE = 0.125
 # A fall of more than so many swings is forgotten, so that the next rise shows soon.
 MEMORY_SWINGS = 3
+# But not while it goes on by this much for each query. A rise is then a cluster, or answers end in waves.
+DRAINING_SLOPE = 0.5
 # A peak that comes this soon after growth is of its making.
 GROWTH_SECONDS = 15.0
 # A slow queue that has grown by fewer than this has met a passing hold-up.
 STARVED_QUERIES = 8
-# Starvation is remembered this long after a refusal. One that is replaced within a second was a worker's.
-STARVED_SECONDS, REPLACED_SECONDS = 60.0, 1.0
+# Starvation is remembered this long after a refusal.
+STARVED_SECONDS = 60.0
+# A worker replaces a refused query within this time, at once or after the wait that it was told.
+REPLACED_SECONDS = 1.0
 
 
 class Trend:
@@ -35,22 +40,26 @@ class Trend:
         self._vacancies = 0.0
         """The places that served queries have left. An arrival that finds none is growth."""
         self.peaked_at = self._grew_at = self._slow_at = self._stale_until = -inf
-        self._peak, self._passed_since = 0.0, inf
-        self._starved_until = self._refused_at = -inf
+        self._top, self._peak, self._passed_since = 0.0, 0.0, inf
+        self._starved_until = self._expected_at = -inf
         self._growth, self._replaced = 0, False
-        """Since it was slow and last had its share. And whether the last arrival followed a refusal."""
+        """Since it was slow and last had its share. And whether the last arrival replaced a query."""
+        self._retries: list[float] = []
+        """A heap of the times at which refused queries were told to return."""
         self._arrivals: deque[float] = deque()
 
     def note_empty(self, now: float) -> None:
         """A new queue begins, unless it was refusals that emptied this one. Its overload may go on."""
         if now > self._stale_until + SLOW_SECONDS:
-            self._slow_at, self._peak, self._vacancies, self._growth = now + SLOW_SECONDS, 0, 0, 0
+            self._slow_at = now + SLOW_SECONDS
+            self._top = self._peak = self._vacancies = self._growth = 0
 
     def note_share(self) -> None:
         self._growth, self._starved_until = 0, -inf
 
-    def note_refusal(self, now: float) -> None:
-        self._refused_at = now
+    def note_refusal(self, now: float, retry_after: float) -> None:
+        self._expected_at = now
+        heappush(self._retries, now + retry_after)
         if now < self._starved_until and not self._replaced:
             self._starved_until = now + STARVED_SECONDS
 
@@ -64,13 +73,17 @@ class Trend:
 
     def note_arrival(self, now: float, open_queries: int) -> None:
         self._arrivals.append(now)
-        self._replaced = now < self._refused_at + REPLACED_SECONDS
+        while self._retries and self._retries[0] <= now:
+            self._expected_at = max(self._expected_at, heappop(self._retries))
+        self._replaced = now < self._expected_at + REPLACED_SECONDS or self._vacancies >= 1
         if self._vacancies >= 1:
             self._vacancies = min(self._vacancies - 1, open_queries / 2)
         else:
             self._grew_at = now
             self._growth += now > self._slow_at and not self._replaced
-        self._peak = min(self._peak - LEAST_SLOPE, open_queries + MEMORY_SWINGS * self.swing(now))
+        self._top = max(self._top - DRAINING_SLOPE, open_queries)
+        fall = max(MEMORY_SWINGS * self.swing(now), self.drained(open_queries))
+        self._peak = min(self._peak - LEAST_SLOPE, open_queries + fall)
         if open_queries >= self._peak:
             self._peak, self.peaked_at = open_queries, now
         self._passed_since = min(self._passed_since, now) if self.shrinks(now, open_queries) else inf
@@ -85,6 +98,10 @@ class Trend:
 
     def is_stale(self, arrived: float) -> bool:
         return self._slow_at < arrived < self._stale_until
+
+    def drained(self, open_queries: int) -> float:
+        """So many new queries may wait and still pass. One that doesn't pass waits for the whole backlog."""
+        return self._top - open_queries
 
     def swing(self, now: float) -> int:
         while self._arrivals and self._arrivals[0] <= now - SWING_SECONDS:

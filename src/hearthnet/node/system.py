@@ -27,8 +27,9 @@ if sys.platform == "win32":
     def sync_folder(path: Path) -> None:
         """A folder can't be opened here."""
 
-    def raise_file_limit() -> None:
+    def raise_file_limit() -> int:
         """There is none to raise."""
+        return sys.maxsize
 
     def forbid_core_dumps() -> None:
         """They are off unless an administrator turns them on."""
@@ -62,11 +63,13 @@ else:
         finally:
             os.close(folder)
 
-    def raise_file_limit() -> None:
+    def raise_file_limit() -> int:
+        """Returns how many may then be open."""
         soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
         wanted = _WANTED_FILES if hard == resource.RLIM_INFINITY else hard
         with contextlib.suppress(ValueError):  # macOS has a lower ceiling than it reports.
             resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, wanted), hard))
+        return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
     def forbid_core_dumps() -> None:
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))

@@ -60,6 +60,6 @@ And hearings go ahead of prompts, so a user who only chats pays: in two seeds of
 In 711009, too, the calls that no longer miss their deadline are matched by refusals, or nearly.
 
 **The fix.** With [circles](../circles.md#late-jurors), a juror is late at twice the others' time plus the cost of replacing it. In a load like the last one, no plain query was refused.
-Waits still take no account of the deadline, so a call can miss it while most of its jurors are busy. Seeds 710713 and 710714 pass, though their scenarios may have changed since. 711009 was not run again.
+Waits still take no account of the deadline, so a call can miss it while most of its jurors are busy. Seeds 710713 and 710714 pass, though their scenarios may have changed since. 711009 still fails at `db84c6f7`: one call, of 335 queries in calm, misses its deadline.
 
 **Test.** `tests/audit/test_agents.py::test_a_long_tool_call_does_not_wait_out_its_deadline_for_two_jurors_while_others_are_idle`.

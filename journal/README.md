@@ -123,6 +123,7 @@ and a [glossary](../docs/glossary.md).
 | [Seats agree on a date](agreeing-on-a-date.md) | The midpoint of their clocks, and no wider tolerance, which would lengthen leases |
 | [The ledger's own process](the-ledger-in-its-own-process.md) | Keep consensus off the forwarder's loop |
 | [The ledger's lane](the-ledgers-lane.md) | Give the ledger its own links, store and share of the uplink |
+| [The large runs](large-runs.md) | What one machine showed of a turn and an outage, and the questions and budget for many |
 | **Models** | |
 | [The stand-in](the-stand-in.md) | The context as one integer, with tokens released by the clock |
 | [Which of the stand-in's answers are frozen](unfreezing-the-stand-in.md) | Only those to plain chats, so no parser asks which model is meant |

@@ -71,6 +71,9 @@ with hand-overs, and not with the roster.
 
 The aim was 0.2 s for every block, and a seat misses it at the turn, and at times with a snapshot, which took up to 222 ms. Among 3,000 hosts its turn fell from 65 ms to 18.
 
+Seating the committee once, and not walking the relays unless one is to expire, took the plan of one saved turn from 131 to 113 ms, with the same result. That whole block then took 116 to 184 ms.
+But the meter, on a machine with three busy processes a core, still gave 252 and 258 ms for a turn, and 234 and 261 for a snapshot. So the aim is not shown to be met.
+
 We meant to sweep all of the turn's work. But lots must be drawn in the block that reveals the seed, or a member could choose whom to invite after seeing it, and pools must be frozen from
 those who are there. So the turn still acts, by the same rules, on the hosts that an index shows as unsteady. Only unlisting is swept, 512 nodes a block, which walks each door's list once a block.
 That also brought the turn's effects under 512 KiB, so relays without a seat no longer run it. The crowd at a peak is now one list, where a growing network rewrote every new juror's account.

@@ -35,8 +35,35 @@ queue it let 34 s build up, since each cut waited for probes that were stuck in 
 
 **Slow disks.** The lane alone did nothing for them: 31 of 50 queries were refused. A block takes seven syncs, since the `floor` file adds two to two of its three commits.
 The next block was dated while the last one's three were under way, so a head was about 21 s old before its successor came. Now a view's clock starts when the disk has caught up.
-In simulation no lease lapses then. On real processes one gap of 16 s remained, which we have not traced. Fewer syncs for the `floor` would be the next step.
+In simulation no lease lapses then. On real processes one gap of 16 s remained, until the changes [below](#slow-seats).
 
 **Moved relays** came back later at first. Heartbeats had opened the forwarders' links, over which addresses are sought. Relays now dial as they start, and the lane dials a guess as it comes. When 12 of 13 move, their lanes are whole in 2.5 s. Service still takes over 16 s there, as the seats wait until 9 s for witnesses.
 
-**Not tried.** Shallow queues that drop packets, full downlinks, 151 real seats, an epoch's turn at which thousands of lanes open, and macOS.
+**Not tried.** Shallow queues that drop packets, full downlinks, and macOS.
+
+## Slow seats
+
+**Disks.** A turn's writes now share a commit, and the `floor`'s draft is synced beside that, so a block takes five syncs. A seat adds its own votes' wait to its timeouts. We rejected the last block's duration as that measure,
+since colluding leaders could lengthen it. With syncs of 1.5 s, two runs of 90 s had a longest gap of 7.6 s, held every lease, and completed all 90 queries. The three changes were not measured apart.
+
+**CPU.** Thirty idle relays use 21 ms each for a block, or 0.32 of a core. Signatures are 6 ms of that. So on a fifth of a core they can't keep the pace, and what the ledger takes is lost to users.
+Traces showed two faults beside that. Lateness made seats send more: offers, requests for the block, and votes to all. And a forwarder that got no turn for 15 s was taken to hang, which stopped its ledger.
+Each figure is a run of 60 s with 1,625 queries, on a machine whose other load varied widely.
+
+| Thirty relays on a fifth of a core | Blocks | Complete | Refused for want of a lease |
+|---|---|---|---|
+| 0.4.0 | 5 | 1,083 | 409 |
+| The lane | 7, 12 | 294, 515 | 425, 0 |
+| Timeouts add the seat's own wait | 8, 7 | 142, 352 | 92, 406 |
+| ... with fewer offers and requests | 5 | 106 | 904 |
+| ... and two fifths of the heartbeats, not kept | 7 | 591 | 287 |
+| Six times the wait, for offers, requests and repeats too, and a pause before proposing | 10 | 211 | 0 |
+| ... and a busy forwarder is not hung | 11, 10, 10 | 346, 317, 222 | 0, 0, 0 |
+| ... with a third of the pause, not kept | 10, 11 | 126, 158 | 0, 327 |
+| ... with two thirds, and no more time for absent leaders, not kept | 8, 9 | 107, 158 | 188, 274 |
+| **Sixfold only for the wait for a CPU** | 8, 10, 9 | 216, 156, 233 | 0, 0, 0 |
+
+**A wrong step.** We first took six times the disk's wait too. A tester, a model, showed that two withholding leaders of 13 then lapsed leases at syncs of 0.15 s. A timer now tells the two waits apart.
+
+**Cost.** Starved relays complete a fifth of what 0.4.0 did. With syncs of 0.15 and 0.5 s, those two leaders make gaps of up to 8.5 and 16 s in simulation, where they made 6.2 and 8. Beside starved seats each can cost up to 14 s (computed).
+The pause took ten relays on a fifth of a core from a longest gap of 2.3 s to 3.2. A seat whose waits are under 0.1 s behaves as before.

@@ -6,7 +6,6 @@ and is not part of the project. All testers were models.
 ## Open
 
 - [With several models, silent colluders withhold held answers at night](silent-colluders-veto-in-a-divided-pool.md)
-- [Very slow disks lapse leases](slow-disks-lapse-leases.md)
 - [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A leaver's seats can pass to a relay that is down](a-leavers-seats-pass-to-a-relay-that-is-down.md)
@@ -22,6 +21,7 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [Very slow disks lapse leases](slow-disks-lapse-leases.md)
 - [A batch that got under four streams was refused for good](a-batch-with-few-streams-is-refused.md)
 - [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)
 - [An overload that ends in a trial leaves its backlog](an-overload-that-ends-in-a-trial.md)

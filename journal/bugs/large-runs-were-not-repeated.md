@@ -184,6 +184,8 @@ The median waking seat called the roll 4.0, 2.3 and 0.7 s after the relays' retu
 Of the failures in calm, 6, 8 and 0 were `no_committee_majority`. Over the whole runs 8, 11 and 0 queries ended as `deadline_exceeded`, none of them late.
 The cores waited 69, 43 and 25 s for other tenants, and 132, 11 and 150 s in 0.3.0's runs. The sizes of 560 and 640 were not run again.
 
+[A later run](../large-runs.md#the-outage-among-480-hosts), with the ledger's lane, failed too, for want of CPU.
+
 ## Tests
 
 `tests/ledger/test_waking.py::test_seats_that_are_slow_to_get_over_a_pause_leave_gateways_5_s_of_the_15` is expected to fail, and shows the late return.

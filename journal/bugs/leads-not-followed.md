@@ -8,7 +8,6 @@ Leads that proved to be bugs have their own pages.
 | Part | Lead |
 |---|---|
 | Ledger | `leave` counts relays that are down as staying, so with a seat down, leavers that stay listed may still halt the next committee. With more relays than seats, an untried relay may take the place of a tried one, and so cost a spare seat |
-| Ledger | With syncs of 1.5 s, real relays once went 16 s without a block (seen, not traced). Simulated ones lose their leases only on [slower disks](slow-disks-lapse-leases.md) |
 | Leaving | `leave` counts a dead relay that has no seat, and is still listed, among the four operators that a query needs |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
 | Gateway | Behind a very large hearing on a slow link, queries may run late where they were refused early |

@@ -1,14 +1,15 @@
 # Very slow disks lapse leases
 
-Status: open
+Status: partly fixed
 
 It was left by the work on [the ledger's lane](../the-ledgers-lane.md). A tester, a model, found where it begins in simulation.
 
-**How it shows.** Six simulated relays kept their leases for 200 s when every sync took 1.6 s. With 1.75, 2 or 2.5 s, a lease lapsed within 21 s, on each of three seeds.
-On real processes with syncs of 1.5 s, one gap of 16 s remained. No test shows that gap, and it is [not traced](leads-not-followed.md).
+**How it showed.** Simulated relays lost their leases when every sync took 1.75 s. On real processes with syncs of 1.5 s there was a gap of 16 s.
 
-**Likely cause.** A block takes seven syncs, since the `floor` file adds two to two of its three commits. A head is then too old before its successor comes.
+**Cause.** A block took seven syncs, or eight if the store's thread woke in the middle of a commit's writes. Disks that were out of step also failed views.
 
-**Not tried.** Fewer syncs for the `floor`. A longer lease would delay bans.
+**Fix.** A block takes five, and [views allow for the seat's own waits](../the-ledgers-lane.md#slow-seats).
 
-**Test.** `tests/ledger/test_slow_disks.py::test_no_lease_lapses_while_every_relays_syncs_are_slow` passes at 1.5 s, and is expected to fail at 2 s.
+**What remains.** Leases lapse at 3 s, and beside dead or colluding seats they can at 1 s. Overwriting the `floor` in place could save more syncs, but a power cut could tear it. A longer lease would delay bans.
+
+**Test.** `tests/ledger/test_slow_disks.py::test_no_lease_lapses_while_every_relays_syncs_are_slow` passes at 2 s, and is expected to fail at 3 s.

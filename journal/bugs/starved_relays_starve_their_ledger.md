@@ -58,7 +58,8 @@ Ten relays on the same fifth of a core keep their pace, and complete every query
 
 We guessed that the throttle was to blame, and probes that wait for a CPU do pass for a queue: at 0.35 of a core, two of ten relays cut their limits. But a tester, a model, ran the script
 with its cuts and without, once each on a very crowded machine. With them 357 queries completed, and without them 268. Both runs had about 1,090 `overloaded`.
-Leases lapsed in both, with 27 and 24 `no_committee_majority`, so the script can still fail.
+Leases lapsed in both, with 27 and 24 `no_committee_majority`, so the script still failed.
+Since [slow seats send less](../the-ledgers-lane.md#slow-seats), it has passed three runs of three, with 8 to 10 blocks and 156 to 233 queries complete.
 
 **Test.** `test_relays_that_are_short_of_cpu_keep_their_leases_under_a_heavy_load` in `tests/relay/test_starved_ledger.py` models the two processes' shares of the CPU
 in simulated time, and has a twin under a light load. `test_relays_that_are_short_of_cpu_keep_the_pace_of_blocks` is expected to fail.

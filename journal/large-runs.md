@@ -1,0 +1,57 @@
+# The large runs, and the questions for many machines
+
+`experiments/large/run.py` plays the scenarios beside it. Each figure here is of one run, at the code of `dfc85ef8` on an earlier base: before gateways checked fewer frames under load, before conversations
+kept a circle of readers, and before followers applied heads as they arrive. The machine was a 32-core AMD EPYC virtual one, and the seed 2311.
+
+## A large network didn't start
+
+The lab kept a large network's hosts back until the ledger had listed its relays. Since [witnesses](../docs/ledger.md), the first block waits for two fifths of the hosts. Hosts now start regardless, over a minute.
+
+That showed the next fault. A waiting seat asked up to 512 hosts twice a second, whether or not they had answered: 150,000 signed answers a second among 151 seats (computed). A real relay could bear its part, and seven
+cores with 160 relays could not. A seat now names the hosts that it has heard, and a relay repeats a question only once its host has attended again. A lost answer is thus sought after about 4 s, not 0.5.
+
+With only the first of those changes, seven cores still made no headway: 50 hosts in a process got the share of CPU of one idle relay. With both, 3,000 hosts and 300 relays were ready in 113 s on 32 cores. We did not measure what each gives alone.
+
+## The turn
+
+3,000 hosts, 300 relays, 151 seats and 96 gateways in their own processes carried 200 queries a second, through two turns. That took 39 GB, and three quarters of the cores.
+
+| | Right | Median | p99 |
+|---|---|---|---|
+| Calm | 36,442 of 36,442 | 0.33 | 2.11 |
+| From 5 s before a turn to 25 s after | 12,013 of 12,013 | 0.40 | 2.24 |
+
+So p99 is 6% over calm, where 10% is allowed. The network was new, and p99 went from 1.7 to 2.5 s between stretches of 10 s, so a smaller effect would not show. The longest gap between blocks was 3.6 s.
+
+**One check failed:** two nodes' `/status` named different committees at one height. Verdicts had one order. By the code, a lazy gateway read its committee, then applied a waiting hand-over as it was asked for its lease,
+and then read its height. Followers no longer apply anything when they are read. The records were not kept, so that cause is not confirmed.
+
+## The outage among 480 hosts
+
+**It still fails,** in `service_returns` (17.6 s), `completions` (2.2% in calm, nearly all `overloaded`) and `within_deadline` (2.7 s late in one case).
+
+The ledger is no longer the delay: it was without a block for 39 s around a pause of 35. The machine is full. A query took 87 ms of CPU (gateway 40, relays 27, host 20), which is 28 of the 32 cores at 320 a second.
+The load's processes, with 267 gateways each, ran 3.2 s late at p99, and the median was 3.4 s before any fault. Other tenants held the cores up for 185 s.
+
+In a smaller run, a quarter of such a process's time went into checking the same certificates. So `outage-apart` gives the busiest users their own processes, and lets the other gateways share those checks. It has not been run.
+
+## The questions
+
+One machine is full at a sixth of the peak, and has no packet limits.
+
+1. **`peak`.** On an aged network with churn and mixed colluders, are 99.9% of queries right with a p99 of at most 2.1 s, for 15 minutes with a turn? When a machine is destroyed, a site is cut off, and a third of the relays lose power,
+   does every promise hold, and is p99 back within 30 s?
+2. **`tenfold`,** only if that holds. Do 20,000 queries a second on 30,000 hosts keep every promise, with a p99 within 1.5 times the peak's?
+
+| Computed | Relays' cores | Hosts' | Gateways' | Minutes | Core-hours |
+|---|---|---|---|---|---|
+| `miniature`, to try the steps | 9 | 5 | 4 | 12 | 4 |
+| `peak` | 192 | 96 | 128 | 34 | 236 |
+| `tenfold` | 600 | 448 | 640 | 23 | 647 |
+
+At the outage's cost for a query, the peak needs 174 of its 416 cores. **Ten times it would need all of its 1,688,** and fits only if a quarter of the frames and far fewer gateways save about half. The peak's run will show whether to try.
+Each further minute of it costs 28 core-hours. Its start is untried: 12,000 hosts now join at the first block, and [fewer have swamped the hosts' machines](thirty-thousand-hosts.md#every-host-applies-every-join).
+
+`miniature` passed every check on 16 network namespaces of one machine, with all three faults. Service was back 8.5 s after the power. There a power cut is only SIGKILL, and loses no writes.
+
+Ageing took turns among the load's processes, 3 s each, so a round would have lasted ten minutes among 192. A round now lasts at most 30 s. How many slots that gives a text at full size is not measured.

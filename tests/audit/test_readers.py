@@ -1,6 +1,7 @@
 """A held answer's readers, in networks that are larger than a jury."""
 
 from functools import partial
+from itertools import count
 
 import pytest
 
@@ -140,3 +141,24 @@ def test_a_key_ages_though_its_jury_reads_few_of_its_answers(monkeypatch):
         if town.world.run_until(lambda: age(town, guest) is Age.YOUNG, 2):
             break
     assert 70 < number < 199
+
+
+@pytest.mark.parametrize("kind", ["hearing", "probe"])
+def test_one_hosts_short_hearings_keep_no_other_audit_waiting(kind):
+    town, numbers, found = Town(profile="mid"), count(), []
+    judge, flooder, accused = town.honest[:3]
+    its_juror, epoch = town.hosts[judge].juror, town.gateway.ledger.roster.epoch.number
+
+    def flood(reply=None):
+        hearing = Hearing(town.signed_answer(flooder, question(next(numbers), 700)), epoch, bytes(32))
+        its_juror.on_message(PETITIONS.encode(hearing), flood)
+
+    for _ in range(MAX_LANE - 1):
+        flood()
+    town.world.run(5)
+    transcript = town.signed_answer(accused, question(1, 2000))
+    if kind == "probe":
+        its_juror._grade_probe(transcript, found.append)
+    else:
+        its_juror.on_message(PETITIONS.encode(Hearing(transcript, epoch, bytes(32))), found.append)
+    assert town.world.run_until(lambda: found, 5)

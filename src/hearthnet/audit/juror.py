@@ -238,7 +238,7 @@ class Juror:
             and opinion_on(self._ledger.roster.network, accusation, epoch, host.id, case) is Opinion.FAIL
         ):
             lane = b"accuser" + accusation.signer
-        job = Job(transcript, statement, lane, hearing.held, hearing.placement, on_jury)
+        job = Job(transcript, statement, lane, hearing.held, hearing.placement, on_jury=on_jury)
 
         def find(grade: Grade | None) -> None:
             if grade is Grade.PASS and on_jury:

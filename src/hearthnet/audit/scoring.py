@@ -8,7 +8,7 @@ A jury's work has memory of its own, since the whole pool's hosts can send the r
 
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import KW_ONLY, dataclass, field
 from functools import partial
 
 from cachetools import LRUCache
@@ -60,6 +60,7 @@ class Job:
     held: bool = False
     """Whether a user waits for it."""
     placement: Placement = UNPLACED
+    _: KW_ONLY
     from_ledger: bool = False
     """Whether the ledger called for it. No stranger can cause such work, so it goes first."""
     on_jury: bool = True

@@ -151,3 +151,11 @@ def test_a_circle_reads_while_the_call_is_written_if_one_is_expected(required):
     network.world.run(0.6)
     readers = sum(bool(host.juror.histories._held) for host in network.hosts.values())
     assert readers >= 3 if required else readers == 0
+
+
+def test_no_juror_is_shown_a_tools_result_if_no_call_can_follow_it():
+    """As with `tool_choice: "none"`."""
+    network, asked = town(), agent("Where?", tools=False)
+    added = Message("assistant", "I'll look."), Message("tool", "Here.", name="look")
+    completed(network, network.ask(replace(asked, messages=(*asked.messages, *added))))
+    assert sum(bool(host.juror.histories._held) for host in network.hosts.values()) == 1

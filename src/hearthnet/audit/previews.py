@@ -16,7 +16,7 @@ from hearthnet.overlay.wire.transcript import Terms
 
 def expects_call(request: Request) -> bool:
     """Any other answer may well need no juror, and then none should have read its prompt."""
-    return request.must_call or request.messages[-1].role == "tool"
+    return bool(request.tools) and (request.must_call or request.messages[-1].role == "tool")
 
 
 def send_previews(client: Client, request: Request, plan: Plan, exposure: Exposure, writer: Node) -> None:

@@ -1,11 +1,18 @@
 """Past the jurors' capacity, new conversations are refused quickly, and those under way go on."""
 
+from itertools import islice
 from random import Random
 from statistics import median
 
 import pytest
+from msgspec.structs import replace
 
+from hearthnet.audit.messages import PETITIONS, Hearing, Preview
 from hearthnet.gateway.outcome import Options
+from hearthnet.models.placement import Placement
+from hearthnet.models.request import Message
+from hearthnet.models.standin import STANDIN, reference
+from hearthnet.overlay.wire.transcript import Terms, Transcript
 from tests.audit.test_borrowed import next_step
 from tests.gateway.rig import tool_request, town
 from tests.gateway.test_overload import documents, done, load, took
@@ -41,3 +48,46 @@ def test_it_takes_most_jurors_word_to_shut_new_conversations_out(liars, served):
     network.finish(*(calls := load(network, 0.5, 20, documents(4000, 20, tool_request))))
     assert {done(each) for each in calls} == {served}
     assert served or not any(host.engine.counters["model_audits"] for host in network.hosts.values())
+
+
+def served_in_a_flood(kind, signers=1):
+    """A stranger sends each juror 3,500 tokens a second."""
+    network, floods = town(gateways=2), documents(14_000, 1)
+    user, stranger = network.gateways.values()
+    client, roster, hosts = stranger.client, stranger.ledger.roster, list(network.hosts.values())
+    calls, readings = documents(10_000, 20, tool_request), []
+    for second in range(24):
+        key = hosts[second % signers].key
+        terms = Terms(key.id, bytes(32), next(floods), STANDIN.digest)
+        signed = Transcript.signed(roster.network, key, terms, reference(STANDIN, terms.request))
+        hearing = Hearing(signed, roster.epoch.number, bytes(32), held=kind == "held")
+        petition = Preview(terms, Placement(b"%d" % second)) if kind == "previews" else hearing
+        for juror in filter(client.exposure().may_read, map(roster.nodes.get, network.hosts)):
+            client.ask(juror, PETITIONS.encode(petition), 60, lambda reply: None, client.exposure())
+        network.world.run(1)
+        if second in (11, 15, 19):
+            readings.append(network.ask(next(calls), Options(), user))
+    network.finish(*readings)
+    return all(map(done, readings))
+
+
+@pytest.mark.parametrize("kind", ["previews", "sampled", "held"])
+def test_a_flood_of_one_lane_shuts_out_no_conversation(kind):
+    assert served_in_a_flood(kind)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Jurors take it for an overload")
+def test_a_flood_of_several_lanes_shuts_out_no_conversation():
+    assert served_in_a_flood("held", signers=4)
+
+
+def test_one_users_batch_of_calls_shuts_out_no_shorter_conversation():
+    network, examples = town(gateways=2), (Message("user", "Like this."), Message("assistant", "I see."))
+    light, heavy = network.gateways.values()
+    for call in islice(documents(12_000, 20, tool_request), 32):
+        network.ask(replace(call, messages=(*examples, *call.messages)), Options(deadline=120), heavy)
+    network.world.run(8)
+    network.finish(
+        *(calls := [network.ask(tool_request(text), Options(), light) for text in ("Up.", "Up. " * 900)])
+    )
+    assert all(map(done, calls)) and took(calls)[-1] < 4

@@ -112,3 +112,13 @@ def test_only_audits_that_another_would_wait_for_put_a_juror_behind(tokens, behi
     for number in range(4):
         juror.hear(f"h{number}", tokens, held=True)
     assert juror.engine.is_behind(4096) is behind and juror.engine.is_behind(32_768) is not behind
+
+
+def test_a_declined_prompt_is_read_meanwhile_though_others_are_read_ahead():
+    juror, asked = Juror(), chat(prose("declined", 2000))
+    for number in range(2):
+        juror.engine.read_ahead(chat(prose(f"ahead{number}", 5000)), Placement(salt=b"%d" % number))
+    with pytest.raises(Busy) as busy:
+        juror.start(asked, "declined", patience=1)
+    juror.world.run(busy.value.wait)
+    assert juror.start(asked, "declined", patience=0.2)

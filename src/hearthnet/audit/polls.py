@@ -15,7 +15,7 @@ from hearthnet.overlay.client.exposure import Aside
 
 POLLED = 5
 # A poll is about prompts of up to a power of two of tokens, from this one on.
-LEAST_TOKENS = 4096
+LEAST_TOKENS = 512
 # The time between polls, while someone asks, and how long a result stands.
 GAP_SECONDS = 1.5
 STANDING_SECONDS = 2 * GAP_SECONDS

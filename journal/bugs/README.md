@@ -79,6 +79,7 @@ and is not part of the project. All testers were models.
 - [A batch whose workers sleep never recovers from an overload beside it](batch_begun_at_once_never_recovers_from_an_overload.md)
 - [Workers that sleep and then take another job can be refused for good](workers-that-nap-are-refused-for-good.md)
 - [A seat that woke in a halt blamed the hosts](a-woken-seat-blamed-the-hosts.md)
+- [A gateway that was cut off blamed its processor](an-outage-blamed-the-processor.md)
 - [A host's clock showed in its frames](a-hosts-clock-showed-in-its-frames.md)
 - [One sighting let a stranger test every guess at a field](one-sighting-tested-every-guess.md)
 - [Free keys could win a chosen text's slots for good](free-keys-won-a-chosen-texts-slots.md)

@@ -24,6 +24,20 @@ def test_a_gateway_that_is_cut_off_under_load_blames_the_relays():
     assert codes(network, 20, 5) == {"no_relays"}
 
 
+def test_a_cut_off_gateway_on_a_busy_machine_does_not_blame_its_processor():
+    network, readings = town(), []
+    network.world.isolate([machine := network.gateway.runtime])
+    for seed in range(300):
+        readings.append(network.ask(request(f"{seed:03} " * 50, seed, max_tokens=10), Options(deadline=5)))
+        if network.world.random.random() < 0.2:
+            machine.pause()
+            network.world.run(0.15)
+            machine.resume()
+        network.world.run(0.05)
+    network.finish(*readings)
+    assert {reading.endings[0].code for reading in readings} - {"deadline_exceeded"} == {"no_relays"}
+
+
 def test_a_gateway_that_is_cut_off_with_its_entries_does_not_blame_its_user():
     network = town(relays=22, committee_seats=4)
     entries = [network.machines[relay] for relay in network.gateway.client.entries.kept]

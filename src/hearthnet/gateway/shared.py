@@ -60,8 +60,8 @@ class Services:
         if model not in models and failure.code != refusals.DISPROVED.code:
             return refusals.unknown_model(model, list(models))
         # Requests that go unanswered fill a gateway as its user's load does, and run through its hosts.
-        ours = failure.cause in (refusals.GATEWAY_FULL.cause, refusals.UPLINK_FULL.cause)
-        if ours and client.budget.earned_at < arrived:
+        ours = refusals.GATEWAY_FULL.cause, refusals.UPLINK_FULL.cause, refusals.PROCESSOR_FULL.cause
+        if failure.cause in ours and client.budget.earned_at < arrived:
             if outage := self.unready(model):
                 return outage
             if client.uplink.stalled:

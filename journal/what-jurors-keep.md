@@ -59,3 +59,44 @@ made the gateway keep its other conversations from that host.
 A juror counts only jobs that are no longer than the polled prompt's class. At first it counted all, and then three long transcripts, shown to every juror, would have shut out all new conversations.
 
 **Cost.** Five small messages for a new conversation with tools, and no wait. A refused prompt has been read by a writer. Colluders who are 15% have most of 2.7% of polls (computed), and each such poll delays its conversations by 1.5 s.
+
+## Memory
+
+Seed 6102 has longer texts, and there the median doubled. A juror played alone with its share of that traffic kept idle conversations for only 30 s, which is about their pause.
+A pin in main memory was held again on the device by each conversation that had restored it. And borrowed pins filled half of main memory with texts that come less often than an idle conversation returns.
+
+| One mid-speed juror: seconds of reading and restoring that each second brings | Seed 6102 | Seed 6103 |
+|---|---|---|
+| As found | 0.60 | 0.32 |
+| Those conversations leave the device first | 0.49 | 0.27 |
+| Only the 16 commonest texts are pinned | 0.52 | 0.29 |
+| **Both**, with a quarter of main memory standing for the 16 | 0.46 | 0.28 |
+| Both, and no trimming of conversations' ends | 0.42 | 0.28 |
+
+We kept the trimming. Early reading hides a short loss, and a whole one makes the tail.
+
+## Where that leaves it
+
+One run each, of `a0c679cf` or within minutes of it, on the seeds that we tuned on. Times are in seconds. The plain figure is the p99 of added time to the first token.
+
+| Simulated, 50 hosts, aged | Seed | Calls: median | p90 | p99 | Plain | Lost |
+|---|---|---|---|---|---|---|
+| No tools | 6102 | | | | 0.67 | 0 |
+| `--tools 0.2`, before the changes to memory | 6102 | 0.64 | 2.7 | 7.1 | 2.06 | 0 |
+| ... with 15% of jurors silent | 6102 | 2.15 | 8.4 | 27.6 | 3.82 | 0 |
+| **`--tools 0.2`** | 6102 | 0.34 | 2.0 | 8.9 | 1.14 | 0 |
+| ... with 15% of jurors silent | 6102 | 0.80 | 4.8 | 12.6 | 1.72 | 0 |
+| ... with a budget of 0.4 s at once, which we didn't keep | 6102 | 0.30 | 2.2 | 8.0 | 1.03 | 0 |
+| ... without main memory | 6103 | 2.72 | 10.1 | 32.3 | 3.23 | 0 |
+| ... with `--held 0.13`, whose answers wait 5.3 at the median | 6103 | 0.95 | 5.7 | 32.8 | 3.46 | 4 of 1,419 |
+| `peak-agents --tools 0.5`, before the changes to memory, aged for 30 minutes | 6101 | 0.26 | 0.42 | 1.7 | 1.56 | 0 |
+| ... before previews could pass longer audits, with a shorter warm-up | 6101 | 0.26 | 0.42 | 3.2 | 1.50 | 0 |
+
+| Real processes: 20 hosts and 8 relays on four busy cores, aged, seed 6103 | Calls: median | p90 | p99 | Plain | Lost |
+|---|---|---|---|---|---|
+| No tools | | | | 0.88 | 0 |
+| `--tools 0.2`: 146 calls | 0.34 | 0.64 | 5.7 | 0.79 | 0 |
+| `peak-agents --tools 0.5`: 377 calls, with the load up to 0.9 s late for want of CPU | 0.60 | 0.97 | 2.0 | 2.33 | 0 |
+
+The tail that is left is mostly first steps of 3,000 tokens or more that a slow juror must read whole, behind others like them. Without main memory, jurors spend 43% of all time on later steps, against 10% with it on seed 6102.
+Plain answers that are held take 43% too, since each has new readers.

@@ -1,6 +1,6 @@
 """What one heavy user's gateway spends on a query, through each API, with small and large prompts.
 
-    python experiments/heavy.py [SEED [SECONDS]]
+    python experiments/heavy.py [SEED [SECONDS] | --quick]
 
 It starts a network with the default `entry_rate` and the audit rate of settled hosts, and runs on 0.4.0 too.
 Every answer is compared with the stand-in's own. It needs four cores.
@@ -77,8 +77,8 @@ def measure(nodes, api, rate, tokens, seed, seconds):
     print(f"{api} {tokens}: {len(right)}/{len(turns)} right; ms: {spent}; first {times[0]}; pause {times[1]}")
 
 
-def main(seed=1, seconds=20):
-    options = "--relays 12 --hosts 200 --per-process host=50 --per-process relay=3 --profile mid"
+def main(seed=1, seconds=20, hosts=200, loads=LOADS, apis=APIS):
+    options = f"--relays 12 --hosts {hosts} --per-process host=50 --per-process relay=3 --profile mid"
     options += " --set audit_rate=0.025"
     with tempfile.TemporaryDirectory() as folder:
         command = [sys.executable, "-m", "hearthnet", "devnet", "--dir", folder, *options.split()]
@@ -87,12 +87,15 @@ def main(seed=1, seconds=20):
                 while not (listing := Path(folder, "devnet.json")).exists() and network.poll() is None:
                     time.sleep(1)
                 nodes = json.loads(listing.read_text())["nodes"]
-                for rate, tokens in LOADS:
-                    for api in APIS:
+                for rate, tokens in loads:
+                    for api in apis:
                         measure(nodes, api, rate, tokens, seed, seconds)
             finally:
                 network.terminate()
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    if "--quick" in sys.argv:
+        main(seconds=1, hosts=30, loads=[(2, 500)], apis=["chat/completions"])
+    else:
+        main(*map(int, sys.argv[1:]))

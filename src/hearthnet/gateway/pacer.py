@@ -39,21 +39,13 @@ class Pacer:
     """A `Runtime` that differs from the one it is given only in `call_later`."""
 
     def __init__(self, runtime: Runtime) -> None:
-        self.clock = runtime.clock
+        self.clock, self.wall, self.random = runtime.clock, runtime.wall, runtime.random
+        self.now = self.clock.now
+        """Through the clock, which so sees that work is being done."""
         self._runtime = runtime
         self._ready: deque[_Task] = deque()
         self._working = False
         """Whether a stretch is running or due."""
-
-    def now(self) -> float:
-        """Through the clock, which so sees that work is being done."""
-        return self.clock.now()
-
-    def wall(self) -> float:
-        return self._runtime.wall()
-
-    def random(self, size: int, /) -> bytes:
-        return self._runtime.random(size)
 
     def dial(self, address: str, relay: bytes, key: SigningKey | None, handler: LinkHandler) -> Link:
         return self._runtime.dial(address, relay, key, handler)

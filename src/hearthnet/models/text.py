@@ -129,6 +129,8 @@ class Thoughts:
 
     def feed(self, text: str) -> tuple[str, str]:
         """The thoughts and the text that are now certain."""
+        if not (self._awaited or self._just_closed):
+            return "", text
         thought, text, self._undecided = "", self._undecided + text, ""
         if self._awaited == THINK:
             begun = _BEFORE_THOUGHT.sub("", text, count=1)

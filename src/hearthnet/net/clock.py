@@ -58,8 +58,26 @@ class Clock:
         self._paused = self._behind = 0.0
         self._woke = self._recovered = -inf
 
-    def now(self) -> float:
-        return self._read(inf)
+    def now(self, expected: float = inf) -> float:
+        """`expected` is when the loop should have turned, for a timer that is now firing."""
+        last, now = self._read_at, self._now()
+        if now <= last:
+            return last
+        self._read_at = now
+        if self._tick and now > self._tick.due:
+            self._longest_gap = max(self._longest_gap, now - max(last, self._tick.due))
+        expected = expected if expected < self._turned_at else self._turned_at
+        if now - last > PAUSE_SECONDS:
+            seen, self._sleep_seen = self._sleep_seen, self._slept()
+            # Guard: test_the_first_query_after_a_sleep_waits_for_its_links
+            if self._sleep_seen - seen > PAUSE_SECONDS:
+                expected = min(expected, now - (self._sleep_seen - seen))
+                self._set_timers_again(now)
+        if now > expected + PAUSE_SECONDS:
+            self._paused += now - max(last, expected + PAUSE_SECONDS)
+            recovery = min(RECOVERY_FACTOR * (now - expected), RECOVERY_SECONDS)
+            self._woke, self._recovered = now, max(self._recovered, now + recovery)
+        return now
 
     def running(self) -> float:
         """Up to `PAUSE_SECONDS` of each pause still count. While no one watches, more may."""
@@ -97,27 +115,6 @@ class Clock:
     @property
     def _sampling(self) -> bool:
         return min(self._watchers.values(), default=inf) <= SAMPLE_SECONDS
-
-    def _read(self, expected: float) -> float:
-        """`expected` is when the loop should have turned, for a timer that is now firing."""
-        last, now = self._read_at, self._now()
-        if now <= last:
-            return last
-        self._read_at = now
-        if self._tick and now > self._tick.due:
-            self._longest_gap = max(self._longest_gap, now - max(last, self._tick.due))
-        expected = min(expected, self._turned_at)
-        if now - last > PAUSE_SECONDS:
-            seen, self._sleep_seen = self._sleep_seen, self._slept()
-            # Guard: test_the_first_query_after_a_sleep_waits_for_its_links
-            if self._sleep_seen - seen > PAUSE_SECONDS:
-                expected = min(expected, now - (self._sleep_seen - seen))
-                self._set_timers_again(now)
-        if now > expected + PAUSE_SECONDS:
-            self._paused += now - max(last, expected + PAUSE_SECONDS)
-            recovery = min(RECOVERY_FACTOR * (now - expected), RECOVERY_SECONDS)
-            self._woke, self._recovered = now, max(self._recovered, now + recovery)
-        return now
 
     def _set_timers_again(self, now: float) -> None:
         for timer in sorted(self._timers, key=lambda each: each.due):
@@ -166,5 +163,5 @@ class _Timer:
         callback, self._callback = self._callback, None
         if callback:
             del self._clock._timers[self]
-            self._clock._read(self.due)
+            self._clock.now(self.due)
             callback()

@@ -25,19 +25,21 @@ class TextBuffer:
 
     def __init__(self) -> None:
         self._text = io.StringIO(newline="")
-        self._taken = 0
+        self._length = self.waiting = 0
+        """All characters, and those that are yet to be taken."""
 
     def __str__(self) -> str:
         return self._text.getvalue()
 
     def add(self, text: str) -> None:
-        self._text.seek(0, io.SEEK_END)
-        self._text.write(text)
+        self._text.seek(self._length)
+        self._length += self._text.write(text)
+        self.waiting += len(text)
 
     def take(self, most: int) -> str:
-        self._text.seek(self._taken)
+        self._text.seek(self._length - self.waiting)
         text = self._text.read(most)
-        self._taken += len(text)
+        self.waiting -= len(text)
         return text
 
 
@@ -111,9 +113,11 @@ class Collector:
     def _add(self, thought: str, text: str) -> None:
         if self._parsed.warming:
             return
-        self.thinking.add(thought if self._parsed.show_thoughts else "")
+        if thought and self._parsed.show_thoughts:
+            self.thinking.add(thought)
         request = self.request
-        self._spelling.add(text if request.schema or request.tools else "")
+        if request.schema or request.tools:
+            self._spelling.add(text)
         for part in self._parser.feed(text) if self._parser else [text]:
             if isinstance(part, str):
                 self.saying.add(part)

@@ -145,7 +145,7 @@ class HttpExchange:
 
     async def _drained(self) -> bool:
         """Wait until the client has room for more. False if the answer fails first."""
-        if not self._http.transport or not self._http.transport.get_write_buffer_size():
+        if not (transport := self._http.transport) or not transport.get_write_buffer_size():
             return True
         # One wait throughout, since aiohttp can't wait again after a wait was cancelled.
         draining = asyncio.ensure_future(self._http.writer.drain())

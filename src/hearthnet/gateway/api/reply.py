@@ -22,7 +22,9 @@ _LINE_BREAKS = re.compile("\u2028|\u2029|\x85".encode())
 
 
 def to_json(value: Any) -> bytes:
-    return _LINE_BREAKS.sub(lambda found: b"\\u%04x" % ord(found[0].decode()), msgspec.json.encode(value))
+    if (encoded := msgspec.json.encode(value)).isascii():
+        return encoded
+    return _LINE_BREAKS.sub(lambda found: b"\\u%04x" % ord(found[0].decode()), encoded)
 
 
 def named_event(kind: str, /, **fields: Any) -> bytes:
@@ -68,10 +70,10 @@ class Reply(ABC):
         """The events for the next characters of each answer that has some."""
         events = []
         for index, answer in enumerate(answers):
-            if thought := answer.thinking.take(most):
-                events.append(self.thought(thought, index))
-            elif text := answer.saying.take(most):
-                events.append(self.delta(text, index))
+            if answer.thinking.waiting:
+                events.append(self.thought(answer.thinking.take(most), index))
+            elif answer.saying.waiting:
+                events.append(self.delta(answer.saying.take(most), index))
         return events
 
     @abstractmethod

@@ -1,6 +1,6 @@
 """What a host signs. Every frame signs the transcript so far, so any prefix of an answer is evidence."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from hashlib import sha256
 
 from hearthnet.crypto import signing
@@ -36,9 +36,10 @@ class RunningTranscript:
             digest(b"transcript under rules", u64(RULES), network, encode(terms), u64(start))
         )
 
-    def extend(self, tokens: Iterable[Token]) -> int:
+    def extend(self, tokens: Sequence[Token]) -> int:
         """Returns the bytes that the tokens take up."""
-        encoded = b"".join(map(encode, tokens))
+        # An array without its header is its items, one after another.
+        encoded = encode(tokens)[1 if len(tokens) < 16 else 3 if len(tokens) < 1 << 16 else 5 :]
         self._state.update(encoded)
         return len(encoded)
 

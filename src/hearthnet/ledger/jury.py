@@ -197,23 +197,30 @@ def can_convict(roster: Roster, host: Node, gone: frozenset[int] = frozenset()) 
     Those who carry a query can't read it, so a verdict may take the fails of queries over other entries.
     """
     if (known := roster.convictable.get(key := (host.number, host.model, gone))) is None:
+        drawn, voters = sitting(roster, host, gone)
+        known = roster.convictable[key] = len(voters) >= drawn.suspending
+    return known
+
+
+def sitting(roster: Roster, host: Node, gone: frozenset[int] = frozenset()) -> tuple[Jury, Sequence[Node]]:
+    """A host's jury now, and its voters. A gateway asks several times for each query."""
+    if not (known := roster.juries.get((host, gone))):
         drawn = jury(roster, roster.epoch.number, host, gone)
-        known = roster.convictable[key] = len(drawn.voters(host.model)) >= drawn.suspending
+        known = roster.juries[host, gone] = drawn, drawn.voters(host.model)
     return known
 
 
 def readers_can_suspend(roster: Roster, host: Node, may_read: Callable[[Node], bool]) -> bool:
     """Whether the fails of those who may read one gateway's prompt would bring a verdict on this host."""
-    drawn = jury(roster, roster.epoch.number, host)
-    voters = drawn.voters(host.model)
+    drawn, voters = sitting(roster, host)
     readers = list(filter(may_read, voters))
     if len(readers) < drawn.suspending and not fewer_suspend(roster, drawn, host, readers):
         return False
     # The court wants one person's jurors seconded, if others can.
-    people = set.intersection(*({reader.operator, reader.tree} for reader in readers))
     return all(
         sum(person not in (voter.operator, voter.tree) for voter in voters) <= drawn.accomplices
-        for person in people
+        for person in {readers[0].operator, readers[0].tree}
+        if all(person in (reader.operator, reader.tree) for reader in readers)
     )
 
 

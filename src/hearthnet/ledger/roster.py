@@ -4,7 +4,8 @@ The committee derives changes by executing blocks. Every other node receives the
 All apply them here, so all nodes at one height hold the same roster.
 """
 
-from collections.abc import Iterable, MutableMapping
+from collections.abc import Iterable, MutableMapping, Sequence
+from typing import Any
 
 from cachetools import LRUCache
 from msgspec.structs import replace
@@ -28,6 +29,8 @@ from hearthnet.net.wire import Codec, Record, encode
 
 # Two answers for each of 30,000 hosts. A quiet roster would keep one for every set of absentees.
 MAX_CONVICTABLE = 60_000
+# About a kilobyte each, and more than a heavy user has streams.
+MAX_JURIES = 2048
 
 
 class Listed(Record, tag=1):
@@ -242,6 +245,8 @@ class Roster:
         """How many are now."""
         self.convictable: LRUCache[tuple[int, str, frozenset[int]], bool] = LRUCache(MAX_CONVICTABLE)
         """What `jury.can_convict` has worked out since the last change."""
+        self.juries: LRUCache[tuple[Node, frozenset[int]], tuple[Any, Sequence[Node]]] = LRUCache(MAX_JURIES)
+        """And `jury.sitting`."""
         self.founders = Founders(self._genesis, image.amendments)
         self.ayes = dict(image.ayes)
         """Each founder's open votes. A draft shares it, so a change makes it anew."""
@@ -333,7 +338,7 @@ class Roster:
 
     def apply(self, changes: Iterable[Change]) -> None:
         for change in changes:
-            self.convictable = LRUCache(MAX_CONVICTABLE)
+            self.convictable, self.juries = LRUCache(MAX_CONVICTABLE), LRUCache(MAX_JURIES)
             match change:
                 case Rehoused():
                     self._put(replace(self.numbered[change.number], doors=change.doors))

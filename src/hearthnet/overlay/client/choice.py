@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence, Set
 
 from hearthnet.crypto.hashing import digest
-from hearthnet.ledger.jury import jury
+from hearthnet.ledger.jury import sitting
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Roster, seated
 from hearthnet.ledger.thresholds import MAX_ENTRIES, most_barred
@@ -65,7 +65,7 @@ def has_reader(roster: Roster, host: Node, barred: Set[bytes]) -> bool:
     A host that has no vote itself needs two operators' voters. One alone would have no juror of its own,
     so its only rival could get all prompts by declining to judge.
     """
-    voters = jury(roster, roster.epoch.number, host).voters(host.model)
+    _, voters = sitting(roster, host)
     pooled = host.number in roster.epoch.pool(host.model)
     votes = pooled and seated(host) and host.model not in host.abstains
     return len({voter.operator for voter in voters} - barred) >= (1 if votes else 2)

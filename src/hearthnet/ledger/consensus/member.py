@@ -426,7 +426,10 @@ class Member:
         if leader == self.core.seat:
             self._lead.set(wait)
         absent = self._seats[leader].id in self._voter.absent
-        brief = ABSENT_VIEW_SECONDS + 2 * (self._voter.pulse.delay() + self._voter.starvation())
+        # No slow disk makes a link fall.
+        lost = self._voter.pulse.is_lost(self._seats[leader].id)
+        slowness = self._voter.starvation() if lost else self._voter.slowness()
+        brief = ABSENT_VIEW_SECONDS + 2 * (self._voter.pulse.delay() + slowness)
         self._timeout.set(wait + (brief if absent else self._patience()))
 
     def _on_timeout(self) -> None:

@@ -116,6 +116,9 @@ class Pulse:
         if relay in self._heard:
             self._lost.add(relay)
 
+    def is_lost(self, relay: bytes) -> bool:
+        return relay in self._lost
+
     def on_beat(self, relay: bytes, beat: Heartbeat) -> None:
         parameters = self._chain.roster.parameters
         behind = (self._chain.head.height - beat.height) * parameters.block_seconds > parameters.lease_seconds

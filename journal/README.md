@@ -81,6 +81,7 @@ and a [glossary](../docs/glossary.md).
 | [Every case ends](every-case-ends.md) | A case that jurors leave alone ends, and its host must then pass one |
 | [A queue that waits](a-queue-that-waits.md) | Refuse nothing early, and drop an overload's backlog once it has ended |
 | [One heavy gateway](one-heavy-gateway.md) | Past 256 streams, check one frame in three |
+| [Where a query's CPU went](where-a-querys-cpu-went.md) | Streams no longer share wake-ups. A gateway remembers juries |
 | [Shedding in rounds](shedding-in-rounds.md) | Refusals stop for a trial, which looks only at how many queries are open |
 | [Checks under overload](checks-under-overload.md) | Finish answers before beginning more, and cancel what no one waits for |
 | [Silence on a working link](silence-on-a-working-link.md) | A stall counts only on a link that is shown to work |

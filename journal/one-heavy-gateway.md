@@ -42,12 +42,12 @@ Every answer was right, and none was refused.
 | ... first token, s: median | 2.41 | 2.41 to 2.42 |
 
 **We had guessed 7.7 ms,** by scaling the busy machine's figure by its time for a signature. That was wrong. We think that 0.4.0's frames, which all came on one beat, shared their wake-ups, and that
-[a beat for each stream](bugs/a-hosts-clock-showed-in-its-frames.md) costs the gateway all that we saved. We didn't measure that apart.
+[a beat for each stream](bugs/a-hosts-clock-showed-in-its-frames.md) costs the gateway all that we saved. [Later runs](where-a-querys-cpu-went.md) bore that out.
 
 ## What is left
 
 - **We won nothing back at relays or hosts.** Three quarters of a relay's samples are its loop and its writes, and opening boxes is 3%. Only fewer wake-ups would help.
-- A crowded gateway could read its links every 10 or 20 ms. That would delay first tokens, and we didn't try it.
+- A crowded gateway could read its links every 10 or 20 ms. That would delay first tokens, and saves [5 to 7%](where-a-querys-cpu-went.md#what-we-tried).
 - Before the first share of a 6,000-token prompt leaves, a gateway spends 4.7 to 5.0 ms, and 0.4.0 5.1 to 5.2. The largest part is the min-hash, 1.3 ms. We left it.
 
 ## Cost

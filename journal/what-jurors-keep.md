@@ -96,6 +96,7 @@ One run each, of `a0c679cf` or within minutes of it, on the seeds that we tuned 
 |---|---|---|---|---|---|
 | No tools | | | | 0.88 | 0 |
 | `--tools 0.2`: 146 calls | 0.34 | 0.64 | 5.7 | 0.79 | 0 |
+| ... at `bddc11f5`, where a jury's hearings have their lanes again | 0.32 | 0.91 | 3.1 | 0.97 | 0 |
 | `peak-agents --tools 0.5`: 377 calls, with the load up to 0.9 s late for want of CPU | 0.60 | 0.97 | 2.0 | 2.33 | 0 |
 
 The tail that is left is mostly first steps of 3,000 tokens or more that a slow juror must read whole, behind others like them. Without main memory, jurors spend 43% of all time on later steps, against 10% with it on seed 6102.

@@ -1,3 +1,5 @@
+*Its rule is replaced by that of [even slots](evening-the-slots.md).*
+
 # Eviction beside pins: a better median, and the same tail
 
 This replaces the rule of [eviction under lots](eviction-under-lots.md).

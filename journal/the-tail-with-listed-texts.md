@@ -1,3 +1,5 @@
+*Its settings are replaced by those of [even slots](evening-the-slots.md).*
+
 # The tail with listed texts
 
 ## The problem

@@ -20,7 +20,7 @@ Each row is one run beside its control, on a machine whose other load moved figu
 | One ping timer for a stream, not one for each piece | 13.6 to 13.3 ms | Yes |
 | Show each frame whole | 12.5 to 12.0 ms | As part of the next |
 | Past 256 streams, check one frame in three, and show text at the frames' pace | 14.9 to 11.5 and 12.2 ms, with the next row. The hosts' CPU, which didn't change, fell 12% between those runs | Yes |
-| Remember a host's jury until the roster changes | 3.0% of the profile to 1.5% | Not yet |
+| Remember a host's jury until the roster changes | 3.0% of the profile to 1.5% | [Later](where-a-querys-cpu-went.md) |
 | Frames every third tick, for everyone | Not built. It would save on every role, but every user's text would lag more | No |
 
 A signature covers all frames before it, so the unchecked ones wait as bytes, which nothing else can see. The first and last frames are checked at once. Batches grow by one frame at a time, so that there is text to show meanwhile.

@@ -70,8 +70,11 @@ A gateway could choose its requests' nonces so that all its streams' frames arri
 ## Result
 
 The two kept changes took a gateway from 15,800 calls to 11,700, and from 22,900 to 15,900. Beside its control it spent 6 and 8% less at 45 queries a second, and 11 and 16% less at 10 of 6,000 tokens.
-Relays and hosts gained nothing that we could measure.
+As landed, `e9a76fd3` against `bddc11f5`, it spent 14.5 and 14.9 ms for 15.6 and 15.9, and 27.3 for 29.9. Relays and hosts gained nothing that we could measure.
+
+**We didn't run 100 a second on an idle machine, and the 9 ms is probably still missed.** Taking 7% from the last such run gives 9.3 to 10.4.
+What is left is spread thin: signatures are 9% of a crowded gateway, boxes 7% and writes to clients 5%, and no other function is over 3%. Fewer frames should save more than any of these, at every role.
 
 ## Cost
 
-None in time or availability. The juries take up to 2 MB. A large network's roster changes with every block, so there a query still draws about two juries, and each spare one. The saving will be less than here.
+None in time or availability. The juries take up to 2 MB. A large network's roster changes with every block, so we expect a query there to draw about two juries, and one for each spare that it weighs. The saving will be less than here.

@@ -41,7 +41,7 @@ def test_an_answer_that_was_shown_waits_for_jurors_who_are_full(monkeypatch):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each is read three times, by slow hosts too")
 def test_a_club_serves_marked_answers_at_four_fifths_of_the_peak(monkeypatch):
     monkeypatch.setattr(_Writing, "marked", True)
-    assert endings(club(), 0.8, 90).keys() == {"complete"}
+    assert endings(club(), 0.8, 180).keys() == {"complete"}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Members read all that new keys write")

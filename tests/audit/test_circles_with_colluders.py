@@ -33,7 +33,7 @@ def test_a_host_draws_no_calls_by_serving_the_model_that_it_judges():
 
 
 def test_no_juror_is_spared_where_models_divide_the_members():
-    town = Town(hosts=40, jury_size=7, models=MODELS[:2])
+    town = Town(hosts=40, jury_size=7, models=MODELS[:3])
     assert not may_spare(town.gateway.ledger.roster, STANDIN.name)
 
 

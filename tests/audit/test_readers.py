@@ -4,6 +4,7 @@ from functools import partial
 from itertools import count
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.audit import juror
 from hearthnet.audit.escalation import Result
@@ -105,7 +106,8 @@ def test_hosts_whose_jury_a_juror_is_not_on_share_a_few_lanes(monkeypatch):
 
 
 def test_a_juror_reads_no_host_of_a_model_that_it_does_not_judge():
-    town = Town(hosts=16, jury_size=5, models=(STANDIN, STANDIN_SMALL), epoch_seconds=30)
+    models = (STANDIN, STANDIN_SMALL, replace(STANDIN, name="third"))
+    town = Town(hosts=16, jury_size=5, models=models, epoch_seconds=30)
     town.load(35, rate=1)
     roster = town.gateway.ledger.roster
     host, *others = sorted(town.honest, key=lambda each: town.node(each).model != STANDIN.name)

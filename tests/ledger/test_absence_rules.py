@@ -20,6 +20,7 @@ from hearthnet.ledger.state.transactions import (
 )
 from hearthnet.ledger.thresholds import HELD_LEAD
 from tests.ledger.book_rig import CASE, MODEL, OTHER_MODEL, Rig, key, names
+from tests.ledger.test_forgeries import with_models
 
 HOSTS = names("h", 100)
 COLLUDERS, HONEST = HOSTS[:15], HOSTS[15:]
@@ -464,7 +465,7 @@ def test_an_outage_of_one_pool_closes_its_model():
 
 
 def test_a_pool_whose_own_members_are_away_borrows_a_full_jury():
-    rig = Rig(hosts=200, both_models=True)
+    rig = with_models(200, 3)
     pool = [rig.name_of[rig.roster.numbered[number].id] for number in rig.roster.epoch.jurors[MODEL.name]]
     rig.leave(*pool[20:])
     rig.next_epoch()

@@ -3,6 +3,7 @@ from collections import Counter
 from hearthnet.ledger.jury import judged_models
 from hearthnet.ledger.state.transactions import Leave, Opinion
 from tests.ledger.book_rig import MODEL, OTHER_MODEL, Rig, key, names
+from tests.ledger.test_forgeries import with_models
 
 
 def seats(rig):
@@ -82,13 +83,24 @@ def test_relays_that_leave_in_good_order_give_up_their_seats_down_to_two_thirds(
     assert seats(rig) == set(names("r", 20)[6:])
 
 
+def judged(rig):
+    return [judged_models(rig.roster, rig.roster.epoch.number, host) for host in rig.roster.hosts()]
+
+
 def test_members_judge_one_model_by_a_lasting_lot_whatever_they_serve():
-    rig = Rig(hosts=160, both_models=True)
-    before = [judged_models(rig.roster, 0, host) for host in rig.roster.hosts()]
+    rig = with_models(240, 3)
+    before = judged(rig)
     assert all(len(models) == 1 for models in before)
-    assert 60 < before.count([OTHER_MODEL.name]) < 100
+    assert 60 < before.count(["model-1"]) < 100
     rig.next_epoch(2)
-    assert [judged_models(rig.roster, 2, host) for host in rig.roster.hosts()] == before
+    assert judged(rig) == before
+
+
+def test_two_models_divide_the_first_state_as_in_every_release_and_no_later_epoch():
+    rig = Rig(hosts=160, both_models=True)
+    assert Counter(map(tuple, judged(rig))) == {(MODEL.name,): 83, (OTHER_MODEL.name,): 77}
+    rig.next_epoch()
+    assert judged(rig) == [[OTHER_MODEL.name, MODEL.name]] * 160
 
 
 def test_too_few_members_to_go_round_judge_every_model():

@@ -1,7 +1,7 @@
 """Colluders who are 15% of the peak pass at most 1 forged held answer in 25,000, whoever else is present."""
 
 from fractions import Fraction
-from itertools import combinations, product
+from itertools import combinations, islice, product
 from random import Random
 
 import pytest
@@ -12,7 +12,7 @@ from hearthnet.ledger.jury import may_spare, pass_mark
 from hearthnet.ledger.odds import Draw, most_by_lot, safe_lead
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import hindrance, lack_of_readers, refusal
-from hearthnet.ledger.state.transactions import AddModel, Opinion
+from hearthnet.ledger.state.transactions import Abstain, AddModel, Opinion, RetireModel
 from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS, colluders_among, drawn_evenly
 from tests.ledger.book_rig import MODEL, Rig, names
 from tests.ledger.day import (
@@ -155,7 +155,20 @@ def with_models(members, count):
     return rig
 
 
-@pytest.mark.parametrize(("models", "present"), [(2, 200), (2, 86), (4, 200), (4, 120)])
+def recruit(rig, wanted):
+    """So many colluders in the pool of "h0". They replace each guest that only other pools drew."""
+    guests, kept = iter(names("guest", 10 * wanted)), []
+    while batch := list(islice(guests, wanted - len(kept))):
+        bring_in(rig, batch, inviters=FOUNDERS)
+        rig.next_epoch(2)
+        pool = pool_of(rig, "h0")
+        rig.leave(*(name for name in batch if name not in pool))
+        kept += [name for name in batch if name in pool]
+    assert len(kept) == wanted
+    return kept
+
+
+@pytest.mark.parametrize(("models", "present"), [(2, 86), (3, 200), (3, 86), (4, 200), (4, 120)])
 def test_a_pool_that_drew_more_than_its_share_of_colluders_passes_no_more_forgeries(models, present):
     """A member keeps its model, so such luck lasts."""
     rig, everyone, lot = with_models(200, models), names("h", 200), Random(models)
@@ -166,7 +179,7 @@ def test_a_pool_that_drew_more_than_its_share_of_colluders_passes_no_more_forger
     assert releases(rig, "h0") and forgery_odds(rig, "h0", others) <= TARGET
 
 
-@pytest.mark.parametrize("models", [2, 4])
+@pytest.mark.parametrize("models", [3, 4])
 def test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries(models):
     rig, everyone = with_models(400, models), names("h", 400)
     pool = sorted(pool_of(rig, "h0"))
@@ -175,15 +188,60 @@ def test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forg
     assert releases(rig, "h0") and forgery_odds(rig, "h0", pool[:59]) <= TARGET
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The mark allows for a pool of all colluders")
-def test_with_several_models_silent_colluders_withhold_no_held_answer_at_night():
-    rig, everyone, lot = with_models(200, 2), names("h", 200), Random(1)
+DIVIDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Colluders can gather in one pool")
+
+
+@pytest.mark.parametrize("models", [2, pytest.param(4, marks=DIVIDED)])
+def test_with_several_models_colluders_are_in_at_most_81_percent_of_circles_by_day(models):
+    rig = with_models(200, models)
+    roster, readers = rig.follower, readers_of(rig, "h0")
+    spared = may_spare(roster, MODEL.name)
+    mark = pass_mark(roster, roster.epoch.number, rig.node("h0"), bench_of(rig, "h0"), readers, spared=spared)
+    pool = len(roster.pools[MODEL.name])
+    assert Draw(pool - spared, colluders_among(pool), 1 + mark.least).at_least(1) <= Fraction(81, 100)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_with_two_models_colluders_gain_nothing_by_their_choice_of_guests_hours_or_model(seed):
+    rig, lot = with_models(120, 2), Random(seed)
+    colluders, honest = names("h", 120)[:18], names("h", 120)[18:]
+    lot.shuffle(honest)
+    for turn in range(8):
+        rig.leave(*colluders[-4:], *honest[-8:])
+        colluders[-4:], honest[-8:] = names(f"guest {turn} ", 4), []
+        bring_in(rig, colluders[-4:], wait=0, inviters=FOUNDERS)
+        rig.next_epoch(turn % 3)
+        rig.block(rig.joining(colluders[1 + turn], model="model-1"))
+        rig.block(rig.signed(lot.choice(colluders), Abstain(rig.time, (MODEL.name,))))
+        assert pool_of(rig, "h0") >= set(honest)
+        assert all(forgery_odds(rig, "h0", colluders, barred=barred) <= TARGET for barred in (0, 6))
+
+
+@pytest.mark.parametrize("models", [2, pytest.param(4, marks=DIVIDED)])
+def test_with_several_models_silent_colluders_withhold_no_held_answer_at_night(models):
+    rig, everyone, lot = with_models(200, models), names("h", 200), Random(1)
     rig.leave(*everyone[86:])
-    readers, colluders = readers_of(rig, "h0"), sorted(pool_of(rig, "h0"))[:16]
-    for _ in range(20 * releases(rig, "h0")):
+    readers = readers_of(rig, "h0")
+    colluders = sorted(pool_of(rig, "h0"))[: 30 * len(readers) // 85]
+    assert releases(rig, "h0")
+    for _ in range(20):
         lot.shuffle(readers)
         states = [JurorState.MISSING if rig.name_of[n.id] in colluders else JurorState.PASS for n in readers]
         assert outcome(rig, "h0", readers, states) is Result.PASSED
+
+
+@pytest.mark.parametrize("present", [200, 100])
+def test_colluders_who_have_gathered_pass_no_more_forgeries_as_a_third_model_goes_and_comes(present):
+    rig = with_models(200, 3)
+    rig.leave(*names("h", 200)[170:])
+    colluders = recruit(rig, 30)
+    rig.leave(*names("h", 170)[present - 30 :])
+    for order, pools in (RetireModel("model-2"), 1), (AddModel(replace(MODEL, name="new", digest="22")), 3):
+        rig.decree(order)
+        for _ in range(2):
+            assert forgery_odds(rig, colluders[0], colluders) <= TARGET
+            rig.next_epoch()
+        assert len(set(rig.roster.pools.values())) == pools
 
 
 @pytest.mark.parametrize("before", [0, 190], ids=["first", "as it is outgrown"])

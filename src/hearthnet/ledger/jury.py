@@ -30,6 +30,8 @@ UNINVITED_RATE = 0.10
 MEMBER_RATE = 0.025
 # The jurors of so many founders can suspend a host against those of one, whose guests may be a veto.
 OUTVOTING_FOUNDERS = 3
+# Any member may have to load so many models: the one that it serves, and the one that it drew.
+MODELS_HELD = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -186,7 +188,7 @@ def in_session(roster: Roster, model: str) -> bool:
 
 
 def judged_models(roster: Roster, epoch_number: int, node: Node) -> list[str]:
-    """The models that `node` judges: one, by lot, unless there are too few members to go round."""
+    """The models that `node` judges: one, by lot, unless there are few models or few members."""
     epoch = roster.epochs.get(epoch_number)
     return [name for name in epoch.jurors if node.number in epoch.pool(name)] if epoch else []
 
@@ -270,7 +272,7 @@ def pass_mark(
     # A host that forges is a colluder, and so are its operator's other hosts.
     colluders = max(0, thresholds.colluders_among(max(roster.peak, roster.usual)) - drawn.fleet)
     members = max(len(drawn.jurors), present - drawn.fleet)
-    if len(pools) > 1 and (pool := pools.get(host.model)):
+    if len(pools) > MODELS_HELD and (pool := pools.get(host.model)):
         # A member keeps its model, so a pool's luck lasts.
         by_lot = most_by_lot(colluders, len(pool), len(frozenset.union(*pools.values())))
         # Colluders can keep only the guests that one pool drew. But the honest fall to it as before.

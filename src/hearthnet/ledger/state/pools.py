@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence, Sized
 from functools import lru_cache
 
 from hearthnet.crypto.hashing import digest
+from hearthnet.ledger.jury import MODELS_HELD
 from hearthnet.ledger.records import Node, Role, Standing
 from hearthnet.ledger.roster import judging, serving
 from hearthnet.ledger.state import usual
@@ -56,9 +57,13 @@ def divide(draft: Draft, survey: Survey, members: Sequence[int]) -> dict[str, tu
     """Give each member one model by its lot, then top up any model that lacks a full jury of those here.
 
     A member's lot never changes, so it keeps its model, and the weights it fetched, from epoch to epoch.
+    Colluders can gather in one such pool, so all judge every model while there are at most `MODELS_HELD`.
     """
     names = sorted(draft.roster.models)
-    if len(names) <= 1:
+    # Stored blocks build on a first state in which two models divide the founding hosts.
+    # Guard: test_two_models_divide_the_first_state_as_in_every_release_and_no_later_epoch
+    # Without it: if len(names) <= MODELS_HELD:
+    if len(names) <= (MODELS_HELD if draft.roster.begun else 1):
         return {name: tuple(members) for name in names}
     known = survey.steady | {node.number: account for node, account in survey.others()}
     # Otherwise everyone would fetch every model's weights for a network that is judging nothing.

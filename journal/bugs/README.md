@@ -5,7 +5,6 @@ and is not part of the project. All testers were models.
 
 ## Open
 
-- [With several models, silent colluders withhold held answers at night](silent-colluders-veto-in-a-divided-pool.md)
 - [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A leaver's seats can pass to a relay that is down](a-leavers-seats-pass-to-a-relay-that-is-down.md)
@@ -21,6 +20,8 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [With several models, silent colluders withhold held answers at night](silent-colluders-veto-in-a-divided-pool.md)
+- [With several models, colluders are in over 81% of circles](colluders-read-a-divided-pools-circles.md)
 - [Very slow disks lapse leases](slow-disks-lapse-leases.md)
 - [A batch that got under four streams was refused for good](a-batch-with-few-streams-is-refused.md)
 - [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)

@@ -28,7 +28,7 @@ One model costs nothing.
 
 The honest still fall to pools by lot, so such a pool is larger. The odds now also take everyone present in it to collude, beyond the fewest honest members that the lot gives it, by three standard deviations.
 That covers those who sit in all pools, whose own rule is gone. Luck alone must now beat both bounds. The lead by day goes from 8 to 10 among 200 hosts with two models, and from 7 to 8 among about 1,000. With four it goes from 9 to 19, and from 8 to 15.
-Such colluders still hold that pool's juries.
+Such colluders still hold that pool's juries. Two models [no longer divide the members](../two-models-one-pool.md).
 
 **Tests.** `test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries`, `test_colluders_who_join_a_growing_network_pass_no_more_forgeries_and_condemn_no_one` and
 `test_a_pool_that_drew_more_than_its_share_of_colluders_passes_no_more_forgeries`.

@@ -1,0 +1,13 @@
+# With several models, colluders are in over 81% of circles
+
+Status: partly fixed
+
+A tester, a model, computed this with the real pass rule, before 0.5.0.
+
+**How it shows.** By day, colluders who are 15% of the members read 84 to 98% of conversations with tools, where the target is 81%. If they have gathered in a model's pool, they read 96% to all of that model's.
+
+**Cause.** The lead allows for [colluders who have filled one pool](colluders-fill-one-models-pool.md), so 10 to 19 jurors read a call, and not six or seven.
+
+**Fix.** [Two models no longer divide the members](../two-models-one-pool.md), which gives 75 to 79%. With three or more it is open, and that page has the attempts.
+
+**Test.** `test_with_several_models_colluders_are_in_at_most_81_percent_of_circles_by_day`, which is expected to fail with four models.

@@ -71,3 +71,9 @@ These are means of the seeds. Shares differ by about a point between runs, so a 
 | Deal slots in turn, or to the less loaded of two (model) | **0.05 to 0.13 s less.** Not built: junk listings could steer such a deal |
 
 The last is the headroom that is left. It needs a deal that is even and yet can't be steered. We had guessed that the rule of eviction mattered most, and it was the lot.
+
+## On real processes
+
+**The gains are not confirmed.** `b9fbc1be` and `afd8223f` ran in turn on 80 hosts, but we allowed each run 400 s, and all of the later commit's honest and lying networks needed longer. Ageing probably takes longer now.
+Among `brag+picky+haggle` hosts and four lying relays, p99 was 1.67 s before and 1.68 after on a quiet machine. On a second seed it was 1.74 and 3.14, with other tenants disturbing the later run. A third did not end.
+In one traced run among lying relays, much of the tail was lost shares and their repeats, which the simulator leaves out.

@@ -27,11 +27,12 @@ COUNTERS = (
     "model_audit_seconds",
     "declined_total",
 )
+INSTRUCTIONS = "Follow the notes with read_note, one at a time, until one has the code."
 NOTES = {
     "start": "No code here. Call read_note with the name 'garden'.",
     "garden": "No code here. Call read_note with the name 'cellar'.",
     "cellar": "No code here. Call read_note with the name 'attic'.",
-    "attic": "The code is 7391.",
+    "attic": "The code is 7391. Call nothing more. Now tell the user the code, in a plain sentence.",
 }
 QUESTIONS = (
     "The ferry to Norvik leaves at 14:05 from pier nine.\n\nWhen does the boat to Norvik depart?",
@@ -91,7 +92,9 @@ class Steps(agents.RunHooks):
         self.total += seconds
         calls = [item.arguments for item in response.output if item.type == "function_call"]
         cached = usage.input_tokens_details.cached_tokens
-        print(f"  {seconds:.1f} s: {usage.input_tokens} in, {cached} cached, {usage.output_tokens} out", calls)
+        print(
+            f"  {seconds:.1f} s: {usage.input_tokens} in, {cached} cached, {usage.output_tokens} out", calls
+        )
         self.meter.show()
 
 
@@ -101,7 +104,7 @@ def agent(args, run, meter):
         client = AsyncOpenAI(base_url=url + "/v1", api_key="any", max_retries=0)
         seeker = agents.Agent(
             name="seeker",
-            instructions=f"Job {run}. Follow the notes with read_note, one at a time, until one has the code.",
+            instructions=f"Job {run}. {INSTRUCTIONS}",
             model=agents.OpenAIChatCompletionsModel(args.model, client),
             model_settings=agents.ModelSettings(
                 temperature=0, max_tokens=60, tool_choice="required", parallel_tool_calls=False

@@ -108,3 +108,13 @@ def test_only_one_that_can_read_lets_a_conversation_begin_while_other_jurors_are
     else:
         town.gateway.auditor.trusted = frozenset([bytes(32)])
         assert failed(town, town.ask(tool_request())).code == "overloaded"
+
+
+def test_it_alone_reads_the_prompt_while_the_call_is_written():
+    town, friend, _ = with_a_friend(profile="mid")
+    heard, early = overhear(town), []
+    for host_id, host in town.hosts.items():
+        engine = host.juror._engine(STANDIN.name)
+        engine.read_ahead = lambda *_, juror=host_id: early.append((juror, len(heard)))
+    completed(town, town.ask(replace(tool_request(), must_call=True)))
+    assert early == [(friend, 0)]

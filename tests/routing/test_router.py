@@ -334,3 +334,18 @@ def test_a_departure_moves_few_prefixes_and_the_table_matches_a_fresh_one():
     after = homes(network.hosts)
     assert sum(old != new for old, new in zip(before, after, strict=True)) < 0.05 * len(keys)
     assert after == homes(Hosts(network.ledger))
+
+
+@pytest.mark.parametrize("speed", [15, 60, 250])
+def test_an_idle_cpu_is_given_time_for_a_template_and_for_the_block_that_its_cache_lacks(speed):
+    """Or it declines each turn, and a spare reads the conversation for nothing."""
+    network = Network([host_record(n, "m", speed) for n in range(5)])
+    router, template, question = network.router(), 35, "Why is the sky blue?"
+    assert network.turn(router, chat(question)).patience >= (template + 6) / speed
+    assert network.turn(router, chat(question, "hello", "and?")).patience >= (63 + template) / speed
+
+
+def test_a_host_that_claims_to_be_slow_gains_no_patience_for_unforeseen_tokens():
+    network = Network([*fleet(4), host_record(4, "m", 10)])
+    choice = network.route(request := chat("hi"), usable=lambda host: host.number == 4).next()
+    assert choice.patience <= Prompt.of(request).tokens / 10 + 0.26

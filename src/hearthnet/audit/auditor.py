@@ -155,9 +155,9 @@ class Auditor:
 
     def preview(self, request: Request, placement: Placement, exposure: Exposure, writer: Node) -> None:
         """Show a prompt to those who would be the first to hear this writer's answer."""
-        if not self.trusts_a_reader(writer, exposure):
-            plan = replace(self._plan(request.model, placement.salt), placement=placement)
-            send_previews(self._client, request, plan, exposure, writer)
+        trusted = frozenset(each.id for each in self._trusted_readers(request.model, exposure))
+        plan = replace(self._plan(request.model, placement.salt), placement=placement, trusted=trusted)
+        send_previews(self._client, request, plan, exposure, writer)
 
     def trusts_a_reader(self, host: Node, exposure: Exposure) -> bool:
         return any(each.operator != host.operator for each in self._trusted_readers(host.model, exposure))

@@ -50,7 +50,9 @@ def test_a_later_step_of_an_agent_costs_about_what_is_new_in_it():
         added.append(reading.ended - reading.asked - direct)
         talk += [Message("assistant", reading.text), Message("tool", text(400))]
     assert max(added[1:]) <= 0.7
-    assert town.total("model_audit_seconds") <= 6.11 * town.total("model_prefill_seconds")
+    # A hearing reads the last token of its preview again.
+    again = town.total("model_audits") / MID.speed
+    assert town.total("model_audit_seconds") - again <= 6.1 * town.total("model_prefill_seconds")
 
 
 def test_kept_jurors_each_get_a_salt_of_their_own_and_a_samples_juror_gets_none():

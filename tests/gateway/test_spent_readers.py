@@ -218,8 +218,8 @@ def test_a_tool_call_outlasts_a_true_limit_at_every_entry_with_one_carrier_dead(
     assert not lost_to("no_relays", network, reading)
 
 
-@pytest.mark.parametrize("fault", [False, pytest.param(True, marks=STRANDED)])
-def test_a_tool_call_outlives_one_dead_and_one_refusing_carrier(routes, monkeypatch, fault):
+@pytest.mark.parametrize(("seed", "fault"), [(1, False), (2, False), pytest.param(2, True, marks=STRANDED)])
+def test_a_tool_call_outlives_one_dead_and_one_refusing_carrier(routes, monkeypatch, seed, fault):
     """One of the six people runs three hosts, so a second host could be checked without a third's juror."""
     add_host = Network._add_host
     monkeypatch.setattr(
@@ -227,7 +227,7 @@ def test_a_tool_call_outlives_one_dead_and_one_refusing_carrier(routes, monkeypa
         "_add_host",
         lambda self, i, how, _: add_host(self, i, how, self._relay_operators[max(0, i - 2)]),
     )
-    network = Network(2, 6, 8, profile="mid").start()
+    network = Network(seed, 6, 8, profile="mid").start()
     routes.clear()
     reading = network.ask(tool_request("q0", seed=0))
     network.world.run(0.3)

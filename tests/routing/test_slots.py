@@ -6,10 +6,12 @@ from collections import Counter
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.cli import texts
 from hearthnet.gateway.outcome import Options
 from hearthnet.host.demand import SIGHTINGS, SLOT_SECONDS
+from hearthnet.host.texts import REVIEW_SECONDS
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.privacy.guessing import Trial, claim
 from hearthnet.lab.scripted import host_record
@@ -304,6 +306,32 @@ def test_declared_junk_gives_way_to_a_drawn_text_however_often_undrawn_prompts_u
     assert not any(trial.ask(RULES)[0] for _ in range(20))
     send(trial, RULES, [0])
     assert trial.ask(RULES)[0] > 900
+
+
+FALSE_LOTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing checks a claim of the lot")
+
+
+@pytest.mark.parametrize("reserved", [True, pytest.param(False, marks=FALSE_LOTS)])
+def test_junk_with_false_claims_of_the_lot_unpins_no_text_that_is_in_use(reserved):
+    send(trial := Trial(Random(1)), RULES, range(17))
+    (entry,) = (bulletin := trial.ledger.roster.bulletin).values()
+    bulletin[entry.tag] = replace(entry, reserved=reserved)
+    trial.world.run(REVIEW_SECONDS)
+    assert trial.ask(RULES)[0] > 900
+    for number, tokens in enumerate([48_000, 900, 900, 900]):
+        send(trial, chat(prose(f"junk {number}", tokens)), range(20))
+    assert trial.ask(RULES)[0] > 900
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each slot is expected to hold it")
+def test_a_listed_text_that_no_slot_can_pin_costs_a_prompt_no_further_readers():
+    network, rules = town(), Message("system", prose("long rules", 26_000))
+    for _ in range(2):
+        before = [host.queries for host in network.hosts.values()]
+        asked = rules, Message("user", f"{before}?")
+        network.finish(network.ask(Request("standin", asked, 1, max_tokens=1), Options(cache="public")))
+        network.world.run(30)
+    assert sum(host.queries > had for host, had in zip(network.hosts.values(), before, strict=True)) == 1
 
 
 def test_a_text_that_never_fits_is_tokenized_only_a_few_times_in_its_day():

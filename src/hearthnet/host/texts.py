@@ -6,7 +6,8 @@ that have left, and hosts that have restarted.
 Invariants:
 - Texts are kept in memory only, and handed on only while the bulletin names them.
 - A copy is checked against the bulletin's hash, so it may come from anyone.
-- Only drawn uses rank a pin. Its name covers its tag, so the same text under a made-up tag can't touch it.
+- Only drawn uses rank a pin. Anyone can claim those, so a text that the founders have reserved goes first.
+- A pin's name covers its tag, so the same text under a made-up tag can't touch it.
 """
 
 from collections.abc import Callable, Sequence
@@ -150,20 +151,20 @@ class Texts:
         if text := self._held.get(tag):
             if entry:
                 text.kept_until = now + GRACE_SECONDS
-            if slot:
+            if entry and slot:
                 text.pinned_until = now + GRACE_SECONDS
-                self._pin(tag + text.name, text)
+                self._pin(tag + text.name, text, inf if entry.reserved else text.rank(now))
             elif now >= text.kept_until:
                 self._forget(tag)
             elif now >= text.pinned_until:
                 self._unpin(tag)
 
-    def _pin(self, name: bytes, text: _Text) -> None:
+    def _pin(self, name: bytes, text: _Text, rank: float) -> None:
         """Each try tokenizes the text, so junk that never fits is tried ever more seldom."""
         engine, now = self._engine(), self._runtime.now()
         if (pinned := engine.pinned(name)) or now >= text.tried + text.pause:
             text.tried, text.pause = now, 0.0 if pinned else 2 * text.pause + RETRY_SECONDS
-            engine.pin(name, text.request, text.rank(now), text.head)
+            engine.pin(name, text.request, rank, text.head)
 
     def _duty(self, tag: bytes) -> tuple[Listing | None, bool]:
         """The tag's entry if this host should hold its text, and whether as a slot."""

@@ -57,6 +57,7 @@ The third row looks best, but those hosts were all alike. With the peak's mix, f
 made the gateway keep its other conversations from that host.
 
 A juror counts only jobs that are no longer than the polled prompt's class. At first it counted all, and then three long transcripts, shown to every juror, would have shut out all new conversations.
+Shorter ones [still could](bugs/one-flood-shut-out-new-conversations.md), so no one lane is now enough.
 
 **Cost.** Five small messages for a new conversation with tools, and no wait. A refused prompt has been read by a writer. Colluders who are 15% have most of 2.7% of polls (computed), and each such poll delays its conversations by 1.5 s.
 

@@ -20,6 +20,8 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [False claims of the lot unpin a text, and its prompts gain readers](false-lots-unpin-a-text.md)
+- [One user's flood shut out all new conversations with tools](one-flood-shut-out-new-conversations.md)
 - [With several models, silent colluders withhold held answers at night](silent-colluders-veto-in-a-divided-pool.md)
 - [With several models, colluders are in over 81% of circles](colluders-read-a-divided-pools-circles.md)
 - [Very slow disks lapse leases](slow-disks-lapse-leases.md)
@@ -71,6 +73,8 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A jury's hearings lost their lanes](hearings-lost-their-lanes.md)
+- [Previews showed jurors prompts that had no tools](previews-showed-prompts-without-tools.md)
 - [A failed answer was forgotten in a long closure](a-fail-was-lost-in-a-long-closure.md)
 - [An agent that rewrote its past lost its circle at most steps](an-agent-lost-its-circle-at-every-step.md)
 - [Circles gave colluders work, and jurors' time](what-circles-gave-colluders.md)

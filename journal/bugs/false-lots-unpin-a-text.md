@@ -1,0 +1,28 @@
+# False claims of the lot unpin a text, and its prompts gain readers
+
+Status: partly fixed
+
+A tester, a model, found it in simulation.
+
+**How it shows.** A stranger declares a text of 23,000 tokens, and sends 300 short requests that claim the lot for it. Among eight hosts, another text's first turns then took 2.2 s, not 0.2.
+No attack is needed if the text is too long for a pin: one of 26,000 tokens is read by three hosts for each first turn, and by one if it is not listed.
+
+| `experiments/routing/compare.py`: 60 hosts, `lie`, two seeds | p99, s | Readers of a prompt | Conversations that colluders read |
+|---|---|---|---|
+| 0.4.0, with no junk | 2.9 | 1.4 | 29% |
+| Aged, with no junk | 1.2 | 1.1 | 18% |
+| Junk takes every host's room for pins | **5.0** | 2.7 | **49%** |
+| ... and a query leaves the slots once one lacks the text | 5.4 | 2.7 | 59% |
+| ... and past three drawn uses the older text stays (`experiments/routing/older-pins-stay.patch`) | 1.8 | 1.2 | 23% |
+
+The junk was put there once, directly, and counted as the newest text.
+
+**Cause.** Drawn uses rank a pin, and nothing can check them. A slot has about 17 of a well-used text. A gateway gives a slot only the time for a hit, so one that lacks the text declines, and the next is asked.
+Each also reads the declined prompt, in case it returns.
+
+**Fix.** A text that the founders have reserved outranks all others.
+
+**What is left.** Other texts. The last row is the best lead. We didn't take it, since older junk still wins, and where room is short a text in slight use would keep a far more popular one out for good.
+
+**Tests.** In `tests/routing/test_slots.py`, `test_junk_with_false_claims_of_the_lot_unpins_no_text_that_is_in_use` is expected to fail unless the text is reserved.
+So is `test_a_listed_text_that_no_slot_can_pin_costs_a_prompt_no_further_readers`.

@@ -59,6 +59,9 @@ With `peak-ram`, `agents` has 0.76 s and `documents` 1.04.
 
 These are means of the seeds. Shares differ by about a point between runs, so a new network is level with 0.4.0, and not shown to be under it. With `agents`, colluders who behave read 30.5%, against 27.1%.
 
+A tester, a model, then tried 60 hosts on seeds 9101 and 9102. On a new network with `peak`, colluders read **0.4 to 3.4 points more** than in 0.4.0, under each of seven strategies. One of those had 3.2, and 1.0 on four further seeds.
+Aged, they read 1 to 17 points less under five of them. With `agents`, `chat`, `documents` and `flash` they read less on a new network too, and with `unshared` as much.
+
 ## What failed
 
 | Option | Result |

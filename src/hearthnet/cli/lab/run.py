@@ -37,7 +37,7 @@ def register(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     names = ", ".join([*catalog.SCENARIOS, "ledger", *catalog.STORIES])
     add("scenario", metavar="NAME|FILE", help=f"{names}, or a scenario as JSON")
-    add("--seed", type=options.count, default=1, help="decides the scenario, its traffic and its victims")
+    add("--seed", type=options.count, help="decides the scenario and its traffic; default: a file's, or 1")
     add(
         "--scene", action="append", choices=SCENES, metavar="NAME", help="in place of its faults: %(choices)s"
     )
@@ -70,6 +70,8 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
+    if args.seed is None:
+        args.seed = 1 if _is_story(args) or args.scenario in catalog.SCENARIOS else _saved(args).seed
     if args.trace:
         story.log.addHandler(logging.StreamHandler(sys.stdout))
         story.log.setLevel(logging.DEBUG)
@@ -102,7 +104,7 @@ def _scenario(args: argparse.Namespace, seed: int) -> Scenario:
     if args.scenario in catalog.SCENARIOS:
         scenario = catalog.SCENARIOS[args.scenario](seed)
     else:
-        scenario = read_json(Path(args.scenario), Scenario, "a scenario")
+        scenario = msgspec.structs.replace(_saved(args), seed=seed)
     fields: dict[str, Any] = msgspec.to_builtins(scenario) | {
         "parameters": msgspec.to_builtins(scenario.parameters)
     }
@@ -115,6 +117,10 @@ def _scenario(args: argparse.Namespace, seed: int) -> Scenario:
     scenario = with_scenes(scenario, args.scene) if args.scene else scenario
     scenario.check()
     return scenario
+
+
+def _saved(args: argparse.Namespace) -> Scenario:
+    return read_json(Path(args.scenario), Scenario, "a scenario")
 
 
 def _is_story(args: argparse.Namespace) -> bool:

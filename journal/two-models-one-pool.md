@@ -30,7 +30,10 @@ An epoch that was drawn divided stays so: the first state, which stored blocks b
 | 4 | Divided | Gathered | 14 (16) | 100% (100%) | 100% (100%) | 100% (100%) | 30,600 (36,100) |
 
 Over a day with quiet nights and fast growth, two models' worst hour was 1 in 25,604 from 100 members, and 1 in 26,629 from 200. When a pool in which colluders had gathered became whole,
-the worst of its open epochs was 1 in 25,935. None of this ran on real processes.
+the worst of its open epochs was 1 in 25,935. None of that ran on real processes.
+
+A tester, a model, ran 18 real hosts with juries of seven and the stand-in. No query of 644 failed while founders added a second model and a third, and retired one.
+Nor did any of 240 after a network of two models that 0.4.0 had made was killed and resumed. It found [one bug](bugs/a-sample-of-two-models-had-no-margin.md) by reading.
 
 ## Options for three models or more
 
@@ -40,6 +43,7 @@ they are 30 of their pool's 49. No mark both stops a majority's forgeries and pa
 | Option | Why not |
 |---|---|
 | Everyone judges every model | Run: three and four models then have the figures of the row in bold, and the bound could go. But every volunteer must hold all weights in memory, for up to 64 models. With 25%, 35% and 45% of 200 abstaining, only 197, 160 and 59 hosts could be served. It is `MODELS_HELD`, which the script varies |
+| Each member judges two by lot | Run by a tester at 200 members, with `divide` taking each lot's first two. With three models nothing is withheld, and colluders are in 78% of circles by lot, or 85% if gathered. Four are as two divided ones were. So it nearly cures three, but a third of those members would hold three models |
 | Bound a pool's colluders by the lot alone | Gathered colluders [passed 83% of forgeries](bugs/colluders-fill-one-models-pool.md) with four models |
 | Draw the lots anew each epoch | By argument: absent members keep seats, so colluders can have 2.5 times their share, and wake those whom one pool drew. Everyone would fetch every model, and no circle would outlast an epoch |
 | Give a guest its inviter's lot, or its operator's | By argument: colluders choose the inviter, and operators' keys are free |
@@ -51,5 +55,6 @@ they are 30 of their pool's 49. No mark both stops a majority's forgeries and pa
 - With two models and many members, all now fetch and load the second model, where half did. That memory comes out of `memory_gb`. Up to 46 members, all did already.
 - Those who lack it abstain while they fetch it, from the first epoch after the upgrade. They are a quarter of the pool if hosts serve the two evenly, and nearly half for a rare model,
   most of whose hosts are then not served until the downloads end.
+- A member whose own model is retired judges both of those that are left, so it holds three until its owner moves it.
 - An epoch's record lists each member twice. Its changes travel as differences.
 - It adds no wait. A held answer has three or four readers fewer by day.

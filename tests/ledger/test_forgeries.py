@@ -188,6 +188,13 @@ def test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forg
     assert releases(rig, "h0") and forgery_odds(rig, "h0", pool[:59]) <= TARGET
 
 
+def test_an_epoch_that_two_models_still_divide_allows_for_all_colluders_in_one_pool():
+    """The first is such an epoch, as is an earlier release's last."""
+    rig = Rig(hosts=200, both_models=True)
+    assert len(pool := sorted(pool_of(rig, "h0"))) < 120
+    assert releases(rig, "h0") and forgery_odds(rig, "h0", pool[:29]) <= TARGET
+
+
 DIVIDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Colluders can gather in one pool")
 
 

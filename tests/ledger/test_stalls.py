@@ -56,6 +56,19 @@ def test_a_sample_stands_for_a_large_network(live, serves):
     assert len(called) == SAMPLE and refused(rig) != serves
 
 
+@pytest.mark.parametrize("both_models", [False, True])
+def test_a_lucky_sample_does_not_hide_that_a_pool_is_one_juror_short(both_models):
+    """Of 700, 280 live. Over one sample in twenty finds so many of them."""
+    rig = Rig(hosts=700, both_models=both_models)
+    rig.next_epoch()
+    called = halt(rig)
+    lucky = 2 * len(called) // 5 + 8
+    rig.block(*map(rig.answer, called[:lucky]))
+    assert rig.roster.needed == 281 and refused(rig)
+    rig.block(*map(rig.answer, called[lucky : 3 * len(called) // 5]))
+    assert not refused(rig)
+
+
 def test_after_a_halt_each_model_waits_for_its_own_pool():
     rig = Rig(hosts=120, both_models=True)
     pool = rig.roster.pools[MODEL.name]

@@ -14,6 +14,7 @@ from itertools import islice
 from math import isqrt
 
 from hearthnet.crypto.hashing import digest, shuffled
+from hearthnet.ledger.jury import share_of
 from hearthnet.ledger.refusals import shortage
 from hearthnet.ledger.roster import Awaited, judging
 from hearthnet.ledger.state import calls
@@ -57,9 +58,9 @@ def _jurors(draft: Draft, silent: Set[int]) -> tuple[int, ...]:
     return tuple(sorted(draft.roster.pooled.intersection(silent).union(draft.registers.sample)))
 
 
-def _stand_for(silent: int, weight: int) -> int:
+def _stand_for(silent: int, size: int, weight: int) -> int:
     """How many jurors may be gone, if so many of a sample are silent. An estimate errs towards refusing."""
-    margin = isqrt(DEVIATIONS**2 * silent * max(0, SAMPLE - silent) // SAMPLE) if weight > ONE else 0
+    margin = isqrt(DEVIATIONS**2 * silent * max(0, size - silent) // max(1, size)) if weight > ONE else 0
     return (silent + margin) * weight // ONE
 
 
@@ -67,7 +68,9 @@ def _short_of(draft: Draft, silent: Set[int]) -> tuple[str, ...]:
     """The models that these jurors' absence would leave short, or that of all for whom the sample stands."""
     roster, registers, short = draft.roster, draft.registers, []
     for model, pool in sorted(roster.pools.items()):
-        sampled = _stand_for(len(pool.intersection(registers.sample)), registers.sample_weight)
+        # Pools that overlap each have more of the sample.
+        size = share_of(roster, model, SAMPLE * len(roster.pools))
+        sampled = _stand_for(len(pool.intersection(registers.sample)), size, registers.sample_weight)
         if shortage(roster, model, max(len(pool & silent), sampled)) and not shortage(roster, model):
             short.append(model)
     return tuple(short)

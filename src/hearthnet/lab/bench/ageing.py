@@ -53,12 +53,12 @@ async def replay(
             await ending.wait()
 
     async def send(line: _Line, slots: float) -> None:
-        prompts, lacking = cycle(line), 0.0
-        for number in range(max(len(line), int(WIDENING_SECONDS / gap)) if line else 0):
+        prompts, lacking, rounds = cycle(line), 0.0, int(WIDENING_SECONDS / gap)
+        for number in range(max(len(line), rounds) if line else 0):
             await asyncio.sleep(gap - GAP_SECONDS if number else gap * shard.index / shard.count)
             due = list(islice(prompts, max(1, int(WIDENING_SHARE * lacking / shard.count))))
             await asyncio.gather(*(_catch_up(gateway) for gateway, _ in due))
-            lacking = max(0.0, slots * shard.count - _width(*due[0]))
+            lacking = max(0.0, slots * shard.count - _width(*due[0])) if number < rounds else 0.0
             if not lacking and not (number < len(line) and _could_list(*due[0])):
                 return
             await asyncio.gather(*starmap(ask, due))

@@ -114,19 +114,20 @@ def agent(args, run, meter):
             tool_use_behavior=until_found,
         )
         print(url)
-        asyncio.run(seek(seeker, Steps(meter)))
+        asyncio.run(seek(seeker, Steps(meter), client))
 
 
 def until_found(context, results):
     return agents.ToolsToFinalOutputResult(results[-1].output == NOTES["attic"], "")
 
 
-async def seek(seeker, steps):
+async def seek(seeker, steps, client):
     """Calls are required until it has the code, so that every run has the same steps."""
     found = await agents.Runner.run(seeker, "What is the code? Begin with the note 'start'.", hooks=steps)
     seeker.model_settings.tool_choice = "auto"
     result = await agents.Runner.run(seeker, found.to_input_list(), hooks=steps, max_turns=1)
     print(f"  {steps.total:.1f} s in all: {result.final_output!r}")
+    await client.close()
 
 
 def chats(args, run, meter):

@@ -1,6 +1,6 @@
 """The cache against a plain backend, in which a block's state is its text, and which checks every order."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import count
 from math import inf
 from random import Random
@@ -39,8 +39,11 @@ class Device:
     places: count = field(default_factory=count)
     checkpoints: set[int] = field(default_factory=set)
     """The places of the blocks after which a rigid model can go on."""
+    texts: dict[int, bytes] = field(default_factory=dict)
+    """All of each sequence's tokens, with those after its last block."""
 
     def read(self, job, sequence, start, checkpoint):
+        assert self.texts.get(sequence, b"") == job.context[: start * TOKEN_BYTES]
         states = [state for _, state in self.sequences.setdefault(sequence, [])]
         assert states == states_of(job.context, start // BLOCK_TOKENS)
         job.read, job.running = start, True
@@ -52,12 +55,15 @@ class Device:
 
     def cut(self, sequence, tokens):
         blocks = self.sequences.pop(sequence, [])
+        self.texts[sequence] = self.texts.get(sequence, b"")[: tokens * TOKEN_BYTES]
         if tokens:
             self.sequences[sequence] = blocks[: tokens // BLOCK_TOKENS]
 
     def copy(self, source, target, tokens):
         blocks = self.sequences[target] = self.sequences[source][: tokens // BLOCK_TOKENS]
-        assert len(blocks) * BLOCK_TOKENS == tokens and len(self.sequences) <= self.room.sequences + 1
+        self.texts[target] = self.texts[source][: tokens * TOKEN_BYTES]
+        assert len(blocks) * BLOCK_TOKENS == tokens - self.room.exact * (tokens % BLOCK_TOKENS)
+        assert len(self.sequences) <= self.room.sequences + 1
         assert not self.room.rigid or blocks[-1][0] in self.checkpoints
 
     def save(self, sequence, copies):
@@ -69,6 +75,7 @@ class Device:
         assert min(copies) == len(self.sequences.get(sequence, ())) and not (self.room.rigid and min(copies))
         self.add(sequence, [self.copies[name] for name in copies.values()])
         self.checkpoints.add(self.sequences[sequence][-1][0])
+        self.texts[sequence] = self.sequences[sequence][-1][1]
 
     def keep(self, copies):
         self.copies = {name: state for name, state in self.copies.items() if name in copies}
@@ -81,6 +88,7 @@ class Host:
         self.time, self.device, self.jobs, self.hits = 0.0, Device(room), [], 0
         self.cache = Cache(lambda: self.time, self.device)
         self.sent: dict[bytes, set[bytes]] = {}
+        self.contexts: dict[bytes, set[bytes]] = {}
 
     def arrive(self, prompt, salt, texts=()):
         entry = self.cache.entry(prompt, Placement(salt, texts=texts))
@@ -88,6 +96,8 @@ class Host:
         public = [TEXTS[name] for name in texts if name in self.cache.pins]
         for state in states_of(prompt, entry.reach):
             assert state in self.sent.get(salt, ()) or any(text.startswith(state) for text in public)
+        if entry.length % BLOCK_TOKENS:
+            assert any(each.startswith(prompt[: entry.length * TOKEN_BYTES]) for each in self.contexts[salt])
         self.hits += entry.reach > 0
         self.jobs.append(job := Job(entry, prompt))
         self.note(job)
@@ -95,6 +105,7 @@ class Host:
 
     def note(self, job):
         if salt := job.entry.salt:
+            self.contexts.setdefault(salt, set()).add(job.context)
             self.sent.setdefault(salt, set()).update(states_of(job.context, len(job.context) // BLOCK_BYTES))
 
     def pin(self, name, rank):
@@ -111,6 +122,7 @@ class Host:
             self.cache.start(job.entry, job, length)
         job.read, blocks = min(job.read + tokens, length), self.device.sequences[job.entry.sequence]
         self.device.add(job.entry.sequence, states_of(job.context, job.read // BLOCK_TOKENS)[len(blocks) :])
+        self.device.texts[job.entry.sequence] = job.context[: job.read * TOKEN_BYTES]
         self.device.checkpoints |= {place for place, _ in blocks[job.entry.checkpoint - 1 :][:1]}
 
     def end(self, job):
@@ -126,13 +138,14 @@ def any_prompt(lots, earlier):
     return start[:cut] + lots.randbytes(TOKEN_BYTES * lots.randint(1, 200))
 
 
-@pytest.mark.parametrize("seed", range(48))
+@pytest.mark.parametrize("seed", range(80))
 def test_a_prompt_gets_only_its_own_tokens_and_only_by_its_salt_or_a_pin_that_it_names(seed, monkeypatch):
     lots, earlier = Random(seed), {}
     for limit, values in {"MAX_BRANCHES": [3, 16], "MAX_IDLE": [6, 1024]}.items():
         monkeypatch.setattr(cache, limit, lots.choice(values))
     sizes = [1500, 6000], [0, 2000, 20_000], [2560, 5120, inf], [0], [5, inf], [False, False, True]
-    host = Host(room := Room(*map(lots.choice, sizes)))
+    room = Room(*map(lots.choice, sizes))
+    host = Host(replace(room, exact=seed >= 48 and not room.rigid))
     for _ in range(600):
         job, event = lots.choice(host.jobs) if len(host.jobs) > lots.randrange(8) else None, lots.random()
         if not job and event < 0.1:

@@ -34,6 +34,8 @@ class Room:
     """How many contexts the device can hold."""
     rigid: bool = False
     """Whether a sequence can go back only to its checkpoint, and is saved whole, as a recurrent model's."""
+    exact: bool = False
+    """Whether it can go back to any token, and not only to the end of a block."""
 
 
 class Task(Protocol):

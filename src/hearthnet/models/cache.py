@@ -124,9 +124,9 @@ class Cache:
         if entry in self.pins.values():
             self._cut(entry, min(entry.held, entry.blocks) * BLOCK_TOKENS)
         elif entry.salt:
-            self._cut(entry, entry.held * BLOCK_TOKENS)
+            self._cut(entry, entry.length if self._room.exact else entry.held * BLOCK_TOKENS)
             entry.blocks, entry.touched = entry.reach, self._now()
-            entry.tokens = context[: entry.blocks * BLOCK_BYTES]
+            entry.tokens = context[: max(entry.blocks * BLOCK_BYTES, entry.length * TOKEN_BYTES)]
             self._idle[entry] = None
             for old in [other for other in self._idle if other.salt == entry.salt][:-MAX_BRANCHES]:
                 self._drop(old)
@@ -287,9 +287,18 @@ class Cache:
     def _take(self, entry: Entry) -> None:
         source, held, entry.copies = self._find(entry)
         if source is not entry:
-            self._backend.copy(source.sequence, entry.sequence, held * BLOCK_TOKENS)
-            entry.cells = source.cells[:held]
+            tokens = self._shared(entry, source, held)
+            self._backend.copy(source.sequence, entry.sequence, tokens)
+            entry.cells = source.cells[:held] + [next(self._names) for _ in range(held, _span(tokens))]
+            # A hit counts whole blocks, or one who shares a gateway could spell out another's prompt.
             self._gain(entry, held)
+            entry.length = tokens
+
+    def _shared(self, entry: Entry, source: Entry, blocks: int) -> int:
+        """The tokens of these blocks, and any after them that its own conversation has read too."""
+        if not (self._room.exact and entry.salt and entry.salt == source.salt):
+            return blocks * BLOCK_TOKENS
+        return min(source.length, common_blocks(entry.tokens[:-TOKEN_BYTES], source.tokens, TOKEN_BYTES))
 
     def _gain(self, entry: Entry, blocks: int) -> None:
         entry.hit = min(entry.hit, entry.length) + blocks * BLOCK_TOKENS - entry.length

@@ -9,9 +9,9 @@ BLOCK_TOKENS = 64
 BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES
 
 
-def common_blocks(one: bytes, other: bytes) -> int:
-    blocks = range(min(len(one), len(other)) // BLOCK_BYTES)
-    return bisect_left(blocks, True, key=lambda block: not other.startswith(one[: (block + 1) * BLOCK_BYTES]))
+def common_blocks(one: bytes, other: bytes, size: int = BLOCK_BYTES) -> int:
+    blocks = range(min(len(one), len(other)) // size)
+    return bisect_left(blocks, True, key=lambda block: not other.startswith(one[: (block + 1) * size]))
 
 
 @dataclass(eq=False, slots=True)

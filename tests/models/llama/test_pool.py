@@ -106,9 +106,37 @@ def test_a_member_of_a_circle_reads_each_token_once_in_any_role(driver, start, f
     host.pin(b"brief", chat(texts[0], "\0"), -1, salt=kept.salt)
     driver.run_until(lambda: host.pinned(b"brief") and not host._queue)
     # A hybrid can't go back to where the text ends.
-    assert passes[0][0].position == (0 if family == "lfm2" else 704)
+    assert passes[0][0].position == (0 if family == "lfm2" else 728)
     [new] = finish(driver, host, [request := chat(texts[0], "Hi")], [b"new"], (b"brief",))
     assert new.generation.cached_tokens == 704 and is_right(request, new)
+
+
+@pytest.mark.parametrize("family", [family for family in tiny.LAYERS if family != "lfm2"])
+def test_a_conversation_goes_on_from_the_very_token_and_its_count_shows_only_blocks(
+    driver, start, family, passes
+):
+    """Or one who shares the gateway could spell out another's question, a token at a time."""
+    (host, is_right), brief, starts = start(family), words(0, 710), []
+    finish(driver, host, [chat(brief, "abcdefgh")], [b"a"])
+    for question in "abcdefgh", "abcdefhh", "abcdhhhh", "abhhhhhh":
+        passes.clear()
+        [puller] = finish(driver, host, [request := chat(brief, question)], [b"a"])
+        starts.append(passes[0][0].position)
+        assert puller.generation.cached_tokens == 704 and is_right(request, puller)
+    assert starts == [puller.generation.prompt_tokens - 1, starts[3] + 4, starts[3] + 2, starts[3]]
+
+
+@pytest.mark.parametrize("family", [family for family in tiny.LAYERS if family != "lfm2"])
+def test_after_a_preview_a_juror_has_only_the_answer_to_read(driver, start, family, passes):
+    (host, _), (other, _), kept = start(family), start(family), Placement(b"kept")
+    [written] = finish(driver, other, [request := chat(words(0, 710), "Hi")], [b"other"])
+    for _ in range(2):
+        host.read_ahead(request, kept)
+        driver.run_until(lambda: not (host._background or host._unprepared))
+    passes.clear()
+    host.score(request, written.answer(), (grades := []).append, kept, held=True)
+    driver.run_until(grades.__len__)
+    assert grades == [Grade.PASS] and passes[0][0].position == written.generation.prompt_tokens - 1
 
 
 @pytest.mark.parametrize("family", tiny.LAYERS)
@@ -118,9 +146,10 @@ def test_branches_hit_their_trunk(driver, start, family, passes):
         passes.clear()
         [puller] = finish(driver, host, [request := chat(words(0, 710), words(number + 1, 300))], [b"a"])
         hits.append(passes[0][0].position)
-        assert hits[-1] == puller.generation.cached_tokens and is_right(request, puller)
+        assert hits[-1] - hits[-1] % BLOCK_TOKENS == puller.generation.cached_tokens
+        assert is_right(request, puller)
     # A hybrid learns where prompts part from the first one that does.
-    assert hits == [0, 0 if family == "lfm2" else 704, 704, 704]
+    assert hits == ([0, 0, 704, 704] if family == "lfm2" else [0, 728, 728, 728])
 
 
 @pytest.mark.parametrize("family", tiny.LAYERS)

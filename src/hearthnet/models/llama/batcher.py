@@ -116,7 +116,13 @@ class Batcher:
         self.context, self._pool = context, pool
         sequences = pool.size - (not pool.rigid)  # One is for the opening.
         self.room = Room(
-            plan.cache_tokens, plan.saved_tokens, plan.cells, plan.reserve, sequences, pool.rigid
+            plan.cache_tokens,
+            plan.saved_tokens,
+            plan.cells,
+            plan.reserve,
+            sequences,
+            pool.rigid,
+            exact=not pool.rigid,
         )
         drawing.library()  # Or the first pass would be timed with its compiling.
         # Work beside a step would otherwise hold up one of its threads, and with it all the others.

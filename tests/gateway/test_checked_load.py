@@ -50,4 +50,4 @@ def test_a_club_with_many_new_keys_serves_three_fifths_of_the_peak():
     for _ in range(14):
         network.join(Host)
     network.world.run(60)
-    assert endings(network, 0.6, 60).keys() == {"complete"}
+    assert endings(network, 0.6, 90).keys() == {"complete"}

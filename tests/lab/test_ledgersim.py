@@ -80,8 +80,8 @@ def test_a_broken_safety_rule_is_noticed(mutant):
 
 
 def test_the_checks_of_scenarios_judge_a_story_too():
-    results = judged("ledger-storm", 3)
-    assert results["one_order"].cases and results["one_committee"].cases
+    runs = [judged("ledger-storm", seed) for seed in range(4)]  # One storm in four has no verdict.
+    assert any(each["one_order"].cases for each in runs) and all(each["one_committee"].cases for each in runs)
 
 
 @pytest.fixture

@@ -495,3 +495,4 @@ and is not part of the project. All testers were models.
 - [One program's long queue shut out the others, and its own new queries](a-long-queue-shut-others-out.md)
 - [A new path showed the host that its gateway was crowded](a-new-path-showed-a-crowded-gateway.md)
 - [After a halt, a sample of two models' jurors had no margin](a-sample-of-two-models-had-no-margin.md)
+- [A cache hit told how many tokens of a guess were right](a-cache-hit-counted-single-tokens.md)

@@ -290,7 +290,6 @@ class Cache:
             tokens = self._shared(entry, source, held)
             self._backend.copy(source.sequence, entry.sequence, tokens)
             entry.cells = source.cells[:held] + [next(self._names) for _ in range(held, _span(tokens))]
-            # A hit counts whole blocks, or one who shares a gateway could spell out another's prompt.
             self._gain(entry, held)
             entry.length = tokens
 
@@ -301,7 +300,8 @@ class Cache:
         return min(source.length, common_blocks(entry.tokens[:-TOKEN_BYTES], source.tokens, TOKEN_BYTES))
 
     def _gain(self, entry: Entry, blocks: int) -> None:
-        entry.hit = min(entry.hit, entry.length) + blocks * BLOCK_TOKENS - entry.length
+        # A hit counts whole blocks, or one who shares a gateway could spell out another's prompt.
+        entry.hit = min(entry.hit, entry.length) + (blocks - entry.length // BLOCK_TOKENS) * BLOCK_TOKENS
         entry.held, entry.length = blocks, blocks * BLOCK_TOKENS
 
     def _update(self) -> None:

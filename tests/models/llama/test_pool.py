@@ -126,6 +126,14 @@ def test_a_conversation_goes_on_from_the_very_token_and_its_count_shows_only_blo
     assert starts == [puller.generation.prompt_tokens - 1, starts[3] + 4, starts[3] + 2, starts[3]]
 
 
+def test_a_guess_that_is_sent_twice_at_once_is_not_told_how_many_of_its_tokens_were_right(driver, start):
+    (host, _), brief = start("llama"), words(0, 710)
+    finish(driver, host, [chat(brief, "abcdefgh")], [b"a"])
+    guess = chat(brief, "abcdhh" + words(1, 300))
+    first, second = (each.generation.cached_tokens for each in finish(driver, host, [guess] * 2, [b"a"] * 2))
+    assert first < second and not second % BLOCK_TOKENS
+
+
 @pytest.mark.parametrize("family", [family for family in tiny.LAYERS if family != "lfm2"])
 def test_after_a_preview_a_juror_has_only_the_answer_to_read(driver, start, family, passes):
     (host, _), (other, _), kept = start(family), start(family), Placement(b"kept")

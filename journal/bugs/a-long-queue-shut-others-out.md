@@ -5,7 +5,7 @@ Status: fixed
 A tester, a model, found three faults in [the queue that waits](../a-queue-that-waits.md). On real processes, one program sent 200 queries a second for 65 s to six hosts, and then five a second. Another asked once a second.
 
 **It filled the gateway.** The limit of 7,680 places was for each flow, and a program's short and long prompts are two flows. The other program had 22 queries of 100 refused.
-The limit now counts all of a model's flows, and the largest gives way. None was refused. Overloads of two models at once can still fill the gateway.
+The limit now counts all flows, and the largest gives way. None was refused. At first it counted one model's, and a second tester filled every place with a batch and a few queries for another model.
 
 **It took every socket.** With a hard limit of 1,024 open files and 100 queries a second, the gateway could accept no one after 11 s. The other program's wait passed 40 s, and 16 of its 50 queries were answered.
 A gateway now has places for only seven eighths of its files, and all 50 were. A larger burst is now refused in part, where it waited unheard.
@@ -25,5 +25,5 @@ We tried these rules in the model of `tests/gateway/test_queue.py`, on 36 steep 
 
 On 36 new runs, the first rule gave 27 and the last none. It helps only below two thirds of capacity.
 
-**Tests.** `tests/gateway/test_queue.py::test_several_flows_together_leave_a_light_user_a_place`, `tests/end_to_end/test_few_files.py::test_a_queue_leaves_the_gateway_sockets_for_others` and
+**Tests.** `tests/gateway/test_queue.py::test_the_queues_of_two_models_together_leave_places_free`, `tests/gateway/test_queue.py::test_several_flows_together_leave_a_light_user_a_place`, `tests/end_to_end/test_few_files.py::test_a_queue_leaves_the_gateway_sockets_for_others` and
 `tests/gateway/test_queue.py::test_new_queries_keep_passing_what_a_steep_overload_began_with`.

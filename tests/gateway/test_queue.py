@@ -4,11 +4,15 @@ from functools import partial
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.gateway import refusals
 from hearthnet.gateway.core import MAX_OPEN_QUERIES
 from hearthnet.gateway.queue import FIRST_WINDOW, Queue
+from hearthnet.lab.network import Network
 from hearthnet.lab.world import World
+from hearthnet.models.standin import STANDIN, STANDIN_SMALL
+from tests.gateway.rig import request
 
 ROUND_TRIP = 0.1
 STREAMS = 40
@@ -328,6 +332,20 @@ def test_several_flows_together_leave_a_light_user_a_place(flows):
     light = Job(hosts, "light")
     hosts.world.run(0.5)
     assert 7000 < len(hosts.queue) < MAX_OPEN_QUERIES - 500 and not light.failure
+
+
+@pytest.mark.parametrize("shares", [(1, 1), (15, 1)], ids=["two batches", "a batch and a light user"])
+def test_the_queues_of_two_models_together_leave_places_free(shares):
+    network = Network(1, models=(models := (STANDIN, STANDIN_SMALL)), profile="mid").start()
+    network.gateway.places = 320
+    readings = [
+        network.ask(replace(request(f"Question {number}", number, max_tokens=4000), model=model.name))
+        for model, share in zip(models, shares, strict=True)
+        for number in range(320 * share // sum(shares))
+    ]
+    network.world.run(1)
+    assert sum(not each.endings for each in readings) == 300
+    assert shares == (1, 1) or not any(each.endings for each in readings[300:])
 
 
 class Opening(Job):

@@ -90,7 +90,7 @@ class Gateway:
             counters,
         )
         self._queues: defaultdict[str, Queue] = defaultdict(
-            lambda: Queue(runtime, runtime.clock.running, self.places)
+            lambda: Queue(runtime, runtime.clock.running, self.places, self._queues.values())
         )
         self._draining = False
         self._told = (self.ledger.roster.verdict_count, self.ledger.time)

@@ -12,7 +12,7 @@
 
 from bisect import bisect
 from collections import deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Collection, Hashable
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import takewhile
@@ -139,8 +139,14 @@ class _Flow:
 
 
 class Queue:
-    def __init__(self, runtime: Runtime, clock: Callable[[], float], places: int) -> None:
-        """`clock` times the waits. It stands still in a pause of the gateway, which shows no want of room."""
+    def __init__(
+        self, runtime: Runtime, clock: Callable[[], float], places: int, sharers: Collection["Queue"] = ()
+    ) -> None:
+        """`clock` times the waits. It stands still in a pause of the gateway, which shows no want of room.
+
+        `sharers` are the queues that have the same `places`, one for each model.
+        """
+        self._sharers = sharers
         self._runtime = runtime
         self._clock = clock
         self._most = int(FULL_SHARE * places)
@@ -251,9 +257,11 @@ class Queue:
         self._tick, now, clock = None, self._runtime.now(), self._clock()
         least, most = RETRY_SECONDS
         at_hosts = sum(flow.admitted for flow in self._flows.values()) - len(self._opening)
-        excess = sum(flow.open for flow in self._flows.values()) - self._most
+        everyone = [flow for queue in self._sharers or [self] for flow in queue._flows.values()]
+        excess = sum(flow.open for flow in everyone) - self._most
+        longest = max(everyone, key=lambda flow: len(flow.waiting), default=None)
         for flow in sorted(self._flows.values(), key=lambda flow: -len(flow.waiting)):
-            places, excess = flow.open - excess, 0
+            places = flow.open - (excess if flow is longest else 0)
             if flow.admitted > sum(each in flow.began for each in self._opening):
                 flow.busy_at = clock
             if at_hosts >= LEAST_SHARE:

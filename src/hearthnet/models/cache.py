@@ -11,6 +11,7 @@ Invariants:
 """
 
 import heapq
+from array import array
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, count
@@ -32,10 +33,11 @@ UNSETTLED_TOKENS = 16
 
 
 class Cache:
-    def __init__(self, now: Callable[[], float], backend: Backend) -> None:
+    def __init__(self, now: Callable[[], float], backend: Backend, end_tokens: Iterable[int] = ()) -> None:
         self.returns = Returns(now)
         self.pins: dict[bytes, Entry] = {}
         self._now = now
+        self._ends = tuple(array("I", [token]).tobytes() for token in end_tokens)
         self._backend = backend
         self._room = backend.room
         self._names = count()
@@ -297,7 +299,13 @@ class Cache:
         """The tokens of these blocks, and any after them that its own conversation has read too."""
         if not (self._room.exact and entry.salt and entry.salt == source.salt):
             return blocks * BLOCK_TOKENS
-        return min(source.length, common_blocks(entry.tokens[:-TOKEN_BYTES], source.tokens, TOKEN_BYTES))
+        tokens = min(source.length, common_blocks(entry.tokens[:-TOKEN_BYTES], source.tokens, TOKEN_BYTES))
+        # Only whole messages count, or the time saved would spell out the other's, a token at a time.
+        # Guard: test_a_conversation_goes_on_from_its_last_whole_message_however_much_of_the_next_is_guessed
+        if tokens < source.length - 1:
+            while tokens % BLOCK_TOKENS and not entry.tokens.endswith(self._ends, 0, tokens * TOKEN_BYTES):
+                tokens -= 1
+        return tokens
 
     def _gain(self, entry: Entry, blocks: int) -> None:
         # A hit counts whole blocks, or one who shares a gateway could spell out another's prompt.

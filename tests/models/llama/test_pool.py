@@ -106,13 +106,13 @@ def test_a_member_of_a_circle_reads_each_token_once_in_any_role(driver, start, f
     host.pin(b"brief", chat(texts[0], "\0"), -1, salt=kept.salt)
     driver.run_until(lambda: host.pinned(b"brief") and not host._queue)
     # A hybrid can't go back to where the text ends.
-    assert passes[0][0].position == (0 if family == "lfm2" else 728)
+    assert passes[0][0].position == (0 if family == "lfm2" else 720)
     [new] = finish(driver, host, [request := chat(texts[0], "Hi")], [b"new"], (b"brief",))
     assert new.generation.cached_tokens == 704 and is_right(request, new)
 
 
 @pytest.mark.parametrize("family", [family for family in tiny.LAYERS if family != "lfm2"])
-def test_a_conversation_goes_on_from_the_very_token_and_its_count_shows_only_blocks(
+def test_a_conversation_goes_on_from_its_last_whole_message_however_much_of_the_next_is_guessed(
     driver, start, family, passes
 ):
     """Or one who shares the gateway could spell out another's question, a token at a time."""
@@ -123,7 +123,7 @@ def test_a_conversation_goes_on_from_the_very_token_and_its_count_shows_only_blo
         [puller] = finish(driver, host, [request := chat(brief, question)], [b"a"])
         starts.append(passes[0][0].position)
         assert puller.generation.cached_tokens == 704 and is_right(request, puller)
-    assert starts == [puller.generation.prompt_tokens - 1, starts[3] + 4, starts[3] + 2, starts[3]]
+    assert starts == [737, 720, 720, 720]
 
 
 def test_a_guess_that_is_sent_twice_at_once_is_not_told_how_many_of_its_tokens_were_right(driver, start):
@@ -157,7 +157,7 @@ def test_branches_hit_their_trunk(driver, start, family, passes):
         assert hits[-1] - hits[-1] % BLOCK_TOKENS == puller.generation.cached_tokens
         assert is_right(request, puller)
     # A hybrid learns where prompts part from the first one that does.
-    assert hits == ([0, 0, 704, 704] if family == "lfm2" else [0, 728, 728, 728])
+    assert hits == ([0, 0, 704, 704] if family == "lfm2" else [0, 720, 720, 720])
 
 
 @pytest.mark.parametrize("family", tiny.LAYERS)

@@ -50,6 +50,27 @@ def test_it_takes_most_jurors_word_to_shut_new_conversations_out(liars, served):
     assert served or not any(host.engine.counters["model_audits"] for host in network.hosts.values())
 
 
+@pytest.mark.parametrize(("full_polls", "admitted"), [(2, [50] * 4), (8, [1, 2, 4, 50])])
+def test_room_returns_by_steps_but_only_after_more_full_polls_than_colluders_get(full_polls, admitted):
+    network = town()
+    polls = network.gateway.auditor.polls
+
+    def admits(full):
+        for host in network.hosts.values():
+            host.engine.is_behind = lambda tokens: full
+        polls.has_room(STANDIN.name, 100)
+        network.world.run(1)
+        taken = 0
+        while taken < 50 and polls.has_room(STANDIN.name, 100):
+            polls.take_room(STANDIN.name, 100)
+            taken += 1
+        network.world.run(0.6)
+        return taken
+
+    assert not any(admits(full=True) for _ in range(full_polls))
+    assert [admits(full=False) for _ in admitted] == admitted
+
+
 def served_in_a_flood(kind, signers=1):
     """A stranger sends each juror 3,500 tokens a second."""
     network, floods = town(gateways=2), documents(14_000, 1)

@@ -372,3 +372,14 @@ def test_new_conversations_wait_behind_their_own_batch_and_behind_later_turns():
     new.blocked = later.blocked = None
     hosts.world.run(1)
     assert later.waited and not new.waited and not new.failure
+
+
+@pytest.mark.parametrize(("own", "refused"), [(3, True), (4, False)])
+def test_a_growing_flow_waits_long_for_jurors_only_if_it_may_have_filled_them(own, refused):
+    hosts = Hosts(lengths=lambda: 100)
+    for _ in range(own):
+        Opening(hosts).blocked = None
+    hosts.world.run(2)
+    new = Opening(hosts)
+    hosts.world.run(5 if refused else 30)
+    assert bool(new.failure) == refused

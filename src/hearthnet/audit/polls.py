@@ -3,9 +3,15 @@
 A light user's gateway has no cases of its own to tell it. Nor can its host: fast ones have room long after
 the others, who are asked as often, have fallen behind. It takes most of a poll, and each is drawn anew, so
 colluders can only delay a few conversations by a second.
+
+Jurors feel a conversation only seconds after it begins. So while most polls are full, a clear one admits only
+a quota, and not every gateway's whole queue.
 """
 
+from collections import defaultdict
+from dataclasses import dataclass
 from functools import partial
+from math import inf
 
 from hearthnet.audit.messages import FULL, PETITIONS, Poll
 from hearthnet.ledger.jury import pool_of
@@ -19,21 +25,42 @@ LEAST_TOKENS = 512
 # The time between polls, while someone asks, and how long a result stands.
 GAP_SECONDS = 1.5
 STANDING_SECONDS = 2 * GAP_SECONDS
+# A full poll halves the next one's quota, down to one, and any other gap doubles it. From `FREE_QUOTA` on it
+# limits nothing. So it takes three full polls in a row to begin to, which colluders get once in 50,000.
+FREE_QUOTA, MOST_QUOTA = 8, 32
+
+
+@dataclass
+class _Room:
+    """What the polls about one length of prompt have shown."""
+
+    polled: float = -inf
+    full_until: float = -inf
+    quota: float = MOST_QUOTA
+    taken: int = 0
+    """The conversations that have begun since the last poll did."""
+
+
+def _poll(model: str, tokens: int) -> Poll:
+    return Poll(model, max(LEAST_TOKENS, 1 << tokens.bit_length()))
 
 
 class Polls:
     def __init__(self, client: Client) -> None:
         self._client = client
-        self._began: dict[Poll, float] = {}
-        self._full_until: dict[Poll, float] = {}
+        self._rooms = defaultdict[Poll, _Room](_Room)
 
     def has_room(self, model: str, tokens: int) -> bool:
         """By the last poll, so nothing waits for one. If that is old, another begins."""
-        poll, now = Poll(model, max(LEAST_TOKENS, 1 << tokens.bit_length())), self._client.runtime.now()
-        if poll not in self._began or now >= self._began[poll] + GAP_SECONDS:
-            self._began[poll] = now
+        room, now = self._rooms[poll := _poll(model, tokens)], self._client.runtime.now()
+        if now >= room.polled + GAP_SECONDS:
+            gaps = int(min(MOST_QUOTA, max(1, (now - room.polled) / GAP_SECONDS)))
+            room.polled, room.taken, room.quota = now, 0, min(MOST_QUOTA, room.quota * 2**gaps)
             self._begin(poll)
-        return now >= self._full_until.get(poll, now)
+        return now >= room.full_until and (room.taken < room.quota or room.quota >= FREE_QUOTA)
+
+    def take_room(self, model: str, tokens: int) -> None:
+        self._rooms[_poll(model, tokens)].taken += 1
 
     def _begin(self, poll: Poll) -> None:
         client, replies = self._client, list[bool]()
@@ -47,4 +74,7 @@ class Polls:
     def _on_reply(self, poll: Poll, asked: int, replies: list[bool], reply: bytes | Unanswered) -> None:
         replies.append(full := reply == FULL)
         if replies.count(full) == asked // 2 + 1:
-            self._full_until[poll] = self._client.runtime.now() + full * STANDING_SECONDS
+            room = self._rooms[poll]
+            room.full_until = self._client.runtime.now() + full * STANDING_SECONDS
+            if full:
+                room.quota = max(1, room.quota / 2) / 2  # The next poll doubles it.

@@ -7,7 +7,8 @@
   unless the uplink has room only for them.
 - A flow is served oldest first, unless its `Trend` shows that it has room for all that now come.
 - A query waits for up to half of its time, in a batch job or an overload, unless its flow is starved.
-- Jurors' room is for conversations under way. A new one waits long for it only behind its own flow's.
+- Jurors' room is for conversations under way. A new one waits long for it only behind its own flow's, and
+  only in a batch, or if those are enough to have filled the jurors.
 """
 
 from bisect import bisect
@@ -23,7 +24,7 @@ from cachetools import LRUCache
 
 from hearthnet.gateway import refusals
 from hearthnet.gateway.outcome import Failure
-from hearthnet.gateway.trend import SLOW_SECONDS, Trend
+from hearthnet.gateway.trend import SLOW_SECONDS, SWING_SECONDS, Trend
 from hearthnet.net.runtime import Runtime, Timer, uniform
 from hearthnet.routing.core import LEAST_SHARE
 
@@ -73,14 +74,17 @@ class Waiter(Protocol):
 
 @dataclass
 class _Flow:
+    since: float
     waiting: deque[Waiter] = field(default_factory=deque)
     """Answers under way, and then the rest by age."""
     open: int = 0
     """Its queries, waiting or not."""
+    batch: int = 0
+    """How many it began with, or 0 once it has had more open. A burst or a pool of workers never has."""
     cause: Failure | None = None
     """What it last had to wait for."""
     busy_at: float = -inf
-    """When it was last seen with a query under way."""
+    """When it was last seen waiting behind its own queries."""
     had_share_at: float = -inf
     """When its gateway was last seen with a light user's share."""
     began: dict[Waiter, tuple[float, float]] = field(default_factory=dict)
@@ -102,6 +106,8 @@ class _Flow:
             self.trend.note_empty(query.waiting_since)
         self.waiting.append(query)
         self.open += 1
+        if self.open > self.batch:
+            self.batch = self.open if query.waiting_since < self.since + SWING_SECONDS else 0
         self.trend.note_arrival(query.waiting_since, self.open)
 
     def next(self, now: float) -> Waiter:
@@ -166,7 +172,7 @@ class Queue:
 
     def add(self, query: Waiter) -> None:
         if query.flow not in self._flows:
-            self._flows[query.flow] = self._idle.pop(query.flow, _Flow())
+            self._flows[query.flow] = self._idle.pop(query.flow, _Flow(query.waiting_since))
         self._flows[query.flow].add(query)
         self._wake()
 
@@ -262,7 +268,9 @@ class Queue:
         longest = max(everyone, key=lambda flow: len(flow.waiting), default=None)
         for flow in sorted(self._flows.values(), key=lambda flow: -len(flow.waiting)):
             places = flow.open - (excess if flow is longest else 0)
-            if flow.admitted > sum(each in flow.began for each in self._opening):
+            # A light user's few answers are not what fills the jurors, and such users' backlogs add up.
+            enough = 1 if flow.batch else LEAST_SHARE
+            if flow.admitted - sum(each in flow.began for each in self._opening) >= enough:
                 flow.busy_at = clock
             if at_hosts >= LEAST_SHARE:
                 flow.had_share_at = clock

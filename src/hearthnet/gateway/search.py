@@ -94,6 +94,8 @@ class Search:
         """Whether the host should go on. Jurors were polled while it was asked, and may have no room."""
         if self._is_shut_out():
             return False
+        if self._opens:
+            self._auditor.polls.take_room(self.model.name, self._prompt.tokens)
         self._preview(host)
         return True
 

@@ -48,4 +48,41 @@ A shorter overload, in which no queue grows by eight, is not shed at all.
 Refusing every light user after 5 s would cure it, but would also refuse them in any passing hold-up, and small batch jobs always.
 
 **Tests.** `test_a_light_users_queue_stays_short_for_as_long_as_an_overload_lasts` and `test_a_light_user_who_asks_nothing_for_a_while_is_still_shed`.
-`test_tool_calls_are_quick_again_15_s_after_an_overload_by_many_light_users` has the shorter overload, and is expected to fail.
+`test_tool_calls_are_quick_again_15_s_after_an_overload_by_many_light_users` has the shorter overload.
+
+## Again, with polls
+
+With [the queue that waits](../a-queue-that-waits.md) and [polls of jurors](../what-jurors-keep.md#overload), the script's median was back at 44 s, and 7 of 18 calls were refused. A simulation showed three causes:
+
+- One answer at its jurors let a gateway keep its whole queue, as if that were a batch. About 100 calls were queued at relief, and 43 still were 10 s later.
+- One clear poll let a whole queue in. A gateway that so got four answers under way kept the rest of its queue too.
+- Six hosts now read each call. So the calm load keeps them 85% busy, and little is left to work a backlog off.
+
+**Fix.** A new conversation waits past 5 s only behind four of its own flow's answers, or behind one if the flow has not grown since it began. After three full polls in a row, clear ones admit a quota, which doubles.
+The script's median was then 11.8 s, with 2 of 18 refused (one run).
+
+| Simulated: refused, of calls sent 15 to 30 s later | The test's minute | 40 s of overload, three or four seeds |
+|---|---|---|
+| Before | 10 of 18 | |
+| Four under way, but only once the flow has had a refusal | | 33 of 54 |
+| Four under way while jurors are full, but for batches | 6 of 18 | 2 of 72 |
+| ... and the first clear poll after three full ones admits one | | 4 of 72 |
+| Four while hosts are full too, but for batches | 4 of 18 | |
+| **... and the quota** | 1 of 18 | 2 of 72 |
+| ... and a poll every second | 3 of 18 | 2 of 72 |
+
+Past the first two rows these differ by little more than chance. We kept the quota because a trace without it showed two gateways that still queued 16 old calls 10 s after relief.
+With no exception for batches, and no quota, the figures were 0 of 18 and 11 of 54, but a small batch is then refused.
+
+**Cost.** A program that adds calls over time, and has under four under way, is refused after 5 s on a full network. After a long run of full polls a queue takes up to 4.5 s longer to flow freely.
+Of the calls sent during the script's overload 90 are served, where 110 were. Batches of 60 calls from three and from six gateways lost nothing, and took 50 s, against 49 and 53.
+Colluders who are 15% get three full polls in a row once in 50,000 (computed). Who judges an answer, and for how long, is unchanged.
+
+**Still open.** Jurors stay near the level at which polls are full. For a minute calls take about 10 s, where 6 is usual at this load in simulation, and about one in twenty is refused.
+
+**The gateway's own gate stays.** It holds answers back while its findings are slow (`Auditor.has_room`), and removing it did not help here. Polls hold back only new conversations. Without the gate,
+an overload of later turns on the peak's mix of hosts completed 75 calls, not 89, and 34 ran out their deadlines, where none had. On equal hosts it costs a tenth of what is completed in an overload.
+And without it `test_a_club_with_many_new_keys_serves_three_fifths_of_the_peak` passed, so it may be too strict with young keys.
+
+**Tests.** `test_a_growing_flow_waits_long_for_jurors_only_if_it_may_have_filled_them` and `test_room_returns_by_steps_but_only_after_more_full_polls_than_colluders_get`.
+`test_no_tool_call_is_refused_15_s_after_a_minutes_overload_by_many_light_users` requires the median, and is expected to fail on its one refusal.

@@ -92,7 +92,7 @@ def test_entries_leave_two_thirds_of_the_jurors_or_are_only_one(seed):
 def test_no_operator_of_a_gateways_entry_reads_its_prompts_at_any_size(people, relays, entries):
     network, lot = network_with_shared_operators(1, relays, people, 1), Random(1)
     recording = Recording(network)
-    for options in (None, AUDITED) * 6:
+    for options in (None, AUDITED) * 20:
         completed(network, network.ask(marked_request(lot, 200, 20), options))
     assert len(network.gateway.client.entries.kept) == entries
     assert prompts_at_entry_operators(recording) == []

@@ -1,6 +1,6 @@
 # Checking 0.5.0 after its last fix
 
-*This ran on commit `900bafe7`. The recorder and its judge are testers', and are not in the repository.*
+*This ran on commit `900bafe7`. The recorder and its judge are testers', and are not in the repository. [A later record](checking-agents-and-apps.md) traced such cache hits to a query's own retry.*
 
 **Problem.** The middle relay, the ledger's lane, listed texts, held answers' readers and `pause` all came after the previous record.
 

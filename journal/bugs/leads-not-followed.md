@@ -36,8 +36,9 @@ Leads that proved to be bugs have their own pages.
 | Ledger | With 2.2 s between relays, 18 of 120 queries were refused once, on a machine with twice as many busy processes as cores. On a quiet one, two runs refused none, as did two of 0.4.0 (seen) |
 | Lab | Seed 1200063 broke `outages_refuse`: 2 of 193 refusals said `no_jury` while the committee's majority was down. Nothing was served, and 0.4.0 passes that seed. So does `33b24590`, which fixed [a like fault](a-woken-seat-blamed-the-hosts.md). Seeds 1200089 and 1200094 break `completions` and `service_returns`, in 0.4.0 too (seen, not traced) |
 | Demo | It says that the prompt travels as three shares, though a gateway with under six entries sends two |
-| Lab | Seed 1300042 breaks `completions`: in calm, 10 of 381 queries don't complete, the first as `overloaded`. Of its 27 hosts, 4 cheat and 16 get home links. `28838c51` passes that scenario (seen, not traced) |
-| Cache | Just after a relay died, a stranger's copy of a `private` prompt [once reported 256 cached tokens](../checking-0-5-0.md#the-record), probably from its own earlier attempt. About 24 s after halts, 3 uses of a listed text missed (both seen, not traced) |
+| Lab | Seed 1400078 [refuses one query](../checking-agents-and-apps.md#random-scenarios) as `no_jury`, since only three of four readers seem away behind a paused relay (seen, traced) |
+| Gateway | Early in a partition, [4 of 747 refusals](../checking-agents-and-apps.md#the-record) said that jurors had no room. On a crowded machine, a burst of 1,000 queries once ended 1.5 s after their deadline (both seen, not traced) |
+| Cache | About 24 s after halts, [3 uses of a listed text missed](../checking-0-5-0.md#the-record) (seen, not traced) |
 | Sleep | No real machine has been suspended, so Linux's signal of waking has never been received |
 
 **Not tried by any tester:** four-week lapses, `daily_gb` across midnight, floods of transactions, pools of over 46 jurors, and a trained thinking model.

@@ -157,6 +157,7 @@ and a [glossary](../docs/glossary.md).
 | [Eviction beside pins](eviction-beside-pins.md) | Trim 0.4 s from each, and then whole contexts. Only room moves the tail |
 | [The gap to llama-server](the-gap-to-llama-server.md) | Huge pages close it for one stream, and the rest is the scheduler's on purpose |
 | [A model worth asking](a-model-worth-asking.md) | Granite 3.3 at 4 bits, a disk limit for judged models, and calibration on every core |
+| [Real clients on real models](real-clients-on-real-models.md) | On a CPU a few dozen tokens take seconds, so keep the last block and allow for the template |
 | [Own forms of call](own-forms-of-call.md) | Find a template's form of tool call by rendering one, and translate it before the hold-back |
 | [Does the template show it?](does-the-template-show-it.md) | Render each request with labels first, and rearrange or refuse what a template would drop |
 | [Between two steps](between-two-steps.md) | Draw in C on llama.cpp's threads, do the rest beside the step, and keep a stream's cells together |

@@ -28,7 +28,7 @@ Our second was an empty pin that its first reader fills. Then a stranger could p
 
 ## Early reading
 
-A circle is sent the prompt when its writer is, and reads it as a host reads a declined prompt: behind every accepted one. The hearing then costs the answer and half a block.
+A circle is sent the prompt when its writer is, and reads it as a host reads a declined prompt: behind every accepted one. The hearing then costs the answer, and on the stand-in half a block.
 It is sent only if a call is required or the last message is a tool's result, or a chat that merely offers tools would have seven readers.
 A new conversation's is sent once its writer has accepted, so that a refused one costs the circle nothing.
 

@@ -73,6 +73,7 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [Idle CPU hosts declined each turn, and a spare read it too](idle-cpu-hosts-declined-each-turn.md)
 - [A jury's hearings lost their lanes](hearings-lost-their-lanes.md)
 - [Previews showed jurors prompts that had no tools](previews-showed-prompts-without-tools.md)
 - [A failed answer was forgotten in a long closure](a-fail-was-lost-in-a-long-closure.md)

@@ -2,20 +2,26 @@
 
     python experiments/real_models/clients.py agent|chats|penalties MODEL URL... [--devnet DIR] [--cache own]
 
-It needs the package `openai-agents`, and not Hearthnet. The addresses are asked in turn.
+`agent` needs the package `openai-agents`. The addresses are asked in turn.
+`--quick` alone runs `chats` on a devnet of the stand-in.
 """
 
 import argparse
 import asyncio
 import json
+import sys
+from importlib.util import find_spec
 from itertools import product
 from pathlib import Path
 from random import Random
+from tempfile import TemporaryDirectory
 from time import perf_counter as clock
 from urllib.request import urlopen
 
-import agents
 from openai import AsyncOpenAI, OpenAI
+
+if find_spec("agents"):
+    import agents
 
 COUNTERS = (
     "model_prompt_tokens",
@@ -74,13 +80,12 @@ class Meter:
                 print(f"    host {index}:", ", ".join(risen))
 
 
-@agents.function_tool
 def read_note(name: str) -> str:
     """Returns the text of a note."""
     return NOTES.get(name, "No such note.")
 
 
-class Steps(agents.RunHooks):
+class Steps:
     def __init__(self, meter):
         self.meter, self.began, self.total = meter, 0.0, 0.0
 
@@ -99,6 +104,9 @@ class Steps(agents.RunHooks):
 
 
 def agent(args, run, meter):
+    class Hooks(Steps, agents.RunHooks):
+        pass
+
     agents.set_tracing_disabled(True)
     for url in args.urls:
         client = AsyncOpenAI(base_url=url + "/v1", api_key="any", max_retries=0)
@@ -109,12 +117,12 @@ def agent(args, run, meter):
             model_settings=agents.ModelSettings(
                 temperature=0, max_tokens=60, tool_choice="required", parallel_tool_calls=False
             ),
-            tools=[read_note],
+            tools=[agents.function_tool(read_note)],
             reset_tool_choice=False,
             tool_use_behavior=until_found,
         )
         print(url)
-        asyncio.run(seek(seeker, Steps(meter), client))
+        asyncio.run(seek(seeker, Hooks(meter), client))
 
 
 def until_found(context, results):
@@ -165,7 +173,20 @@ def penalties(args, run, meter):
         print(penalty, "same" if len(set(texts)) == 1 else texts)
 
 
-if __name__ == "__main__":
+def quick():
+    from hearthnet.lab.devnet import Devnet
+
+    with (
+        TemporaryDirectory() as folder,
+        Devnet(Path(folder), "--relays", 6, "--hosts", 5, "--profile", "instant") as network,
+    ):
+        args = argparse.Namespace(model="standin", urls=[network.gateway.url], cache="own")
+        chats(args, 1, Meter(network.folder))
+
+
+if sys.argv[1:] == ["--quick"]:
+    quick()
+else:
     trials = {trial.__name__: trial for trial in (agent, chats, penalties)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("trial", choices=trials)

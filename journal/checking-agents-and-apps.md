@@ -48,7 +48,7 @@ We ran 142, up to 15 at a time, on `6581047f` and later commits. Seven more are 
 | Script that failed | What we found |
 |---|---|
 | `outage_is_called_overload` | [A regression](bugs/an-outage-blamed-the-processor.md), now fixed |
-| `tool_calls_stay_slow_after_overload` | [A regression](bugs/tool_calls_stay_slow_after_overload.md): one call under way let a light user's whole queue wait |
+| `tool_calls_stay_slow_after_overload` | [A regression](bugs/tool_calls_stay_slow_after_overload.md): one call under way let a light user's whole queue wait. After the fix it held in one run, with a median of 13 s and 2 of 18 calls refused |
 | `starved_relays_starve_their_ledger`, `system_prompt_before_a_document_is_not_cached` | Known limits |
 | `deadline_missed_in_burst` | It asks for idle cores, and 0.4.0 failed here too. Of 1,000 queries with a 1 s deadline, some ended over 0.25 s late in 3 of 7 runs, once by 1.5 s. Under 0.4.0 they did in 1 of 4, by 0.31 s. None completed in six of our runs, and 31 to 52 did in three of its. That may be a regression, and needs a quiet machine |
 | `silent_entries_cut_a_gateway_off`, `slow_links_halt_the_ledger` | They failed while their networks took 90 s just to start, and each held in one rerun with fewer beside it |

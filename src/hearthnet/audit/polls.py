@@ -26,7 +26,7 @@ LEAST_TOKENS = 512
 GAP_SECONDS = 1.5
 STANDING_SECONDS = 2 * GAP_SECONDS
 # A full poll halves the next one's quota, down to one, and any other gap doubles it. From `FREE_QUOTA` on it
-# limits nothing. So it takes three full polls in a row to begin to, which colluders get once in 50,000.
+# limits nothing. So it takes three full polls in a row, which colluders get once in 50,000 by day.
 FREE_QUOTA, MOST_QUOTA = 8, 32
 
 

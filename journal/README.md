@@ -133,6 +133,7 @@ and a [glossary](../docs/glossary.md).
 | [Gateways on Windows and macOS](gateways-on-windows-and-macos.md) | Completion ports, and wheels for macOS 13 |
 | [Invitation links](invitation-links.md) | A key that signs the newcomer's id, and of which the ledger learns when it is used |
 | [Parameters that founders can change](voted-parameters.md) | Three overrides on the roster, and why there are no more |
+| [Figures of earlier commits](earlier-figures.md) | Releases 0.1.0 to 0.4.0, and their runs on many machines |
 | [A library for checking schemas](a-library-for-schemas.md) | `jsonschema-rs` is faster, but has no budget, so ours stays |
 | [Checking real models](checking-real-models.md) | Sign the logits of keyed tokens, and keep doubt apart from proof |
 | [Batching on llama.cpp](batching-llama.md) | Cache prefixes as blocks outside its pool, and size prefill slices by time |

@@ -1,7 +1,7 @@
 # Comparing 0.4.0 with 0.3.0
 
 We ran the same comparison five times while 0.4.0 was being fixed, on one kind of machine and on seeds 801 to 803.
-[The manual](../docs/performance.md#040-beside-030) has the command and the last, of `2c199d5`. These are the first four.
+[The manual](earlier-figures.md#040-beside-030) has the command and the last, of `2c199d5`. These are the first four.
 
 ## At `057ad84`
 
@@ -152,7 +152,7 @@ The machine was quieter, so we can't say how much of that is the code's. Again o
 ## The six mechanisms, before the cache
 
 **The time to the first token is about the same, and the overlay takes about 12% more CPU.** A 32-core AMD EPYC virtual machine ran 0.4.0 (`12d39c3e`) and `2d98e9c9` in turn, on seeds 4401 to 4403.
-Three new networks ran side by side, with the [same commands](../docs/performance.md#040-beside-030). Each had about 2,700 queries, and no answer was wrong. Later fixes, and stallers, were not measured.
+Three new networks ran side by side, with the [same commands](earlier-figures.md#040-beside-030). Each had about 2,700 queries, and no answer was wrong. Later fixes, and stallers, were not measured.
 
 | Hosts | Figure | 0.4.0 | `2d98e9c9` |
 |---|---|---|---|

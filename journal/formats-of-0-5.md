@@ -15,7 +15,7 @@ juries, following and founders' votes. So their formats are agreed together, and
 
 | Work | On the wire | Stored |
 |---|---|---|
-| Witnesses, seats and young keys | The roll call, `Vouch`, a frame's mark, and requests for receipts and skipped hand-overs | Trees, exemptions and ages. A head names its verdicts and the hand-over before it. An operator's waiver is in `ledger/waived` until it is spent, and `ledger/waivable` has the epoch before which another needs no wait |
+| Witnesses, seats and young keys | The roll call, an `Inquiry` that names who has been heard, `Vouch`, a frame's mark, and requests for receipts and skipped hand-overs | Trees, exemptions and ages. A head names its verdicts and the hand-over before it. An operator's waiver is in `ledger/waived` until it is spent, and `ledger/waivable` has the epoch before which another needs no wait |
 | The middle relay | A third box, a cell for its hop, and sealed faults | Nothing |
 | Listed texts | A request names its listed texts, and a drawn one carries its gateway's tag. It may leave such a text out. Slots ask each other for texts | The bulletin's entries. Those of 0.4.0 lasted minutes, and are dropped at the upgrade. No text is stored |
 | Circles | The petitions `Preview` and `Poll`. A hearing may leave a listed text out | Nothing. A circle is drawn from the gateway's secret |

@@ -1,7 +1,7 @@
 # The peak among colluders
 
 **Problem.** Earlier runs of the whole peak were short, had no epoch turn, or pinned the audit rate. The last had 546 refusals on two machines that nobody could explain.
-This one ran for 30 minutes at `c770d0f` with default settings. Its figures are in [the manual](../docs/performance.md#the-peak-on-61-machines). It was run once. What it found on crowded gateways was later [reproduced on one machine and reduced](gateways-short-of-cpu.md).
+This one ran for 30 minutes at `c770d0f` with default settings. Its figures are in [the manual](earlier-figures.md#the-peak-on-61-machines). It was run once. What it found on crowded gateways was later [reproduced on one machine and reduced](gateways-short-of-cpu.md).
 
 ## Each minute
 

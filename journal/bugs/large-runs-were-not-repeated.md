@@ -86,7 +86,7 @@ closed, so we take it for a dial that began as its process ended. It was not fol
 ## An outage on 480 to 640 hosts
 
 To find the most that the machine carries, we grew the network, with relays, gateways, cheats and load in proportion. We paused half of the relays for 35 s at 55 s,
-and killed 5% of the hosts at 130 s. [Performance](../../docs/performance.md#an-outage-among-480-hosts) has the method.
+and killed 5% of the hosts at 130 s. [Performance](../earlier-figures.md#an-outage-among-480-hosts) has the method.
 Each size ran once, on seeds 2311 to 2313. Each cell has 0.3.0 and then `d63faac`.
 
 | | 480 hosts | 560 hosts | 640 hosts |
@@ -177,7 +177,7 @@ Bisection ends at `f352de95`, where 8.9 s become 15.4. But that seems to be chan
 
 ## 480 hosts at `ed80740`
 
-We ran the same seeds once more beside 0.3.0, with the same traces. [Performance](../../docs/performance.md#an-outage-among-480-hosts) has the figures.
+We ran the same seeds once more beside 0.3.0, with the same traces. [Performance](../earlier-figures.md#an-outage-among-480-hosts) has the figures.
 **`service_returns` failed in all three runs, and `completions` in two.** No other check failed, and none in the two runs of 0.3.0 that gave a report.
 
 The median waking seat called the roll 4.0, 2.3 and 0.7 s after the relays' return, and voted 5 s later. Every `overloaded` was `processor_full`.

@@ -68,7 +68,7 @@ It ended after 232 s. Of 2,762 queries, 122 (4.4%) were refused as `overloaded`,
 The median added wait was 8.3 s without tools and 16.7 s with them, and a tenth of either kind waited over 51 s. On the quiet machine 0.3.0's medians were 0.6 and 2.9 s.
 The load generator itself was 1.6 s late at p99, so the run may overstate the cost, and it doesn't show how much the fixes gained.
 
-[At `a302dfe`](../comparing-releases.md#at-a302dfe), with six minutes allowed, all three runs ended. They refused 2.3, 6.2 and 5.8%, none of them with tools, where `057ad84` had refused 7.8, 9.4 and 9.2%. [The manual](../../docs/performance.md#040-beside-030) has the later runs of `2c199d5`.
+[At `a302dfe`](../comparing-releases.md#at-a302dfe), with six minutes allowed, all three runs ended. They refused 2.3, 6.2 and 5.8%, none of them with tools, where `057ad84` had refused 7.8, 9.4 and 9.2%. [The manual](../earlier-figures.md#040-beside-030) has the later runs of `2c199d5`.
 The median added wait was 8.9, 5.4 and 7.3 s. No other query failed, and none was wrong.
 
 ## What was tried and not kept

@@ -87,6 +87,6 @@ And without it `test_a_club_with_many_new_keys_serves_three_fifths_of_the_peak` 
 **Tests.** `test_a_growing_flow_waits_long_for_jurors_only_if_it_may_have_filled_them` and `test_room_returns_by_steps_but_only_after_more_full_polls_than_colluders_get`.
 `test_no_tool_call_is_refused_15_s_after_a_minutes_overload_by_many_light_users` requires the median, and is expected to fail on its one refusal.
 
-**The fix was too sharp at first.** In a club of five, a program with a long backlog had ten calls refused because it had three answers under way for 5 s, not four.
-Counting a flow as a batch until it doubled, or after any burst, did not cure that. Now a flow that has had four under way keeps its backlog until it grows past its size at that time.
-With that rule, five of six seeds refuse no call after the minute's overload. The sixth is the test that is expected to fail.
+**The fix was too sharp at first.** In a club of five, a program with a long backlog had ten calls refused, because for 5 s it had three answers under way, not four.
+The four now include a query that is still seeking its host. Counting a flow as a batch until it doubled, or after any burst, did not cure it. Letting any flow that
+had once had four keep its backlog did, and five of six seeds then refused no call after the minute's overload. But calls 15 s after one user's overload took 2.6 s, not 1.7.

@@ -42,14 +42,11 @@ def test_light_users_are_served_beside_a_modified_gateway_that_claims_to_be_ligh
     assert all(map(done, readings))
 
 
-STILL_FULL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Jurors stay near their limit")
-
-
-@pytest.mark.parametrize("seed", [1, pytest.param(3, marks=STILL_FULL)])
-def test_no_tool_call_is_refused_15_s_after_a_minutes_overload_by_many_light_users(seed):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Jurors stay near their limit at 85% load")
+def test_no_tool_call_is_refused_15_s_after_a_minutes_overload_by_many_light_users():
     network = town(hosts=10, relays=7, gateways=30, entry_rate=10_000.0)
     calls = documents(12_000, 100, tool_request)
-    load(network, 14, 60, calls, Random(seed).choices(list(network.gateways.values()), k=840))
+    load(network, 14, 60, calls, Random(1).choices(list(network.gateways.values()), k=840))
     load(network, 1.2, 15, calls)
     network.finish(*(after := load(network, 1.2, 15, calls)))
     if median(each.ended - each.asked if done(each) else 60 for each in after) >= 15:

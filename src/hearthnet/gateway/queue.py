@@ -80,7 +80,7 @@ class _Flow:
     open: int = 0
     """Its queries, waiting or not."""
     batch: int = 0
-    """Its size when it began, or had a light user's share under way. 0 once it has grown past that."""
+    """How many it began with, or 0 once it has had more open. A burst or a pool of workers never has."""
     cause: Failure | None = None
     """What it last had to wait for."""
     busy_at: float = -inf
@@ -269,10 +269,8 @@ class Queue:
         for flow in sorted(self._flows.values(), key=lambda flow: -len(flow.waiting)):
             places = flow.open - (excess if flow is longest else 0)
             # A light user's few answers are not what fills the jurors, and such users' backlogs add up.
-            under_way = flow.admitted - sum(each in flow.began for each in self._opening)
-            if under_way >= LEAST_SHARE:
-                flow.batch = max(flow.batch, flow.open)
-            if under_way and flow.batch:
+            enough = flow.batch or flow.admitted >= LEAST_SHARE
+            if enough and flow.admitted > sum(each in flow.began for each in self._opening):
                 flow.busy_at = clock
             if at_hosts >= LEAST_SHARE:
                 flow.had_share_at = clock

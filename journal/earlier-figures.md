@@ -1,48 +1,8 @@
 # Figures of earlier commits
 
-[docs/performance.md](../docs/performance.md) has replaced these. Each is of the commit that it names, up to commit `900bafe7`.
+[docs/performance.md](../docs/performance.md) has replaced these. Each is of the commit that it names, up to commit `12d39c3e`.
 
 Model time is emulated, and every answer is compared with the reference. Times are added seconds to the first token, on seeds that nothing was tuned on.
-
-## Listed texts beside 0.4.0
-
-**On an aged network the median and p99 fall by about half. A new network is no faster, and can be slower. The overlay takes about 30% more CPU.**
-The targets for p99 are missed among honest hosts (1.0 s) and with main memory (0.8 s) in two runs of three, and among liars (1.2 s) in all.
-
-A 32-core AMD EPYC virtual machine ran 0.4.0 (`12d39c3e`) and `900bafe7` in turn, on seeds 5301 to 5303. Three networks ran side by side, with the [commands below](#040-beside-030) and `--age 7200`.
-0.4.0 has no such option, and age hardly helps it. Each network had about 2,700 queries, and all were complete and right. `--age` is [shown](ageing-a-benchmark.md) to give the hits that waiting gives, but not yet its times.
-
-| Hosts | Figure | 0.4.0 | `900bafe7`, aged |
-|---|---|---|---|
-| Honest | Median | 0.48, 0.41, 0.47 | 0.23, 0.23, 0.23 |
-| | p99 | 2.44, 2.22, 2.28 | 1.05, 1.01, 0.95 |
-| | Cache hits, % | 51, 51, 47 | 84, 85, 86 |
-| | Prefill, s a query | 0.60, 0.62, 0.62 | 0.24, 0.26, 0.24 |
-| | Hosts that read a prompt | 1.33, 1.30, 1.36 | 1.07, 1.08, 1.05 |
-| | Relays' KB a query | 39, 38, 40 | 37, 37, 37 |
-| | Overlay CPU, ms a query | 65, 52, 51 | 69, 69, 65 |
-| 15% liars | Median | 0.48, 0.43, 0.46 | 0.23, 0.23, 0.23 |
-| | p99 | 3.11, 2.77, 2.71 | 1.49, 1.43, 1.41 |
-| | Upper bound on queries that colluders read, % | 28, 30, 24 | 19, 16, 20 |
-| 15% stallers | Median | 0.63, 0.58, 0.57 | 0.27, 0.28, 0.30 |
-| | p99 | 3.60, 2.95, 3.14 | 1.75, 1.66, 2.03 |
-| | Upper bound on queries that colluders read, % | 41, 44, 36 | 22, 32, 34 |
-
-Other tenants disturbed the first run of each: the machine's cores waited 729 and 157 s in all, against under 4 s in the rest.
-
-Honest hosts on a new network, and on an aged one with `--profile peak-ram`, ran in the same way at the earlier `d9013611`, on seeds 5201 to 5203. 0.4.0 lacks that profile too.
-
-| Network | Figure | 0.4.0 | `d9013611` |
-|---|---|---|---|
-| New | Median | 0.43, 0.49, 0.48 | 0.51, 0.53, 0.45 |
-| | p99 | 2.45, 3.21, 2.57 | **2.68, 4.17**, 2.49 |
-| | Cache hits, % | 55, 47, 50 | 56, 47, 57 |
-| | Relays' KB a query | 38, 40, 41 | 63, 63, 55 |
-| Aged, with main memory | Median | 0.44, 0.54, 0.47 | 0.27, 0.22, 0.22 |
-| | p99 | 2.21, 3.28, 2.52 | 0.92, 0.77, 0.84 |
-| | Cache hits, % | 54, 45, 50 | 92, 91, 91 |
-
-Other tenants disturbed these runs. The machine's cores waited 494 s in all in the first of `d9013611`, and 34 to 143 s in the others.
 
 ## 0.4.0 beside 0.3.0
 

@@ -80,3 +80,14 @@ The last is the headroom that is left. It needs a deal that is even and yet can'
 **The gains are not confirmed.** `b9fbc1be` and `afd8223f` ran in turn on 80 hosts, but we allowed each run 400 s, and all of the later commit's honest and lying networks needed longer. Ageing probably takes longer now.
 Among `brag+picky+haggle` hosts and four lying relays, p99 was 1.67 s before and 1.68 after on a quiet machine. On a second seed it was 1.74 and 3.14, with other tenants disturbing the later run. A third did not end.
 In one traced run among lying relays, much of the tail was lost shares and their repeats, which the simulator leaves out.
+
+With ageing bounded, 0.4.0 and `aced30c0` then ran in turn. That was spoilt too. We gave the later commit five networks at once, on six cores each, and 0.4.0 three. The cores also waited for
+other tenants: 942, 2,335 and 2,250 s in the later commit's runs, and 1, 115 and 927 s in 0.4.0's. No query failed or was wrong. In the starred runs the load itself ran over 0.1 s late at the median, a line that we drew afterwards.
+
+| p99 on seeds 6601 to 6603 | 0.4.0 | `aced30c0` |
+|---|---|---|
+| Honest, aged | 2.58, 2.82, 8.86\* | 8.34\*, 15.1\*, 1.04 |
+| Liars, aged | 3.12, 3.47, 15.6\* | 7.06\*, 22.9\*, 1.17 |
+| Stallers, aged | 3.09, 3.82, 33.2\* | 29.9\*, 68.8\*, 2.64 |
+| `peak-ram`, aged | | 6.47\*, 29.3\*, 1.08 |
+| Honest, new | As above | 2.76, 19.1\*, 57.9\* |

@@ -268,3 +268,13 @@ Of 1,974,200 queries 65% were right, and 30% were refused for want of a fresh bl
 The relays' machines seem to have [filled their tunnels](thirty-thousand-hosts.md#twenty-thousand-queries-a-second). Verdicts had one order, no honest host was punished, and one query ended 0.7 s late.
 
 So it is not shown that the committee's work stays level at that traffic. At the peak a seat's ledger took 1.4 to 1.9% of a core in calm minutes, whether jurors scored 200 answers a second or 55. Among 30,000 idle hosts it took 0.9%.
+
+## What greedy colluders read
+
+Before sharing by lot made more prompts miss, real processes (`hearthnet bench --cheat greedy=N`, with a claim of high or
+median speed, on three seeds) gave colluders 13 to 24% of queries among 60 hosts, with 4 of 30 relays lying. Among 40
+hosts at three times the peak's load, at `7e7f439`, they gave 36 to 40%, because honest hosts can't carry that load and
+whoever has more hardware serves the rest.
+
+Of the [threat model's table](../docs/threat-model.md#what-colluders-read), only the two rows of those who just decline
+nothing were measured again after [spares went by lot](bugs/a_flash_crowd_piles_up.md).

@@ -63,7 +63,8 @@ def bench_of(rig, host):
 
 
 def readers_of(rig, host, barred=()):
-    return [juror for juror in bench_of(rig, host).jurors if rig.name_of[juror.id] not in barred]
+    able = (juror for juror in bench_of(rig, host).jurors if rig.node(host).model not in juror.abstains)
+    return [juror for juror in able if rig.name_of[juror.id] not in barred]
 
 
 def mark_for(rig, host, readers, lead=HELD_LEAD):
@@ -92,7 +93,7 @@ def forgery_odds(rig, host, colluders, lead=HELD_LEAD, barred=0):
     The counts are this test's own. Every colluder passes it, no honest juror is heard, and so many honest
     ones are `barred` from reading.
     """
-    pool = pool_of(rig, host)
+    pool = {name for name in pool_of(rig, host) if rig.node(host).model not in rig.node(name).abstains}
     readers = readers_of(rig, host, sorted(pool.difference(colluders))[:barred])
     mark, seats = mark_for(rig, host, readers, lead), min(len(readers), most_readers(rig.roster))
     return _odds(len(pool) - barred, len(pool.intersection(colluders)), seats, mark.lead, mark.passes)

@@ -464,7 +464,8 @@ def test_an_outage_of_one_pool_closes_its_model():
     assert refusal(rig.roster, OTHER_MODEL.name) is None
 
 
-def test_a_pool_whose_own_members_are_away_borrows_a_full_jury():
+def test_a_pool_whose_own_members_are_away_borrows_a_full_jury(monkeypatch):
+    monkeypatch.setattr("hearthnet.ledger.state.pools.MOST_LACKING", -1)
     rig = with_models(200, 3)
     pool = [rig.name_of[rig.roster.numbered[number].id] for number in rig.roster.epoch.jurors[MODEL.name]]
     rig.leave(*pool[20:])

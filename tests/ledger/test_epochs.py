@@ -87,7 +87,8 @@ def judged(rig):
     return [judged_models(rig.roster, rig.roster.epoch.number, host) for host in rig.roster.hosts()]
 
 
-def test_members_judge_one_model_by_a_lasting_lot_whatever_they_serve():
+def test_members_judge_one_model_by_a_lasting_lot_whatever_they_serve(monkeypatch):
+    monkeypatch.setattr("hearthnet.ledger.state.pools.MOST_LACKING", -1)
     rig = with_models(240, 3)
     before = judged(rig)
     assert all(len(models) == 1 for models in before)

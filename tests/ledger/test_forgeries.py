@@ -12,6 +12,7 @@ from hearthnet.ledger.jury import may_spare, pass_mark
 from hearthnet.ledger.odds import Draw, most_by_lot, safe_lead
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import hindrance, lack_of_readers, refusal
+from hearthnet.ledger.state import pools
 from hearthnet.ledger.state.transactions import Abstain, AddModel, Opinion, RetireModel
 from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS, colluders_among, drawn_evenly
 from tests.ledger.book_rig import MODEL, Rig, names
@@ -145,6 +146,12 @@ def test_by_day_colluders_are_in_at_most_81_percent_of_circles(peak):
     assert Draw(first, colluders, size).at_least(1) <= Fraction(81, 100)
 
 
+@pytest.fixture
+def by_lot(monkeypatch):
+    """As if members had room for no model but the one that they drew."""
+    monkeypatch.setattr(pools, "MOST_LACKING", -1)
+
+
 def with_models(members, count):
     rig = Rig(hosts=10, epoch_seconds=3600)
     bring_in(rig, names("h", members)[10:], inviters=FOUNDERS)
@@ -169,7 +176,7 @@ def recruit(rig, wanted):
 
 
 @pytest.mark.parametrize(("models", "present"), [(2, 86), (3, 200), (3, 86), (4, 200), (4, 120)])
-def test_a_pool_that_drew_more_than_its_share_of_colluders_passes_no_more_forgeries(models, present):
+def test_a_pool_that_drew_more_than_its_share_of_colluders_passes_no_more_forgeries(by_lot, models, present):
     """A member keeps its model, so such luck lasts."""
     rig, everyone, lot = with_models(200, models), names("h", 200), Random(models)
     rig.leave(*everyone[present:])
@@ -180,7 +187,7 @@ def test_a_pool_that_drew_more_than_its_share_of_colluders_passes_no_more_forger
 
 
 @pytest.mark.parametrize("models", [3, 4])
-def test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries(models):
+def test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries(by_lot, models):
     rig, everyone = with_models(400, models), names("h", 400)
     pool = sorted(pool_of(rig, "h0"))
     # Each other pool drew as many of their guests, whom they have taken away.
@@ -196,10 +203,15 @@ def test_an_epoch_that_two_models_still_divide_allows_for_all_colluders_in_one_p
 
 
 DIVIDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Colluders can gather in one pool")
+SEVERAL = pytest.mark.parametrize(
+    ("models", "room"), [(2, False), (3, True), (4, True), (16, True), pytest.param(4, False, marks=DIVIDED)]
+)
 
 
-@pytest.mark.parametrize("models", [2, pytest.param(4, marks=DIVIDED)])
-def test_with_several_models_colluders_are_in_at_most_81_percent_of_circles_by_day(models):
+@SEVERAL
+def test_with_several_models_colluders_are_in_at_most_81_percent_of_circles_by_day(request, models, room):
+    if not room:
+        request.getfixturevalue("by_lot")
     rig = with_models(200, models)
     roster, readers = rig.follower, readers_of(rig, "h0")
     spared = may_spare(roster, MODEL.name)
@@ -224,8 +236,10 @@ def test_with_two_models_colluders_gain_nothing_by_their_choice_of_guests_hours_
         assert all(forgery_odds(rig, "h0", colluders, barred=barred) <= TARGET for barred in (0, 6))
 
 
-@pytest.mark.parametrize("models", [2, pytest.param(4, marks=DIVIDED)])
-def test_with_several_models_silent_colluders_withhold_no_held_answer_at_night(models):
+@SEVERAL
+def test_with_several_models_silent_colluders_withhold_no_held_answer_at_night(request, models, room):
+    if not room:
+        request.getfixturevalue("by_lot")
     rig, everyone, lot = with_models(200, models), names("h", 200), Random(1)
     rig.leave(*everyone[86:])
     readers = readers_of(rig, "h0")
@@ -238,21 +252,21 @@ def test_with_several_models_silent_colluders_withhold_no_held_answer_at_night(m
 
 
 @pytest.mark.parametrize("present", [200, 100])
-def test_colluders_who_have_gathered_pass_no_more_forgeries_as_a_third_model_goes_and_comes(present):
+def test_colluders_who_have_gathered_pass_no_more_forgeries_as_a_third_model_goes_and_comes(by_lot, present):
     rig = with_models(200, 3)
     rig.leave(*names("h", 200)[170:])
     colluders = recruit(rig, 30)
     rig.leave(*names("h", 170)[present - 30 :])
-    for order, pools in (RetireModel("model-2"), 1), (AddModel(replace(MODEL, name="new", digest="22")), 3):
+    for order, count in (RetireModel("model-2"), 1), (AddModel(replace(MODEL, name="new", digest="22")), 3):
         rig.decree(order)
         for _ in range(2):
             assert forgery_odds(rig, colluders[0], colluders) <= TARGET
             rig.next_epoch()
-        assert len(set(rig.roster.pools.values())) == pools
+        assert len(set(rig.roster.pools.values())) == count
 
 
 @pytest.mark.parametrize("before", [0, 190], ids=["first", "as it is outgrown"])
-def test_colluders_who_join_a_growing_network_pass_no_more_forgeries_and_condemn_no_one(before):
+def test_colluders_who_join_a_growing_network_pass_no_more_forgeries_and_condemn_no_one(by_lot, before):
     """Newcomers who outnumber the seated sit in every pool."""
     rig, colluders, honest = with_models(190, 4), names("colluder", 78), names("newcomer", 268)
     mixed = [name for pair in zip(colluders, honest[before:], strict=False) for name in pair]

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hearthnet.lab.world import World
 from hearthnet.models import downloads, judging
 from hearthnet.models.catalog import Prepared
-from hearthnet.models.engine import EngineError
+from hearthnet.models.engine import EngineError, NoMemory
 from hearthnet.models.judging import Engines
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 
@@ -33,7 +33,7 @@ class Rig:
         if self.failure:
             raise self.failure
 
-    def open_other(self, model):
+    def open_other(self, model, spare):
         self.note("open")
         return Prepared(lambda: SimpleNamespace(model=model, close=lambda: self.note("close")))
 
@@ -100,6 +100,49 @@ def test_a_resting_host_holds_no_model_and_serves_again_only_once_its_own_is_bac
     rig.failure = None
     rig.run(20)
     assert (rig.engines.serving, rig.engines.own_trouble) == (True, "")
+
+
+class Crowded(Rig):
+    """It has memory for two of the listed models, and never for the last."""
+
+    def __init__(self):
+        super().__init__()
+        self.listed, self.held = [replace(STANDIN, name=name) for name in ("a", "b", "c", "huge")], set()
+        self.engines = Engines(self.world.machine("juror"), self, lambda: self.drawn, lambda: self.listed)
+
+    def open_other(self, model, spare):
+        assert spare == (model not in self.drawn)
+        if len(self.held) == 2 or model.name == "huge":
+            raise NoMemory("There is no room.")
+        self.held.add(model.name)
+        return super().open_other(model, spare)
+
+    def give_back(self, model):
+        self.held.remove(model.name)
+
+
+@pytest.mark.usefixtures("rig")
+def test_a_member_holds_the_listed_models_that_fit_and_abstains_from_the_rest_with_no_complaint():
+    rig = Crowded()
+    assert rig.engines.abstentions() == {"a", "b", "c", "huge"}
+    rig.run(30)
+    assert (rig.held, rig.engines.abstentions(), rig.engines.lacking()) == ({"a", "b"}, {"c", "huge"}, {})
+
+
+@pytest.mark.usefixtures("rig")
+@pytest.mark.parametrize("others_drawn", [False, True])
+def test_the_model_with_fewest_jurors_gets_the_memory_and_one_that_never_fits_takes_none(others_drawn):
+    rig = Crowded()
+    a, b, c, huge = rig.listed
+    rig.drawn = [a, b] * others_drawn
+    rig.run(3600)
+    for model in c, huge:
+        rig.drawn.insert(0, model)
+        rig.run(120)
+        assert rig.held == {"a", "c"} and rig.engines.abstentions() == {"b", "huge"}
+    rig.done.clear()
+    rig.run(3600)
+    assert not rig.done
 
 
 def test_a_retired_models_files_go_once_no_network_on_the_machine_has_it(tmp_path, monkeypatch):

@@ -149,7 +149,7 @@ class Auditor:
         # Guard: test_a_host_draws_no_calls_by_serving_the_model_that_it_judges
         # Without it: hosts = [each for each in listed if each.number in pool and judging(each)]
         hosts = [each for each in listed if (each.number in pool or each.model == model) and judging(each)]
-        ranked = Order(self._plan(model, salt), hosts, exposure.may_read).of(hosts)
+        ranked = Order(self._plan(model, salt), model, hosts, exposure.may_read).of(hosts)
         jurors = list(accumulate(each.number in pool for each in ranked))
         return ranked[: bisect_left(jurors, HELD_LEAD + 1) + 1]
 

@@ -41,7 +41,7 @@ def send_previews(client: Client, request: Request, plan: Plan, exposure: Exposu
 
 def _first_jurors(roster: Roster, plan: Plan, exposure: Exposure, writer: Node) -> list[Node]:
     drawn = bench(roster, roster.epoch.number, writer)
-    ranked = (order := Order(plan, drawn.jurors, exposure.may_read)).of(drawn.jurors)
+    ranked = (order := Order(plan, writer.model, drawn.jurors, exposure.may_read)).of(drawn.jurors)
     if trusted := [juror for juror in ranked if juror.id in plan.trusted]:
         return trusted[:1]
     mark = pass_mark(roster, roster.epoch.number, writer, drawn, ranked, plan.lead, len(order.spared))

@@ -19,7 +19,7 @@ from hearthnet.host.vigil import Vigil
 from hearthnet.ledger.jury import judged_models
 from hearthnet.ledger.records import FULL_REPUTATION, Model, Standing
 from hearthnet.ledger.roster import Change, Judged, on_trial
-from hearthnet.ledger.state.transactions import Application
+from hearthnet.ledger.state.transactions import MAX_ABSTAINED, Application
 from hearthnet.models import downloads
 from hearthnet.models.catalog import unused_gpu
 from hearthnet.models.engine import EngineError
@@ -81,7 +81,7 @@ class HostService(ListedService):
             raise SetupError(str(error)) from error
         if advice := unused_gpu(model, config.gpu_layers):
             log.warning("%s", advice)
-        self._engines = Engines(runtime, loader, self._drawn)
+        self._engines = Engines(runtime, loader, self._drawn, self._listed_models)
         application = Application.for_host(
             folder.key, folder.operator, model.name, loader.own.speed, folder.invitation
         )
@@ -91,18 +91,27 @@ class HostService(ListedService):
         vigil = Vigil(runtime, folder.genesis, store, folder.key, folder.invitation)
         self._rests = Rests(self._host, self._engines, plug, vigil, config.drain_seconds, self._may_serve)
         self._host.ledger.watch(self._on_advance)
-        Abstention(self._host.ledger, folder.key, self._engines.lacking)
+        Abstention(self._host.ledger, folder.key, self._engines.abstentions)
         super().__init__(folder, self._host, self._host.keys.holds, self._host.presence)
         self.verdicts = OwnVerdicts(self._host.ledger, self.id)
 
     def _drawn(self) -> list[Model]:
-        """The models that this host was drawn to judge in an open epoch."""
+        """The models that this host was drawn to judge in an open epoch, those with fewest jurors first."""
         roster = self._host.ledger.roster
         if list(roster.models.values()) == [self._model]:
             return []  # This runs at every head, and the rest walks each pool.
         node = roster.nodes.get(self.id)
         names = {name for epoch in roster.epochs if node for name in judged_models(roster, epoch, node)}
-        return [model for name, model in roster.models.items() if name in names]
+        drawn = (model for name, model in roster.models.items() if name in names)
+        return sorted(drawn, key=lambda model: len(roster.pools.get(model.name, ())))
+
+    def _listed_models(self) -> list[Model]:
+        """All that a member might come to judge. Of more, it could not tell the ledger which it lacks."""
+        roster = self._host.ledger.roster
+        node = roster.nodes.get(self.id)
+        return (
+            [*roster.models.values()] if node and node.member and len(roster.models) <= MAX_ABSTAINED else []
+        )
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         if self._model_replaced():

@@ -142,7 +142,8 @@ def may_spare(roster: Roster, model: str) -> int:
     if len(roster.pools.get(model, ())) < len(roster.pooled):
         return 0
     peak = share_of(roster, model, max(roster.peak, roster.usual))
-    return max(0, attendance(roster, model)[1] - thresholds.drawn_evenly(peak))
+    readers = attendance(roster, model)[1] - roster.abstaining.get(model, 0)
+    return max(0, readers - thresholds.drawn_evenly(peak))
 
 
 def most_readers(roster: Roster) -> int:
@@ -188,7 +189,7 @@ def in_session(roster: Roster, model: str) -> bool:
 
 
 def judged_models(roster: Roster, epoch_number: int, node: Node) -> list[str]:
-    """The models that `node` judges: one, by lot, unless there are few models or few members."""
+    """The models that `node` judges: those that most members hold, and one by lot."""
     epoch = roster.epochs.get(epoch_number)
     return [name for name in epoch.jurors if node.number in epoch.pool(name)] if epoch else []
 

@@ -61,7 +61,11 @@ def least_present(roster: Roster) -> int:
 def missing(roster: Roster) -> list[Node]:
     """The listed jurors that are absent or abstain, by number. The dropped are not missed."""
     listed = filter(None, map(roster.numbered.get, sorted(roster.pooled)))
-    unfit = (node for node in listed if node.abstains or not judging(node))
+    unfit = (
+        node
+        for node in listed
+        if not judging(node) or any(node.number in roster.pools.get(name, ()) for name in node.abstains)
+    )
     return [node for node in unfit if node.standing is not Standing.DROPPED]
 
 
@@ -166,7 +170,7 @@ def lack_of_readers(
     # A jury is a sample of its bench, and in a large pool much quicker to count.
     for body in (jury, bench) if large else (bench,):
         drawn = body(roster, roster.epoch.number, host, leaving)
-        readers = list(filter(may_read, drawn.jurors))
+        readers = [each for each in drawn.jurors if may_read(each) and host.model not in each.abstains]
         needed = pass_mark(roster, roster.epoch.number, host, drawn, readers, lead).least
         there = sum(votes(each, host.model) and not away(each) for each in readers)
         # The host's fleet is counted, so that a refusal sends its queries to no one else.

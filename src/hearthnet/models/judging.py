@@ -1,7 +1,7 @@
 """Which engines a host has in memory: its own unless it rests, and those of the models that it judges."""
 
 import logging
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from threading import Thread
@@ -9,13 +9,14 @@ from typing import TypeVar
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.catalog import Prepared
-from hearthnet.models.engine import Engine, EngineError
+from hearthnet.models.engine import Engine, EngineError, NoMemory
 from hearthnet.models.loader import Loader
 from hearthnet.net.runtime import Runtime
 
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
+Models = Callable[[], Sequence[Model]]
 
 # A model that can't be loaded is tried again after a wait that doubles, as each try may read gigabytes.
 FIRST_RETRY_SECONDS = 15.0
@@ -29,16 +30,24 @@ class _Trouble:
     text: str
     retry_at: float
     wait: float
+    crowded: int
+    """How many tries in a row have found no memory."""
+    spare: bool
 
 
 class Engines:
-    """`drawn` gives the models that the host is to judge. Loading is done on other threads."""
+    """Loading is done on other threads.
 
-    def __init__(self, runtime: Runtime, loader: Loader, drawn: Callable[[], Collection[Model]]) -> None:
+    `drawn` gives the models that the host is to judge, in the order of their claims on its memory. `listed`
+    gives those that it should hold if it has room to spare, so that all members can come to judge them.
+    """
+
+    def __init__(self, runtime: Runtime, loader: Loader, drawn: Models, listed: Models = tuple) -> None:
         self.resting = False
         self._runtime = runtime
         self._loader = loader
         self._drawn = drawn
+        self._listed = listed
         self._own = loader.own.model
         self._others: dict[str, Engine] = {}
         self._busy: dict[str, float] = {}
@@ -76,7 +85,7 @@ class Engines:
     def lacking(self) -> dict[str, str]:
         """By name, the models that the host is to judge and can't, each with the cause and its remedy."""
         lacking, now = {}, self._runtime.now()
-        for model in self._wanted():
+        for model in self._duties():
             if model.name == self._own.name:
                 lacking[model.name] = "Its founders have replaced it. Restart the host."
             elif trouble := self._troubles.get(model.name):
@@ -85,28 +94,48 @@ class Engines:
                 lacking[model.name] = "It is still being fetched and tested."
         return lacking
 
+    def abstentions(self) -> set[str]:
+        """The names of all that it doesn't hold, but for those that it is to judge and will soon have."""
+        coming = self._busy.keys() & {model.name for model in self._duties()}
+        return {model.name for model in self._listed() if not self.get(model)} - coming | set(self.lacking())
+
     def update(self) -> None:
         """Begin to load what is wanted, and free the rest. Call this every few seconds."""
-        wanted = {model.name: model for model in self._wanted() if model.name != self._own.name}
+        duties, wanted = self._duties(), {}
+        for model in (each for each in (*duties, *self._spares()) if each.name != self._own.name):
+            wanted[model.name] = model
+            if model in duties and self._is_crowded(model):
+                break
         for name in [name for name, engine in self._others.items() if engine.model != wanted.get(name)]:
             engine = self._others.pop(name)
             engine.close()
             self._begin(engine.model, partial(self._loader.give_back, engine.model))
-        for name in self._troubles.keys() - wanted.keys() - {self._own.name}:
-            del self._troubles[name]
-        for model in wanted.values():
-            if model.name not in self._others and self._is_due(model):
-                log.info("This host was drawn to judge %s, and is loading it.", model.name)
-                self._begin(model, partial(self._loader.open_other, model), self._on_opened)
+        for name in self._troubles.keys() - {self._own.name}:
+            if name not in wanted or (self._troubles[name].spare and wanted[name] in duties):
+                del self._troubles[name]
         if self._is_due(self._own) and (self._loader.unloadable if self.resting else not self._loader.loaded):
             self._begin(self._own, self._loader.unload if self.resting else self._loader.reload)
+        for model in wanted.values():
+            spare = model not in duties
+            waits = self._busy and (spare or self._is_crowded(model))
+            if model.name not in self._others and self._is_due(model) and not waits:
+                log.info("This host is loading %s, to judge it.", model.name)
+                self._begin(model, partial(self._loader.open_other, model, spare), self._on_opened)
 
     def close(self) -> None:
         for engine in (self._loader.own, *self._others.values()):
             engine.close()
 
-    def _wanted(self) -> list[Model]:
+    def _duties(self) -> list[Model]:
         return [] if self.resting else [model for model in self._drawn() if model != self._own]
+
+    def _spares(self) -> list[Model]:
+        drawn = self._drawn()
+        return [] if self.resting else [model for model in self._listed() if model not in drawn]
+
+    def _is_crowded(self, model: Model) -> bool:
+        """Lesser claims make way for one try, so a model that can never fit costs no other its place."""
+        return model.name in self._troubles and self._troubles[model.name].crowded == 1
 
     def _is_due(self, model: Model) -> bool:
         trouble = self._troubles.get(model.name)
@@ -119,10 +148,10 @@ class Engines:
             try:
                 done = partial(self._on_done, model, partial(then, work()))
             except EngineError as error:
-                done = partial(self._on_failed, model, str(error))
+                done = partial(self._on_failed, model, error)
             except Exception as error:
                 log.exception("Loading %s failed.", model.name)
-                done = partial(self._on_failed, model, f"Loading it failed: {error!r}.")
+                done = partial(self._on_failed, model, EngineError(f"Loading it failed: {error!r}."))
             self._runtime.call_from_thread(done)
 
         self._busy[model.name] = self._runtime.now()
@@ -138,10 +167,11 @@ class Engines:
         engine = prepared.start()
         self._others[engine.model.name] = engine
 
-    def _on_failed(self, model: Model, text: str) -> None:
+    def _on_failed(self, model: Model, error: EngineError) -> None:
         del self._busy[model.name]
-        before = self._troubles.get(model.name)
-        wait = min(2 * before.wait, LAST_RETRY_SECONDS) if before else FIRST_RETRY_SECONDS
-        self._troubles[model.name] = _Trouble(text, self._runtime.now() + wait, wait)
-        if not before or before.text != text:
+        before, text, spare = self._troubles.get(model.name), str(error), model in self._spares()
+        crowded = (before.crowded + 1 if before else 1) if isinstance(error, NoMemory) else 0
+        wait = min(2 * before.wait, LAST_RETRY_SECONDS) if before and crowded != 1 else FIRST_RETRY_SECONDS
+        self._troubles[model.name] = _Trouble(text, self._runtime.now() + wait, wait, crowded, spare)
+        if (not before or before.text != text) and not spare:
             log.warning("This host can't load %s, and will try again. %s", model.name, text)

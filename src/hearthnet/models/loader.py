@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hearthnet.ledger.records import Model
 from hearthnet.models import llama
 from hearthnet.models.catalog import Prepared, llama_extra, prepare_engine
-from hearthnet.models.engine import EngineError
+from hearthnet.models.engine import EngineError, NoMemory
 from hearthnet.models.settings import EngineSettings
 from hearthnet.net.runtime import Runtime
 
@@ -61,7 +61,8 @@ class Loader:
                 self.unload()
                 raise
 
-    def open_other(self, model: Model) -> Prepared:
+    def open_other(self, model: Model, spare: bool = False) -> Prepared:
+        """A `spare` one, which the host need not judge, must leave as much memory and disk as it takes."""
         settings = replace(self._settings, streams=1, memory_gb=0, weights="")
         if model.engine == llama.ENGINE:
             with llama_extra():
@@ -69,9 +70,13 @@ class Loader:
             folder = self._settings.weights
             if folder and (copy := copies.find_copy(model.digest, [Path(folder)])):
                 settings = replace(settings, weights=str(copy))
-            else:
-                self._check_room(model, memory.check_download(model, settings))
-                files.fetch_within(model, settings.disk_gb * 1e9, self.own.model)
+            size = missing = memory.check_download(model, settings)
+            if spare:
+                size = 2 * (missing or files.find_weights(model, settings.weights).stat().st_size)
+                memory.check_free(model, size, settings)
+            self._check_room(model, size)
+            if not settings.weights:
+                files.fetch_within(model, settings.disk_gb * 1e9 - spare * missing, self.own.model)
         try:
             return prepare_engine(self._runtime, model, settings, partial(self._lend, model))
         except BaseException:
@@ -98,7 +103,7 @@ class Loader:
         """The bytes that the cap would have to spare."""
         own = self._loading.planner.least if self._loading else 0
         if (spare := self._cap - own - sum(self._lent.values()) - size) < 0:
-            raise EngineError(
+            raise NoMemory(
                 f"memory_gb leaves no room for {model.name} beside what this host holds. Raise it by "
                 f"{-spare / 1e9:.2f} at least."
             )

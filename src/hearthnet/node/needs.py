@@ -16,6 +16,7 @@ from hearthnet.overlay.client.choice import PATH_OPERATORS, unreachable
 
 # With relays of fewer operators, the ledger halts as soon as one is off.
 STURDY_RELAYS = 4
+BY_LOT = " They are drawn by lot, which helps colluders, until three quarters of all members hold it."
 
 
 class Census(msgspec.Struct, frozen=True):
@@ -140,6 +141,7 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
             f"Present jurors of {name}: {roster.on_hand.get(name, 0)}, "
             f"of {least_on_hand(roster, name)} needed."
             + (f" {unfit} of them can't load it yet." if (unfit := roster.abstaining[name]) else "")
+            + (BY_LOT if len(roster.pools[name]) < len(roster.pooled) else "")
             for name in roster.models
         ]
         advice.append(

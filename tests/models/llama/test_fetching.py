@@ -103,6 +103,18 @@ def test_a_juror_fetches_other_models_until_they_would_pass_its_disk_limit(
     assert hub.fetched == ["b.gguf", "c.gguf"]
 
 
+@pytest.mark.parametrize("limit", ["disk_gb", "memory_gb"])
+def test_a_spare_model_is_fetched_only_if_it_leaves_as_much_room_again(publish, hub, monkeypatch, limit):
+    own, other = map(publish, "bc")
+    prepared = Mock(loading=None, start=lambda: SimpleNamespace(model=own))
+    monkeypatch.setattr(loader, "prepare_engine", lambda *_: prepared)
+    with pytest.raises(EngineError, match=limit):
+        loader.Loader(None, own, EngineSettings(**{limit: 1500e-9})).open_other(other, spare=True)
+    assert not hub.fetched
+    loader.Loader(None, own, EngineSettings(**{limit: 3000e-9})).open_other(other, spare=True)
+    assert hub.fetched == ["c.gguf"]
+
+
 def test_a_download_that_would_leave_the_disk_nearly_full_is_not_begun(publish, hub, monkeypatch):
     monkeypatch.setattr(files.shutil, "disk_usage", lambda _: SimpleNamespace(free=files.SPARE_DISK_BYTES))
     with pytest.raises(EngineError, match="too full"):

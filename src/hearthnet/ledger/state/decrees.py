@@ -147,6 +147,7 @@ def enact(draft: Draft, order: Order) -> None:
     match order:
         case AddModel(model):
             draft.emit(ModelAdded(model))
+            draft.register(models_asked=draft.epoch)
             members = pools.candidates(draft, survey := Survey(draft))
             pools.set_pool(draft, model.name, pools.divide(draft, survey, members)[model.name])
         case RetireModel(name):

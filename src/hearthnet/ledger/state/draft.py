@@ -159,6 +159,8 @@ class Registers(Record):
     """The new jurors who were there when an epoch last ended with as many as their peak."""
     unswept: int = 0
     """The sweep has yet to look at the nodes whose numbers are below this."""
+    models_asked: int = 0
+    """The epoch of the newest model or the upgrade. Members seen after it have said which they lack."""
 
 
 class Tables(Record):

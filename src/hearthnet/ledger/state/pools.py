@@ -1,6 +1,6 @@
 """Which members judge which model."""
 
-from collections.abc import Callable, Sequence, Sized
+from collections.abc import Callable, Mapping, Sequence, Sized
 from functools import lru_cache
 
 from hearthnet.crypto.hashing import digest
@@ -10,7 +10,7 @@ from hearthnet.ledger.roster import judging, serving
 from hearthnet.ledger.state import usual
 from hearthnet.ledger.state.draft import Account, Draft
 from hearthnet.ledger.state.survey import Survey
-from hearthnet.ledger.state.transactions import FRESH_MS, Abstain
+from hearthnet.ledger.state.transactions import FRESH_MS, MAX_ABSTAINED, Abstain
 
 # Each change of a member's record reaches every gateway.
 ABSTAIN_GAP_MS = 15_000
@@ -19,6 +19,8 @@ ABSTAIN_GAP_MS = 15_000
 SEAT_LEASES = 2
 # The pools of 30,000 hosts, with those who are away.
 MAX_HOMES = 1 << 16
+# All judge a model that no more than this share of members lack. With colluders, more would have a veto.
+MOST_LACKING = 0.25
 
 
 def candidates(draft: Draft, survey: Survey) -> tuple[int, ...]:
@@ -54,10 +56,10 @@ def _may_sit(node: Node, account: Account, since: int) -> bool:
 
 
 def divide(draft: Draft, survey: Survey, members: Sequence[int]) -> dict[str, tuple[int, ...]]:
-    """Give each member one model by its lot, then top up any model that lacks a full jury of those here.
+    """All judge each model that most of them hold, since colluders can gather in any smaller pool.
 
-    A member's lot never changes, so it keeps its model, and the weights it fetched, from epoch to epoch.
-    Colluders can gather in one such pool, so all judge every model while there are at most `MODELS_HELD`.
+    Any other model has those whose lot gave it, topped up to a full jury of those here. A member's lot never
+    changes, so it keeps its model, and the weights it fetched, from epoch to epoch.
     """
     names = sorted(draft.roster.models)
     # Stored blocks build on a first state in which two models divide the founding hosts.
@@ -72,6 +74,9 @@ def divide(draft: Draft, survey: Survey, members: Sequence[int]) -> dict[str, tu
     for number in members:
         pools[_home(known[number].lot, *names)].add(number)
     for name, pool in pools.items():
+        # Guard: test_with_several_models_silent_colluders_withhold_no_held_answer_at_night
+        if _is_widely_held(draft, name, members, known):
+            pool.update(members)
         lacking = draft.parameters.jury_size + 1 - len(pool & here)
         spare = set(members) - pool if lacking > 0 else ()
         for _, number in sorted((_rank(known[number].lot, name), number) for number in spare):
@@ -79,6 +84,18 @@ def divide(draft: Draft, survey: Survey, members: Sequence[int]) -> dict[str, tu
             if not (lacking := lacking - (number in here)):
                 break
     return {name: tuple(sorted(pool)) for name, pool in pools.items()}
+
+
+def _is_widely_held(draft: Draft, name: str, members: Sequence[int], known: Mapping[int, Account]) -> bool:
+    """By each member's last word. The absent count too, or colluders would decide it at night."""
+    roster = draft.roster
+
+    def lacks(number: int) -> bool:
+        account = known[number]
+        has_spoken = account.seen > draft.registers.models_asked or number in roster.pools.get(name, ())
+        return not has_spoken or name in (account.absent or roster.numbered[number]).abstains
+
+    return len(roster.models) <= MAX_ABSTAINED and sum(map(lacks, members)) <= MOST_LACKING * len(members)
 
 
 def _rank(lot: bytes, name: str) -> bytes:

@@ -79,6 +79,7 @@ and a [glossary](../docs/glossary.md).
 | [Filing a case again](filing-again.md) | A failed or ungraded case goes to later juries, and a full queue evicts by lot |
 | [Circles](circles.md) | One of a conversation's readers writes, slow jurors are asked last by day, and a case has one clock |
 | [Two models, one pool](two-models-one-pool.md) | Every member judges both of two models, so colluders have nowhere to gather |
+| [All judge the models that most hold](models-that-most-hold.md) | Only a model that over a quarter of members lack has its jurors by lot |
 | [Every case ends](every-case-ends.md) | A case that jurors leave alone ends, and its host must then pass one |
 | [A queue that waits](a-queue-that-waits.md) | Refuse nothing early, and drop an overload's backlog once it has ended |
 | [One heavy gateway](one-heavy-gateway.md) | Past 256 streams, check one frame in three |

@@ -1,5 +1,7 @@
 # Two models, one pool
 
+For three models or more, [a later rule](models-that-most-hold.md) has replaced this one.
+
 ## The problem
 
 With several models, each member judged one, by a lasting lot. Colluders can [gather in one pool](bugs/colluders-fill-one-models-pool.md) by replacing the guests that others drew, so the lead allows for that.

@@ -8,6 +8,6 @@ A tester, a model, computed this with the real pass rule, before 0.5.0.
 
 **Cause.** The lead allows for [colluders who have filled one pool](colluders-fill-one-models-pool.md), so 10 to 19 jurors read a call, and not six or seven.
 
-**Fix.** [Two models no longer divide the members](../two-models-one-pool.md), which gives 75 to 79%. With three or more it is open, and that page has the attempts.
+**Fix.** [Two models no longer divide the members](../two-models-one-pool.md), which gives 75 to 79%. Nor does [any model that three quarters of members hold](../models-that-most-hold.md). It is open for one that many lack, and that page says why.
 
-**Test.** `test_with_several_models_colluders_are_in_at_most_81_percent_of_circles_by_day`, which is expected to fail with four models.
+**Test.** `test_with_several_models_colluders_are_in_at_most_81_percent_of_circles_by_day`, which is expected to fail with four models that members have no room for.

@@ -19,8 +19,8 @@ They are not refused at once, and colluders can pass their own hosts'.
 
 **Cause.** The mark allows for [colluders who have filled one pool](colluders-fill-one-models-pool.md). At night nearly all of them may be in it, so it takes 31 of 46 readers, where about 30 are honest.
 
-**Fix.** [Two models no longer divide the members](../two-models-one-pool.md). With three or more it is open, and that page has the attempts.
+**Fix.** [Two models no longer divide the members](../two-models-one-pool.md). Nor does [any model that three quarters of members hold](../models-that-most-hold.md). It is open for one that many lack, and that page says why.
 
 **Not chosen.** Without that allowance, such colluders pass forgeries. Refusing at once would end those nights' held answers where no one colludes.
 
-**Test.** `test_with_several_models_silent_colluders_withhold_no_held_answer_at_night`, which is expected to fail with four models.
+**Test.** `test_with_several_models_silent_colluders_withhold_no_held_answer_at_night`, which is expected to fail with four models that members have no room for.

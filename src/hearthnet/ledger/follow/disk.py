@@ -1,4 +1,4 @@
-"""The keys under which the ledger keeps things in a node's store. docs/ledger.md lists their values."""
+"""The keys under which the ledger keeps things in a node's store. docs/protocol.md lists their values."""
 
 from hearthnet.crypto.hashing import u64
 from hearthnet.net.store import Store

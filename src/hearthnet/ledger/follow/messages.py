@@ -1,4 +1,4 @@
-"""Every message of the ledger's protocol. docs/ledger.md says who sends each, and when."""
+"""Every message of the ledger's protocol. docs/protocol.md says who sends each, and when."""
 
 from enum import IntEnum
 from typing import Annotated

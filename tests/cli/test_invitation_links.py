@@ -74,4 +74,5 @@ def test_founders_vote_on_a_parameter(tmp_path, net):
     with ThreadPoolExecutor(5) as pool:
         assert all("network set entry_rate=250\n" in said for said in pool.map(vote, net.hosts[:5]))
     assert "from the next epoch" in vote(net.hosts[5], "entry_rate=250.0")
-    assert "entry_rate is 250 from epoch" in founder.run("network", "votes", "--dir", net.hosts[0].dir)
+    listed = founder.run("network", "votes", "--dir", net.hosts[0].dir)
+    assert "entry_rate is 250 from epoch" in listed and ", and this is epoch " in listed

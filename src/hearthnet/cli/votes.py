@@ -246,10 +246,9 @@ async def _list(visitor: Visit) -> None:
     lines += _ids("Not seen for four weeks", founders.amendments.away)
     lines += _ids("Expelled", founders.amendments.expelled)
     lines += _ids("May have a third of the committee", roster.exemptions)
+    now = roster.epoch.number
     for each in roster.overrides:
-        lines.append(
-            f"  {each.name} is {each.value:g} from epoch {each.epoch}, and this is {roster.epoch.number}."
-        )
+        lines.append(f"  {each.name} is {each.value:g} from epoch {each.epoch}, and this is epoch {now}.")
     # Sorting puts a vote's words after the empty ones that an earlier release left.
     motions = dict(sorted((aye.order, aye.words) for ayes in roster.ayes.values() for aye in ayes))
     for order, words in sorted(motions.items(), key=lambda motion: motion[1]):

@@ -4,6 +4,7 @@ One page for each design decision: the problem, the options and their numbers, t
 here are as they stood when the choice was made, and a later page may undo an earlier one. [The manual](../README.md) has today's,
 and a [glossary](../docs/glossary.md).
 [Each bug](bugs/README.md) has a page too. A script is deleted once its result is here. Its page names the commit that has it.
+A page whose design has been replaced says so in its first line. All testers were models.
 
 | Page | Decision |
 |---|---|
@@ -17,6 +18,8 @@ and a [glossary](../docs/glossary.md).
 | [What grows](what-grows.md) | Closed links and past heights were cyclic garbage, so nodes collect by the clock |
 | [Reviewing the design](reviewing-the-design.md) | What the code assumed of libraries and clients, one meaning for each name, and how little was dead |
 | [Six mechanisms](six-mechanisms.md) | General rules in place of patches, what they cost together, and where requirements conflict |
+| [The formats of 0.5](formats-of-0-5.md) | What changes on the wire and on disk, once, for all of that release's work |
+| [Figures of earlier commits](earlier-figures.md) | Releases 0.1.0 to 0.4.0, and their runs on many machines |
 | **Paths and routing** | |
 | [Sealing](sealing-each-share.md) | Code a request first, and seal each share on its own |
 | [Paths](paths.md) | Two of three shares, slow entries passed over, and frames on each path in turn |
@@ -51,9 +54,7 @@ and a [glossary](../docs/glossary.md).
 | [Waiting at the gateway](waiting-at-the-gateway.md) | A window and a fair queue, where waiting costs the network nothing |
 | [Three APIs](three-apis-one-rule.md) | Drop what can't shape an answer, and honour or refuse the rest |
 | [The apps that people have](the-apps-people-have.md) | Ollama's API is one more translation, and several answers end together |
-| [Ageing a benchmark](ageing-a-benchmark.md) | `--age` replays only what could list a text, and how that compares with waiting |
 | [Pausing a host](pausing-a-host.md) | The order in which a host goes to rest, and how a page with no script may ask for it |
-| [The formats of 0.5](formats-of-0-5.md) | What changes on the wire and on disk, once, for all of that release's work |
 | [Other people's machines](other-peoples-machines.md) | Installing, volunteering and founding, as they are really done |
 | [A second look](a-second-look-at-the-front.md) | What using the API and the commands end to end found |
 | [What a request may cost](what-a-request-may-cost.md) | Measure before spelling out, rehearse schemas on a budget, and compile them in a helper |
@@ -62,6 +63,11 @@ and a [glossary](../docs/glossary.md).
 | [Fields that ask for nothing](fields-that-ask-for-nothing.md) | Drop harmless, neutral and empty fields, and complete text with no template |
 | [Storing conversations](storing-conversations.md) | Chains of shared pieces, found by their hash |
 | [One condition](one-condition.md) | One function says what is wrong with a node, and calls unknown what the node can't know |
+| [Gateways on Windows and macOS](gateways-on-windows-and-macos.md) | Completion ports, and wheels for macOS 13 |
+| [A queue that waits](a-queue-that-waits.md) | Refuse nothing early, and drop an overload's backlog once it has ended |
+| [One heavy gateway](one-heavy-gateway.md) | Past 256 streams, check one frame in three |
+| [Where a query's CPU went](where-a-querys-cpu-went.md) | Streams no longer share wake-ups. A gateway remembers juries |
+| [Shedding in rounds](shedding-in-rounds.md) | Refusals stop for a trial, which looks only at how many queries are open |
 | **Audits** | |
 | [What to audit](what-to-audit-and-how.md) | Real answers by lottery, each rescored in one pass |
 | [Escalation](escalating-a-case.md) | Pursue a framer as far as a cheat, and meet floods with lanes |
@@ -81,10 +87,6 @@ and a [glossary](../docs/glossary.md).
 | [Two models, one pool](two-models-one-pool.md) | Every member judges both of two models, so colluders have nowhere to gather |
 | [All judge the models that most hold](models-that-most-hold.md) | Only a model that over a quarter of members lack has its jurors by lot |
 | [Every case ends](every-case-ends.md) | A case that jurors leave alone ends, and its host must then pass one |
-| [A queue that waits](a-queue-that-waits.md) | Refuse nothing early, and drop an overload's backlog once it has ended |
-| [One heavy gateway](one-heavy-gateway.md) | Past 256 streams, check one frame in three |
-| [Where a query's CPU went](where-a-querys-cpu-went.md) | Streams no longer share wake-ups. A gateway remembers juries |
-| [Shedding in rounds](shedding-in-rounds.md) | Refusals stop for a trial, which looks only at how many queries are open |
 | [Checks under overload](checks-under-overload.md) | Finish answers before beginning more, and cancel what no one waits for |
 | [Silence on a working link](silence-on-a-working-link.md) | A stall counts only on a link that is shown to work |
 | [Ageing keys](ageing-keys.md) | A key's answers are all checked until jurors have vouched for 3,600 |
@@ -127,14 +129,12 @@ and a [glossary](../docs/glossary.md).
 | [The ledger's own process](the-ledger-in-its-own-process.md) | Keep consensus off the forwarder's loop |
 | [The ledger's lane](the-ledgers-lane.md) | Give the ledger its own links, store and share of the uplink |
 | [The large runs](large-runs.md) | What one machine showed of a turn and an outage, and the questions and budget for many |
+| [Invitation links](invitation-links.md) | A key that signs the newcomer's id, and of which the ledger learns when it is used |
+| [Parameters that founders can change](voted-parameters.md) | Three overrides on the roster, and why there are no more |
 | **Models** | |
 | [The stand-in](the-stand-in.md) | The context as one integer, with tokens released by the clock |
 | [Which of the stand-in's answers are frozen](unfreezing-the-stand-in.md) | Only those to plain chats, so no parser asks which model is meant |
 | [Embeddings on the user's own machine](embeddings-at-home.md) | llama.cpp and the publisher's checkpoint, a pass at a time |
-| [Gateways on Windows and macOS](gateways-on-windows-and-macos.md) | Completion ports, and wheels for macOS 13 |
-| [Invitation links](invitation-links.md) | A key that signs the newcomer's id, and of which the ledger learns when it is used |
-| [Parameters that founders can change](voted-parameters.md) | Three overrides on the roster, and why there are no more |
-| [Figures of earlier commits](earlier-figures.md) | Releases 0.1.0 to 0.4.0, and their runs on many machines |
 | [A library for checking schemas](a-library-for-schemas.md) | `jsonschema-rs` is faster, but has no budget, so ours stays |
 | [Checking real models](checking-real-models.md) | Sign the logits of keyed tokens, and keep doubt apart from proof |
 | [Batching on llama.cpp](batching-llama.md) | Cache prefixes as blocks outside its pool, and size prefill slices by time |
@@ -175,6 +175,7 @@ and a [glossary](../docs/glossary.md).
 | [Scenarios of change](scenarios-of-change.md) | Models, moves, growth, restores and recoveries as faults, and a search with stricter checks |
 | [Judging from notes](judging-from-notes.md) | Hosts note what they read; fuzzing is a fault, and privacy a check |
 | [Measuring large runs](measuring-large-runs.md) | Reduce on each machine, reuse the judge, and keep the load generator out of the figures |
+| [Ageing a benchmark](ageing-a-benchmark.md) | `--age` replays only what could list a text, and how that compares with waiting |
 | [Comparing releases](comparing-releases.md) | Run 0.3.0 and 0.4.0 in turn on one machine, and the figures of earlier commits |
 | [The peak among colluders](the-peak-among-colluders.md) | Thirty minutes with nothing switched off: the tail, heavy users and epoch turns |
 | [Gateways short of CPU](gateways-short-of-cpu.md) | Work off late timers in stretches, time the uplink without our own delays, and put off hand-overs |
@@ -184,7 +185,7 @@ and a [glossary](../docs/glossary.md).
 | [Checking 0.5.0](checking-0-5-0.md) | An independent record, 120 random scenarios, and three rules of the cache that broke |
 | [Checking 0.5.0 with circles and the new APIs](checking-agents-and-apps.md) | The last independent record, whose hit a `private` prompt gets, 142 old scripts and 100 random scenarios |
 | [Checking 0.4.0](checking-0-4-0.md) | That release's independent record, 400 random scenarios and the testers' scripts, and what they don't cover |
-| [Checking the round](checking-the-round.md) | An independent judge of combined faults, on one machine and on eight, and the three faults that it had fixed |
+| [Checking combined faults](checking-the-round.md) | An independent judge of combined faults, on one machine and on eight, and the three faults that it had fixed |
 | [Checking privacy](checking-privacy.md) | Search all that each node receives, and what that found |
 | [Names](nothing-names-a-gateway.md) | Compare gateways with different pasts, field by field |
 | [A faster CI](a-faster-ci.md) | Remember signatures, give simulated tests the idle cores, and check the guards |

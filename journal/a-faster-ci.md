@@ -22,7 +22,7 @@ Each test of 0.4.0 was run with a note of its CPU, and of whether it started a p
 That is about 4,600 CPU seconds, or two and a half minutes of 32 cores. So CI now takes as long as its setup and
 `test_partitions.py`, which cuts real machines off for fixed times. Shortening those would weaken it.
 
-On a clean clone of `8c759ae5`, with a tester at work on six of the 32 cores, the whole took 7 min 44 s, in one run. That is 6,900 tests and 188 guards. The real tests were
+On a clean clone of `8c759ae5`, with other tests running on six of the 32 cores, the whole took 7 min 44 s, in one run. That is 6,900 tests and 188 guards. The real tests were
 the longest stage, at 411 s. A guard's check earned its place at once: a new rule had made an older guard's test pass without it.
 
 ## What each change gains

@@ -37,7 +37,7 @@ Order at the gateway is not enough. A backlog that takes the rest keeps hosts' a
 - **A drop in mid-overload emptied the queue,** and its next 5 s passed for a burst. A queue that refusals have emptied now keeps its age.
 - **On a home link, a long queue was let in together.** Hearings are uploaded only when answers end, so the uplink shut 8 s too late, and checks took 56 s where they had taken 40. Waiting half of the spare time didn't cure it.
   A growing queue now keeps twice the time that its answers have lately taken. Counting the hearings to come would be the better cure.
-- **We first let light users wait too,** and every test passed. A tester's old script then overloaded 30 real gateways for a minute, and calls took 44 s afterwards. Each had a backlog of 25, and too few arrivals to drop it.
+- **We first let light users wait too,** and every test passed. The old script of a tester, a model, then overloaded 30 real gateways for a minute, and calls took 44 s afterwards. Each had a backlog of 25, and too few arrivals to drop it.
   On 20 simulated gateways, the median answer 15 to 30 s after the end took 9.7 s, or 33 s with tools. With the rule for them it takes 4.3 and 7.8 s, and under 0.4.0 4.9 and 3.4 s.
 - **We deleted the separate flow for what piles up in a pause.** Three calls of 45 were then refused, so it is back.
 

@@ -50,7 +50,7 @@ We drew texts that stay just under the rule, of 250 to 2,100 tokens: mixes of un
 | The whole rule, aimed at that case | 135M | 42 | 0.12 | 0.28 |
 | | 360M | 36 | 0.12 | 0.28 |
 
-These were random draws, with no climb. The testers' own search and climb with untrained tokens found no unsteered token in 112 requests on the 360M model. Their search for raw prompts that tip a token found none in four minutes on either model,
+These were random draws, with no climb. The testers were models. Their own search and climb with untrained tokens found no unsteered token in 112 requests on the 360M model. Their search for raw prompts that tip a token found none in four minutes on either model,
 on a busy machine, and its known prompts still drop no one. On real processes the cheat is dropped after Thai or Hebrew, and 4-bit weights are suspended.
 
 ## Cost

@@ -1,5 +1,7 @@
 # Batching and caching on llama.cpp
 
+*Its cache is replaced by [one owner of the cache](one-owner-of-the-cache.md).*
+
 *The code, scripts and commands named here are those of commit `707f28b`.*
 
 ## Where prefixes live

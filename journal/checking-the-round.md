@@ -1,10 +1,10 @@
-# Checking the round from outside
+# Checking a release from outside
 
 *The final code is that of commit `fcb16c3`. The recorder and judge are not in the repository.*
 
-**Problem.** The last round's checks passed because they tried one fault at a time, and the lab's checks share their authors'
+**Problem.** The last release's checks passed because they tried one fault at a time, and the lab's checks share their authors'
 assumptions. So a model that wrote none of the product listed the promises from the manual, wrote its own recorder and judge, and
-combined faults where this round changed most.
+combined faults where this release changed most.
 
 ## Method
 
@@ -72,7 +72,7 @@ Two things are as designed, and worth knowing. Under repeated faults one long an
 once they sit: with 6 founders, 6 seated colluders and 28 honest newcomers not yet seated, an outage of all the honest left the network open,
 and colluders served 20 of 20 queries. With the newcomers seated it closed.
 
-## The last round's scripts, and the releases
+## The last release's scripts, and the releases
 
 On the final code, 41 of the 46 scripts of known faults pass unchanged, and so do the six saved scenarios. Five pass only as copies:
 

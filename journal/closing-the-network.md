@@ -1,5 +1,7 @@
 # Closing the network
 
+*Its rule is replaced by [an exact count](exact-count.md) and [two fifths of usual](two-fifths-of-usual.md).*
+
 **Problem.** The first release replaced whoever was away. With 34 honest hosts of 40 down for four epochs, every answer
 was wrong and none was refused, and the 6 colluders then dropped or suspended 18 to 27 of those who returned. With a fifth
 of the relays off, three colluders of twenty censored renewals and inherited every seat. Both are one fault: colluders are

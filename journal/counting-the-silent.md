@@ -1,5 +1,7 @@
 # Counting the silent against an answer
 
+*Its lead of two is replaced by [one of six or more](thresholds-by-presence.md). The secret order stands.*
+
 *The scripts named here ran last at commit `7632f51`.*
 
 **The problem.** A held answer passed on two passes, and a juror that was slow was replaced by the next. Colluders are never slow, since they

@@ -1,5 +1,7 @@
 # What counts when the accuser chose the request
 
+*In part replaced: a steered token is now excused only in [a marked answer](convictable-or-checked.md).*
+
 This narrows [Noise is not proof](noise-is-not-proof.md), which took two errors to be beyond rounding. With a chosen prompt and seed,
 [neither is](bugs/one_completion_gets_honest_hosts_dropped.md). But counting only probes lets [a host that spares them](bugs/cheaper_weights_are_never_punished_if_probes_are_spared.md) go free.
 So some of a user's transcript must count, and the question is which part a requester can't reach.
@@ -53,7 +55,7 @@ extreme penalties, at temperatures up to 2.
 
 | Model | Requests | Pass | Doubt | Slip | Drift or fail | Worst median that counted |
 |---|---|---|---|---|---|---|
-| 135M | 260 | 254 | 2 | 4, the tester's, which used to fail | 0 | 0.11 |
+| 135M | 260 | 254 | 2 | 4, those of the tester, a model, which used to fail | 0 | 0.11 |
 | 360M | 120 | 100 | 20 | 0 | 0 | 0.09 |
 
 No unsteered token came within an eighth of contradicting its fingerprint.

@@ -1,5 +1,7 @@
 # Fewer frames, played out at the gateway
 
+*Its pace of frames is replaced by that of [frames on one path](frames-on-one-path.md).*
+
 *The code, scripts and commands named here are those of commit `707f28b`.*
 
 ## Problem

@@ -1,5 +1,7 @@
 # The holdback searches, and does not parse
 
+*Its list of spellings is replaced by [only plain Markdown](only-plain-markdown.md).*
+
 *The code, scripts and commands named here are those of commit `707f28b`.*
 
 **Problem.** An image or a tool call in an answer can tell a host's accomplice the user's address, so it must wait for two

@@ -1,5 +1,7 @@
 # Lending real queries
 
+*Removed in 0.2.0. Jurors now send only [made-up probes](../docs/audits.md#probes).*
+
 *The code, scripts and commands named here are those of commit `707f28b`.*
 
 `picky` stalls users and answers anything worded like a probe. None of 1,526 was suspended in a simulated month. Better wording

@@ -1,5 +1,7 @@
 # Share a part at once, until someone guesses at it
 
+*Replaced by [sharing by lot](sharing-by-lot.md), and then by [listed texts](listed-texts.md).*
+
 ## The problem
 
 [A part was shared whole or not at all](salting-the-cache.md), which stops a guess at one of several fields. With one unknown field, a guess

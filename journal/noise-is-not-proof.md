@@ -1,5 +1,7 @@
 # Noise is not proof
 
+*Its rule was [narrowed](crafted-requests.md), and then replaced by [convictable, or checked](convictable-or-checked.md).*
+
 *`attacks.py`, which gave the cheats' grades and the search for requests, is in commit `f8fcc45`.*
 
 ## The problem

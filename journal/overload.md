@@ -1,5 +1,7 @@
 # Overloaded relays
 
+*Its breaker is replaced by [a budget for retries](the-asking-side.md), and its shedding by [that of relays short of CPU](relays-short-of-cpu.md).*
+
 *The code, scripts and commands named here are those of commit `707f28b`.*
 
 ## Problem

@@ -1,5 +1,7 @@
 # When silence counts against a host
 
+*Its rule for pings is replaced by [silence on a working link](silence-on-a-working-link.md).*
+
 *The code, scripts and commands named here are those of commit `707f28b`.*
 
 A stall leaves nothing signed, so jurors have to see it for themselves. But a host that is asleep, a juror whose own line is

@@ -1,5 +1,7 @@
 # Quotes, moves and prices
 
+*Replaced by [routing by lot](routing-by-lot.md).*
+
 ## The problem
 
 The release searched for a prefix by sending the whole prompt to one host after another. Its p99 added time was 1.2 to 1.3 s, and a

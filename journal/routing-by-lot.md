@@ -1,5 +1,7 @@
 # Routing by lot
 
+*In part replaced: first turns now go by [listed texts](listed-texts.md), and trouble brings [races](races.md).*
+
 ## The problem
 
 Quotes made 0.2.0 fast among honest hosts, and gave the network to liars. A liar wins any round that it is in, so 15% of hosts read 56 to 66% of

@@ -1,5 +1,7 @@
 # Routing without an index
 
+*Replaced by [quotes](quotes.md), and then by [routing by lot](routing-by-lot.md).*
+
 The aim is the p99 added time to the first token. The current figures are in [the manual](../docs/performance.md).
 Those here come from `experiments/routing/compare.py` on the `peak` workload and seed 1, which was used only for
 tuning, at 300 hosts unless stated. Model time is emulated. Two runs that differ in nothing that matters differ by

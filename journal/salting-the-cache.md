@@ -1,5 +1,7 @@
 # Share a part of a prompt whole or not at all
 
+*In part replaced: the salt stands, but only [listed texts](listed-texts.md) are shared.*
+
 ## The problem
 
 The release's cache was a chain of 64-token blocks that anyone could match. A stranger who knew a form's template found three

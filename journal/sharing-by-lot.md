@@ -47,7 +47,7 @@ second makes its checkpoint.
 Four limits in `tests/lab/test_routesim.py` were reset to what 30 hosts now give: the median from 0.25 to 0.45 s (measured 0.41), hits
 from 0.85 to 0.5 of an infinite cache's (0.54), the crowd's p99 from 1.5 to 3.6 s (3.35), and the busiest host from 2 to 3 times the
 mean (2.92). The last moved because fast hosts take the misses that others decline. It is 3.1 without any crowd.
-A reviewer refused that one, since it is a limit on load, and [the limit of 2 is back as a known failure](bugs/a_flash_crowd_piles_up.md).
+A model that checked the change refused that one, since it is a limit on load, and [the limit of 2 is back as a known failure](bugs/a_flash_crowd_piles_up.md).
 
 ## What was tried
 

@@ -57,7 +57,7 @@ A light user is shed for up to a minute after the last refusal, and not 10 s, un
 
 ## More room in a trial
 
-Testers then found batches that stay refused [after an overload](bugs/batch_begun_at_once_never_recovers_from_an_overload.md), or [if they pause between jobs](bugs/batch_that_pauses_between_jobs_is_refused_for_good.md).
+Testers, who were models, then found batches that stay refused [after an overload](bugs/batch_begun_at_once_never_recovers_from_an_overload.md), or [if they pause between jobs](bugs/batch_that_pauses_between_jobs_is_refused_for_good.md).
 In all of them, refusals send workers away, and a trial takes their return for growth. We tried one rule for all: every trial has room for the number that were open before the queue grew, and for what the network serves in a few seconds.
 It was to stay only if nothing got worse. None of its forms did.
 

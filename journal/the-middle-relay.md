@@ -3,7 +3,7 @@
 ## The problem
 
 A path was gateway, entry, door, host. A host's five doors are public, so an entry that saw two of them could usually name the host, and
-[a tester did](bugs/one_entry_learns_the_host_and_the_document.md). Listed texts make that worse, because a text's hosts are public too. In a prototype,
+[a tester, a model, did](bugs/one_entry_learns_the_host_and_the_document.md). Listed texts make that worse, because a text's hosts are public too. In a prototype,
 an entry named the text, of 160, in 49% of tries after two conversations, and 90% after five. The entry knows the address, so that breaks promise 2.
 
 ## The rule

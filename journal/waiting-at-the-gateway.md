@@ -1,5 +1,7 @@
 # Waiting at the gateway
 
+*Its rule for how long to wait is replaced by [a queue that waits](a-queue-that-waits.md). The window stands.*
+
 ## Problem
 
 In the first release a query that found no room was refused at once, with `x-should-retry: false`. A batch job through

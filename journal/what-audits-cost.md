@@ -1,5 +1,7 @@
 # What audits cost
 
+*Its kept jurors are replaced by [circles](circles.md). The rates stand.*
+
 *The scripts named here ran last at commit `7632f51`.*
 
 ## The problem

@@ -1,5 +1,7 @@
 # What the API accepts
 
+*In part replaced: [one rule](fields-that-ask-for-nothing.md) drops or refuses a field, now inside messages too.*
+
 *The code, scripts and commands named here are those of commit `707f28b`.*
 
 **Problem.** Clients send far more than a host can honour in a way that jurors can check. Ignoring a field gives a wrong answer

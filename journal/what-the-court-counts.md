@@ -1,5 +1,7 @@
 # What the court counts
 
+*In part replaced: a jury is now [drawn from those who are present](two-fifths-of-usual.md).*
+
 *The code, scripts and commands named here are those of commit `707f28b`.*
 
 **How many passes unseat a juror who failed an answer.** Over 40% was proposed, since that already makes a conviction

@@ -22,5 +22,5 @@ With the narrow excuse alone, `turnover` 1 to 3 broke `completions` by those 17 
 
 **Cost.** Only the ending changes.
 
-**A second fix.** An answer still ran to its end before it failed, and a tester saw a whole one wait 40 s for its 404. A retirement is final, so open
+**A second fix.** An answer still ran to its end before it failed, and a tester, a model, saw a whole one wait 40 s for its 404. A retirement is final, so open
 queries now end with the block that has it. The test is `test_an_answer_ends_as_soon_as_its_model_is_retired`.

@@ -21,7 +21,7 @@ It now counts with that, by taking the longest piece each time, on 16 KB of the 
 | Russian | 591 | 590 | |
 | Chinese | 790 | 789 | |
 
-Those samples lay at a fixed stride, and gave half the truth for text that alternates at it, as a tester saw. Each now lies at another place in its stride. The case `alternating` shows it.
+Those samples lay at a fixed stride, and gave half the truth for text that alternates at it, as a tester, a model, saw. Each now lies at another place in its stride. The case `alternating` shows it.
 
 **What is left.** A count before the gateway's first answer from that model, since it started. To fetch for a count would break the rule that nothing leaves the machine for one. No fixed rate for other
 scripts suits all vocabularies. Tools are counted without the template's words about them: 58 for 96, with the vocabulary.

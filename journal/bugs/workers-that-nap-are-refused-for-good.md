@@ -13,6 +13,6 @@ So was a batch that retries, if all of its requests have the same messages, in 7
 
 **What failed.** We let each refusal of the last round excuse one more query. No batch then stayed refused, but a true overload's queue was over three times as long, and once outlasted it by 68 s.
 Doing so in every sixth trial cured these batches in about a minute, and still doubled that queue. Either way a slow network can miss its 15 s after an overload, which is a promise.
-[Later attempts](../shedding-in-rounds.md#more-room-in-a-trial) left these runs as they were. Testers found two wider forms, [after an overload](batch_begun_at_once_never_recovers_from_an_overload.md) and [with pauses between jobs](batch_that_pauses_between_jobs_is_refused_for_good.md).
+[Later attempts](../shedding-in-rounds.md#more-room-in-a-trial) left these runs as they were. Testers, who were models, found two wider forms, [after an overload](batch_begun_at_once_never_recovers_from_an_overload.md) and [with pauses between jobs](batch_that_pauses_between_jobs_is_refused_for_good.md).
 
 **Test.** `tests/gateway/test_batches.py::test_a_batch_whose_workers_sleep_and_then_take_another_job_recovers` is expected to fail with a slow start.

@@ -1,6 +1,6 @@
 # Lending real queries
 
-*Removed in 0.2.0. Jurors now send only [made-up probes](../docs/audits.md#probes).*
+*[Removed](silence-on-a-working-link.md) in 0.2.0. Jurors now send only [made-up probes](../docs/audits.md#probes).*
 
 *The code, scripts and commands named here are those of commit `707f28b`.*
 

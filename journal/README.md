@@ -152,6 +152,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Listed texts](listed-texts.md) | Three drawn gateways publish a text, its slots pin it, and whoever lacks it asks |
 | [The tail with listed texts](the-tail-with-listed-texts.md) | What the slowest queries meet, and why balance gained little |
 | [Even slots, and a second rival](evening-the-slots.md) | The lot mattered more than eviction, and one rival was too few |
+| [How a host finds its slots](finding-ones-slots.md) | Its work grew with the square of the network, and sank the first large run |
 | [What jurors keep, and when they read](what-jurors-keep.md) | They fetch and pin listed texts, read while a call is written, and say when they are behind |
 | [The cache in the pool](the-cache-in-the-pool.md) | Streams share a prefix's cells |
 | [One owner of the cache](one-owner-of-the-cache.md) | One cache decides what is kept and where, for both engines, and only pins are shared |

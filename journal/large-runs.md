@@ -55,3 +55,10 @@ Each further minute of it costs 28 core-hours. Its start is untried: 12,000 host
 `miniature` passed every check on 16 network namespaces of one machine, with all three faults. Service was back 8.5 s after the power. There a power cut is only SIGKILL, and loses no writes.
 
 Ageing took turns among the load's processes, 3 s each, so a round would have lasted ten minutes among 192. A round now lasts at most 30 s. How many slots that gives a text at full size is not measured.
+
+## The first try
+
+On real machines `miniature` again passed every check, and service was back 11.5 s after the power. `peak` then ran at `39dfa0c6` on 76 machines. The network was ready in 73 s, and ageing never ended:
+[looking for their slots](finding-ones-slots.md) took all of the hosts' CPU. We gave the machines back after ten minutes and 68 core-hours.
+
+**The next question** is what else breaks at this size, under load and under the three faults. One machine can't carry an aged bulletin and 3,000 hosts at once. So the second try is `peak` with ten minutes of load, not eighteen.

@@ -25,7 +25,7 @@ from hearthnet.models.outline import Mark, Outline
 from hearthnet.models.request import Request
 from hearthnet.net.runtime import Runtime, Timer, uniform
 from hearthnet.routing.hosts import Hosts
-from hearthnet.routing.slots import Slots, counters
+from hearthnet.routing.slots import Slots, counters, is_counter
 
 REVIEW_SECONDS = 20.0
 # A text is held this long beyond its duty: until the ledger has heard a wish, and gateways the news.
@@ -84,8 +84,11 @@ class Texts:
         self._missed: dict[bytes, tuple[float, Timer]] = {}
         """For each text that it has sought in vain, since when, and the next search."""
         self._unswept: dict[bytes, None] = {}
-        self._swept: object = None
-        """The state of the pool when the last sweep was ordered."""
+        self._epoch = -1
+        self._surroundings: object = None
+        """Both as they were when the last sweep was ordered."""
+        self._searched: dict[bytes, int] = {}
+        """By seed and tag, how many of a wide text's first slots are others', in those surroundings."""
         ledger.watch(self._on_advance)
         runtime.call_later(REVIEW_SECONDS, self._review)
 
@@ -115,16 +118,19 @@ class Texts:
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         roster = self._ledger.roster
+        if (host := roster.nodes.get(self._id)) and roster.bulletin:
+            pool = self._hosts.pool(host.model)
+            surroundings = pool, pool.surroundings(host)
+            if moved := surroundings != self._surroundings:
+                self._searched.clear()
+            if moved or self._epoch != roster.epoch.number:
+                if not self._unswept:
+                    self._runtime.call_later(0, self._sweep)
+                self._epoch, self._surroundings = roster.epoch.number, surroundings
+                self._unswept.update(dict.fromkeys(roster.bulletin))
         for change in changes or ():
             if isinstance(change, Listing | Widened):
                 self._check(change.tag)
-        if host := roster.nodes.get(self._id):
-            pool = self._hosts.pool(host.model)
-            if self._swept != (state := (pool, pool.version, roster.epoch.number)) and roster.bulletin:
-                if not self._unswept:
-                    self._runtime.call_later(0, self._sweep)
-                self._swept = state
-                self._unswept.update(dict.fromkeys(roster.bulletin))
 
     def _sweep(self) -> None:
         for tag in list(islice(self._unswept, SWEEP_ENTRIES)):
@@ -173,8 +179,12 @@ class Texts:
         if not (host and offering(host) and entry and entry.model == host.model and entry.live_at(time)):
             return None, False
         pool = self._hosts.pool(host.model)
-        slot = len(pool) > 0 and host in Slots(pool, entry, time)
-        keeps = slot or entry.sponsor == host.number or any(h.id == host.id for h in counters(pool, tag))
+        slots, lot = Slots(pool, entry, time), entry.seed + tag
+        first = 0 if slots.everywhere else slots.first(host, self._searched.get(lot, 0))
+        if first > LEAST_WIDTH:
+            self._searched[lot] = first
+        slot = len(pool) > 0 and first < slots.width
+        keeps = slot or entry.sponsor == host.number or is_counter(pool, tag, host)
         return entry if keeps else None, slot
 
     def holders(self, entry: Listing) -> list[Node]:

@@ -336,9 +336,10 @@ class Roster:
     def doors(self, host: Node) -> list[Node]:
         return [self.numbered[number] for number in host.doors if number in self.numbered]
 
-    def apply(self, changes: Iterable[Change]) -> None:
-        for change in changes:
+    def apply(self, changes: Sequence[Change]) -> None:
+        if changes:
             self.convictable, self.juries = LRUCache(MAX_CONVICTABLE), LRUCache(MAX_JURIES)
+        for change in changes:
             match change:
                 case Rehoused():
                     self._put(replace(self.numbered[change.number], doors=change.doors))

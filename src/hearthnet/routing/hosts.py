@@ -26,6 +26,8 @@ MAX_SPEED_RATIO = 2.5
 UNINVITED_SHARE = 0.1
 # Members are taken to have room for this multiple of their natural share, and the rest is overflow.
 MAX_MEMBER_BOOST = 3.0
+# Hosts notice once one key in so many has passed between members and the uninvited.
+SHARE_STEPS = 256
 
 _MASK = 2**64 - 1
 _MIXER = 0x9E3779B97F4A7C15
@@ -40,20 +42,16 @@ class Pool:
         self._rings = {kind: [h for h in self._ring if h.member is kind] for kind in (True, False)}
         self._speeds = {kind: sorted(h.speed for h in hosts if h.member is kind) for kind in (True, False)}
         """The claims of members, and of the uninvited."""
-        self.version = 0
-        """Counts its changes."""
 
     def __len__(self) -> int:
         return len(self._ring)
 
     def add(self, host: Node) -> None:
-        self.version += 1
         for ring in self._ring, self._rings[host.member]:
             insort(ring, host, key=_place)
         insort(self._speeds[host.member], host.speed)
 
     def remove(self, host: Node) -> None:
-        self.version += 1
         for ring in self._ring, self._rings[host.member]:
             del ring[bisect_left(ring, _place(host), key=_place)]
         speeds = self._speeds[host.member]
@@ -91,17 +89,31 @@ class Pool:
 
     def leads(self, host: Node, key: bytes) -> bool:
         """Whether the host is the `leader`. Most keys are too far from it on the ring to need ranking."""
-        ring = self._kind(key)
-        start, own = (
-            bisect_left(ring, at, key=_place) for at in ((int.from_bytes(key[:8]), 0), _place(host))
-        )
-        return (own - start) % len(ring) < WINDOW and self.leader(key).id == host.id
+        return self.ahead_of(host, key) < WINDOW and self.leader(key).id == host.id
+
+    def ahead_of(self, host: Node, key: bytes) -> int:
+        """How many hosts of its own kind stand between the key's point and this one."""
+        ring = self._rings[host.member]
+        start = bisect_left(ring, (int.from_bytes(key[:8]), 0), key=_place)
+        return (bisect_left(ring, _place(host), key=_place) - start) % (len(ring) or 1)
+
+    def surroundings(self, host: Node) -> tuple[int, ...]:
+        """What decides the keys that it leads: its kind's rough share, and who can be in a window with it.
+
+        So it changes no more often in a large pool than in one of two windows.
+        """
+        ring = self._rings[host.member]
+        own = bisect_left(ring, _place(host), key=_place)
+        places = range(own - WINDOW, own + WINDOW)[: len(ring)]
+        return int(self._uninvited_share() * SHARE_STEPS), *(ring[at % len(ring)].position for at in places)
 
     def _kind(self, key: bytes) -> list[Node]:
         """Members or the uninvited, by lot. If they competed, free keys could be tried until one won."""
+        return self._rings[int.from_bytes(key[16:24]) >= self._uninvited_share() * 2**64]
+
+    def _uninvited_share(self) -> float:
         uninvited = self._uninvited_weight() * len(self._rings[False])
-        share = uninvited / (uninvited + len(self._rings[True]))
-        return self._rings[int.from_bytes(key[16:24]) >= share * 2**64]
+        return uninvited and uninvited / (uninvited + len(self._rings[True]))
 
     def _speed(self, share: float) -> int:
         # Identities are free, so the uninvited could set any quantile that counted them.

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from hashlib import sha256
-from itertools import islice
+from itertools import count, islice
 from typing import NamedTuple
 
 from hearthnet.crypto.hashing import u64
@@ -10,7 +10,7 @@ from hearthnet.ledger.bulletin import Listing
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.outline import Family, Mark
-from hearthnet.routing.hosts import Pool
+from hearthnet.routing.hosts import WINDOW, Pool
 
 # One counting host alone could keep a text from being listed.
 COUNTERS = 2
@@ -62,7 +62,11 @@ class Slots:
         return self._pool.leader(self._key(number))
 
     def __contains__(self, host: Node) -> bool:
-        return self.everywhere or any(self._pool.leads(host, self._key(n)) for n in range(self.width))
+        return self.everywhere or self.first(host) < self.width
+
+    def first(self, host: Node, start: int = 0) -> int:
+        """The first number from `start` on that is the host's, or is beyond the width."""
+        return next(n for n in count(start) if n >= self.width or self._pool.leads(host, self._key(n)))
 
     def counters(self, tag: bytes) -> list[Node]:
         """Where the drawn prompts of a longer text gather, so that they keep their hit of this one."""
@@ -78,3 +82,9 @@ class Slots:
 def counters(pool: Pool, tag: bytes) -> list[Node]:
     """The members at which a tag's drawn prompts gather until it is listed. They then keep a copy."""
     return list(islice((host for host in pool.ranked(sha256(tag).digest()) if host.member), COUNTERS))
+
+
+def is_counter(pool: Pool, tag: bytes, host: Node) -> bool:
+    """Most tags are too far from the host on the ring to need ranking."""
+    near = host.member and pool.ahead_of(host, sha256(tag).digest()) < WINDOW + COUNTERS
+    return near and any(each.id == host.id for each in counters(pool, tag))

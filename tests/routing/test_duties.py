@@ -1,0 +1,71 @@
+"""A host finds the listed texts that it should hold, with work that doesn't grow with the network's churn."""
+
+from random import Random
+
+import pytest
+
+from hearthnet.host.texts import Texts
+from hearthnet.lab.scripted import ScriptedLedger, host_record
+from hearthnet.lab.world import World
+from hearthnet.ledger.bulletin import GRAINS, Listing, Widened
+from hearthnet.ledger.roster import Departed, Listed
+from hearthnet.models.standin import STANDIN
+from hearthnet.routing.hosts import Hosts, Pool
+from hearthnet.routing.slots import Slots, counters
+
+
+class Watched:
+    """Host 0 of a scripted network. No one answers it, so `sought` has every text that was ever its duty."""
+
+    def __init__(self, hosts, widths, uninvited=()):
+        records = [host_record(n, STANDIN.name, 2500, n not in uninvited) for n in range(hosts)]
+        self.world, self.ledger, self.host = World(1), ScriptedLedger(STANDIN, records), records[0]
+        self.sought, self.bulletin, table = set(), self.ledger.roster.bulletin, Hosts(self.ledger)
+        self.pool, machine = table.pool(STANDIN.name), self.world.machine("host")
+        Texts(machine, self.ledger, table, self.host.id, None, None, lambda _, tag, __: self.sought.add(tag))
+        self.advance(
+            Listing(number.to_bytes(4), b"text", STANDIN.name, b"", 0, ends=1, grains=width * GRAINS)
+            for number, width in enumerate(widths)
+        )
+
+    def advance(self, changes):
+        self.ledger.advance(list(changes))
+        self.world.run(3)
+
+    def widen(self, tag):
+        self.advance([Widened(tag, self.bulletin[tag].grains + GRAINS, 0)])
+
+    def duties(self):
+        def holders(entry):
+            slots = Slots(self.pool, entry, 0)
+            return *map(slots.slot, range(slots.width)), *counters(self.pool, entry.tag)
+
+        return {tag for tag, entry in self.bulletin.items() if self.host in holders(entry)}
+
+
+@pytest.mark.parametrize("uninvited", [(), range(1, 400, 2), range(0, 400, 2)], ids=["none", "others", "it"])
+def test_a_host_finds_each_duty_that_churn_and_widening_bring(uninvited):
+    random, network = Random(1), Watched(300, [40] * 20 + [0] * 280, uninvited)
+    assert network.sought == (first := network.duties())
+    for step, number in enumerate(random.sample(range(1, 300), 150)):
+        network.advance([Departed(number)])
+        if step % 3 == 0:
+            new = 300 + step // 3
+            network.advance([Listed(host_record(new, STANDIN.name, 2500, new not in uninvited))])
+        for tag in random.sample(list(network.bulletin), 20):
+            network.widen(tag)
+        if step % 15 == 0:
+            assert network.sought >= network.duties()
+    assert len(first) < len(network.sought) < 60
+
+
+def test_a_host_looks_at_no_slot_when_a_far_host_leaves_and_at_one_when_a_text_gains_one(monkeypatch):
+    network, looks = Watched(1000, [100] * 10), []
+    leads = Pool.leads
+    monkeypatch.setattr(Pool, "leads", lambda *arguments: looks.append(1) or leads(*arguments))
+    opposite = (network.host.position + 2**63) % 2**64
+    far = min(network.ledger.roster.hosts(), key=lambda host: abs(host.position - opposite))
+    network.advance([Departed(far.number)])
+    assert not looks
+    network.widen(min(network.bulletin.keys() - network.sought))
+    assert len(looks) == 1

@@ -3,15 +3,14 @@
 import pytest
 
 from hearthnet.lab.network import Network
-from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import Kind
 from hearthnet.net.store import apply_batch
 
-LAPSES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A block takes five syncs")
+LAPSES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lease must outlast five syncs")
 
 
 def slow_down(machine, sync_seconds):
-    """As on a real disk, commits take turns. A file beside the keys takes two syncs, and one overlaps."""
+    """As on a real disk, commits take turns. Each takes one sync, as `test_marks.py` shows."""
     queued = []
 
     def write(batch, durable=None):
@@ -22,8 +21,7 @@ def slow_down(machine, sync_seconds):
 
     def commit():
         keys, count = {key for batch, _ in queued for key in batch}, len(queued)
-        syncs = max(bool(keys), 2 * len(keys.intersection(disk.BESIDE_KEYS)))
-        machine.call_later(syncs * sync_seconds, lambda: confirm(count))
+        machine.call_later(bool(keys) * sync_seconds, lambda: confirm(count))
 
     def confirm(count):
         for durable in filter(None, (durable for _, durable in queued[:count])):
@@ -36,7 +34,17 @@ def slow_down(machine, sync_seconds):
 
 
 @pytest.mark.parametrize(
-    ("seed", "sync_seconds"), [(1, 1.5), (2, 1.5), (3, 1.5), (1, 2.0), pytest.param(1, 3.0, marks=LAPSES)]
+    ("seed", "sync_seconds"),
+    [
+        (1, 1.5),
+        (2, 1.5),
+        (3, 1.5),
+        (1, 2.0),
+        (1, 3.0),
+        (2, 3.0),
+        (3, 3.0),
+        pytest.param(1, 4.0, marks=LAPSES),
+    ],
 )
 def test_no_lease_lapses_while_every_relays_syncs_are_slow(seed, sync_seconds):
     network = Network(seed, relays=6, hosts=0, gateways=0).start()

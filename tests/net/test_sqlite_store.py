@@ -42,6 +42,23 @@ def test_it_matches_the_plain_store_before_and_after_reopening(tmp_path):
     again.close()
 
 
+def test_a_slow_disk_is_spared_the_emptying_of_the_log_until_it_is_fast_again(tmp_path, monkeypatch):
+    inbox, path = Inbox(), tmp_path / "db"
+
+    def write(size: int) -> None:
+        for key in range(8):
+            store.write({bytes([key]): bytes(size)}, print)
+            inbox.get(timeout=30)
+
+    with closing(SqliteStore(inbox, path)) as store:
+        monkeypatch.setattr("hearthnet.net.sqlite_store.SLOW_SECONDS", 0)
+        write(1 << 20)
+        assert path.stat().st_size < 1 << 20
+        monkeypatch.setattr("hearthnet.net.sqlite_store.SLOW_SECONDS", 60)
+        write(1)
+        assert path.stat().st_size > 1 << 20
+
+
 def test_a_turns_writes_take_one_commit(tmp_path):
     inbox, batches = Inbox(), queue.Queue()
     with closing(SqliteStore(inbox, tmp_path / "db", lambda batch, commit: batches.put(batch))) as store:

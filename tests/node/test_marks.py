@@ -16,15 +16,15 @@ from msgspec.structs import replace
 from hearthnet.cli import recover
 from hearthnet.ledger.consensus.restart import Roll
 from hearthnet.ledger.follow import checkpoints, disk, marks
-from hearthnet.ledger.follow.blocks import Charter
+from hearthnet.ledger.follow.blocks import Certificate, Charter, Kind
 from hearthnet.ledger.follow.history import DISPLACED, History
-from hearthnet.ledger.follow.marks import Mark
+from hearthnet.ledger.follow.marks import Finalizing, Mark
 from hearthnet.ledger.follow.messages import PAGE_VERDICTS, Branch, Loss, Present
 from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.records import Standing, Verdict
 from hearthnet.ledger.roster import Judged, extend_verdict_chain
 from hearthnet.net.store import MemoryStore
-from hearthnet.node import seen, state
+from hearthnet.node import files, seen, state
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
@@ -62,6 +62,70 @@ def test_a_mark_is_synced_beside_its_commit_and_never_gets_ahead_of_it(tmp_path,
 def mark_at_start(folder: Folder) -> Mark:
     with open_state(folder, RUNTIME) as store:
         return replace(marks.read(store.get(disk.MARK)), written=0)
+
+
+VOTED = replace(MARK, finalizing=Finalizing(10, Certificate(0, Kind.NOTARIZE, bytes(32), b"\1", bytes(96))))
+NEXT = replace(MARK.block, head=replace(HEAD, height=10, parent=MARK.block.head.digest()))
+RISEN = replace(MARK, block=NEXT)
+
+
+def cut_power_after(monkeypatch, folder: Folder, mark: Mark) -> None:
+    """Write the mark, and leave the folder's files as they were when it was last synced."""
+    synced = {}
+
+    def sync(path):
+        synced.clear()
+        synced.update({file: file.read_bytes() for file in path.iterdir() if file.is_file()})
+
+    sync(folder.path)
+    with monkeypatch.context() as patch:
+        patch.setattr(files, "sync_folder", sync)
+        state._commit_with_copies(folder, {disk.MARK: marks.pack(mark)}, Mock())
+    for file, data in synced.items():
+        file.write_bytes(data)
+
+
+@pytest.mark.parametrize(("mark", "checkpoint"), [(VOTED, None), (RISEN, None), (RISEN, b"an epoch's")])
+def test_each_write_of_a_block_waits_for_one_sync(tmp_path, monkeypatch, mark, checkpoint):
+    """A sync that didn't overlap with all the others would break the barrier."""
+    folder, together = marked(tmp_path), threading.Barrier(3 + bool(checkpoint), timeout=10)
+    for name in ("sync_file", "sync_folder"):
+        monkeypatch.setattr(files, name, lambda _: together.wait())
+    state._commit_with_copies(
+        folder, {disk.MARK: marks.pack(mark), disk.CHECKPOINT: checkpoint}, together.wait
+    )
+    assert replace(marks.read(folder.mark), written=0) == mark
+
+
+def test_a_vote_to_finalize_outlasts_a_power_cut_that_takes_the_store_and_the_last_rename(
+    tmp_path, monkeypatch
+):
+    cut_power_after(monkeypatch, folder := marked(tmp_path), VOTED)
+    shutil.rmtree(folder.store_path.parent)
+    assert mark_at_start(folder) == mark_at_start(folder) == VOTED
+
+
+@pytest.mark.parametrize(
+    "mark",
+    [
+        pytest.param(
+            replace(RISEN, finalizing=replace(VOTED.finalizing, height=11)), id="a block and a vote"
+        ),
+        pytest.param(replace(RISEN, loss=Loss.VOTES), id="a loss"),
+        pytest.param(replace(MARK, block=replace(NEXT, head=replace(HEAD, height=50))), id="a leap"),
+    ],
+)
+def test_a_power_cut_undoes_no_other_change_of_a_mark(tmp_path, monkeypatch, mark):
+    cut_power_after(monkeypatch, folder := marked(tmp_path), mark)
+    assert mark_at_start(folder) == mark
+
+
+@pytest.mark.parametrize(
+    "draft", [marks.pack(replace(VOTED, block=NEXT)), marks.pack(VOTED)[:-9], b""], ids=len
+)
+def test_a_draft_that_is_torn_or_ahead_of_the_store_is_no_loss(tmp_path, draft):
+    files.draft_of((folder := marked(tmp_path)).mark_path).write_bytes(draft)
+    assert mark_at_start(folder) == MARK
 
 
 @pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2])

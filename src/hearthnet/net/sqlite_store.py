@@ -13,6 +13,7 @@ rest on that wrong reading, so they are lost as in a crash, until the store's us
 import logging
 import sqlite3
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -26,6 +27,10 @@ from hearthnet.net.store import Batch, apply_batch
 log = logging.getLogger(__name__)
 
 RETRY_SECONDS = 0.5
+# SQLite empties its log at this many pages, which takes three syncs. After a slow commit they could cost a
+# relay its lease, so the log may grow to 128 MB while the disk stays slow.
+LOG_PAGES, SLOW_LOG_PAGES = 1000, 32_000
+SLOW_SECONDS = 1.0
 # Keys begin with a word.
 _AFTER_ALL_KEYS = b"\xff"
 
@@ -205,6 +210,7 @@ class SqliteStore:
                 return
 
     def _commit(self, batch: Batch) -> None:
+        began = time.monotonic()
         with self._writer:
             self._writer.executemany(
                 "REPLACE INTO items VALUES (?, ?)",
@@ -213,6 +219,9 @@ class SqliteStore:
             self._writer.executemany(
                 "DELETE FROM items WHERE key = ?", [(key,) for key, value in batch.items() if value is None]
             )
+        if batch:
+            pages = SLOW_LOG_PAGES if time.monotonic() - began > SLOW_SECONDS else LOG_PAGES
+            self._writer.execute(f"PRAGMA wal_autocheckpoint = {pages}").fetchall()
 
     def _on_failure(self, error: Exception) -> None:
         if isinstance(error, sqlite3.Error) and is_damage(error):

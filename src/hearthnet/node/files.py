@@ -4,9 +4,9 @@ import io
 import os
 import shlex
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -80,23 +80,13 @@ def write_json(path: Path, value: Any, durable: bool = True, secret: bool = Fals
 
 
 def write_file(
-    path: Path,
-    data: bytes,
-    *,
-    secret: bool = False,
-    durable: bool = True,
-    replace: bool = True,
-    first: Callable[[], object] | None = None,
+    path: Path, data: bytes, *, secret: bool = False, durable: bool = True, replace: bool = True
 ) -> None:
     """Replace `path`, or what it links to, atomically. Others can't read a secret, even for a moment.
 
     Without `replace`, a file that is there stays, also one that another process has just made.
-    `first` is done before the file changes, but while its draft is synced, so a slow disk delays both once.
     """
-    if exists(path):
-        if not path.is_file():
-            raise SetupError(f"can't write {path}: it is not a plain file")
-        path = path.resolve()
+    path = _target(path)
     with writing(path):
         descriptor, draft = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
         try:
@@ -104,18 +94,57 @@ def write_file(
                 os.chmod(draft, 0o600 if secret else 0o644)
                 file.write(data)
                 file.flush()
-                with ThreadPoolExecutor(1) as pool:
-                    done = first and pool.submit(first)
-                    if durable:
-                        sync_file(descriptor)
-            if done:
-                done.result()
+                if durable:
+                    sync_file(descriptor)
             (os.replace if replace else _place_first)(draft, path)
         except Exception:
             os.unlink(draft)
             raise
         if durable:
             sync_folder(path.parent)
+
+
+def write_after(first: Callable[[], object], files: Mapping[Path, bytes], drafts_suffice: bool) -> None:
+    """Replace these files once `first` is done. Their drafts are synced meanwhile, so all wait for one sync.
+
+    If `drafts_suffice`, a power cut may leave a file's new content at `draft_of` it. That saves a sync.
+    Only the holder of the folder's lock may call this, since the drafts' names are fixed.
+    """
+    targets = {_target(path): data for path, data in files.items()}
+    folders = {path.parent for path in targets}
+    with writing(next(iter(targets))):
+        try:
+            with ExitStack() as opened, ThreadPoolExecutor(len(targets) + len(folders)) as pool:
+                syncs = []
+                for path, data in targets.items():
+                    draft = opened.enter_context(draft_of(path).open("wb"))
+                    draft_of(path).chmod(0o644)
+                    draft.write(data)
+                    draft.flush()
+                    syncs.append(pool.submit(sync_file, draft.fileno()))
+                syncs += [pool.submit(sync_folder, folder) for folder in folders]
+                first()
+            for sync in syncs:
+                sync.result()
+            for path in targets:
+                draft_of(path).replace(path)
+        except Exception:
+            for path in targets:
+                draft_of(path).unlink(missing_ok=True)
+            raise
+        for folder in () if drafts_suffice else folders:
+            sync_folder(folder)
+
+
+def draft_of(path: Path) -> Path:
+    target = path.resolve() if path.is_symlink() else path
+    return target.with_name(f".{target.name}.draft")
+
+
+def _target(path: Path) -> Path:
+    if exists(path) and not path.is_file():
+        raise SetupError(f"can't write {path}: it is not a plain file")
+    return path.resolve() if path.is_symlink() else path
 
 
 def _place_first(draft: str, path: Path) -> None:

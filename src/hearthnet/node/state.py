@@ -19,7 +19,7 @@ from hearthnet.net.sqlite_store import SqliteStore
 from hearthnet.net.store import Batch, Store
 from hearthnet.node import copies, system
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import write_file
+from hearthnet.node.files import draft_of, read_bytes, write_after, write_file
 from hearthnet.node.folder import Folder
 
 
@@ -33,6 +33,7 @@ def open_state(folder: Folder, runtime: Runtime) -> Iterator[Store]:
     except OSError as error:
         raise SetupError(f"can't make {folder.store_path.parent}: {error.strerror}") from error
     try:
+        _keep_drafted_vote(folder, store)
         trust_checkpoint(folder, store)
         if folder.mark or store.get(disk.MARK):
             store.write({disk.MARK: marks.pack(_trusted_mark(folder, store))})
@@ -109,12 +110,36 @@ def note_founding(folder: Folder, genesis: Genesis) -> None:
         _write_mark(folder, Mark())
 
 
-def _write_mark(
-    folder: Folder, mark: Mark, dated: bool = True, first: Callable[[], object] | None = None
-) -> None:
+def _write_mark(folder: Folder, mark: Mark, dated: bool = True) -> None:
+    write_file(folder.mark_path, _as_file(folder, mark, dated))
+
+
+def _as_file(folder: Folder, mark: Mark, dated: bool = True) -> bytes:
     node = folder.key.id if folder.key_path.exists() else b""
-    written = int(1000 * time.time()) if dated else 0
-    write_file(folder.mark_path, marks.pack(replace(mark, written=written, node=node)), first=first)
+    return marks.pack(replace(mark, written=int(1000 * time.time()) if dated else 0, node=node))
+
+
+def _keep_drafted_vote(folder: Folder, store: Store) -> None:
+    """A power cut may have left a vote to finalize in the mark's draft, which the next write overwrites."""
+    path = draft_of(folder.mark_path)
+    if path.exists() and (draft := marks.unpack(read_bytes(path))) and draft.finalizing:
+        mark = _trusted_mark(folder, store)
+        # Guard: test_a_vote_to_finalize_outlasts_a_power_cut_that_takes_the_store_and_the_last_rename
+        if _only_votes(mark, draft):
+            _write_mark(folder, replace(mark, finalizing=draft.finalizing))
+
+
+def _only_votes(before: Mark, after: Mark) -> bool:
+    return (before.checkpoint, before.block) == (after.checkpoint, after.block)
+
+
+def _draft_suffices(before: Mark, after: Mark) -> bool:
+    """Whether a vote is all that is new, or a committed block, which its voters' marks hold anyway."""
+    if not (before.block and after.block) or (before.loss, before.missed) != (after.loss, after.missed):
+        return False
+    if after.finalizing:
+        return _only_votes(before, after)
+    return after.block.head.parent == before.block.head.digest()
 
 
 def _trusted_mark(folder: Folder, store: Store) -> Mark:
@@ -129,13 +154,16 @@ def _trusted_mark(folder: Folder, store: Store) -> Mark:
 
 def _commit_with_copies(folder: Folder, batch: Batch, commit: Callable[[], object]) -> None:
     """No file beside the keys is ever ahead of the store, which would then seem to have lost votes."""
-    checkpoint, mark = batch.get(disk.CHECKPOINT), batch.get(disk.MARK)
+    files, drafts_suffice = {}, False
     try:
-        if checkpoint:
-            write_file(folder.checkpoint_path, checkpoint, first=commit)
-        if mark:
-            _write_mark(folder, marks.read(mark), first=None if checkpoint else commit)
-        if not (checkpoint or mark):
+        if checkpoint := batch.get(disk.CHECKPOINT):
+            files[folder.checkpoint_path] = checkpoint
+        if packed := batch.get(disk.MARK):
+            files[folder.mark_path] = _as_file(folder, mark := marks.read(packed))
+            drafts_suffice = _draft_suffices(marks.read(folder.mark), mark)
+        if files:
+            write_after(commit, files, drafts_suffice)
+        else:
             commit()
     except SetupError as error:
         raise OSError(str(error)) from error

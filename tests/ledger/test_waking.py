@@ -84,9 +84,6 @@ def test_heartbeats_that_waited_through_a_pause_do_not_make_links_look_slow(seco
         assert not any(node.ledger.voter.pulse.delay() for node in rig.relays)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="large-runs-were-not-repeated: the wait for links begins with the roll"
-)
 def test_seats_that_are_slow_to_get_over_a_pause_leave_gateways_5_s_of_the_15():
     """Among 480 hosts on one machine, seats called the roll up to 3.4 s after they woke."""
     rig = Rig(10, followers=2).start().run(9)

@@ -228,6 +228,8 @@ class Chain:
     def _load(self) -> None:
         """Raises PeerError if the archive doesn't hold together."""
         self.archive = Archive(self._store)
+        self.resumed_after = 0
+        """The last height at which the ledger stood still for over a lease, or else the genesis's."""
         self._recovery = self.archive.recovery()
         self._move_to(genesis_head(self.committee.genesis), reseats=True)
         newest = self.archive.manifests[-1:]
@@ -245,11 +247,13 @@ class Chain:
 
     def _apply(self, head: Head, outcome: Outcome) -> None:
         self.book.apply(outcome.plan)
-        late = head.date - self.head.date > LATE_BLOCKS * 1000 * self.roster.parameters.block_seconds
-        self.capacity.on_block(outcome.effects.filled, late)
+        gap, parameters = (head.date - self.head.date) / 1000, self.roster.parameters
+        self.capacity.on_block(outcome.effects.filled, gap > LATE_BLOCKS * parameters.block_seconds)
+        if gap > parameters.lease_seconds:
+            self.resumed_after = self.head.height
         self._move_to(head, any(isinstance(change, EpochSet | Amended) for change in outcome.plan.changes))
         doublings = (len(self.roster.nodes) // SNAPSHOT_NODES).bit_length()
-        due = head.height % (self.roster.parameters.snapshot_blocks << doublings) == 0
+        due = head.height % (parameters.snapshot_blocks << doublings) == 0
         # Changes too large for one message reach followers as a snapshot.
         if due or len(outcome.effects.changes) > MAX_CHANGES_BYTES:
             self._snapshot()

@@ -86,7 +86,7 @@ WAITS_BEHIND = 6
 # The process gives up its core before a timer of this length fires.
 LAG_TIMER_SECONDS = 0.02
 ROLL_SECONDS = 0.5
-# A new network's first blocks come four times as fast, since all its nodes wait for them.
+# A network's first blocks, and those after a halt, come four times as fast, since all nodes wait for them.
 OPENING_BLOCKS = 12
 # Over a third of the seats must have led some of the last blocks: as many as there are seats, and this many.
 EXTRA_TURNS = 12
@@ -300,7 +300,8 @@ class Member:
 
     def _pause(self) -> float:
         """Seconds until this height's block is due."""
-        interval = self._chain.roster.parameters.block_seconds / (4 if self.height <= OPENING_BLOCKS else 1)
+        opening = self.height <= self._chain.resumed_after + OPENING_BLOCKS
+        interval = self._chain.roster.parameters.block_seconds / (4 if opening else 1)
         return min(interval, max(0.0, interval - (self._clock() - self._chain.head.date) / 1000))
 
     def _on_proposal(self, seat: int, proposal: Proposal) -> None:

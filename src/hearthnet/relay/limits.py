@@ -17,11 +17,15 @@ LEAST_LINKS = 64
 LINKS_PER_RATE = 4
 
 
+def _burst(rate: float) -> float:
+    return max(rate * BURST_SECONDS, 1)
+
+
 class Allowance:
     def __init__(self, rate: float, now: float) -> None:
         self.links: set[Link] = set()
         self.idle_since = now
-        self.queries = Bucket(rate, max(rate * BURST_SECONDS, 1), now)
+        self.queries = Bucket(rate, _burst(rate), now)
 
 
 class AddressLimits:
@@ -36,9 +40,10 @@ class AddressLimits:
         return max(LEAST_LINKS, int(self._rate * STREAM_SECONDS))
 
     def set_rate(self, rate: float) -> None:
-        self._rate = rate
-        for allowance in self._addresses.values():
-            allowance.queries.resize(rate, max(rate * BURST_SECONDS, 1))
+        if rate != self._rate:
+            self._rate = rate
+            for allowance in self._addresses.values():
+                allowance.queries.resize(rate, _burst(rate))
 
     def admit_link(self, link: Link) -> bool:
         allowance = self._addresses.setdefault(
@@ -52,10 +57,7 @@ class AddressLimits:
 
     def admit_query(self, link: Link, size: int) -> bool:
         allowance = self._links.get(link)
-        cost = min(
-            max(0.25 if size < SMALL_ONION_BYTES else 1, size / BYTES_PER_QUERY),
-            max(self._rate * BURST_SECONDS, 1),
-        )
+        cost = min(max(0.25 if size < SMALL_ONION_BYTES else 1, size / BYTES_PER_QUERY), _burst(self._rate))
         return allowance is not None and allowance.queries.take(cost, self._runtime.now())
 
     def on_link_lost(self, link: Link) -> None:

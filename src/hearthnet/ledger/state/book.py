@@ -50,7 +50,7 @@ _HANDLERS: dict[type, Callable[[Draft, bytes, Any], None]] = {
     tx.Renew: membership.renew,
     tx.Leave: membership.leave,
     tx.Invite: membership.invite,
-    tx.Revoke: invitations.revoke,
+    tx.Revoke: membership.revoke,
     tx.Decree: votes.cast,
     tx.Finding: court.hear,
     tx.Dispute: court.hear_dispute,

@@ -10,15 +10,7 @@ from typing import NamedTuple
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.state import trees
 from hearthnet.ledger.state.draft import Draft
-from hearthnet.ledger.state.transactions import (
-    FRESH_MS,
-    Invite,
-    Offer,
-    Redeem,
-    Revoke,
-    Transaction,
-    well_formed,
-)
+from hearthnet.ledger.state.transactions import Invite, Offer, Redeem, Transaction, well_formed
 
 
 class Invitation(NamedTuple):
@@ -77,13 +69,6 @@ def spend(draft: Draft, invitation: Invitation) -> None:
     draft.amend(invitee, inviter=inviter, quota=quota)
     founder = trees.inherited(draft, draft.roster.nodes[invitee])
     draft.relist(invitee, member=True, quota=quota, founder=founder)
-
-
-def revoke(draft: Draft, signer: bytes, body: Revoke) -> None:
-    """It has an effect at most once a block, so no member can fill blocks with these."""
-    node, fresh = draft.record(signer), abs(body.time - draft.registers.time) <= FRESH_MS
-    if node and node.member and fresh and draft.accounts[signer].revoked < min(body.time, draft.time):
-        draft.amend(signer, revoked=draft.time)
 
 
 def _authentic(network: bytes, data: bytes) -> Transaction | None:

@@ -33,6 +33,7 @@ from hearthnet.ledger.state.transactions import (
     Join,
     Leave,
     Renew,
+    Revoke,
 )
 
 # A presence lasts two whole epochs, and long enough to outlive a restart when epochs are short.
@@ -119,6 +120,14 @@ def invite(draft: Draft, signer: bytes, body: Invite) -> None:
     if body.invitee in draft.roster.nodes and invitations.is_good(draft, invitation):
         invitations.spend(draft, invitation)
         _staff(draft, body.invitee)
+
+
+def revoke(draft: Draft, signer: bytes, body: Revoke) -> None:
+    """Void a member's invitation links. It has an effect at most once a block, so these can't fill one."""
+    if (node := draft.record(signer)) and node.member:
+        last = draft.accounts[signer].revoked
+        if timely(draft, body.time, last) and last < draft.time:
+            draft.amend(signer, revoked=draft.time)
 
 
 def timely(draft: Draft, time: int, last: int) -> bool:

@@ -167,7 +167,9 @@ def measure(stack, root):
     core, *others = sorted(os.sched_getaffinity(0))
     if crowded := {"forwarders": forwarders, "cores": forwarders + ledgers}.get(args.shortage):
         for process in (psutil.Process(), *psutil.Process().children(recursive=True)):
-            process.cpu_affinity([core] if process in crowded else others)
+            for thread in process.threads():
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(thread.id, [core] if process in crowded else others)
     if args.shortage == "forwarders":
         (load := multiprocessing.Process(target=lambda: uvloop.run(offer_shares(relays)))).start()
         stack.callback(load.kill)

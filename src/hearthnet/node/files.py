@@ -5,8 +5,9 @@ import os
 import shlex
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager
+from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -114,16 +115,16 @@ def write_after(first: Callable[[], object], files: Mapping[Path, bytes], drafts
     folders = {path.parent for path in targets}
     with writing(next(iter(targets))):
         try:
-            with ExitStack() as opened, ThreadPoolExecutor(len(targets) + len(folders)) as pool:
-                syncs = []
-                for path, data in targets.items():
-                    draft = opened.enter_context(draft_of(path).open("wb"))
-                    draft_of(path).chmod(0o644)
-                    draft.write(data)
-                    draft.flush()
-                    syncs.append(pool.submit(sync_file, draft.fileno()))
-                syncs += [pool.submit(sync_folder, folder) for folder in folders]
+            for path, data in targets.items():
+                draft_of(path).write_bytes(data)
+                draft_of(path).chmod(0o644)
+            pool = _threads(os.getpid())
+            syncs = [pool.submit(_sync_draft, path) for path in targets]
+            syncs += [pool.submit(sync_folder, folder) for folder in folders]
+            try:
                 first()
+            finally:
+                wait(syncs)
             for sync in syncs:
                 sync.result()
             for path in targets:
@@ -139,6 +140,17 @@ def write_after(first: Callable[[], object], files: Mapping[Path, bytes], drafts
 def draft_of(path: Path) -> Path:
     target = path.resolve() if path.is_symlink() else path
     return target.with_name(f".{target.name}.draft")
+
+
+def _sync_draft(path: Path) -> None:
+    with draft_of(path).open("r+b", buffering=0) as draft:
+        sync_file(draft.fileno())
+
+
+@cache
+def _threads(pid: int) -> ThreadPoolExecutor:
+    """One pool for each process, since threads don't survive a fork."""
+    return ThreadPoolExecutor(thread_name_prefix="sync")
 
 
 def _target(path: Path) -> Path:

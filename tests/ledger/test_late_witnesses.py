@@ -185,8 +185,8 @@ def test_a_witness_that_has_leapt_to_the_new_branch_still_stops_it(since):
     old = rig.stop(others).disks()
     make_a_verdict(rig, [late])
     roll_back(rig.run(1), old, others).run(30)
-    for _ in range(since):
-        rig.run(10).accuse(rig.relays[0])
+    for accused in (late.host_key.id, None)[:since]:
+        rig.run(10).accuse(rig.relays[0], accused)
     given(rig.run(90).relays[0].ledger.chain.book.bars(late.host_key.id, None) == bool(since))
     rig.meddle = lambda sender, receiver, message: None if isinstance(message, Branch) else message
     assert all(leased(rig.go([late]).run(30).nodes)) and late.ledger.roster.verdict_count == since

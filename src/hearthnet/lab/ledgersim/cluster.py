@@ -312,14 +312,14 @@ class Cluster:
         except PeerError as error:
             self.on_accusation(sender, receiver, error)
 
-    def accuse(self, through: Node) -> bytes | None:
-        """Submit findings that convict a host that is still verified. Returns its id."""
+    def accuse(self, through: Node, accused: bytes | None = None) -> bytes | None:
+        """Submit findings that convict the `accused`, or any host that is still verified. Returns its id."""
         assert through.ledger
         roster = through.ledger.roster
         hosts = [host for host in roster.hosts() if host.standing is Standing.VERIFIED]
         if not hosts:
             return None
-        host = self.random.choice(hosts)
+        host = roster.nodes[accused] if accused else self.random.choice(hosts)
         drawn = jury(roster, roster.epoch.number, host)
         finding = Finding(roster.epoch.number, host.id, bytes(32), Opinion.FAIL)
         for juror in drawn.jurors[: drawn.bar]:

@@ -9,7 +9,8 @@ from tests.cli.person import Person
 pytestmark = pytest.mark.real
 
 
-def test_commands_count_votes_and_a_recovery_keeps_repeated_seats(tmp_path, monkeypatch):
+@pytest.fixture(autouse=True)
+def one_inviter(monkeypatch):
     invite = Inviters.invite
     monkeypatch.setattr(
         Inviters,
@@ -18,6 +19,9 @@ def test_commands_count_votes_and_a_recovery_keeps_repeated_seats(tmp_path, monk
             self, guest, [each for each in members if each.name == "relay-0"]
         ),
     )
+
+
+def test_commands_count_votes_and_a_recovery_keeps_repeated_seats(tmp_path):
     settings = ("--set", "block_seconds=0.5", "--set", "epoch_seconds=8", "--set", "founder_quota=64")
     with Devnet(tmp_path / "net", "--relays", 4, "--hosts", 7, *settings) as net:
         person, (first, heavy, other, last) = Person(tmp_path, net), net.relays
@@ -50,3 +54,17 @@ def test_commands_count_votes_and_a_recovery_keeps_repeated_seats(tmp_path, monk
         run(last, "recover", "apply", file)
         last = net.restart(last)
         wait_for(lambda: last.status()["leased"] and first.status()["leased"], 60, "the recovery")
+
+
+def test_leave_keeps_a_relay_whose_seats_would_pass_to_one_that_is_down(tmp_path):
+    settings = ("--set", "block_seconds=0.5", "--set", "epoch_seconds=8", "--set", "founder_quota=64")
+    with Devnet(tmp_path / "net", "--relays", 4, "--hosts", 7, *settings) as net:
+        person, founders = Person(tmp_path, net), net.relays[:]
+        guests = [net.add("relay") for _ in range(5)]
+        wait_for(lambda: all(each.status()["spare_seats"] == 5 for each in founders), 120, "16 seats")
+        status = founders[0].status()
+        leaver = next(each for each in founders if status["repeated_seats"].get(each.id) == 3)
+        unseated, *seated = sorted(guests, key=lambda guest: guest.id in status["committee"])
+        for guest in (unseated, *seated[:2]):
+            net.kill(guest)
+        assert "would pass to relays that are down" in person.run("leave", "--dir", leaver.dir, status=1)

@@ -147,9 +147,10 @@ class Rig:
         return self.block(*(self.signed(name, Decree(self.time, order)) for name in founders))
 
     def block(self, *transactions: bytes, seconds: float = 2, reveal: bytes = b"reveal") -> Plan:
-        """The leader names every overdue node."""
+        """The leader names every overdue node, and each relay on trial that is not present."""
         self.time += round(seconds * 1000)
-        gone = self.book.overdue(self.time)
+        stopped = (relay for relay in self.book.on_trial() if self.name_of[relay] not in self.present)
+        gone = (*self.book.overdue(self.time), *stopped)
         return self.apply(self.book.plan(transactions, self.time, key("r0").id, reveal, gone))
 
     def apply(self, plan: Plan) -> Plan:

@@ -6,8 +6,10 @@ from random import Random
 import pytest
 
 from hearthnet.ledger.records import quorum_of
+from hearthnet.ledger.seating import halts_without
 from hearthnet.ledger.state.transactions import Exempt
 from hearthnet.node.needs import absent_seats, harm_of_leaving
+from tests.ledger import cluster_rig
 from tests.ledger.book_rig import Rig, key, names
 from tests.ledger.test_absence_rules import colluding_seats
 from tests.ledger.test_epochs import seats, votes
@@ -82,15 +84,30 @@ def test_relays_that_are_away_at_night_keep_their_chance_of_a_seat():
     assert set(colluding_seats(100, 24, committee_seats=31)) == {(15, 46)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look just like relays that still run")
 def test_newcomers_that_stop_just_after_they_have_renewed_halt_no_ledger():
     rig, guests = Rig(), names("relay new", 7)
     rig.block(*(rig.joining(name, invitation=rig.invitation(f"h{name[-1]}", name)) for name in guests))
     rig.present += guests
     rig.next_epoch()
     up = seats(rig)
+    rig.present = [name for name in rig.present if name not in guests]
     rig.next_epoch()
-    assert is_quorum(up, votes(rig))
+    assert is_quorum(up, votes(rig)) and is_quorum(set(rig.present), votes(rig))
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_seats_notice_newcomers_that_stop_after_they_have_renewed_and_seat_them_once_they_are_back(seed):
+    rig = cluster_rig.Rig(6, followers=0, seed=seed, epoch_seconds=100).start().run(10)
+    guests = [rig.invite_relay() for _ in range(7)]
+    for guest in guests:
+        guest.start()
+    roster = rig.run(145).relays[0].ledger.roster
+    for guest in guests:
+        guest.crash()
+    assert rig.run(55).serves_within(10) and roster.epoch.number == 2
+    for guest in guests:
+        guest.start()
+    assert rig.run(200).serves_within(10) and len(roster.epoch.committee) == 13
 
 
 def test_a_leaver_halts_no_ledger_whose_guests_have_missed_a_renewal():
@@ -132,7 +149,6 @@ def test_a_recovery_gives_two_colluders_of_fourteen_relays_no_third():
     assert not has_a_third(rig, ["r0", "r1"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leaver knows only how many seats are down")
 def test_a_relay_is_told_if_its_seats_would_pass_to_one_that_is_down():
     """Of 16 seats two are down, and the leaver has three. A guest without a seat is down too."""
     rig = Rig(relays=4, founder_quota=64)
@@ -142,7 +158,10 @@ def test_a_relay_is_told_if_its_seats_would_pass_to_one_that_is_down():
     for name in sorted(guests, key=before.__getitem__)[:3]:
         rig.present.remove(name)
     spare = held(rig, rig.present) - quorum_of(before.total())
-    if not harm_of_leaving(rig.follower, spare, rig.follower.nodes[key(leaver).id]):
+    down = {key(name).id for name in guests if name not in rig.present}
+    assert not halts_without(rig.follower, key(leaver).id, sorted(down)[1:])
+    harm = harm_of_leaving(rig.follower, spare, rig.follower.nodes[key(leaver).id])
+    if not (harm or halts_without(rig.follower, key(leaver).id, down)):
         rig.leave(leaver)
     assert is_quorum(set(rig.present), votes(rig))
 

@@ -155,6 +155,18 @@ def seat_holders(roster: Roster) -> list[Node]:
     return [roster.nodes[seat.id] for seat in roster.epoch.committee if seat.id in roster.nodes]
 
 
+def halts_without(roster: Roster, leaver: bytes, down: Container[bytes]) -> bool:
+    """Whether seats that are dealt anew without this relay could pass to so many that are `down`.
+
+    Those who sit come first. The others' lots are not on the roster, so those that are down come next.
+    """
+    votes = roster.epoch.votes()
+    order = [relay for relay in roster.relays() if relay.id != leaver]
+    order.sort(key=lambda relay: (relay.id not in votes, relay.id not in down))
+    sizes = {votes.total(), max(votes.total(), roster.parameters.committee_seats)}
+    return any(margin(seated(order, size, roster.exemptions), down).seats < 0 for size in sizes)
+
+
 def trees_with_a_third(holders: Iterable[Node], seats: int) -> dict[bytes, int]:
     """Their seats, by tree."""
     held = Counter(relay.tree for relay in holders)

@@ -364,12 +364,13 @@ class Member:
         return len(leaders) >= seats + EXTRA_TURNS and leader in leaders and 3 * held < seats
 
     def _expiries(self, time: int) -> tuple[bytes, ...]:
-        """Overdue nodes that we don't hear from.
+        """Overdue nodes, and relays on trial, that we don't hear from.
 
         One that speaks to only some members gets a block refused. So later views name no relay, and every
         other height names only one. Hosts can't wait so long, and are left out only after a failed proposal.
         """
         answers, overdue = self._voter.answers, self._chain.book.overdue(time)
+        overdue += tuple(relay for relay in self._chain.book.on_trial() if relay not in overdue)
         hosts = (
             [] if self._heard else [node for node in overdue if node in answers and answers.may_name(node)]
         )

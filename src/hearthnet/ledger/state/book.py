@@ -110,6 +110,10 @@ class Book:
         draft = self._draft(time)
         return tuple(node.id for node in calls.overdue(draft) + membership.overdue_relays(draft))
 
+    def on_trial(self) -> tuple[bytes, ...]:
+        """The new relays that a block may expire too, so that no quorum comes to need one that stopped."""
+        return tuple(relay.id for relay in membership.relays_on_trial(self._draft(self._registers.time)))
+
     def record(self, node: bytes) -> Node | None:
         """Listed or away."""
         return self._draft(self._registers.time).record(node)
@@ -159,7 +163,7 @@ class Book:
     ) -> Plan:
         """`reveal` is the leader's signature on `epochs.reveal_statement`, which the caller has verified.
 
-        A node goes only if it is overdue and `gone` names it, so voters can object for those they hear.
+        A node goes only if it is due to and `gone` names it, so voters can object for those they hear.
         `halted` says that over a lease has passed since the last block.
         """
         draft = self._draft(time)

@@ -198,10 +198,18 @@ def overdue_relays(draft: Draft) -> list[Node]:
     return [relay for relay in draft.relays() if is_overdue(draft, draft.accounts[relay.id])]
 
 
+def relays_on_trial(draft: Draft) -> list[Node]:
+    """Newcomers that have renewed, and await a seat. They may be expired as soon as they fall silent."""
+    sitting, stale = draft.roster.epoch.votes(), last_stale(draft)
+    waiting = ((relay, draft.accounts[relay.id]) for relay in draft.relays() if relay.id not in sitting)
+    return [relay for relay, it in waiting if stale <= it.joined < it.seen and (it.inviter or it.joined)]
+
+
 def expire_relays(draft: Draft, gone: Set[bytes]) -> list[Node]:
-    """Unlist the overdue relays among `gone`, and return them."""
-    overdue = overdue_relays(draft) if any(map(draft.roster.is_relay, gone)) else []
-    relays = [relay for relay in overdue if relay.id in gone][: _expirable_relays(draft)]
+    """Unlist those of `gone` that are overdue or on trial, and return them."""
+    due = overdue_relays(draft) + relays_on_trial(draft) if any(map(draft.roster.is_relay, gone)) else []
+    named = {relay.id: relay for relay in due if relay.id in gone}
+    relays = list(named.values())[: _expirable_relays(draft)]
     unlist_relays(draft, relays)
     return relays
 

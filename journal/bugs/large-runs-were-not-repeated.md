@@ -188,6 +188,6 @@ The cores waited 69, 43 and 25 s for other tenants, and 132, 11 and 150 s in 0.3
 
 ## Tests
 
-`tests/ledger/test_waking.py::test_seats_that_are_slow_to_get_over_a_pause_leave_gateways_5_s_of_the_15` is expected to fail, and shows the late return.
+`tests/ledger/test_waking.py::test_seats_that_are_slow_to_get_over_a_pause_leave_gateways_5_s_of_the_15` showed the late return, and passes since [the blocks after a halt are quick](../after-a-halt.md).
 None can show the refusals. Simulated work costs no CPU, and where a test adds a cost, to refuse is right: `test_a_gateway_whose_processor_is_full_refuses_soon_and_says_why`.
 Seed 711009 has none, since it would pass or fail with unrelated changes. The runs on 61 and 168 machines have none either.

@@ -1,6 +1,6 @@
 # Stopped newcomers halted a ledger that had one relay down
 
-Status: partly fixed
+Status: fixed
 
 **Script:** `stopped_newcomers_halt_a_ledger_that_has_one_relay_down`. Found by an independent tester, a model, and by a seeded test of ours.
 
@@ -8,10 +8,15 @@ Status: partly fixed
 
 **Cause and fix.** Untried relays could take the whole margin, also the part that was spent. They now get [only seats that don't raise the quorum](../drawing-blind.md#untried-relays).
 
-**What is left.** Newcomers that renew in their second epoch, and stop before its end, get seats. If they are a third of the new committee, it halts until some return. The draw can't tell them from relays that run, and stopping
-a minute later, with seats, would halt it as well.
+**Newcomers that stopped after they had renewed** still got seats, since the draw can't tell them from relays that run. The seats can, by heartbeats. So a block may now expire a newcomer that awaits its seat,
+once its voters have heard nothing from it for 33 s, or longer among over 25 relays. If it comes back, it is new again.
+
+That has the limits of any expiry. One that stops later than that before the turn is like a seat that stops. And the list never shrinks below its safe length, so a network that grows severalfold and loses all its newcomers halts, as on a night when only colluders stay.
 
 **What failed.** We let a committee grow only while its sitting relays are a quorum. That mended the case. But a committee of one or two could never grow, six needed seven epochs to become sixty, and where
 most relays left just after growth, the 15% who stayed had 3 of 5, 6 of 11 and 7 of 11 seats.
 
-**Tests.** In `tests/ledger/test_draws.py`, `test_no_draw_halts_a_running_ledger_but_one_that_a_founder_runs`. `test_newcomers_that_stop_just_after_they_have_renewed_halt_no_ledger` is expected to fail.
+We also let a block make silent newcomers untried again, with no limit on their number. Where all but the colluders went to sleep just after growth, those then had 9 of 10 seats. Expiry has the limit that this lacked.
+
+**Tests.** In `tests/ledger/test_draws.py`, `test_no_draw_halts_a_running_ledger_but_one_that_a_founder_runs`, `test_newcomers_that_stop_just_after_they_have_renewed_halt_no_ledger`
+and `test_seats_notice_newcomers_that_stop_after_they_have_renewed_and_seat_them_once_they_are_back`.

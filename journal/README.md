@@ -128,6 +128,8 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Seats agree on a date](agreeing-on-a-date.md) | The midpoint of their clocks, and no wider tolerance, which would lengthen leases |
 | [The ledger's own process](the-ledger-in-its-own-process.md) | Keep consensus off the forwarder's loop |
 | [The ledger's lane](the-ledgers-lane.md) | Give the ledger its own links, store and share of the uplink |
+| [One sync a write](one-sync-a-write.md) | Sync a vote's store, file and folder together, so that leases outlast slow disks |
+| [After a halt](after-a-halt.md) | Hurry the blocks for which every node is waiting |
 | [The large runs](large-runs.md) | What one machine showed of a turn and an outage, and the questions and budget for many |
 | [Invitation links](invitation-links.md) | A key that signs the newcomer's id, and of which the ledger learns when it is used |
 | [Parameters that founders can change](voted-parameters.md) | Three overrides on the roster, and why there are no more |

@@ -7,7 +7,6 @@ and is not part of the project. All testers were models.
 
 - [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
-- [A leaver's seats can pass to a relay that is down](a-leavers-seats-pass-to-a-relay-that-is-down.md)
 - [A new relay displaces a lone entry, and strands conversations](a-new-relay-displaces-a-lone-entry.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Leads that nobody has followed](leads-not-followed.md)
@@ -52,7 +51,6 @@ and is not part of the project. All testers were models.
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
 - [With short memory, each broken stream broke more](short_memory_breaks_streams_in_a_cascade.md)
 - [On slow links, queries stayed refused after a pause](slow_links_stay_refused_after_a_pause.md)
-- [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
 - [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
@@ -73,6 +71,8 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A leaver's seats can pass to a relay that is down](a-leavers-seats-pass-to-a-relay-that-is-down.md)
+- [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Idle CPU hosts declined each turn, and a spare read it too](idle-cpu-hosts-declined-each-turn.md)
 - [A jury's hearings lost their lanes](hearings-lost-their-lanes.md)
 - [Previews showed jurors prompts that had no tools](previews-showed-prompts-without-tools.md)

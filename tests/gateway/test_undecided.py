@@ -17,6 +17,7 @@ from hearthnet.ledger.roster import ModelRetired
 from hearthnet.models.engine import Grade
 from hearthnet.models.profiles import MID
 from hearthnet.models.standin import STANDIN
+from hearthnet.overlay.client.health import Outcome
 from tests.audit.support import Town, hardware, question
 from tests.gateway.rig import cheat, completed, failed, request, right_answer, route_to, tool_request, town
 
@@ -257,6 +258,18 @@ def test_tool_calls_wait_for_jurors_who_only_seem_away_while_three_relays_of_sev
         network.world.run(0.5)
     network.finish(*calls)
     assert [each.endings[0] for each in calls if not isinstance(each.endings[0], Completion)] == []
+
+
+def test_a_juror_that_has_been_heard_since_no_longer_seems_away():
+    network = Town(hosts=5, profile="mid")
+    (host, *jurors), gateway = network.hosts, network.gateway
+    for juror in jurors:
+        gateway.client.health.report(juror, Outcome.AWAY)
+    assert not gateway.auditor.can_confirm(network.node(host), gateway.client.exposure())
+    results = network.confirm(network.signed_answer(host, question(1)))
+    network.world.run(2)
+    assert results == [Result.PASSED]
+    assert gateway.auditor.can_confirm(network.node(host), gateway.client.exposure())
 
 
 def check_on_probation(network, readers):

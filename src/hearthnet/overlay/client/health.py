@@ -56,6 +56,10 @@ class Health:
             rest = min(FIRST_REST_SECONDS * REST_GROWTH ** (score - 1), LONGEST_REST_SECONDS)
             self._peers[peer] = (score, now, now + rest)
 
+    def heard(self, peer: bytes) -> None:
+        """It is not away, though it may go on resting for having been so."""
+        self._away.pop(peer, None)
+
     def score(self, peer: bytes) -> float:
         """The peer's recent failures, or 0 if none is known."""
         if peer not in self._peers:

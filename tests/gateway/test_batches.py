@@ -120,6 +120,18 @@ def test_a_batch_that_gets_few_streams_recovers_from_a_slow_start(kind):
         assert len(batch.jobs) > 35 * streams and not refused(batch.jobs)
 
 
+@pytest.mark.parametrize("kind", [{}, {"retries": 2}, {"naps": True}], ids=str)
+@pytest.mark.parametrize("ramp", [3, 30])
+def test_a_batch_of_tool_calls_that_gets_few_streams_recovers_too(ramp, kind, monkeypatch):
+    monkeypatch.setattr(Job, "begins_checks", True)
+    for streams in (1, 2, 3):
+        batch = Batch(varied(streams), **kind).start(12 * streams + 4, ramp)
+        batch.hosts.world.run(200)
+        batch.jobs.clear()
+        batch.hosts.world.run(200)
+        assert len(batch.jobs) > 35 * streams and not refused(batch.jobs)
+
+
 @KINDS
 def test_a_batch_recovers_from_an_overload(kind):
     batch = Batch(varied(12), **kind).start(80)

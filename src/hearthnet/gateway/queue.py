@@ -24,7 +24,7 @@ from cachetools import LRUCache
 
 from hearthnet.gateway import refusals
 from hearthnet.gateway.outcome import Failure
-from hearthnet.gateway.trend import SLOW_SECONDS, SWING_SECONDS, Trend
+from hearthnet.gateway.trend import SLOW_SECONDS, Trend
 from hearthnet.net.runtime import Runtime, Timer, uniform
 from hearthnet.routing.core import LEAST_SHARE
 
@@ -74,13 +74,10 @@ class Waiter(Protocol):
 
 @dataclass
 class _Flow:
-    since: float
     waiting: deque[Waiter] = field(default_factory=deque)
     """Answers under way, and then the rest by age."""
     open: int = 0
     """Its queries, waiting or not."""
-    batch: int = 0
-    """How many it began with, or 0 once it has had more open. A burst or a pool of workers never has."""
     cause: Failure | None = None
     """What it last had to wait for."""
     busy_at: float = -inf
@@ -106,8 +103,6 @@ class _Flow:
             self.trend.note_empty(query.waiting_since)
         self.waiting.append(query)
         self.open += 1
-        if self.open > self.batch:
-            self.batch = self.open if query.waiting_since < self.since + SWING_SECONDS else 0
         self.trend.note_arrival(query.waiting_since, self.open)
 
     def next(self, now: float) -> Waiter:
@@ -172,7 +167,7 @@ class Queue:
 
     def add(self, query: Waiter) -> None:
         if query.flow not in self._flows:
-            self._flows[query.flow] = self._idle.pop(query.flow, _Flow(query.waiting_since))
+            self._flows[query.flow] = self._idle.pop(query.flow, _Flow())
         self._flows[query.flow].add(query)
         self._wake()
 
@@ -269,7 +264,7 @@ class Queue:
         for flow in sorted(self._flows.values(), key=lambda flow: -len(flow.waiting)):
             places = flow.open - (excess if flow is longest else 0)
             # A light user's few answers are not what fills the jurors, and such users' backlogs add up.
-            enough = flow.batch or flow.admitted >= LEAST_SHARE
+            enough = flow.trend.is_steady(clock) or flow.admitted >= LEAST_SHARE
             if enough and flow.admitted > sum(each in flow.began for each in self._opening):
                 flow.busy_at = clock
             if at_hosts >= LEAST_SHARE:

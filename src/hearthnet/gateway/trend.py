@@ -44,6 +44,8 @@ class Trend:
         self._starved_until = self._expected_at = -inf
         self._growth, self._replaced = 0, False
         """Since it was slow and last had its share. And whether the last arrival replaced a query."""
+        self._began, self._joined_at = inf, -inf
+        """Its first arrival, and its last that replaced no query."""
         self._retries: list[float] = []
         """A heap of the times at which refused queries were told to return."""
         self._arrivals: deque[float] = deque()
@@ -76,6 +78,9 @@ class Trend:
         while self._retries and self._retries[0] <= now:
             self._expected_at = max(self._expected_at, heappop(self._retries))
         self._replaced = now < self._expected_at + REPLACED_SECONDS or self._vacancies >= 1
+        self._began = min(self._began, now)
+        if not self._replaced:
+            self._joined_at = now
         if self._vacancies >= 1:
             self._vacancies = min(self._vacancies - 1, open_queries / 2)
         else:
@@ -92,6 +97,10 @@ class Trend:
 
     def grows(self, now: float) -> bool:
         return now < self._grew_at + SLOW_SECONDS
+
+    def is_steady(self, now: float) -> bool:
+        """Whether it came all at once, or has lately only replaced its queries, as a pool of workers does."""
+        return self._joined_at < max(self._began + SWING_SECONDS, now - GROWTH_SECONDS)
 
     def shrinks(self, now: float, open_queries: int) -> bool:
         return open_queries + self.swing(now) < self._peak

@@ -1,10 +1,13 @@
 """A refusal names its true cause: an outage is not the user's overload, nor are lost relays lost hosts."""
 
+from random import Random
+
 import pytest
 
 from hearthnet.gateway.outcome import Options
 from hearthnet.models.request import Message, Request
-from tests.gateway.rig import failed, request, town, under_way
+from tests.gateway.rig import failed, request, tool_request, town, under_way
+from tests.gateway.test_overload import documents, load
 
 
 def codes(network, rate, deadline, words=50):
@@ -44,6 +47,19 @@ def test_a_gateway_that_is_cut_off_with_its_entries_does_not_blame_its_user():
     network.world.isolate([network.gateway.runtime, *entries])
     found = codes(network, 25, 10)
     assert found and found <= {"no_relays", "no_committee_majority", "no_verified_host"}
+
+
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="An absence is soon forgotten")
+
+
+@pytest.mark.parametrize("seed", [pytest.param(8, marks=FORGOTTEN), 9, 10])
+def test_a_partition_is_not_called_an_overload_because_the_jurors_who_are_left_are_busy(seed):
+    network, lot = town(seed, hosts=12, relays=7, profile="peak", audit_rate=0.25), Random(seed)
+    load(network, 2, 12, calls := documents(12_000, 20, tool_request))
+    half = lot.sample([*network.relays], 4) + lot.sample([*network.hosts], 6)
+    network.world.isolate([network.gateway.runtime, *map(network.machines.get, half)])
+    network.finish(*(readings := load(network, 2, 14, calls)))
+    assert {each.endings[0].code for each in readings} <= {"no_committee_majority", "no_relays", "no_jury"}
 
 
 def test_paused_hosts_behind_a_slow_uplink_are_not_called_an_overload():

@@ -10,9 +10,15 @@ Any other audit showed the same. 0.4.0 showed every first prompt's length, but p
 
 **Cause.** Jurors are drawn without regard to the text, and didn't hold it.
 
-**Fix.** No hearing carries a listed text, nor does any prompt with tools. Whoever lacks it [fetches it from its holders](../what-jurors-keep.md#listed-texts).
+**Fix.** No hearing or prompt carries a listed text. Whoever lacks it [fetches it from its holders](../what-jurors-keep.md#listed-texts).
 
-**What is left.** A prompt without tools is still sent whole to a host that is no slot, as when its slots are full or its conversation moves. That host could fetch the text too. But those are the slowest
-queries already, a fetch adds about 0.3 s, and a staller could claim to be fetching for 4 s. The text is also sent to a reader who says that no holder gave it.
+Prompts without tools were at first left out of that, since a fetch takes a round trip, and a staller could claim to be fetching for 4 s. Three rules made it bearable:
 
-**Tests.** `tests/audit/test_borrowed.py`. `tests/lab/test_known_leaks.py::test_an_entry_does_not_see_the_length_of_a_listed_text_when_its_slots_are_full` is expected to fail.
+- Such a prompt waits about 1.5 s for a fetch, which covers one silent holder. A slot or a home spends its patience on it, so a staller there gains nothing.
+- Once one holder has said no, all the others are asked at once, and the search ends with the last no. It used to last 3 s in any case.
+- The host doesn't keep the text. Or each such prompt would leave a trace, as only those that jurors read do.
+
+**What is left.** The text is still sent to a reader who says that no holder gave it, since the prompt could not be served otherwise. A flood of that reader can cause this.
+If all holders are silent at once, hosts are late with their fetches, and a prompt has up to four readers (one simulated run).
+
+**Tests.** `tests/audit/test_borrowed.py`.

@@ -73,6 +73,61 @@ def test_an_entry_does_not_see_the_length_of_a_listed_text_that_jurors_read(monk
     assert len(sizes) >= 6 and max(sizes) < 2000
 
 
+def without_holders(network):
+    """As when a text's slots are full."""
+    full = {host.key.id for host in holders(network)[1]}
+    network.gateway.auditor.usable = lambda host: host.id not in full
+    return network
+
+
+def test_an_entry_does_not_see_the_length_of_a_listed_text_when_its_slots_are_full(monkeypatch):
+    sizes = uploads(network := without_holders(listed_town(tools=False)), monkeypatch)
+    completed(network, network.ask(agent("Where?", tools=False)))
+    assert max(sizes) < 2000
+
+
+def test_a_slot_that_has_yet_to_get_its_text_is_not_sent_it(monkeypatch):
+    tag, held = holders(network := listed_town(tools=False))
+    slot = next(host for host in held if host.texts.is_slot(tag))
+    network.gateway.auditor.usable = lambda host: host.id == slot.key.id
+    slot.texts._forget(tag)
+    sizes = uploads(network, monkeypatch)
+    completed(network, network.ask(agent("Where?", tools=False)))
+    assert max(sizes) < 2000
+
+
+def test_a_prompt_without_tools_leaves_no_text_with_the_host_that_fetched_it():
+    tag, held = holders(network := without_holders(listed_town(tools=False, audit_rate=0.0)))
+    completed(network, network.ask(agent("Where?", tools=False)))
+    assert [host for host in network.hosts.values() if host.borrowed.copy(tag)] == held
+
+
+def test_a_text_that_no_holder_gives_costs_a_prompt_no_further_reader():
+    network = without_holders(listed_town(tools=False))
+    for host in network.hosts.values():
+        host.copies.answer, host.queries = lambda order, text: b"", 0
+    completed(network, network.ask(agent("Where?", tools=False)))
+    assert sum(host.queries for host in network.hosts.values()) == 1
+
+
+@pytest.mark.parametrize("fault", ["pause", "crash"])
+def test_a_prompt_is_answered_though_every_holder_of_its_text_has_just_gone(fault):
+    for host in holders(network := listed_town(tools=False))[1]:
+        getattr(network.machines[host.key.id], fault)()
+    for number in range(3):
+        completed(network, network.ask(agent(f"{number}?", tools=False)))
+
+
+@pytest.mark.parametrize(("slot", "seconds"), [(True, 1.4), (False, 2.2)])
+def test_a_host_that_feigns_to_fetch_a_text_is_soon_left(slot, seconds):
+    network, asked = listed_town(tools=False), []
+    for host in (network if slot else without_holders(network)).hosts.values():
+        host.borrowed.fetch = lambda *given: asked.append(given) or (lambda: None)
+    network.ask(agent("Where?", tools=False))
+    network.world.run(seconds)
+    assert len(asked) > 1
+
+
 def test_a_circle_that_has_lost_the_conversation_is_still_not_sent_its_listed_text(monkeypatch):
     completed(network := listed_town(), first := network.ask(agent("Where?")))
     for host in network.hosts.values():

@@ -6,7 +6,6 @@ from hearthnet.lab.network import Network
 from hearthnet.lab.peak import COLLUDING
 from hearthnet.lab.privacy import linking
 from hearthnet.ledger.records import Parameters
-from tests.audit.test_borrowed import agent, holders, listed_town, uploads
 from tests.gateway.rig import request, town
 from tests.lab.test_routesim import simulate
 
@@ -38,16 +37,6 @@ def test_a_host_cannot_link_two_requests_that_begin_alike():
     for question in ("Why?", "How?"):
         network.finish(network.ask(request("My notes. " * 150 + question, max_tokens=4)))
     assert len(set(salts)) == len(salts)
-
-
-@known("a host that is no slot is sent the whole of a prompt without tools")
-def test_an_entry_does_not_see_the_length_of_a_listed_text_when_its_slots_are_full(monkeypatch):
-    network = listed_town(tools=False)
-    full = {host.key.id for host in holders(network)[1]}
-    network.gateway.auditor.usable = lambda host: host.id not in full
-    sizes = uploads(network, monkeypatch)
-    network.finish(network.ask(agent("Where?", tools=False)))
-    assert max(sizes) < 2000
 
 
 @known("it has no other way to find the ledger")

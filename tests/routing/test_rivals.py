@@ -82,7 +82,7 @@ def test_a_prompt_that_finds_two_slots_crowded_tries_no_third():
     route = network.route(chat(DOCUMENT))
     route.turned_away(route.next().host)
     route.declined((second := route.next()).host, Busy(2.5, 0.1))
-    assert second.omit and not any(each.omit for each in runners(route))
+    assert not second.fetches and all(each.fetches for each in runners(route))
 
 
 def test_a_first_turn_that_returns_to_its_host_races_one_spare_drawn_by_lot():

@@ -1,10 +1,11 @@
 """The listed texts that a host holds without being their slot, because prompts that it reads begin with them.
 
-Jurors are drawn without regard to the text. If they were sent it, an entry would see its length, and could
-name the application. So gateways leave it out, and whoever lacks it asks its holders.
+Jurors and spares are drawn without regard to the text. If they were sent it, an entry would see its length,
+and could name the application. So gateways leave it out, and whoever lacks it asks its holders.
 
 Invariants:
 - Only a text that the bulletin names is kept, in memory, and for as long after its last use as any prompt.
+- Only jurors and circles keep one. Any other prompt leaves no text that a stranger could find by timing.
 - It is handed on to no one, and its pin ranks below every slot's.
 - Whoever waits for a text is called back, with it or without, within `SEARCH_SECONDS`.
 """
@@ -25,6 +26,7 @@ from hearthnet.models.placement import Placement
 from hearthnet.models.request import Request
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import Runtime
+from hearthnet.net.wire import encode
 
 # A holder may be away or hostile, so the next is asked this much later.
 NEXT_HOLDER_SECONDS = 0.6
@@ -51,6 +53,9 @@ class _Text:
 class _Search:
     holders: list[Node]
     ends: float
+    awaited: int = 0
+    """The holders that have been asked, and have yet to reply."""
+    keep: bool = False
     waiting: list[Callable[[], object]] = field(default_factory=list)
 
 
@@ -73,15 +78,16 @@ class Borrowed:
         text = self._current(tag)
         return text.request if text else self._texts.copy(tag)
 
-    def fetch(self, tag: bytes, ready: Callable[[], object]) -> Cancel | None:
+    def fetch(self, tag: bytes, ready: Callable[[], object], keep: bool = True) -> Cancel | None:
         """None if the text is here or can't be had. Otherwise `ready` is called when the search is over."""
         entry, waiting = self._listing(tag), sum(len(each.waiting) for each in self._searches.values())
-        if self.copy(tag) or not entry or waiting >= MAX_WAITING:
+        if self.copy(tag) or not entry or waiting >= MAX_WAITING or (self._texts.is_lost(tag) and not keep):
             return None
         if not (search := self._searches.get(tag)):
             ends = self._runtime.now() + SEARCH_SECONDS
             search = self._searches[tag] = _Search(self._texts.holders(entry), ends)
             self._runtime.call_later(0, partial(self._go_on, tag, search))
+        search.keep |= keep
         search.waiting.append(ready)
         return lambda: search.waiting.remove(ready) if ready in search.waiting else None
 
@@ -124,22 +130,32 @@ class Borrowed:
         if (left := search.ends - self._runtime.now()) < NEXT_HOLDER_SECONDS / 2:
             self._conclude(tag)
         else:
-            self._ask_next(tag)
+            self._ask_next(tag, search)
             self._runtime.call_later(min(left, NEXT_HOLDER_SECONDS), partial(self._go_on, tag, search))
 
-    def _ask_next(self, tag: bytes) -> None:
-        search, now = self._searches.get(tag), self._runtime.now()
-        if search and search.holders and not self._ration.wait(ASKING_BYTES + MAX_TEXT_BYTES, now):
+    def _ask_next(self, tag: bytes, search: _Search) -> None:
+        now = self._runtime.now()
+        if search.holders and not self._ration.wait(ASKING_BYTES + MAX_TEXT_BYTES, now):
             self._ration.take(ASKING_BYTES, now)
+            search.awaited += 1
             # A slot by lot comes first. The sponsor would serve every reader, and learn of them all.
-            self._fetch(search.holders.pop(0), tag, partial(self._on_copy, tag))
-
-    def _on_copy(self, tag: bytes, copy: Request | None) -> None:
-        if copy and (text := self._keep(tag, copy)):
-            self._ration.take(text.size, self._runtime.now())
+            self._fetch(search.holders.pop(0), tag, partial(self._on_copy, tag, search))
+        elif not search.holders and not search.awaited:
             self._conclude(tag)
-        else:
-            self._ask_next(tag)
+
+    def _on_copy(self, tag: bytes, search: _Search, copy: Request | None) -> None:
+        search.awaited -= 1
+        under_way = search is self._searches.get(tag)
+        if copy:
+            self._ration.take(min(len(encode(copy)), MAX_TEXT_BYTES), self._runtime.now())
+        if copy and (under_way or search.keep) and (text := self._keep(tag, copy)):
+            self._conclude(tag)
+            if not (search.keep or text.conversations):
+                self._forget(tag)
+        elif under_way:
+            # If the text is lost, asking them in turn would outlast the prompt's patience.
+            for _ in range(max(1, len(search.holders))):
+                self._ask_next(tag, search)
 
     def _conclude(self, tag: bytes) -> None:
         search = self._searches.pop(tag, None)

@@ -113,6 +113,10 @@ class Texts:
         # Without it: return text.request if text else None
         return text.request if text and entry and entry.text == text.name else None
 
+    def is_lost(self, tag: bytes) -> bool:
+        """Whether this host should hold the text, and has asked all the others in vain."""
+        return tag in self._missed
+
     def is_slot(self, tag: bytes) -> bool:
         return tag in self._held and self._held[tag].pinned_until > -inf
 

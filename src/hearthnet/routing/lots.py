@@ -30,10 +30,12 @@ class Offer(NamedTuple):
     reading: float
     text: Match | None = None
     """The listed text for which the host was drawn."""
+    fetching: float = 0.0
+    """Before those, the seconds in which a host that is no slot gets the prompt's listed text."""
 
     @property
     def seconds(self) -> float:
-        return self.backlog + self.reading
+        return self.fetching + self.backlog + self.reading
 
 
 class Pinned(NamedTuple):

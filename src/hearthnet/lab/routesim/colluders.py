@@ -15,9 +15,11 @@ WORDS = {
     "bounce": "From the third turn, hosts decline as a home, and stall as a spare.",
     "haggle": "Hosts first decline, with the longest length and wait that bring it back, and then stall.",
     "ambush": "From the third turn, hosts feign to have forgotten it, haggle with a queue, and stall.",
+    "feign": "Slots say that they lack their pins, and stall when the query returns.",
     "hoard": "Hosts ask for no listing or slot, and pass no text on.",
     "widen": "Hosts spend their allowance of slots on the texts where that brings colluders the most.",
     "scatter": "They spend it on the longest rare texts, to spoil the cache.",
+    "spoil": "Junk with false claims of the lot takes every honest host's room for pins.",
     "doors": "Relays, as doors, turn away every share that they may, except for colluding hosts.",
     "junk": "Gateways send lone shares, so that doors find as many honest hosts crowded as they can.",
 }

@@ -8,12 +8,13 @@ from hearthnet.gateway.queue import LONGEST_PAUSE_SECONDS
 from hearthnet.lab.cheats.adversary import LATER_TURN
 from hearthnet.lab.routesim.network import LINKS, WORD, Network, SimulatedHost
 from hearthnet.models.engine import Busy, Finish, Generation, Token, latest
+from hearthnet.models.profiles import MID
 from hearthnet.models.request import Request, RequestError
 from hearthnet.models.sharing import draws_lot
 from hearthnet.overlay.client.exchange import PATHS
 from hearthnet.overlay.wire.messages import ANNOUNCE_SECONDS, MAX_WAIT
 from hearthnet.overlay.wire.shares import THRESHOLD
-from hearthnet.routing.core import PATIENCE_STEP_SECONDS, Choice, NoRoom, Route, Router
+from hearthnet.routing.core import PATIENCE_STEP_SECONDS, UNLISTED_SLOW_SECONDS, Choice, NoRoom, Route, Router
 from hearthnet.routing.declines import LONE_SCALE, MAX_SCALE
 from hearthnet.routing.prompt import Prompt
 
@@ -124,7 +125,8 @@ class _Attempt:
         self._open, self._streaming, self.cached = True, False, 0
         self._again = host in query.readers
         home = route._home.tokens if route._home and route._home.host == host.node.id else 0
-        held = home or (choice.omit[1].tokens if choice.omit else 0)
+        listed = route._longest
+        held = home or (listed.end.tokens if listed else 0)
         paths = PATHS if self._again or query.prompt.tokens - held < SMALL_TOKENS else THRESHOLD
         there, self._back = network.trip(paths)
         self._due = self._now() + latest(self._choice.patience, self._choice.patience) + TRIP_SECONDS
@@ -139,6 +141,10 @@ class _Attempt:
             network.counts["shares_replaced"] += 1
             self._due += _TO_DOOR_AND_BACK * self._back
             there += _TO_DOOR_AND_BACK * self._back
+        if listed and not (home or self._again or host.texts.copy(listed.listing.tag)):
+            network.counts["texts_borrowed"] += 1
+            self._due += (fetching := sum(network.trip(PATHS)))
+            there += fetching
         self._later(there, self._arrive)
 
     def cancel(self) -> None:
@@ -180,11 +186,14 @@ class _Attempt:
                 Busy(max(0.0, wait - TRIP_SECONDS), 0.0, MAX_SCALE * query.prompt.tokens),
                 TRIP_SECONDS + ANNOUNCE_SECONDS,
             )
+        elif "feign" in cheat and query.route._pinned and not (self._choice.fetches or self._again):
+            whole = query.prompt.tokens / MID.speed + UNLISTED_SLOW_SECONDS
+            self._decline(Busy(whole, whole, query.prompt.tokens), ANNOUNCE_SECONDS)
         elif "refuse" in cheat or ("drop" in cheat and query.turn):
             self._decline(Busy(MAX_WAIT))
         elif "bounce" in cheat and first and query.turn >= LATER_TURN:
             self._decline(Busy(MAX_WAIT), ANNOUNCE_SECONDS)
-        elif cheat & {"stall", "haggle"} or (
+        elif cheat & {"stall", "haggle", "feign"} or (
             cheat & {"betray", "bounce", "ambush"} and (query.turn >= LATER_TURN or not first)
         ):
             self._end(self._due - self._now(), partial(query.failed, host, heard=True))

@@ -48,8 +48,6 @@ class Generate(Record, tag=1):
     ids_only: bool = False
     """Whether the sender has the model's vocabulary, so that frames may leave out the tokens' text."""
     omitted: Omitted | None = None
-    may_fetch: bool = False
-    """Whether the sender waits while the host fetches a listed text that it lacks."""
 
 
 class Ask(Record, tag=2):

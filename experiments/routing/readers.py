@@ -13,7 +13,7 @@ import json
 import sys
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
-from math import inf, nan, sqrt
+from math import comb, inf, nan, sqrt
 from pathlib import Path
 from statistics import fmean, stdev
 
@@ -28,8 +28,8 @@ gateway = getattr(routesim, "gateway", routesim.network)
 
 
 def watch_colluders():
-    """Returns a dict that will say, for each salt, by which kind of choice a colluder first read it."""
-    ways, choose, arrive = {}, Route._choose, gateway._Attempt._arrive
+    """Returns dicts that will have, for each salt, how a colluder first read it, and all its readers."""
+    ways, readers, choose, arrive = {}, defaultdict(set), Route._choose, gateway._Attempt._arrive
 
     def note_choice(route, offer, *given, **named):
         way = sys._getframe(1).f_code.co_name.strip("_")
@@ -37,13 +37,14 @@ def watch_colluders():
         return choose(route, offer, *given, **named)
 
     def note_arrival(attempt):
+        route = attempt._query.route
+        readers[route.placement.salt].add(attempt.host)
         if attempt.host.colludes:
-            route = attempt._query.route
             ways.setdefault(route.placement.salt, route.ways[attempt.host.node.id])
         arrive(attempt)
 
     Route._choose, gateway._Attempt._arrive = note_choice, note_arrival
-    return ways
+    return ways, readers
 
 
 def simulate(args, cheat, seed):
@@ -51,17 +52,21 @@ def simulate(args, cheat, seed):
     engine.advance = lambda state, data: 0
     engine.encode_tokens = lambda tokens: b"word" * len(tokens)
     made = Traffic(SHAPES[args.traffic], args.hosts, args.seconds, args.warmup, seed, args.load)
-    ways = watch_colluders()
+    ways, readers = watch_colluders()
     simulation = Simulation(args.hosts, seed, made.turns(Shard()), args.warmup, Trouble(cheat=cheat))
     if args.age:
         simulation.age(args.age, made.past(args.age, Shard()))
     figures = simulation.run()[1]
     salts = {salt for salt, _ in simulation.network.readers}
     counts = Counter(ways[salt] for salt in salts & ways.keys())
+    # Colluders who behave change nothing, so the mean over every set of them can be had from one run.
+    honest = sum(not host.colludes for host in simulation.network.hosts)
+    unread = fmean(comb(honest, len(readers[salt])) / comb(args.hosts, len(readers[salt])) for salt in salts)
     return {
         "cheat": cheat,
         "seed": seed,
         "read": 100 * figures["readers"]["colluders_read_conversations"],
+        "any_set_reads": 100 * (1 - unread),
         "readers": figures["readers"]["hosts"],
         "p99": figures["added_ttft_seconds"]["p99"] or inf,
         "done": figures["completed_share"],

@@ -5,6 +5,7 @@ from functools import partial
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.gateway.outcome import Options
 from hearthnet.host.texts import Texts
@@ -67,6 +68,49 @@ def test_a_slot_is_given_no_time_to_read_its_text_and_another_slot_follows_if_it
         assert first.host != second.host and second.host in slots
         assert first.placement.texts == second.placement.texts != ()
         assert max(first.patience, second.patience) < 0.4
+
+
+def unpinned(request, slower=1):
+    """How an idle host declines a prompt of which it holds nothing."""
+    tokens = Prompt.of(request).tokens
+    return Busy(slower * tokens / 2500, slower * tokens / 2500, tokens)
+
+
+def test_a_conversation_whose_slot_lacks_its_pin_stays_there_and_later_seeks_no_other_slot():
+    slots, spares = (network := fresh()).widen(application(0), 3), []
+    for number in range(20):
+        first = (route := network.route(asked := application(number), router := network.router())).next()
+        route.declined(first.host, unpinned(asked))
+        assert route.next().host == first.host and not route.rival()
+        route.answered(first.host, "Yes.")
+        route.close()
+        later = replace(
+            asked, messages=(*asked.messages, Message("assistant", "Yes."), Message("user", "So?"))
+        )
+        route = network.route(later, router)
+        assert route.next().host == first.host
+        route.declined(first.host, Busy(2.5))
+        spares.append(route.next().host)
+    assert sum(host in slots for host in spares) < 3
+
+
+def test_one_slot_cannot_hold_a_prompt_longer_than_any_host_could_an_unlisted_one():
+    slots = (network := fresh()).widen(asked := application(0), 8)
+    route, hosts = network.route(asked), []
+    for _ in range(3):
+        hosts.append(route.next().host)
+        assert not route.rival()
+        route.declined(hosts[-1], unpinned(asked, slower=3))
+    assert [host in slots for host in hosts] == [True, True, False] and len(set(hosts)) == 3
+
+
+def test_a_slot_that_stalls_is_no_longer_believed_that_its_text_is_unpinned():
+    slots, failed = (network := fresh()).widen(asked := application(0), 8), set()
+    first = (route := network.route(asked, usable=lambda host: host not in failed)).next()
+    route.declined(first.host, unpinned(asked))
+    failed.add(route.next().host)
+    route.failed(first.host, heard=True)
+    assert route.next().host in slots
 
 
 @pytest.mark.parametrize(("tokens", "stays"), [(2000, True), (200, False)])

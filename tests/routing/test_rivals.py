@@ -66,14 +66,14 @@ def test_a_declined_prompt_with_a_listed_text_races_two_spares():
     assert len({each.host for each in runners(route)} - {home}) == 2
 
 
-def test_a_queue_keeps_rivals_away_only_once_two_hosts_have_named_one():
-    _, route, home, _ = at_home()
-    route.declined(home, Busy(0.7))
-    back, rival = runners(route)
-    assert back.host == home
-    route.declined(rival.host, Busy(1.5))
-    route.declined(home, Busy(1.5))
-    assert len(runners(route)) == 1
+@pytest.mark.parametrize("slots", [0, 8])
+@pytest.mark.parametrize("queue", [0.3, 0.7, 2.5])
+def test_a_query_that_has_met_a_queue_asks_one_host_at_a_time(slots, queue):
+    _, route, host, _ = at_home(slots=slots)
+    for wait in (queue, 2.9):
+        route.declined(host, Busy(wait))
+        (choice,) = runners(route)
+        host = choice.host
 
 
 def test_a_prompt_that_finds_two_slots_crowded_tries_no_third():

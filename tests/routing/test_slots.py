@@ -323,7 +323,6 @@ def test_junk_with_false_claims_of_the_lot_unpins_no_text_that_is_in_use(reserve
     assert trial.ask(RULES)[0] > 900
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each slot is expected to hold it")
 def test_a_listed_text_that_no_slot_can_pin_costs_a_prompt_no_further_readers():
     network, rules = town(), Message("system", prose("long rules", 26_000))
     for _ in range(2):

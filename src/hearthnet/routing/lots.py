@@ -19,7 +19,8 @@ from hearthnet.routing.slots import Match, Slots
 LOTS, OTHERS = 8, 32
 # Spares whose times differ by less count as equal, and the order of their lots decides. Any less, and those
 # that are fastest, or say so, would get nearly all that others decline, and be as slow for their queues.
-EQUAL_SECONDS = 0.2
+# Far more prompts are declined without a listed text.
+EQUAL_SECONDS, UNLISTED_EQUAL_SECONDS = 0.2, 0.5
 
 
 class Offer(NamedTuple):
@@ -67,9 +68,10 @@ class Lots:
     def spare(self, offer: Callable[[Node, Match | None], Offer]) -> Offer | None:
         """The quickest of some slots and some other hosts."""
         offers, best = list(starmap(offer, self._drawn())), None
+        equal = EQUAL_SECONDS if self._pinned else UNLISTED_EQUAL_SECONDS
         # Several members read each answer of a young key, so it would add to the load that it is to relieve.
         for each in [each for each in offers if not young(each.host)] or offers:
-            if not best or each.seconds < best.seconds - EQUAL_SECONDS:
+            if not best or each.seconds < best.seconds - equal:
                 best = each
         return best
 

@@ -16,6 +16,7 @@ WORDS = {
     "haggle": "Hosts first decline, with the longest length and wait that bring it back, and then stall.",
     "ambush": "From the third turn, hosts feign to have forgotten it, haggle with a queue, and stall.",
     "feign": "Slots say that they lack their pins, and stall when the query returns.",
+    "lull": "The same, but they serve a first turn, and haggle over the next as if no slot had a pin.",
     "hoard": "Hosts ask for no listing or slot, and pass no text on.",
     "widen": "Hosts spend their allowance of slots on the texts where that brings colluders the most.",
     "scatter": "They spend it on the longest rare texts, to spoil the cache.",

@@ -8,13 +8,12 @@ from hearthnet.gateway.queue import LONGEST_PAUSE_SECONDS
 from hearthnet.lab.cheats.adversary import LATER_TURN
 from hearthnet.lab.routesim.network import LINKS, WORD, Network, SimulatedHost
 from hearthnet.models.engine import Busy, Finish, Generation, Token, latest
-from hearthnet.models.profiles import MID
 from hearthnet.models.request import Request, RequestError
 from hearthnet.models.sharing import draws_lot
 from hearthnet.overlay.client.exchange import PATHS
 from hearthnet.overlay.wire.messages import ANNOUNCE_SECONDS, MAX_WAIT
 from hearthnet.overlay.wire.shares import THRESHOLD
-from hearthnet.routing.core import PATIENCE_STEP_SECONDS, UNLISTED_SLOW_SECONDS, Choice, NoRoom, Route, Router
+from hearthnet.routing.core import PATIENCE_STEP_SECONDS, QUEUE_SECONDS, Choice, NoRoom, Route, Router
 from hearthnet.routing.declines import LONE_SCALE, MAX_SCALE
 from hearthnet.routing.prompt import Prompt
 
@@ -178,7 +177,10 @@ class _Attempt:
             network.exposed.add(query.route.placement.salt)
         host.demand.count(query.request, self._choice.placement)
         wait = LONE_SCALE * query.route._elsewhere + query.route._detour - PATIENCE_STEP_SECONDS
-        if "haggle" in cheat and not self._again:
+        if "lull" in cheat and first and query.route._as_unlisted:
+            whole = LONE_SCALE * query.prompt.tokens / query.route._pool.median_speed + query.route._detour
+            self._decline(Busy(whole, whole, MAX_SCALE * query.prompt.tokens), ANNOUNCE_SECONDS)
+        elif "haggle" in cheat and not self._again:
             self._decline(Busy(wait, wait, MAX_SCALE * query.prompt.tokens), ANNOUNCE_SECONDS)
         elif "ambush" in cheat and first and query.turn >= LATER_TURN:
             # A host with a queue is given no rival.
@@ -186,15 +188,17 @@ class _Attempt:
                 Busy(max(0.0, wait - TRIP_SECONDS), 0.0, MAX_SCALE * query.prompt.tokens),
                 TRIP_SECONDS + ANNOUNCE_SECONDS,
             )
-        elif "feign" in cheat and query.route._pinned and not (self._choice.fetches or self._again):
-            whole = query.prompt.tokens / MID.speed + UNLISTED_SLOW_SECONDS
+        elif cheat & {"feign", "lull"} and query.route._pinned and not (self._choice.fetches or self._again):
+            whole = query.prompt.tokens / query.route._pool.speed(host.node) + QUEUE_SECONDS
             self._decline(Busy(whole, whole, query.prompt.tokens), ANNOUNCE_SECONDS)
         elif "refuse" in cheat or ("drop" in cheat and query.turn):
             self._decline(Busy(MAX_WAIT))
         elif "bounce" in cheat and first and query.turn >= LATER_TURN:
             self._decline(Busy(MAX_WAIT), ANNOUNCE_SECONDS)
-        elif cheat & {"stall", "haggle", "feign"} or (
-            cheat & {"betray", "bounce", "ambush"} and (query.turn >= LATER_TURN or not first)
+        elif (
+            cheat & {"stall", "haggle", "feign"}
+            or ("lull" in cheat and query.turn)
+            or (cheat & {"betray", "bounce", "ambush"} and (query.turn >= LATER_TURN or not first))
         ):
             self._end(self._due - self._now(), partial(query.failed, host, heard=True))
         elif self._open:

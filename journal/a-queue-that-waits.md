@@ -59,3 +59,21 @@ We looked at those seeds while we designed it.
 - Of 36 pools whose workers start over 30 s and think for a random 6 s, nine lost one backlog in their first 70 s. None lost a query in the nine minutes after.
 - A slow-starting batch whose workers sleep is [refused at first](bugs/a-batch-with-few-streams-is-refused.md) if the network gives it under four streams.
 - A worker that joins a slow, steady batch no longer goes first.
+
+## A second try without a guess
+
+`experiments/backlog-earns-turns.patch` deletes `Trend`, and is 134 lines smaller. A query that has waited under 5 s goes first, and each earns the older ones part of a turn.
+They get no other turn while new queries keep coming, even if hosts are idle. The earlier trials gave a backlog all that was left, so we hoped that this slack would cure their slow return.
+
+| Turns that a new query earns the backlog | 1/4 | 1/2 | 1 | **With `Trend`** |
+|---|---|---|---|---|
+| Tries refused, of 16 pools' in five minutes | 6.6% | 3.6% | 1.9% | 0 |
+| ... of the worst pool's | 30% | 26% | 19% | 0 |
+| Added to the median after twice the capacity, where reading is scarce | 0 | 0 | 3.8 s | 0 |
+| ... where jurors are | 0.7 s | 3.2 s | 6.8 s | 0.1 s |
+| The median after an overload by 20 light users | 9.7 s | 14.9 s | 14.7 s | 2.7 s |
+
+The pools ran in the queue's model, and the rest on six simulated hosts, once each. With half a turn, 70 of the model's 133 tests fail.
+
+The slack works for one heavy user, but pools pay for it: their backlog is served too slowly for its deadline. And no share helps with light users, since each gateway keeps one old query at the hosts.
+Twenty gateways with a backlog look just like twenty small batches until they send their next queries. So we think that any queue which meets both goals must judge from arrivals, or be told by its client.

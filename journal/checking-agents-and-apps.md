@@ -54,6 +54,22 @@ We ran 142, up to 15 at a time, on `6581047f` and later commits. Seven more are 
 | `silent_entries_cut_a_gateway_off`, `slow_links_halt_the_ledger` | They failed while their networks took 90 s just to start, and each held in one rerun with fewer beside it |
 | `long_answer_outlives_its_epoch` | Only 20 of 48 answers completed, where it asks for 30. Side by side afterwards, 38 did, and 41 under 0.4.0. We didn't trace the first run |
 
+## The burst
+
+`deadline_missed_in_burst` does complete fewer queries than under 0.4.0. We sent 1,000 small queries at once to one gateway, with ten relays and ten instant hosts on the same four cores. Each figure is one burst.
+
+| Completed, with a deadline of | 0.4.0 | `39dfa0c6` |
+|---|---|---|
+| 1 s | 71, 34, 30, 44, 71 | 17, 16, 18, 9, 0 |
+| 2 s | 565, 243, 248 | 49, 43, 91 |
+| 4 s | 993, 1,000, 1,000 | 252, 590, 663 |
+| 30 s | All, for 2.4 s of the gateway's CPU | All, for 3.8 s |
+
+None of these ended late. The gateway's one core is the limit, and a query costs it more. Sealing is 28% of a profile, and a path now has a middle relay's layer.
+Doors turn about half of all attempts away, as they turned a third to a half under 0.4.0. And 11% goes on replacing a path, which begins when one door has refused.
+
+Both releases also end queries early after slow turns, to keep their deadlines. Reading the burst makes such turns, so with 2 s one run ended 957 queries after 1 s. We left that, since promise 1 rests on it.
+
 ## Random scenarios
 
 Of seeds 1400001 to 1400100 on `6581047f`, 97 broke no check. The other three broke `completions`, which `b9fbc1be` keeps.

@@ -25,6 +25,7 @@ and is not part of the project. All testers were models.
 - [With several models, colluders are in over 81% of circles](colluders-read-a-divided-pools-circles.md)
 - [Very slow disks lapse leases](slow-disks-lapse-leases.md)
 - [A batch that got under four streams was refused for good](a-batch-with-few-streams-is-refused.md)
+- [Early in a partition, tool calls were refused as an overload](a-partition-was-called-an-overload.md)
 - [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)
 - [An overload that ends in a trial leaves its backlog](an-overload-that-ends-in-a-trial.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)

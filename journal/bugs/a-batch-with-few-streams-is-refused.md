@@ -17,3 +17,23 @@ Of 36 such batches on one to three streams, all were still refused after 200 s, 
 
 **Tests.** One case of `tests/gateway/test_batches.py::test_a_batch_that_gets_few_streams_recovers_from_a_slow_start` is expected to fail, and so is
 `tests/gateway/test_batches.py::test_workers_that_think_for_random_times_lose_nothing_as_they_start`.
+
+## Again, with tool calls
+
+A second reader, a model, found this in [the rule for new conversations](tool_calls_stay_slow_after_overload.md#again-with-polls). No release has it.
+
+**Cause.** That rule had its own test for a batch: a flow that had not grown since its first 1.5 s. One that failed it could never pass again, and no test of batches used tools.
+`d5e1fc4b` counted a query that seeks its host among the four under way. That helps only when a tick falls within a search, and cured none of the pools below.
+
+**Fix.** The rule now uses the same notion of new load as above. A flow is steady if it came at once, or has only replaced queries for 15 s.
+
+| Simulated, one run of each seed | `39dfa0c6` | **The fix** |
+|---|---|---|
+| Pools of tool calls on one to three streams, started over 3 or 30 s: still refused after 200 s | 48 of 48, in 69 to 89% of their tries | 2 of 48 |
+| Calls refused 15 to 30 s after an overload by 30 gateways, six seeds | 6 of 108 | 3 of 108 |
+| ... by 7 gateways, four seeds | 22 of 72 | 8 of 72 |
+| The longest wait in a queue that gets five calls a second, and two streams | 12 s | 19 s |
+
+The two pools pause after their last retry, as above. The others still have 9 to 258 tries refused before they count as steady.
+
+**Test.** `test_a_batch_of_tool_calls_that_gets_few_streams_recovers_too`.

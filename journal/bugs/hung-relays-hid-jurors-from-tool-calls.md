@@ -16,3 +16,14 @@ A new query waits only 3 s for an outage.
 **Test.** `test_tool_calls_wait_for_jurors_who_only_seem_away_while_three_relays_of_seven_hang`.
 
 **Cost.** In a real outage that the ledger has yet to show, a tool call may be refused after 10 s, not 3.
+
+## Again, with three away
+
+Seed 1400078 of `hearthnet lab run random` refused one held answer as `no_jury`, on five hosts with one relay paused. Meanwhile that gateway's other answers were passing their jurors.
+
+**Cause.** A juror that had missed one request seemed away until its rest ended, even if it replied to others meanwhile. Only an answer that it had written ended that, and a resting host is given none to write.
+
+**Fix.** Any frame from a host ends its absence. It still rests as a writer. The seed passes, and p99 of the time to first text during that pause is 1.7 s, where it was 9.4.
+Waiting from three away, and not four, would also have passed the seed, but only by waiting out the mistake.
+
+**Test.** `test_a_juror_that_has_been_heard_since_no_longer_seems_away`.

@@ -20,7 +20,6 @@ Leads that proved to be bugs have their own pages.
 | Following | A gateway on a lost branch closes each link at the first page that it can't check, and dials again several times a second, since a link that opens resets the pause |
 | Following | Nothing limits the work that a door can ask of its host by questions for receipts. A host with no lease also checks any number of forged pages from one link |
 | Lab | The load of `hearthnet bench` prints "Task was destroyed" for a dial at its end (seen) |
-| Lab | Seed 711009 of `hearthnet lab run random` breaks two checks (seen, not traced). In calm, 9 of 333 queries miss their deadline and 4 are refused as `overloaded`. `d63faac` breaks that check too, with 16 of 337 missed, so it may be [slow jurors](a-tool-call-waits-out-its-deadline.md). And after 16 nodes are killed and return, a gateway serves again in 19.5 s, where `d63faac` takes 8.8 and passes, which [seems to be chance](large-runs-were-not-repeated.md#the-trace) |
 | Relays | On 480 hosts that crowd one machine, 9 to 23 of 48 relays logged that their disk takes no writes (seen). A write that a pause or a lack of CPU delays may be taken for a full disk |
 | Gateway | Just after a flood, a gateway on a crowded machine read one request 3.6 s late, past its deadline (seen) |
 | Gateway | Among six people, with a relay down and the entries at their limit, 3 of 209 plain streams ended as `answer_unchecked` after about 40 s (seen) |
@@ -36,8 +35,7 @@ Leads that proved to be bugs have their own pages.
 | Ledger | With 2.2 s between relays, 18 of 120 queries were refused once, on a machine with twice as many busy processes as cores. On a quiet one, two runs refused none, as did two of 0.4.0 (seen) |
 | Lab | Seed 1200063 broke `outages_refuse`: 2 of 193 refusals said `no_jury` while the committee's majority was down. Nothing was served, and 0.4.0 passes that seed. So does `33b24590`, which fixed [a like fault](a-woken-seat-blamed-the-hosts.md). Seeds 1200089 and 1200094 break `completions` and `service_returns`, in 0.4.0 too (seen, not traced) |
 | Demo | It says that the prompt travels as three shares, though a gateway with under six entries sends two |
-| Lab | Seed 1400078 [refuses one query](../checking-agents-and-apps.md#random-scenarios) as `no_jury`, since only three of four readers seem away behind a paused relay (seen, traced) |
-| Gateway | Early in a partition, [4 of 747 refusals](../checking-agents-and-apps.md#the-record) said that jurors had no room. On a crowded machine, a burst of 1,000 queries once ended 1.5 s after their deadline (both seen, not traced) |
+| Gateway | On a crowded machine, [a burst of 1,000 queries](../checking-agents-and-apps.md#the-burst) once ended 1.5 s after their deadline (seen, not traced) |
 | Cache | About 24 s after halts, [3 uses of a listed text missed](../checking-0-5-0.md#the-record) (seen, not traced) |
 | Sleep | No real machine has been suspended, so Linux's signal of waking has never been received |
 

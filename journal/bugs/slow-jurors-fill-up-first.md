@@ -26,7 +26,24 @@ The longer waits save readings, since 25 audits of documents had cost 58. But th
 `test_a_juror_that_keeps_coming_and_going_does_not_stop_others_being_asked`. We didn't keep them. Asking fast jurors more often would give colluders the seats.
 [Giving a case its query's deadline](a-tool-call-waits-out-its-deadline.md) changes none of this seed's losses.
 
-Seed 731357 may be this too, and is not traced: in calm 18 of 171 queries don't complete, the first an agent's, as `overloaded`. `8b35f77` gives the same.
-
 **Tests.** `tests/gateway/test_open_overloads.py::test_tool_calls_can_use_nine_tenths_of_the_hosts_summed_speed` passes on equal hosts, and is expected to fail on the peak's mix, which completes 140 of 147.
 The median has `tests/audit/test_agents.py::test_a_few_slow_jurors_keep_no_held_answer_from_beginning`.
+
+## Five seeds, traced
+
+We logged each host's busy time, each case and each refusal, once for each seed, on `39dfa0c6`. In all five, the hosts that read 1,000 tokens a second are always busy while queries fail, and those that read 6,000 have room.
+
+| Seed | Lost | What adds to it |
+|---|---|---|
+| 710037 | 40 of 584 in calm | The mid-speed hosts are full too, so polls refuse new conversations. A sample with a late juror takes up to 13 hearings, where one is usual |
+| 711009 | 2 of 331 in calm, at their deadlines | A late juror counts against the lead. So slow held answers take 8 to 25 hearings, which fill the mid-speed hosts. One lost call had ten passes, and five jurors missing |
+| 731357 | 83 of 771 beside and after a batch | Every answer is audited. The fast hosts write most of the batch, so their cases become overdue, and gateways stop using them. For 100 s they write next to nothing, and the slow hosts write in their place |
+| 1100052 | 68 of 761 in calm | Two of five hosts are slow and [three jurors must pass](small-networks-ask-one-juror-more.md), so a slow host reads every held answer. They also spend two fifths of their time writing, while the fast one is 70% idle |
+| 1500008 | 1 of 1,091 | Polls are full for a few seconds, and a new conversation waits only 5 |
+
+| Trial | Result |
+|---|---|
+| Keep using a host whose overdue case has some finding | 731357 loses 41, and service returns in 3.9 s, not 20.8. But three of those end unchecked. In 1100052, 55 miss their deadlines in calm, not 10 |
+| Ask the two slow jurors last in 1100052 | It loses 29 in calm, and service returns 1.6 s late |
+
+Neither makes a seed pass, and we kept neither. Barring a host is what keeps unchecked work from piling up, and one colluder's finding should not lift it.

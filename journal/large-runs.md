@@ -62,3 +62,14 @@ On real machines `miniature` again passed every check, and service was back 11.5
 [looking for their slots](finding-ones-slots.md) took all of the hosts' CPU. We gave the machines back after ten minutes and 68 core-hours.
 
 **The next question** is what else breaks at this size, under load and under the three faults. One machine can't carry an aged bulletin and 3,000 hosts at once. So the second try is `peak` with ten minutes of load, not eighteen.
+
+## The second try
+
+Hosts now kept up, but ageing went wrong among 192 shards. After three minutes it had handed out 27,000 slots, where two hours of traffic earn about 11,000, and was a quarter done. We stopped after 49 core-hours. There were four causes, all in the lab:
+
+- A gateway in its own process can't be asked whether it drew the lot, so the busiest users replayed one prompt for every text that they had ever used. Embedded gateways now replay everyone's past.
+- A shard decided to send a prompt, and then waited up to a minute for its turn, while others listed the text. It now looks again.
+- Each shard that had seen a text sent at least one prompt a round. It now rounds its share by lot.
+- Prompts with a long private part all counted as texts of their own, and each widened its system prompt. That part is now cut short.
+
+Among 40 hosts, `--age 1900` now gives the commonest texts 12, 6 and 4 slots. A network that had really run so long had 14, 9 and 3. The third try asks the second's question.

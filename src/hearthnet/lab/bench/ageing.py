@@ -10,8 +10,11 @@ Jurors keep the listed texts that they have lately read. So the last first turns
 import asyncio
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
-from itertools import cycle, islice, starmap
+from itertools import cycle, islice
 from math import ceil, inf
+from random import Random
+
+from msgspec.structs import replace
 
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Options
@@ -27,7 +30,7 @@ AT_ONCE = 16
 # The time for a listing to reach the gateways.
 GAP_SECONDS = 3.0
 # Shards take turns, in rounds of at most this long. Only a text that needs many slots is in many shards.
-ROUND_SECONDS = 30.0
+ROUND_SECONDS = 20.0
 # The most time that is spent on giving a text its slots.
 WIDENING_SECONDS = 120.0
 # A prompt earns one slot at most. A round has one for this share of those that lack, so as not to overshoot.
@@ -36,6 +39,8 @@ WIDENING_SHARE = 1 / 3
 # turns than one round has, since by then most jurors have read it.
 RECENT_SECONDS = 300.0
 RECENT_ROUNDS = 20
+# What is sent of a message's private part.
+PRIVATE_CHARACTERS = 400
 
 _WHOLE = Shard()
 _Line = list[tuple[Target, Request]]
@@ -46,22 +51,29 @@ async def replay(
 ) -> frozenset[bytes]:
     """Returns the run's `past`. All shards do this at once."""
     places, gap = asyncio.Semaphore(AT_ONCE), min(GAP_SECONDS * shard.count, ROUND_SECONDS)
+    random = Random(shard.index)
 
-    async def ask(gateway: Target, request: Request) -> None:
+    async def ask(gateway: Target, request: Request, slots: float) -> None:
         async with places:
-            gateway.ask(request, Options(), ending := _Ending())
-            await ending.wait()
+            # Other shards may have done its work while it waited.
+            if _could_list(gateway, request) or _width(gateway, request) < slots:
+                gateway.ask(request, Options(), ending := _Ending())
+                await ending.wait()
 
     async def send(line: _Line, slots: float) -> None:
-        prompts, lacking, rounds = cycle(line), 0.0, int(WIDENING_SECONDS / gap)
-        for number in range(max(len(line), rounds) if line else 0):
+        prompts, slots = deque(line), slots * shard.count
+        for number in range(int(WIDENING_SECONDS / gap) if line else 0):
             await asyncio.sleep(gap - GAP_SECONDS if number else gap * shard.index / shard.count)
-            due = list(islice(prompts, max(1, int(WIDENING_SHARE * lacking / shard.count))))
-            await asyncio.gather(*(_catch_up(gateway) for gateway, _ in due))
-            lacking = max(0.0, slots * shard.count - _width(*due[0])) if number < rounds else 0.0
-            if not lacking and not (number < len(line) and _could_list(*due[0])):
+            await _catch_up(prompts[0][0])
+            if number < len(line) and _could_list(*prompts[0]):
+                count, wanted = 1, 0.0
+            elif (lacking := slots - _width(*prompts[0])) > 0:
+                # Rounded by lot, since each of many shards has only a small part of a prompt to send.
+                count, wanted = int(WIDENING_SHARE * lacking / shard.count + random.random()), slots
+            else:
                 return
-            await asyncio.gather(*starmap(ask, due))
+            await asyncio.gather(*(ask(*each, wanted) for each in islice(cycle(prompts), count)))
+            prompts.rotate(-count)
 
     async def send_recent() -> None:
         while recent:
@@ -95,7 +107,7 @@ async def _line_up(
     past: set[bytes] = set()
     for turn in turns:
         await asyncio.sleep(0)  # Gateways on this loop must keep their leases.
-        request, gateway = opening(STANDIN, turn), gateway_of(turn.gateway or turn.user)
+        request, gateway = opening(STANDIN, _shortened(turn)), gateway_of(turn.gateway or turn.user)
         alike = _beginning(request)
         if turn.shared is None or alike not in senders:
             past.update(shared_keys(request, turn))
@@ -105,6 +117,15 @@ async def _line_up(
         sent[alike] += gateway in senders[alike]
         age = max(age, turn.at)
     return [(line, sent[alike] * SLOT_SECONDS / age) for alike, line in lines.items()], frozenset(past)
+
+
+def _shortened(turn: Turn) -> Turn:
+    """A long private part lists nothing, and hours of such prompts at once would widen their beginnings."""
+    if not turn.shared or len(turn.shared) != len(turn.messages):
+        return turn
+    *head, last = turn.messages
+    cut = replace(last, content=last.content[: turn.shared[-1] + PRIVATE_CHARACTERS])
+    return replace(turn, messages=(*head, cut))
 
 
 def _beginning(request: Request) -> object:

@@ -163,7 +163,8 @@ async def _play(load: Load, shard: Shard, number: int) -> Run:
         def grouped(turn: Turn) -> Turn:
             return replace(turn, group=turn.group or APART) if (turn.gateway or turn.user) in apart else turn
 
-        past = await replay(load.past(shard), gateway_of, shard)
+        # Only an embedded gateway can tell which of its prompts could list a text, so those take all.
+        past = await replay(load.past(shard), lambda user: gateways[place_of(user)], shard)
         player = await asyncio.to_thread(
             Player, runtime, STANDIN, map(grouped, load.turns(shard)), gateway_of, load.deadline
         )

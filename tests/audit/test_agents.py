@@ -198,39 +198,3 @@ def test_a_hearing_that_its_juror_has_lost_is_sent_again():
         del host.juror._hear
     town.world.run(4)
     assert results == [Result.PASSED]
-
-
-def test_a_gateway_begins_no_held_answer_while_its_checks_are_backed_up():
-    town = Town(hosts=8)
-    auditor = town.gateway.auditor
-    slow_down(town, 3.5)
-    for number in range(12):
-        town.confirm(town.signed_answer(town.honest[number % 8], question(number)))
-        town.world.run(1)
-    assert not auditor.has_room()
-    town.world.run(10)
-    assert auditor.has_room()
-
-
-def test_a_few_slow_jurors_keep_no_held_answer_from_beginning():
-    town = Town(hosts=16, audit_rate=0.0)
-    slow_down(town, 1.5)
-    slow_down(town, 3.5, hosts=3)
-    for number in range(20):
-        town.confirm(town.signed_answer(town.honest[number % 16], question(number)))
-        town.world.run(1)
-        assert town.gateway.auditor.has_room()
-
-
-def test_a_case_that_waits_for_its_last_jurors_keeps_no_other_answer_from_beginning():
-    town = Town(hosts=16, audit_rate=0.0)
-    slow_down(town, 3.5)
-    earlier = [town.confirm(town.signed_answer(host, question(1))) for host in town.honest[:4]]
-    assert town.world.run_until(lambda: all(earlier), 30)
-    for host in town.honest[1:4]:
-        town.hosts[host].engine.score = lambda *_: lambda: None
-    results = town.confirm(town.signed_answer(town.honest[0], question(2)))
-    town.world.run(1)
-    assert not town.gateway.auditor.has_room()
-    town.world.run(4)
-    assert not results and town.gateway.auditor.has_room()

@@ -48,6 +48,26 @@ def test_an_agent_of_fifty_steps_outlives_an_epoch_and_its_host():
     assert max(next(steps)[0] for _ in range(8)) < 1.5 * seconds[-1]
 
 
+def test_a_host_that_leaves_from_outside_a_circle_changes_none_of_its_members():
+    town, salts = Town(hosts=20, jury_size=7, audit_rate=0.0), [b"%d" % salt for salt in range(50)]
+    gone = max(town.honest, key=lambda host: town.node(host).speed)
+    circles = {salt: members for salt in salts if gone not in (members := circle(town.gateway, salt))}
+    town.hosts[gone].presence.leave()
+    town.load(15, rate=1)
+    assert may_spare(town.gateway.ledger.roster, STANDIN.name) == 1
+    assert circles and all(circle(town.gateway, salt) == members for salt, members in circles.items())
+
+
+def test_a_held_answer_waits_for_only_a_part_of_a_sample_that_came_first():
+    town = Town(hosts=8, profile="mid", audit_rate=0.0)
+    sampled, held = (town.signed_answer(town.honest[0], step(n, context=25_000)) for n in range(2))
+    for host in town.hosts.values():
+        host.engine.score(sampled.terms.request, sampled.answer, lambda grade: None, lane=b"a sample's")
+    began = town.world.time
+    assert settle(town, held, placement=CONVERSATION) is Result.PASSED
+    assert town.world.time - began < 16.5
+
+
 def test_a_conversation_with_tools_has_seven_readers_whoever_of_them_writes():
     town = Town(hosts=30, jury_size=7, profile="mid", audit_rate=0.0)
     steps, heard, writers = agent(town, 1000), overhear(town), set()

@@ -112,3 +112,13 @@ def test_one_users_batch_of_calls_shuts_out_no_shorter_conversation():
         *(calls := [network.ask(tool_request(text), Options(), light) for text in ("Up.", "Up. " * 900)])
     )
     assert all(map(done, calls)) and took(calls)[-1] < 4
+
+
+def test_a_gateway_begins_no_more_calls_than_jurors_can_check_though_none_is_polled_for():
+    network, examples = town(gateways=2), (Message("user", "Like this."), Message("assistant", "I see."))
+    batch = (
+        replace(call, messages=(*examples, *call.messages)) for call in documents(12_000, 20, tool_request)
+    )
+    network.finish(*(calls := load(network, 3, 50, batch)))
+    assert {each.endings[0].code for each in calls if not done(each)} == {"overloaded"}
+    assert sum(map(done, calls)) > len(calls) / 3

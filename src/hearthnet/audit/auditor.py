@@ -41,9 +41,9 @@ Decided = Callable[[Result], object]
 
 # Memory for open cases' transcripts: 1,300 ordinary ones. Past it, new queries wait.
 MAX_OPEN_BYTES = 64 << 20
-# The share of their patience, in a moving average, that findings may take before held answers must queue.
-MAX_SLOWNESS = 0.5
-SLOWNESS_WEIGHT = 0.1
+# A conversation keeps its count of spared jurors within this much of the day's. Or any host's coming or going
+# would move a slow one into circles or out of them, and their new members must read everything.
+SPARED_SLACK = 2
 # How long a gateway remembers that a host was failed, or that a juror let a case wait.
 MEMORY_SECONDS = 600.0
 MAX_NOTED_HOSTS = 4096
@@ -61,12 +61,6 @@ PING_BURST_SECONDS = 4.0
 BLUNDER_WAITS = 4
 # More of one jury than one person's machines explain.
 MANY_AWAY = 4
-
-
-def _awaits_most(case: Case) -> bool:
-    """Whether a user waits for it, and for over half of the jurors that it has asked."""
-    found = sum(bool(summons.finding) for summons in case.summonses.values())
-    return case.held and 2 * found < max(1, len(case.summonses))
 
 
 class Auditor:
@@ -93,8 +87,7 @@ class Auditor:
         """Hosts that jurors failed, in case the ledger is slow to drop them."""
         self._delays = TTLCache[bytes, float](MAX_NOTED_HOSTS, MEMORY_SECONDS, runtime.now)
         """By juror and conversation, how long it has held up answers that others had passed."""
-        self._slowness = 0.0
-        """How long findings on held answers have lately taken, as a share of their cases' patience."""
+        self._spared = TTLCache[bytes, int](MAX_NOTED_HOSTS, MEMORY_SECONDS, runtime.now)
         self._complained = self._memory(COMPLAINT_GAP_SECONDS)
         self._complaints = Bucket(COMPLAINT_RATE, COMPLAINT_BURST, runtime.now())
         self._pings = Bucket(*self._ping_allowance(), runtime.now())
@@ -163,7 +156,7 @@ class Auditor:
         return any(each.operator != host.operator for each in self._trusted_readers(host.model, exposure))
 
     def usable(self, host: Node) -> bool:
-        """False while the host stands accused or its audit is overdue, or it is young and jurors lag."""
+        """False while the host stands accused or its audit is overdue, or it is young and cases abound."""
         # Guard: test_queries_are_refused_while_no_juror_answers_and_served_soon_after
         if any(case.bars_host for case in self._cases.get(host.id, ())):
             return False
@@ -176,12 +169,8 @@ class Auditor:
         return any(at_work) or any(case.held_up_here for case in cases) or self._awaits_room(host)
 
     def has_room(self) -> bool:
-        """Whether to begin another answer that will be held.
-
-        It goes by the jurors that give findings, so a silent minority can't close the gateway.
-        """
-        backed_up = self._slowness > MAX_SLOWNESS and any(map(_awaits_most, self._waiting))
-        return not backed_up and self._open_bytes < MAX_OPEN_BYTES // 2
+        """Whether there is memory to begin another answer that will be held."""
+        return self._open_bytes < MAX_OPEN_BYTES // 2
 
     def can_begin(self, model: str, tokens: int, exposure: Exposure) -> bool:
         """Whether jurors have room for a new conversation of this length."""
@@ -261,7 +250,11 @@ class Auditor:
     def _plan(self, model: str, salt: bytes) -> Plan:
         """For an answer that a user waits for. A `salt` names a conversation that keeps its readers."""
         seed = digest(b"circle", self._secret, salt) if salt else self._runtime.random(32)
-        return Plan(seed, spared=may_spare(self._ledger.roster, model), trusted=self.trusted)
+        spared = may_spare(self._ledger.roster, model)
+        if salt:
+            kept = self._spared.get(salt, spared)
+            spared = self._spared[salt] = kept if abs(kept - spared) <= SPARED_SLACK else spared
+        return Plan(seed, spared=spared, trusted=self.trusted)
 
     def _trusted_readers(self, model: str, exposure: Exposure) -> list[Node]:
         roster = self._ledger.roster
@@ -389,9 +382,6 @@ class Auditor:
                     self._delays.pop(key, None)
                 elif (delay := summons.seconds - PACE_FACTOR * usual - REPLACING_SECONDS) > 0:
                     self._delays[key] = self._delays.get(key, 0.0) + delay
-                if case.held:
-                    slowness = min(usual / case.patience, 4 * MAX_SLOWNESS)
-                    self._slowness += SLOWNESS_WEIGHT * (slowness - self._slowness)
             elif summons.late and result is Result.PASSED:
                 self._delays[key] = inf
 
@@ -423,8 +413,8 @@ class Auditor:
         )
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
-        self._pings.resize(*self._ping_allowance())
-        if self._cases and (changes is None or changes):
+        if changes is None or changes:
+            self._pings.resize(*self._ping_allowance())
             # Later, once the ledger's other watchers have seen the change.
             for case in [case for cases in self._cases.values() for case in cases]:
                 self._runtime.call_later(0, case.advance)

@@ -4,7 +4,7 @@ Anyone can send a host prompts, or transcripts to judge. Neither may keep anothe
 - However the host is flooded, the first audit is read within `LATEST_START_SECONDS` plus its own time over
   `SHARE`. That is less than a gateway gives a juror.
 - Audits with no lane come first. The rest go by a virtual clock, so a lane that has used little is ahead of
-  those that have used much.
+  those that have used much. Between turns, those that users wait for are ahead of the others.
 """
 
 from collections.abc import Callable, Iterator
@@ -32,6 +32,7 @@ class _Ticket:
     came: float
     needs: float
     """Seconds of reading, when it came."""
+    held: bool
     read: float = 0.0
     """The seconds that it has had."""
 
@@ -59,8 +60,8 @@ class AuditLine:
     def __iter__(self) -> Iterator[Job]:
         return iter(self._waiting)
 
-    def add(self, job: Job) -> None:
-        self._waiting[job] = _Ticket(self._runtime.now(), job.left)
+    def add(self, job: Job, held: bool) -> None:
+        self._waiting[job] = _Ticket(self._runtime.now(), job.left, held)
         if not self.turn:
             self.first = min((self.first or job, job), key=self._rank)
 
@@ -99,8 +100,10 @@ class AuditLine:
     def _start(self, job: Job) -> float:
         return max(self._waiting[job].came, self._clocks.get(job.lane, -inf))
 
-    def _rank(self, job: Job) -> tuple[bool, float]:
-        return job.lane is not None, self._start(job) + LANE_PACE * self._waiting[job].needs
+    def _rank(self, job: Job) -> tuple[bool, bool, float]:
+        ticket = self._waiting[job]
+        can_wait = not (self.turn or ticket.held)
+        return job.lane is not None, can_wait, self._start(job) + LANE_PACE * ticket.needs
 
     def _begin_turn(self, due: float) -> None:
         self._turn_began = max(due, self._runtime.now())

@@ -109,7 +109,7 @@ def test_reading_ahead_delays_no_shorter_job_and_leaves_an_audit_only_the_answer
 @pytest.mark.parametrize(("tokens", "behind"), [(3000, True), (20_000, False)])
 def test_only_audits_that_another_would_wait_for_put_a_juror_behind(tokens, behind):
     juror = Juror()
-    for number in range(4):
+    for number in range(6):
         juror.hear(f"h{number}", tokens, held=True)
     assert juror.engine.is_behind(4096) is behind and juror.engine.is_behind(32_768) is not behind
 

@@ -16,7 +16,6 @@ from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.models.engine import Busy
 from hearthnet.models.outline import BYTES_PER_TOKEN
 from hearthnet.models.request import Request
-from hearthnet.models.sharing import opens
 from hearthnet.models.text import estimate_tokens
 from hearthnet.overlay.client.attempt import Attempt, End
 from hearthnet.overlay.client.core import Client
@@ -54,7 +53,8 @@ class Search:
         circle = partial(auditor.circle, request.model, exposure=self.exposure)
         route = partial(CircleRoute, circle) if request.tools else Route
         self.route = route(router, request, self._usable, prompt, options.members_only)
-        self._opens = self.needs_jurors and opens(request)
+        self.opens = self.needs_jurors and not client.exposures.knows_any((*prompt.exchanges, *prompt.tails))
+        """Whether jurors must read a conversation that is new to them, whatever examples it begins with."""
         self._unpreviewed = request if expects_call(request) else None
         self._client = client
         self._size = UPLOAD_FACTOR * BYTES_PER_TOKEN * estimate_tokens(request)
@@ -94,7 +94,7 @@ class Search:
         """Whether the host should go on. Jurors were polled while it was asked, and may have no room."""
         if self._is_shut_out():
             return False
-        if self._opens:
+        if self.opens:
             self._auditor.polls.take_room(self.model.name, self._prompt.tokens)
         self._preview(host)
         return True
@@ -108,7 +108,7 @@ class Search:
         texts = find(self._client.ledger, self.model.name, self._prompt.families).matches
         self.exposure.listed = (texts[0].listing.tag, texts[0].end) if texts else None
         if found := self.route.next():
-            if isinstance(found, Choice) and not self._opens:
+            if isinstance(found, Choice) and not self.opens:
                 self._preview(found.host)
             return found
         # With no third host to ask, two are believed.
@@ -164,9 +164,7 @@ class Search:
         self._skipped |= self._unpassed
 
     def _is_shut_out(self) -> bool:
-        return self._opens and not self._auditor.can_begin(
-            self.model.name, self._prompt.tokens, self.exposure
-        )
+        return self.opens and not self._auditor.can_begin(self.model.name, self._prompt.tokens, self.exposure)
 
     def _preview(self, writer: Node) -> None:
         if request := self._unpreviewed:

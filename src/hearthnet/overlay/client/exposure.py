@@ -108,6 +108,9 @@ class Exposures:
         exposure.incomplete |= not all(known)
         return exposure
 
+    def knows_any(self, turns: Sequence[bytes]) -> bool:
+        return any(map(self._turns.get, turns))
+
     def answered(self, turn: bytes, tail: bytes, exposure: Exposure) -> None:
         """`turn` is the prompt with its answer. Another conversation may have had the very same.
 

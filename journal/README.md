@@ -156,6 +156,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Even slots, and a second rival](evening-the-slots.md) | The lot mattered more than eviction, and one rival was too few |
 | [How a host finds its slots](finding-ones-slots.md) | Its work grew with the square of the network, and sank the first large run |
 | [What jurors keep, and when they read](what-jurors-keep.md) | They fetch and pin listed texts, read while a call is written, and say when they are behind |
+| [One gate for jurors](one-gate-for-jurors.md) | Polls alone hold back new conversations, and an average of late findings is gone |
 | [The cache in the pool](the-cache-in-the-pool.md) | Streams share a prefix's cells |
 | [One owner of the cache](one-owner-of-the-cache.md) | One cache decides what is kept and where, for both engines, and only pins are shared |
 | [A host's memory](a-hosts-memory.md) | Pages only as the cache fills, copies by the block, and why an 8 GiB card fits six streams |

@@ -83,10 +83,29 @@ With a trusted juror the same 250 calls came back, for 273 hearings in place of 
 
 ## What it costs
 
-- **A writer's death still holds up one step.** Its heir finds 60,864 of 62,117 tokens cached. But the lead needs a new juror, and two more until the ledger withdraws the dead one. That step took 29 to 47 s,
+- **A writer's death still holds up one step.** Its heir finds 60,864 of 62,117 tokens cached. But the lead needs a new juror, and two more until the ledger withdraws the dead one. That step takes [one reading](#when-the-writer-dies),
   and the others about 2 s. A member that leaves, or a newcomer who ranks among the seven, costs one reading too. Warm spares would be further readers. Not counting the dead would help whoever can silence a juror.
 - **A first turn with tools doesn't go to its text's slots,** even if its answer turns out to be plain.
 - **A context that outgrows the device is restored at each step.** At 68,000 tokens all members declined it for that, again and again, until a stranger read it all in 57 s. So they are allowed time to restore.
+
+## When the writer dies
+
+That step took 29 to 47 s at 60,000 tokens. We traced it among 20 simulated hosts. The heir has written its call after 2 to 3 s, and the five other members pass it a second later. The rest is the new juror's reading:
+24 s at mid speed. With the peak's mix, six seeds gave 15, 27, 27, 28, 29 and 63 s, by that juror's speed. Two further causes are now gone.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| The new juror was reading a sample of an earlier step, which kept two thirds of its time | Between audits' turns, one that a user waits for goes first | 46.7 s | 34.2 s |
+| With one host fewer, one fewer was spared. That slow host then entered the circle, and the *next* step waited for it | A conversation keeps its count while that is within two of the day's. The mark allows for the count that it uses | 67 s in four seeds of six | 7 s in all, as before the death |
+
+The reading itself stays. These are computed, for 80, 200 and 3,000 hosts.
+
+| Option | Why not |
+|---|---|
+| Let the members who are left pass it | Forgeries would pass 1 time in 12,900, 4,300 and 11,600 |
+| One warm spare | Colluders would read 80%, 79% and 82% of conversations, for a seventh more of jurors' time and memory. The step would still wait about 10 s for the ledger to withdraw the dead |
+| Two warm spares, who outweigh the dead | They would read 84%, 83% and 85% |
+| Take the fastest of the next few | Colluders claim any speed |
 
 ## One kind of check
 

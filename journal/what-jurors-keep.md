@@ -102,3 +102,20 @@ One run each, of `a0c679cf` or within minutes of it, on the seeds that we tuned 
 
 The tail that is left is mostly first steps of 3,000 tokens or more that a slow juror must read whole, behind others like them. Without main memory, jurors spend 43% of all time on later steps, against 10% with it on seed 6102.
 Plain answers that are held take 43% too, since each has new readers.
+
+## What limits the two worst rows
+
+They lack capacity. Without main memory, hosts read for 93% of their time. With `--held 0.13` it is 85%. Jurors are drawn evenly, so a slow one is then asked for far more than it can read.
+In the slowest calls the last juror read for under 5 s, and most of the rest was queueing. No order or patience that we tried gives that room. One run each, on 50 hosts and seed 6103:
+
+| Without main memory | Calls: median | p90 | p99 | Lost, of about 445 |
+|---|---|---|---|---|
+| `39dfa0c6` | 2.8 | 10.7 | 37 | 1 |
+| Between turns, held hearings go by arrival plus six times their length, whatever their lanes | 2.8 | 12.3 | 30 | 1 |
+| ... and busy jurors are replaced after one wait, not three | 3.7 | 16.6 | 43 | 4 |
+| **Between turns, held hearings go before samples,** which [a writer's death](circles.md#when-the-writer-dies) needed | 3.0 | 11.4 | 43 | 3 |
+| ... and all slow hosts are spared | 3.5 | 20.8 | Refused | 10 |
+| ... or no juror is replaced for being late | 2.3 | 15.8 | 52 | 3 |
+
+The last three rows also lack [the older gate](one-gate-for-jurors.md). The second row lost 43 queries of 2,136 with `--held 0.13`, where the order by lanes lost 33, and held answers waited 10.1 s at the median, not 7.4. So we didn't keep it.
+Those 33 are more than the earlier table has, and we haven't traced why. What does give room is main memory, a trusted juror, or a client that says it loads nothing.

@@ -83,6 +83,6 @@ In this one, six or seven of eight hosts are cut off for 150 s, from just before
 
 ## Tests
 
-`tests/audit/test_long_held_answers.py` has all of these but the first fix of 710463, which has
-`tests/audit/test_agents.py::test_a_case_that_waits_for_its_last_jurors_keeps_no_other_answer_from_beginning`. An earlier search for a quick test of that seed had failed. It needs light users who
+`tests/audit/test_long_held_answers.py` has all of these but the first fix of 710463, which was to
+a gate that is [gone](../one-gate-for-jurors.md). An earlier search for a quick test of that seed had failed. It needs light users who
 themselves fill over half of the hosts' time: 49 of their 90 calls then completed.

@@ -21,4 +21,20 @@ The fix lets in 53, and they took 5 to 9 s. These three runs were made while [he
 **What is left.** A flood of three lanes or more, which keeps most jurors busy, shuts out new conversations of its size or longer. Jurors can't tell it from many light users, as with
 [a modified gateway](modified_gateway_starves_light_ones.md).
 
+**A second attempt.** One run each, with the test's flood, and with 20 honest gateways that offer five times the capacity.
+
+| Rule | Served beside 4 hosts' transcripts, and all 8 | Median in the honest overload, and 15 s after |
+|---|---|---|
+| Behind at two readings | No, no | 12.3 s, 2.1 s |
+| A lane that is over the limit by itself doesn't count | No, no | 15.0 s, 2.2 s |
+| Behind at three readings, as now | No, no | 15.5 s, 2.0 s |
+| Behind at four | No, no | 17.4 s, 2.8 s |
+| No polls | Yes, yes | 35.8 s, 14.9 s |
+
+The last row shows that a hearing does get through the flood, as those of conversations under way must. Only admission fails. This flood is one transcript a second, which is what as many honest new conversations bring.
+A stranger needs no host for it, since any host signs an answer for whoever asks. So a juror that ignored it would ignore them too.
+
+By argument: a juror could discount what arrives after it has said that it is behind. But a slow one gets such work from honest gateways all day, and once it had given up, those that it let in would keep it so.
+Tickets go to whoever polls most. Only an entry could count a stranger's hearings, and a stranger can use every entry.
+
 **Tests.** `tests/audit/test_polls.py`. `test_a_flood_of_several_lanes_shuts_out_no_conversation` is expected to fail.

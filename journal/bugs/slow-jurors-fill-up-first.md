@@ -27,7 +27,7 @@ The longer waits save readings, since 25 audits of documents had cost 58. But th
 [Giving a case its query's deadline](a-tool-call-waits-out-its-deadline.md) changes none of this seed's losses.
 
 **Tests.** `tests/gateway/test_open_overloads.py::test_tool_calls_can_use_nine_tenths_of_the_hosts_summed_speed` passes on equal hosts, and is expected to fail on the peak's mix, which completes 140 of 147.
-The median has `tests/audit/test_agents.py::test_a_few_slow_jurors_keep_no_held_answer_from_beginning`.
+The gate on slow findings is [gone](../one-gate-for-jurors.md), and the mix now completes 116.
 
 ## Five seeds, traced
 

@@ -80,12 +80,12 @@ Colluders who are 15% get three full polls in a row once in 50,000 (computed). W
 
 **Still open.** Jurors stay near the level at which polls are full. For a minute calls take about 10 s, where 6 is usual at this load in simulation, and about one in twenty is refused.
 
-**The gateway's own gate stays.** It holds answers back while its findings are slow (`Auditor.has_room`), and removing it did not help here. Polls hold back only new conversations. Without the gate,
+**The gateway's own gate stayed,** [for a time](../one-gate-for-jurors.md). It held answers back while its findings were slow, and removing it did not help here. Polls hold back only new conversations. Without the gate,
 an overload of later turns on the peak's mix of hosts completed 75 calls, not 89, and 34 ran out their deadlines, where none had. On equal hosts it costs a tenth of what is completed in an overload.
 And without it `test_a_club_with_many_new_keys_serves_three_fifths_of_the_peak` passed, so it may be too strict with young keys.
 
 **Tests.** `test_a_growing_flow_waits_long_for_jurors_only_if_it_may_have_filled_them` and `test_room_returns_by_steps_but_only_after_more_full_polls_than_colluders_get`.
-`test_no_tool_call_is_refused_15_s_after_a_minutes_overload_by_many_light_users` requires the median, and is expected to fail on its one refusal.
+`test_no_tool_call_is_refused_15_s_after_a_minutes_overload_by_many_light_users` requires the median, and is expected to fail, by a refusal or a median over 8 s.
 
 **The fix was too sharp at first.** In a club of five, a program with a long backlog had ten calls refused, because for 5 s it had three answers under way, not four.
 The four now include a query that is still seeking its host. Counting a flow as a batch until it doubled, or after any burst, did not cure it. Letting any flow that

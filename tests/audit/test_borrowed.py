@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.gateway.outcome import Options
-from hearthnet.host.borrowed import MAX_WAITING, SEARCH_SECONDS
+from hearthnet.host.borrowed import BURST_BYTES, MAX_WAITING, SEARCH_SECONDS
 from hearthnet.lab.bench.workload import prose
 from hearthnet.models.engine import KEEP_SECONDS
 from hearthnet.models.request import Message
@@ -100,6 +100,16 @@ def test_a_prompt_without_tools_leaves_no_text_with_the_host_that_fetched_it():
     tag, held = holders(network := without_holders(listed_town(tools=False, audit_rate=0.0)))
     completed(network, network.ask(agent("Where?", tools=False)))
     assert [host for host in network.hosts.values() if host.borrowed.copy(tag)] == held
+
+
+def test_a_stranger_cannot_spend_a_hosts_ration_by_having_it_fetch_one_text_again_and_again():
+    tag, held = holders(network := listed_town(tools=False))
+    borrowed, got = next(host for host in network.hosts.values() if host not in held).borrowed, []
+    borrowed._fetch = lambda holder, tag, done: done(held[0].texts.copy(tag))
+    for _ in range(BURST_BYTES // TOKENS):
+        borrowed.fetch(tag, lambda: got.append(borrowed.copy(tag)), keep=False)
+        network.world.run(0.002)
+    assert got and all(got)
 
 
 def test_a_text_that_no_holder_gives_costs_a_prompt_no_further_reader():

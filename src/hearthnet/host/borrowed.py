@@ -5,7 +5,7 @@ and could name the application. So gateways leave it out, and whoever lacks it a
 
 Invariants:
 - Only a text that the bulletin names is kept, in memory, and for as long after its last use as any prompt.
-- Only jurors and circles keep one. Any other prompt leaves no text that a stranger could find by timing.
+- Only jurors and circles keep one, unless the ration runs low, since a stranger could find it by timing.
 - It is handed on to no one, and its pin ranks below every slot's.
 - Whoever waits for a text is called back, with it or without, within `SEARCH_SECONDS`.
 """
@@ -150,7 +150,9 @@ class Borrowed:
             self._ration.take(min(len(encode(copy)), MAX_TEXT_BYTES), self._runtime.now())
         if copy and (under_way or search.keep) and (text := self._keep(tag, copy)):
             self._conclude(tag)
-            if not (search.keep or text.conversations):
+            # Or a stranger could spend the ration on one text, and so have all others sent whole.
+            running_low = self._ration.wait(BURST_BYTES / 2, self._runtime.now())
+            if not (search.keep or text.conversations or running_low):
                 self._forget(tag)
         elif under_way:
             # If the text is lost, asking them in turn would outlast the prompt's patience.

@@ -86,13 +86,17 @@ class SecureLink:
         return self.backlog + len(self._partial) + len(self._chunks) * CHUNK_BYTES
 
     def send(self, message: bytes) -> None:
-        if self._open:
-            self._write(message)
-        elif self._closed:
+        size = len(message)
+        if self._closed:
             return
-        else:
+        if not self._open:
             self._early.append(message)
-        self._most_backlog += len(message) + _RECORD_OVERHEAD
+        elif size < CHUNK_BYTES:
+            self._write(message)
+        else:
+            for start in range(0, size + 1, CHUNK_BYTES):
+                self._write(message[start : start + CHUNK_BYTES])
+        self._most_backlog += size + _RECORD_OVERHEAD
         if self._most_backlog >= NOTICEABLE_BYTES or self._holding:
             backlog = self.backlog
             if backlog > MAX_BACKLOG_BYTES:
@@ -195,11 +199,10 @@ class SecureLink:
         if self.backlog < NOTICEABLE_BYTES:
             self.send(_PONG)
 
-    def _write(self, message: bytes) -> None:
-        for start in range(0, len(message) + 1, CHUNK_BYTES):
-            nonce = self._sent.to_bytes(12)
-            self._sent += 1
-            self._write_record(self._encrypt(nonce, message[start : start + CHUNK_BYTES], None))
+    def _write(self, chunk: bytes) -> None:
+        nonce = self._sent.to_bytes(12)
+        self._sent += 1
+        self._write_record(self._encrypt(nonce, chunk, None))
 
     def _write_record(self, record: bytes) -> None:
         assert self._stream

@@ -91,10 +91,6 @@ class Throttle:
         elif self.waiting:
             self._limit = limit * (SLOW_GAIN if self._wary() else QUICK_GAIN)
 
-    def admit(self, size: int) -> bool:
-        """Whether these bytes may leave at once."""
-        return not self.waiting and self._spend(size)
-
     def enqueue(self, stream: "Throttled") -> None:
         if not self._turns:
             self._runtime.call_later(TICK_SECONDS, self._serve)
@@ -103,7 +99,8 @@ class Throttle:
     def _wary(self) -> bool:
         return self._runtime.now() < self._cut_at + WARY_SECONDS
 
-    def _spend(self, size: int) -> bool:
+    def spend(self, size: int) -> bool:
+        """Whether the rate lets these bytes leave now. If so, they are counted."""
         now, seconds = self._runtime.now(), size / self.rate
         if (paid_until := max(self._paid_until, now - BURST_SECONDS) + seconds) > now:
             return False
@@ -121,7 +118,7 @@ class Throttle:
             if turns[0].stalled:
                 turns.rotate(-1)
                 passed += 1
-            elif not self._spend(min(TURN_BYTES, len(turns[0].unsent))):
+            elif not self.spend(min(TURN_BYTES, len(turns[0].unsent))):
                 break
             else:
                 passed = 0
@@ -148,7 +145,7 @@ class Throttled:
         return bool(self.unsent) and self.inner.get_write_buffer_size() > STALLED_BYTES
 
     def write(self, data: bytes, /) -> None:
-        if not self._queued and self._throttle.admit(len(data)):
+        if not (self._queued or self._throttle.waiting) and self._throttle.spend(len(data)):
             self.inner.write(data)
             return
         self.unsent += data

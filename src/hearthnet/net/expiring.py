@@ -1,7 +1,7 @@
 """A mapping for users' text and secrets, which must leave memory on time even when a node is idle."""
 
 from collections import OrderedDict
-from collections.abc import Callable, Iterator, MutableMapping
+from collections.abc import Callable, Iterable, Iterator, MutableMapping
 from typing import TypeVar
 
 from hearthnet.net.runtime import Runtime
@@ -40,12 +40,7 @@ class ExpiringCache(MutableMapping[K, V]):
         return self._items[key][0]
 
     def __setitem__(self, key: K, value: V) -> None:
-        if key in self._items:
-            del self[key]
-        if (size := self._size(value)) <= self._capacity:
-            self._items[key] = (value, size, self._runtime.now() + self._seconds)
-            self._total += size
-            self.trim()
+        self.set_all((key,), value)
 
     def __delitem__(self, key: K) -> None:
         value, size, _ = self._items.pop(key)
@@ -59,6 +54,22 @@ class ExpiringCache(MutableMapping[K, V]):
     def __len__(self) -> int:
         self.trim()
         return len(self._items)
+
+    def set_all(self, keys: Iterable[K], value: V) -> None:
+        size = self._size(value)
+        item = (value, size, self._runtime.now() + self._seconds)
+        for key in keys:
+            if key in self._items:
+                del self[key]
+            if size <= self._capacity:
+                self._items[key] = item
+                self._total += size
+        self.trim()
+
+    def first(self, keys: Iterable[K]) -> tuple[K, V] | None:
+        """The first of these keys that it holds, with its value."""
+        self.trim()
+        return next(((key, self._items[key][0]) for key in keys if key in self._items), None)
 
     def prolong(self, key: K) -> None:
         """Count the item's time from now, if it is still there."""

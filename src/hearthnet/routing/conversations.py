@@ -79,9 +79,7 @@ class Conversations:
             pending &= nearest[0].pending or nearest[0].host != host
         for mark in prompt.head:
             self._public_from[mark.key] = self._public_from.get(mark.key, public_from)
-        sent = _Sent(salt, host, pending)
-        for beginning in prompt.beginnings:
-            self._beginnings[beginning.digest] = sent
+        self._beginnings.set_all(prompt.beginnings, _Sent(salt, host, pending))
 
     def remember(self, prompt: Prompt, answer: str, salt: bytes, host: bytes) -> None:
         self.sent(prompt, salt, host, pending=False)
@@ -101,10 +99,10 @@ class Conversations:
 
     def _nearest(self, prompt: Prompt) -> tuple[_Sent, int] | None:
         """The latest request of those that have the longest beginning in common with this, and its tokens."""
-        for digest, tokens in prompt.beginnings:
-            if sent := self._beginnings.get(digest):
-                return sent, tokens
-        return None
+        if not (found := self._beginnings.first(prompt.beginnings)):
+            return None
+        digest, sent = found
+        return sent, prompt.beginnings[digest]
 
     def _branch(self, prompt: Prompt, pinned: int) -> Home | None:
         if not (nearest := self._nearest(prompt)):

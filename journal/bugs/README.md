@@ -12,6 +12,7 @@ and is not part of the project. All testers were models.
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)
+- [One user's overload gets others' tool calls refused](a-heavy-user-outwaits-light-ones.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)

@@ -29,7 +29,7 @@ A second reader, a model, found this in [the rule for new conversations](tool_ca
 
 | Simulated, one run of each seed | `39dfa0c6` | **The fix** |
 |---|---|---|
-| Pools of tool calls on one to three streams, started over 3 or 30 s: still refused after 200 s | 48 of 48, in 69 to 89% of their tries | 2 of 48 |
+| Pools of tool calls on one to three streams, started over 3 or 30 s: still refused after 200 s | 48 of 48, in 64 to 89% of their tries | 2 of 48 |
 | Calls refused 15 to 30 s after an overload by 30 gateways, six seeds | 6 of 108 | 3 of 108 |
 | ... by 7 gateways, four seeds | 22 of 72 | 8 of 72 |
 | The longest wait in a queue that gets five calls a second, and two streams | 12 s | 19 s |

@@ -39,7 +39,7 @@ We logged each host's busy time, each case and each refusal, once for each seed,
 | 711009 | 2 of 331 in calm, at their deadlines | A late juror counts against the lead. So slow held answers take 8 to 25 hearings, which fill the mid-speed hosts. One lost call had ten passes, and five jurors missing |
 | 731357 | 83 of 771 beside and after a batch | Every answer is audited. The fast hosts write most of the batch, so their cases become overdue, and gateways stop using them. For 100 s they write next to nothing, and the slow hosts write in their place |
 | 1100052 | 68 of 761 in calm | Two of five hosts are slow and [three jurors must pass](small-networks-ask-one-juror-more.md), so a slow host reads every held answer. They also spend two fifths of their time writing, while the fast one is 70% idle |
-| 1500008 | 1 of 1,091 | Polls are full for a few seconds, and a new conversation waits only 5 |
+| 1500008 | One call | Polls are full for a few seconds, and a new conversation waits only 5 |
 
 | Trial | Result |
 |---|---|

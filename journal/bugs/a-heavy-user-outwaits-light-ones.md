@@ -1,0 +1,14 @@
+# One user's overload gets others' tool calls refused
+
+Status: open
+
+Seed 1500087 of `hearthnet lab run random` showed it on `540df6b0`: 50 of 473 queries failed beside another gateway's overload. On `ced62f8c` the seed passes with 12, and under 0.4.0 with 16.
+
+**How it shows.** On eight simulated hosts, one gateway sends 15 tool calls a second for 40 s, and another sends one. In four seeds, 14 of the second's 160 calls are refused on `ced62f8c`. On `39dfa0c6` it is 19, and under 0.4.0 none.
+
+**Cause.** Polls tell every gateway alike that jurors are full, whoever filled them. In that seed's trace the refusals come in waves of about 10 s.
+The heavy user's calls wait behind its own, for up to half of their deadlines. The light user's are refused after 5 s.
+
+**Why it stays.** That limit is what [ends an overload by many light users](tool_calls_stay_slow_after_overload.md#again-with-polls). Hosts rank a heavy gateway's queries lower, and jurors could answer its polls more strictly. We haven't tried that.
+
+**Test.** `tests/gateway/test_open_overloads.py::test_a_light_users_tool_calls_are_served_beside_one_users_overload` is expected to fail.

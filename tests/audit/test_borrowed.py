@@ -107,9 +107,10 @@ def test_a_stranger_cannot_spend_a_hosts_ration_by_having_it_fetch_one_text_agai
     borrowed, got = next(host for host in network.hosts.values() if host not in held).borrowed, []
     borrowed._fetch = lambda holder, tag, done: done(held[0].texts.copy(tag))
     for _ in range(BURST_BYTES // TOKENS):
-        borrowed.fetch(tag, lambda: got.append(borrowed.copy(tag)), keep=False)
+        if not borrowed.fetch(tag, ready := lambda: got.append(borrowed.copy(tag)), keep=False):
+            ready()
         network.world.run(0.002)
-    assert got and all(got)
+    assert len(got) == BURST_BYTES // TOKENS and all(got)
 
 
 def test_a_text_that_no_holder_gives_costs_a_prompt_no_further_reader():

@@ -20,7 +20,7 @@ LOTS, OTHERS = 8, 32
 # Spares whose times differ by less count as equal, and the order of their lots decides. Any less, and those
 # that are fastest, or say so, would get nearly all that others decline, and be as slow for their queues.
 # Far more prompts are declined without a listed text.
-EQUAL_SECONDS, UNLISTED_EQUAL_SECONDS = 0.2, 0.5
+EQUAL_SECONDS, UNLISTED_EQUAL_SECONDS = 0.1, 0.5
 
 
 class Offer(NamedTuple):

@@ -53,6 +53,25 @@ moment, ahead of first tokens. The ledger's process now has a niceness of 5.
 Below about a third of a core for 30 relays, the ledger gets too little to keep leases, and queries are refused with `no_committee_majority`. 0.1.0 lasts a little
 further. Only a cheaper idle ledger would move that edge.
 
+## What a block costs a seat
+
+The target is a block every 3 s from 30 relays on a fifth of a core. That gives each relay 20 ms a block, for its users too. At commit `39dfa0c6` an idle one took 25: 21 in the ledger's process and 4.5 in the forwarder.
+The ledger's profile is flat: the interpreter 40%, signatures 27%, the kernel 22% and SQLite 2%. Two certificates take 4 ms, two votes 1, running the proposal 1.8, and the three writes about 4. These are single runs.
+
+So we took parts out, to see how much a cure would need. Each figure is one run of [the tester's script](bugs/starved_relays_starve_their_ledger.md), for 60 s and 1,625 queries. The target needs 20 blocks at least.
+
+| Change | Blocks | Complete | Kept |
+|---|---|---|---|
+| None | 16, 16, 15 | 239, 78, 132 | |
+| [Writes that cost a third less](one-sync-a-write.md) | 14, 14, 16 | 137, 100, 151 | Yes, for slow disks. The script doesn't ration the store's thread, so it can't show this gain |
+| ... and a fifth of the heartbeats | 17, 17 | 225, 155 | No. It still misses, and seats would learn of slow links and silent relays five times later |
+| ... and no certificate checked, nor any `floor` written | 25 | 314 | No. It is only a bound |
+
+No query was refused for want of a lease in any of them. Only the last row is fast enough, and it gives up safety. The library's two pairings can't share their last step, and links can't replace certificates,
+since each seat would then hear every vote. What is left to try is a smaller committee, which makes draws less safe, or a seat that is not written in Python.
+
+Until this work, `experiments/lane.py cores` left relays' other threads on free cores. One run used 0.35 of a core where it was asked for 0.2, so read its `ledgers_cores` and `forwarders_cores`.
+
 ## Idle savings
 
 | Change | Gain | Kept |

@@ -61,6 +61,8 @@ with its cuts and without, once each on a very crowded machine. With them 357 qu
 Leases lapsed in both, with 27 and 24 `no_committee_majority`, so the script still failed.
 Since [slow seats send less](../the-ledgers-lane.md#slow-seats), it has passed three runs of three, with 8 to 10 blocks and 156 to 233 queries complete.
 
+[A profile](../relays-short-of-cpu.md#what-a-block-costs-a-seat) found no safe saving that reaches the pace.
+
 **Test.** `test_relays_that_are_short_of_cpu_keep_their_leases_under_a_heavy_load` in `tests/relay/test_starved_ledger.py` models the two processes' shares of the CPU
 in simulated time, and has a twin under a light load. `test_relays_that_are_short_of_cpu_keep_the_pace_of_blocks` is expected to fail.
 The heavy load passes only because the niceness is equal. With the model's former slowdown of 4 it fails on seeds 1 to 3, lane and all.

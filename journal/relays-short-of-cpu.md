@@ -58,7 +58,7 @@ further. Only a cheaper idle ledger would move that edge.
 The target is a block every 3 s from 30 relays on a fifth of a core. That gives each relay 20 ms a block, for its users too. At commit `39dfa0c6` an idle one took 25: 21 in the ledger's process and 4.5 in the forwarder.
 The ledger's profile is flat: the interpreter 40%, signatures 27%, the kernel 22% and SQLite 2%. Two certificates take 4 ms, two votes 1, running the proposal 1.8, and the three writes about 4. These are single runs.
 
-So we took parts out, to see how much a cure would need. Each figure is one run of [the tester's script](bugs/starved_relays_starve_their_ledger.md), for 60 s and 1,625 queries. The target needs 20 blocks at least.
+So we took parts out, to see how much a cure would need. Each figure is one run of [the script of a tester, a model](bugs/starved_relays_starve_their_ledger.md), for 60 s and 1,625 queries. The target needs 20 blocks at least.
 
 | Change | Blocks | Complete | Kept |
 |---|---|---|---|

@@ -73,3 +73,24 @@ Hosts now kept up, but ageing went wrong among 192 shards. After three minutes i
 - Prompts with a long private part all counted as texts of their own, and each widened its system prompt. That part is now cut short.
 
 Among 40 hosts, `--age 1900` now gives the commonest texts 12, 6 and 4 slots. A network that had really run so long had 14, 9 and 3. The third try asks the second's question.
+
+## The third try
+
+At `1cbce7f0`, on seed 7404, for 164 core-hours. Ageing took three minutes and listed 4,504 texts with 20,185 slots, where the rules give about 19,700.
+We then gave the load a start that had passed, and had to restart the gateways. So the records lack the past, which flatters the added times, and `verdicts_survive` objects to a restart that no fault names.
+
+| Seconds | Machines' CPU, median %: gateways, hosts, relays | What users got |
+|---|---|---|
+| 140 to 280, calm | 62, 57, 44 | On 14 of the 16 gateway machines, a median of 0.31 s and a p99 of 1.6 to 1.8. On the other two, 10 and 18 s |
+| 340 to 420, the site is cut off and healed | 95, 87, 56 | Medians of 1 to 10 s. The load itself ran up to 25 s late |
+| 510 to 550, after the power cut and at a turn | 94, 91, 59 | The same. Service was back after 16.2 s |
+
+**The test bed was the bottleneck.** It had 312 gateways and 31 hosts for each core. Cutting off 500 hosts makes 7,500 changes to the roster, most of them the ledger's own calls and their answers.
+That is some tens of milliseconds for a user's machine, and most of a minute when 312 of them share a core. In calm, one of the two bad machines had a process waiting three quarters of the time at 55% CPU, so other tenants probably held its cores.
+The other had the busiest user, whose load process fell up to 6 s behind. `within_deadline`, `service_returns` and `completions` failed.
+
+A profile found one waste in the product. After each block a follower listed the founding relays, which it needs only if the roster has none. That was 8% of an embedded gateway's CPU.
+
+**The next question** is the first again, with 125 gateways and 16 hosts to a core, which takes 728 cores.
+
+**`tenfold` can't be run.** In calm the peak kept 220 cores busy, with the machines' tunnels. Ten times that is more than the 2,048 that we can have, before any room for faults, and each minute would cost 37 core-hours of the 390 that will be left.

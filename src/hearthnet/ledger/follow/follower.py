@@ -201,8 +201,9 @@ class Follower(Tracker):
 
     def addresses(self) -> dict[bytes, str]:
         """Where to look for the ledger: the roster's relays, or the founding ones if it lists none."""
-        founders = {each.id: each.address for each in self._genesis.founders if each.role is Role.RELAY}
-        return {relay.id: relay.address for relay in self.roster.relays()} or founders
+        if relays := self.roster.relays():
+            return {relay.id: relay.address for relay in relays}
+        return {each.id: each.address for each in self._genesis.founders if each.role is Role.RELAY}
 
     def _start_over(self) -> None:
         disk.claim(self._store, self.roster.network)

@@ -74,6 +74,7 @@ As landed, `e9a76fd3` against `bddc11f5`, it spent 14.5 and 14.9 ms for 15.6 and
 
 **We didn't run 100 a second on an idle machine, and the 9 ms is probably still missed.** Taking 7% from the last such run gives 9.3 to 10.4.
 What is left is spread thin: signatures are 9% of a crowded gateway, boxes 7% and writes to clients 5%, and no other function is over 3%. Fewer frames should save more than any of these, at every role.
+Entries now [gather a busy gateway's frames](gathering-frames.md).
 
 ## Cost
 

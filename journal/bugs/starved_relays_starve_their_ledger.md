@@ -63,6 +63,8 @@ Since [slow seats send less](../the-ledgers-lane.md#slow-seats), it has passed t
 
 [A profile](../relays-short-of-cpu.md#what-a-block-costs-a-seat) found no safe saving that reaches the pace.
 
+Later shedding and a quicker turn for forwarders [didn't cure it](../gathering-frames.md#relays-on-a-fifth-of-a-core).
+
 **Test.** `test_relays_that_are_short_of_cpu_keep_their_leases_under_a_heavy_load` in `tests/relay/test_starved_ledger.py` models the two processes' shares of the CPU
 in simulated time, and has a twin under a light load. `test_relays_that_are_short_of_cpu_keep_the_pace_of_blocks` is expected to fail.
 The heavy load passes only because the niceness is equal. With the model's former slowdown of 4 it fails on seeds 1 to 3, lane and all.

@@ -85,6 +85,9 @@ Hosts gained more here than side by side, so some of each gain may be the machin
 Under the peak's traffic on 12 relays, two pairs ran side by side. The whole overlay took 70 ms for 75, and 81.5 for 81.9. Few of its gateways have enough streams to gather.
 Added time at p99 was 3.2 s for 3.5, and 3.1 for 2.4, of about 700 queries each on a new network.
 
+One run was packed much as `experiments/large/tenfold.toml` is: 100 hosts with 25 to a process, 8 relays, 80 gateways and ticks of 0.8 s. All 2,361 queries were right, and each took relays 14 ms, hosts 10 and gateways 12.
+That plan's cores allow 30, 22 and 32. So small a run leaves out what a large roster and committee cost, and it had no cheats or churn.
+
 ## Relays on a fifth of a core
 
 We looked for the forwarder's part in [that known issue](bugs/starved_relays_starve_their_ledger.md), and **fixed nothing.** Each row is one run of 50 s, on 30 relays at `39dfa0c6` with the shorter way through a link.

@@ -1,3 +1,5 @@
+*Its rival beside a queue, and its margins, are [replaced](readers-and-listed-texts.md).*
+
 # Even slots, and a second rival
 
 ## The problem

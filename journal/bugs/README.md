@@ -5,6 +5,7 @@ and is not part of the project. All testers were models.
 
 ## Open
 
+- [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
 - [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A new relay displaces a lone entry, and strands conversations](a-new-relay-displaces-a-lone-entry.md)

@@ -20,9 +20,10 @@ The junk was put there once, directly, and counted as the newest text.
 **Cause.** Drawn uses rank a pin, and nothing can check them. A slot has about 17 of a well-used text. A gateway gives a slot only the time for a hit, so one that lacks the text declines, and the next is asked.
 Each also reads the declined prompt, in case it returns.
 
-**Fix.** A text that the founders have reserved outranks all others.
+**Fix.** A text that the founders have reserved outranks all others. A slot without its pin [keeps the prompt](../readers-and-listed-texts.md#a-text-that-isnt-pinned), as any host keeps an unlisted one.
+The text of 26,000 tokens now has one reader. Beside junk, liars read 29% of conversations, where they read 31% under 0.4.0 with none (four other seeds).
 
-**What is left.** Other texts. The last row is the best lead. We didn't take it, since older junk still wins, and where room is short a text in slight use would keep a far more popular one out for good.
+**What is left.** Junk still unpins other texts, and takes half of each cache. p99 is then 3.8 s. Evictions add readers, so colluders who claim a median speed read 31%, against 29% under 0.4.0 with no junk (two seeds).
+The last row is the best lead. We didn't take it, since older junk still wins, and where room is short a text in slight use would keep a far more popular one out for good.
 
 **Tests.** In `tests/routing/test_slots.py`, `test_junk_with_false_claims_of_the_lot_unpins_no_text_that_is_in_use` is expected to fail unless the text is reserved.
-So is `test_a_listed_text_that_no_slot_can_pin_costs_a_prompt_no_further_readers`.

@@ -56,6 +56,14 @@ def test_a_flash_crowds_busiest_host_has_under_twice_the_mean_load():
     assert simulate("flash")["busiest_host_to_mean"] < 2
 
 
+FEIGNED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A slot may say that it has no pin")
+
+
+@pytest.mark.parametrize("cheat", ["modest+haggle", pytest.param("modest+lull", marks=FEIGNED)])
+def test_stallers_hold_an_aged_networks_p99_to_2_1_s(cheat):
+    assert simulate("peak", age=3600, cheat=cheat)["added_ttft_seconds"]["p99"] < 2.1
+
+
 @pytest.mark.parametrize("queued", [0, 5])
 def test_at_twice_its_capacity_the_network_refuses_quickly_and_stays_full(monkeypatch, queued):
     """Routing takes under 3 s to find that there is no room, with the gateway's queue or without it."""

@@ -13,6 +13,8 @@ from hearthnet.models.placement import Placement
 from hearthnet.models.request import Message
 from hearthnet.models.standin import STANDIN, reference
 from hearthnet.overlay.wire.transcript import Terms, Transcript
+from tests.audit.support import Town, question
+from tests.audit.test_agents import slow_down
 from tests.audit.test_borrowed import next_step
 from tests.gateway.rig import tool_request, town
 from tests.gateway.test_overload import documents, done, load, took
@@ -123,3 +125,55 @@ def test_calls_that_begin_with_examples_are_refused_or_served_within_their_deadl
     network.finish(*(calls := load(network, 3, 50, batch)))
     assert {each.endings[0].code for each in calls if not done(each)} == {"overloaded"}
     assert sum(map(done, calls)) > len(calls) / 3
+
+
+def stays_open(network, seconds):
+    """Whether the gateway would begin a conversation with tools throughout."""
+    auditor, exposure = network.gateway.auditor, network.gateway.client.exposure
+
+    def is_shut():
+        return not (auditor.has_room() and auditor.can_begin(STANDIN.name, 100, exposure()))
+
+    return not network.world.run_until(is_shut, seconds)
+
+
+def test_a_few_slow_jurors_keep_no_held_answer_from_beginning():
+    network = Town(hosts=16, audit_rate=0.0)
+    slow_down(network, 1.5)
+    slow_down(network, 3.5, hosts=3)
+    for number in range(20):
+        network.confirm(network.signed_answer(network.honest[number % 16], question(number)))
+        assert stays_open(network, 1)
+
+
+def test_a_case_that_waits_for_its_last_jurors_keeps_no_other_answer_from_beginning():
+    network = Town(hosts=16, audit_rate=0.0)
+    slow_down(network, 3.5)
+    earlier = [network.confirm(network.signed_answer(host, question(1))) for host in network.honest[:4]]
+    assert network.world.run_until(lambda: all(earlier), 30)
+    for host in network.honest[1:4]:
+        network.hosts[host].engine.score = lambda *_: lambda: None
+    results = network.confirm(network.signed_answer(network.honest[0], question(2)))
+    assert stays_open(network, 5) and not results
+
+
+def test_an_outage_is_not_taken_for_busy_jurors():
+    network = Town()
+    network.world.isolate([network.machines[each] for each in network.gateways])
+    assert stays_open(network, 10)
+    results = [network.confirm(network.signed_answer(host, question(1))) for host in network.honest]
+    assert stays_open(network, 20)
+    network.world.heal()
+    assert stays_open(network, 30) and all(results)
+    network.confirm(network.signed_answer(network.honest[0], question(2)))
+    assert stays_open(network, 1)
+
+
+def test_hearings_that_wait_in_our_own_link_are_not_taken_for_busy_jurors():
+    network = Town(audit_rate=0.0)
+    network.machines[next(iter(network.gateways))].uplink.rate = 125_000
+    answers = [network.signed_answer(network.honest[0], question(n, max_tokens=2000)) for n in range(40)]
+    results = [network.confirm(answer) for answer in answers]
+    assert stays_open(network, 60) and all(results)
+    network.confirm(network.signed_answer(network.honest[0], question(40)))
+    assert stays_open(network, 1)

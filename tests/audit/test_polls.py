@@ -116,8 +116,9 @@ def test_one_users_batch_of_calls_shuts_out_no_shorter_conversation():
     assert all(map(done, calls)) and took(calls)[-1] < 4
 
 
-def test_calls_that_begin_with_examples_are_refused_or_served_within_their_deadlines():
-    network = town(gateways=2, profile="peak")
+@pytest.mark.parametrize("profile", ["mid", "peak"])
+def test_calls_that_begin_with_examples_are_refused_or_served_within_their_deadlines(profile):
+    network = town(gateways=2, profile=profile)
     examples = (Message("user", "Like this."), Message("assistant", "I see."))
     batch = (
         replace(call, messages=(*examples, *call.messages)) for call in documents(12_000, 20, tool_request)

@@ -39,3 +39,27 @@ The record doesn't see inside links, so it can't show what a middle hides. Nor d
 
 Of seeds 1300001 to 1300120 of `hearthnet lab run random`, with 148,193 queries, 119 broke no check. In seed 1300042, 10 of 381 queries in calm don't complete.
 `28838c51` passes that scenario, and [nobody has traced it](bugs/leads-not-followed.md).
+
+## Pools, polls and one sync a write
+
+Another tester, a model, checked these later changes on `ced62f8c`, on three crowded cores. Each network ran once.
+
+**Power cuts.** Four real relays each had an ext4 image. They were killed together, and started again from copies of the images, which lack whatever was not synced.
+There were 45 cuts, each just after a verdict, an epoch's turn or a vote to finalize. In 25, one relay's store was deleted too.
+Of 180 disks, 160 lost the `floor`'s last rename, and 52 the checkpoint's. In 48, a vote to finalize was left in the draft and not in the `floor`. No such vote and none of 15 verdicts was lost, and the ledger always resumed.
+Votes on the links were not recorded, and these disks reorder no writes.
+
+**Three models.** Two networks had 20 real hosts, three of which colluded. Eight others paused and resumed, which divided no pool. All 367 tool calls completed, and equal requests got equal answers.
+In the second network two forgers served the models that were asked for. Both were dropped, and no one else was.
+
+**Newcomers on trial.** In simulation, none that ran was expired by two lying seats of seven, or after a power cut. Seven that stopped 10 or 30 s before their seats still halted a ledger of seven, as
+[their page](bugs/stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md) allows.
+
+**A circle's slack has a price.** A conversation goes on sparing slow jurors after two hosts have left. Among 20 members, colluders may then be in 85% of such circles, and not 80% (computed).
+At five sizes from 40 to 200 they stay under 80%. The lead counts the spared, so forgeries keep their odds.
+
+**Tests.** The deleted gate on slow findings took with it four checks that a gateway stays open. They are back in `tests/audit/test_polls.py`, and each fails with a gate that is too eager.
+
+**The known issues of 0.4.0.** The tests of the 18 curable ways to lose a verdict or give a wrong answer pass, or their replacements do. So do those of the small clubs, on real processes, and of every release's folders.
+The limits of the design are in the threat model. The scripts of six more bugs hold, and the demo answers with a real model. The fix for AMX has still not run on such a CPU.
+One thing is [worse than in 0.4.0](models-that-most-hold.md#against-040-and-why-we-dont-refuse): a model whose jurors are by lot.

@@ -56,6 +56,23 @@ Colluders can also divide a pool by abstaining, if over a tenth of members truly
 
 A network of over 16 models stays divided, since an abstention names no more.
 
+## Against 0.4.0, and why we don't refuse
+
+A tester, a model, ran both releases' ledgers and pass rules on 200 members, with four models by lot and 2,000 draws a cell. Each cell has 0.4.0 first. The new odds of a forgery are exact.
+
+| Colluders | Present | Conversations read | Honest answers withheld | Forgeries passed |
+|---|---|---|---|---|
+| By lot | 200 | 70%, **97%** | 0%, 0% | None, none |
+| By lot | 86 | 96%, 100% | 0%, **73%** | 6%, under 1 in a million |
+| Gathered | 200 | 98%, 100% | 0%, 0% | 64%, 1 in 74,800 |
+| Gathered | 86 | 100%, 100% | 99%, 100% | All, 1 in 72,600 |
+
+So for such a model both bugs are worse than in 0.4.0, mainly where colluders don't gather. The new lead brought that, and it is what stops the forgeries.
+
+`experiments/audits/refusing-divided-pools.patch` refuses held answers at once where a divided pool needs over seven passes. But colluders can divide a pool. With 21 of 200 members
+lacking a model, 30 colluders who abstained at an epoch's turn then had its held answers refused, with everyone present. So did 15 of 100, beside 11. Without the patch, both networks released them.
+The patch would also end tool calls for any large model of a large network, so we left it out.
+
 ## What it costs
 
 - Each further model of 8 billion parameters takes about 5 GB of disk, and as much memory and a context, on every member that has twice that to spare (computed). The default `disk_gb` allows three such beside a host's own.

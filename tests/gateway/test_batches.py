@@ -153,6 +153,20 @@ def test_a_batch_loses_nothing_when_half_of_its_workers_stop():
     assert len(stays.jobs) > 700 and not refused(stays.jobs + stops.jobs)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_batch_that_began_at_once_loses_nothing_as_its_workers_run_out_of_jobs(seed):
+    hosts, jobs, lot = varied(40), [], Random(seed)
+
+    def work():
+        if hosts.world.time < 9 or lot.random() < 0.5:
+            jobs.append(Job(hosts, ended=lambda: hosts.runtime.call_later(LAG_SECONDS, work)))
+
+    for _ in range(200):
+        work()
+    hosts.world.run(150)
+    assert len(jobs) > 400 and not refused(jobs)
+
+
 def test_an_overload_that_began_with_a_burst_leaves_nothing_behind():
     hosts = varied(4)
     hosts.load(1000, 0.06)

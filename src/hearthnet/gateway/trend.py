@@ -92,7 +92,8 @@ class Trend:
         if open_queries >= self._peak:
             self._peak, self.peaked_at = open_queries, now
         self._passed_since = min(self._passed_since, now) if self.shrinks(now, open_queries) else inf
-        if now > self._passed_since + SWING_SECONDS and self._grew_at > self.peaked_at - GROWTH_SECONDS:
+        grew_while_slow = self._grew_at > max(self._slow_at, self.peaked_at - GROWTH_SECONDS)
+        if grew_while_slow and now > self._passed_since + SWING_SECONDS:
             self._stale_until = max(self._passed_since, self._grew_at)
 
     def grows(self, now: float) -> bool:

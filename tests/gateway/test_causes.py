@@ -49,10 +49,7 @@ def test_a_gateway_that_is_cut_off_with_its_entries_does_not_blame_its_user():
     assert found and found <= {"no_relays", "no_committee_majority", "no_verified_host"}
 
 
-FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="An absence is soon forgotten")
-
-
-@pytest.mark.parametrize("seed", [pytest.param(8, marks=FORGOTTEN), 9, 10])
+@pytest.mark.parametrize("seed", [8, 9, 10])
 def test_a_partition_is_not_called_an_overload_because_the_jurors_who_are_left_are_busy(seed):
     network, lot = town(seed, hosts=12, relays=7, profile="peak", audit_rate=0.25), Random(seed)
     load(network, 2, 12, calls := documents(12_000, 20, tool_request))

@@ -37,6 +37,9 @@ NO_JURY = _outage(
     "No jury is on hand to audit the hosts that are left, or those hosts are down as well. "
     "Service resumes by itself when hosts and jurors answer.",
 )
+JURORS_AWAY = _outage(
+    NO_JURY.code, "Over a third of the jurors don't answer, and the others have no room. Try again shortly."
+)
 NO_READERS = _outage(
     NO_JURY.code,
     "Too few hosts are left to answer and to check each other, since those who run this gateway's entry "

@@ -10,8 +10,6 @@ from hearthnet.gateway.deadlines import Deadlines
 from hearthnet.gateway.outcome import Failure
 from hearthnet.gateway.setbacks import OUTAGES, Setbacks
 from hearthnet.ledger.follow.follower import Follower
-from hearthnet.ledger.records import Node
-from hearthnet.ledger.roster import offering
 from hearthnet.net.clock import Clock
 from hearthnet.overlay.beat import Beat
 from hearthnet.overlay.client.core import Client
@@ -55,19 +53,18 @@ class Services:
         elif not (needs_jurors and failure.code == refusals.NO_JURY.code):
             self.setbacks.note(model, failure, arrived)
 
-    def true_cause(
-        self, failure: Failure, model: str, arrived: float, lacks_jury: Callable[[Node], bool]
-    ) -> Failure:
+    def true_cause(self, failure: Failure, model: str, arrived: float, needs_jurors: bool) -> Failure:
         """What to tell the user of a query that has met `failure`."""
         client, models = self.client, self.ledger.roster.models
         # A retired model has no hosts or jurors, and no retry helps. A warning against its text still stands.
         if model not in models and failure.code != refusals.DISPROVED.code:
             return refusals.unknown_model(model, list(models))
-        # Those who are left in an outage are soon full, but room with them would not be enough.
-        if failure.cause in (refusals.HOSTS_FULL.cause, refusals.JURORS_FULL.cause):
-            hosts = (host for host in self.ledger.roster.nodes.values() if host.model == model)
-            if all(client.health.away(host.id) or lacks_jury(host) for host in filter(offering, hosts)):
-                return self.unready(model) or refusals.NO_JURY
+        # Those who are left in an outage are soon full, whatever their users send.
+        if needs_jurors and failure.cause in (refusals.HOSTS_FULL.cause, refusals.JURORS_FULL.cause):
+            roster = self.ledger.roster
+            pool, unheard = roster.pools.get(model, ()), map(roster.nodes.get, client.health.unheard())
+            if 3 * sum(node.number in pool for node in unheard if node) > len(pool):
+                return self.unready(model) or refusals.JURORS_AWAY
         # Requests that go unanswered fill a gateway as its user's load does, and run through its hosts.
         ours = refusals.GATEWAY_FULL.cause, refusals.UPLINK_FULL.cause, refusals.PROCESSOR_FULL.cause
         if failure.cause in ours and client.budget.earned_at < arrived:

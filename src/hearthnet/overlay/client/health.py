@@ -60,6 +60,10 @@ class Health:
         """It is not away, though it may go on resting for having been so."""
         self._away.pop(peer, None)
 
+    def unheard(self) -> list[bytes]:
+        """The peers that were lately away, and have said nothing since. Some are due for another try."""
+        return list(self._away)
+
     def score(self, peer: bytes) -> float:
         """The peer's recent failures, or 0 if none is known."""
         if peer not in self._peers:

@@ -39,6 +39,8 @@ Order at the gateway is not enough. A backlog that takes the rest keeps hosts' a
   A growing queue now keeps twice the time that its answers have lately taken. Counting the hearings to come would be the better cure.
 - **We first let light users wait too,** and every test passed. The old script of a tester, a model, then overloaded 30 real gateways for a minute, and calls took 44 s afterwards. Each had a backlog of 25, and too few arrivals to drop it.
   On 20 simulated gateways, the median answer 15 to 30 s after the end took 9.7 s, or 33 s with tools. With the rule for them it takes 4.3 and 7.8 s, and under 0.4.0 4.9 and 3.4 s.
+- **A batch that began at once lost its backlog if its workers ran out of jobs within 15 s.** Its start counted as growth, and its end as an overload's. Of seeds 1500001 to 1500233 of `hearthnet lab run random`,
+  1500188 lost 62 queries so, and 1500228 lost 29. Growth now counts only once the queue is slow, and both pass.
 - **We deleted the separate flow for what piles up in a pause.** Three calls of 45 were then refused, so it is back.
 
 ## Cost

@@ -27,7 +27,6 @@ and is not part of the project. All testers were models.
 - [With several models, colluders are in over 81% of circles](colluders-read-a-divided-pools-circles.md)
 - [Very slow disks lapse leases](slow-disks-lapse-leases.md)
 - [A batch that got under four streams was refused for good](a-batch-with-few-streams-is-refused.md)
-- [Early in a partition, tool calls were refused as an overload](a-partition-was-called-an-overload.md)
 - [A tool call waits out its deadline for slow jurors](a-tool-call-waits-out-its-deadline.md)
 - [An overload that ends in a trial leaves its backlog](an-overload-that-ends-in-a-trial.md)
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
@@ -88,6 +87,7 @@ and is not part of the project. All testers were models.
 - [A batch whose workers sleep never recovers from an overload beside it](batch_begun_at_once_never_recovers_from_an_overload.md)
 - [Workers that sleep and then take another job can be refused for good](workers-that-nap-are-refused-for-good.md)
 - [A seat that woke in a halt blamed the hosts](a-woken-seat-blamed-the-hosts.md)
+- [Early in a partition, tool calls were refused as an overload](a-partition-was-called-an-overload.md)
 - [A gateway that was cut off blamed its processor](an-outage-blamed-the-processor.md)
 - [A host's clock showed in its frames](a-hosts-clock-showed-in-its-frames.md)
 - [One sighting let a stranger test every guess at a field](one-sighting-tested-every-guess.md)

@@ -9,6 +9,6 @@ Seed 1500087 of `hearthnet lab run random` showed it on `540df6b0`: 50 of 473 qu
 **Cause.** Polls tell every gateway alike that jurors are full, whoever filled them. In that seed's trace the refusals come in waves of about 10 s.
 The heavy user's calls wait behind its own, for up to half of their deadlines. The light user's are refused after 5 s.
 
-**Why it stays.** That limit is what [ends an overload by many light users](tool_calls_stay_slow_after_overload.md#again-with-polls). Hosts rank a heavy gateway's queries lower, and jurors could answer its polls more strictly. We haven't tried that.
+**Why it stays.** That limit is what [ends an overload by many light users](tool_calls_stay_slow_after_overload.md#again-with-polls). We had a gateway with eight answers under way take two full replies of five as a full poll, and not three. The four seeds still refused 14 calls, so we didn't keep that.
 
 **Test.** `tests/gateway/test_open_overloads.py::test_a_light_users_tool_calls_are_served_beside_one_users_overload` is expected to fail.

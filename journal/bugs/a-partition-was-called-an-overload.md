@@ -1,6 +1,6 @@
 # Early in a partition, tool calls were refused as an overload
 
-Status: partly fixed
+Status: fixed
 
 A tester, a model, saw it in [4 of 747 refusals](../checking-agents-and-apps.md#the-record).
 
@@ -8,10 +8,11 @@ A tester, a model, saw it in [4 of 747 refusals](../checking-agents-and-apps.md#
 
 **Cause.** The gateway's lease still holds, so it knows of no outage. No host that it reaches has enough jurors. But some of those who are left are at work on older cases, so the query waits for room, and is refused for want of it.
 
-**Fix.** A refusal for full hosts or jurors says `no_jury` if every host seems away or lacks a jury. No wait changes. Then 21 of the 280 say `overloaded`.
+**Fix.** A held answer's refusal for want of room says `no_jury` if over a third of its model's jurors have lately missed a request, and not been heard since. No wait changes.
 
-**What failed.** Treating such a host as an outage during the search, and not as full. That left 59, since a query keeps the cause that its queue last met.
+**What failed.**
 
-**Still open.** A host seems away for 5 to 10 s, and is then counted on again until it misses another request.
+- Treating such a host as an outage during the search, and not as full. That left 59, since a query keeps the cause that its queue last met.
+- Saying `no_jury` if every host seems away or lacks a jury. That left 21, and its test broke with the next change to polls. A host stops seeming away when it is due for another try, heard or not.
 
-**Test.** `tests/gateway/test_causes.py::test_a_partition_is_not_called_an_overload_because_the_jurors_who_are_left_are_busy`, of which one seed is expected to fail.
+**Test.** `tests/gateway/test_causes.py::test_a_partition_is_not_called_an_overload_because_the_jurors_who_are_left_are_busy` has three of those seeds. We didn't run the others again.

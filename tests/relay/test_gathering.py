@@ -36,9 +36,9 @@ class Link:
 
 
 class Rig:
-    def __init__(self, circuits=GATHER_CIRCUITS, first=SMALLEST_SIGNED, **layers):
-        self.world, self.inner, self.outer = World(1), Link(), Link()
-        self.forwarder = Forwarder(self.world.machine("relay"))
+    def __init__(self, circuits=GATHER_CIRCUITS, first=SMALLEST_SIGNED, beside=None, **layers):
+        self.world, self.inner, self.outer = beside.world if beside else World(1), Link(), Link()
+        self.forwarder = beside.forwarder if beside else Forwarder(self.world.machine("relay"))
         for number in range(circuits):
             self.forwarder.open(self.inner, number.to_bytes(8), self.outer, cells.PASS, b"", Layers(**layers))
         self.names = [cells.split(cell)[1] for cell in self.outer.sent]
@@ -68,6 +68,19 @@ def test_a_first_token_does_not_wait_however_many_empty_frames_came_before():
 
 def test_a_light_users_frames_do_not_wait():
     assert Rig(GATHER_CIRCUITS - 1).frames(SMALLEST_SIGNED) == GATHER_CIRCUITS - 1
+
+
+@pytest.mark.parametrize("circuits", [GATHER_CIRCUITS, MAX_GATHERED])
+def test_a_strangers_wait_does_not_show_when_another_gateways_frames_came(circuits):
+    """Or a host could find its user's entry, by timing frames to itself through each relay."""
+    stranger = Rig(beside=(user := Rig(circuits)))
+    user.frames(SMALLEST_SIGNED)
+    user.world.run(0.8 * GATHER_SECONDS)
+    stranger.frames(SMALLEST_SIGNED)
+    user.world.run(0.99 * GATHER_SECONDS)
+    assert len(user.inner.sent) == circuits and not stranger.inner.sent
+    user.world.run(0.02 * GATHER_SECONDS)
+    assert len(stranger.inner.sent) == GATHER_CIRCUITS
 
 
 def test_only_entries_gather():

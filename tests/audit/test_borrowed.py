@@ -113,6 +113,16 @@ def test_a_stranger_cannot_spend_a_hosts_ration_by_having_it_fetch_one_text_agai
     assert len(got) == BURST_BYTES // TOKENS and all(got)
 
 
+def test_a_host_whose_ration_strangers_have_spent_is_not_late_and_adds_no_reader():
+    network = without_holders(listed_town(tools=False))
+    for host in network.hosts.values():
+        assert host.borrowed._ration.take(BURST_BYTES, host.runtime.now())
+    before = network.gateway.counters()["attempts_total"]
+    completed(network, network.ask(agent("Where?", tools=False)))
+    counters = network.gateway.counters()
+    assert (counters["attempts_total"] - before, counters.get("attempts_late_total", 0)) == (1, 0)
+
+
 def test_a_text_that_no_holder_gives_costs_a_prompt_no_further_reader():
     network = without_holders(listed_town(tools=False))
     for host in network.hosts.values():

@@ -140,7 +140,8 @@ class Borrowed:
             search.awaited += 1
             # A slot by lot comes first. The sponsor would serve every reader, and learn of them all.
             self._fetch(search.holders.pop(0), tag, partial(self._on_copy, tag, search))
-        elif not search.holders and not search.awaited:
+        elif not search.awaited:
+            # Waiting for the ration would make this host late, and so send the prompt to further readers.
             self._conclude(tag)
 
     def _on_copy(self, tag: bytes, search: _Search, copy: Request | None) -> None:

@@ -7,7 +7,7 @@ import pytest
 from hearthnet.host.texts import Texts
 from hearthnet.lab.scripted import ScriptedLedger, host_record
 from hearthnet.lab.world import World
-from hearthnet.ledger.bulletin import GRAINS, Listing, Widened
+from hearthnet.ledger.bulletin import GRAINS, LEAST_WIDTH, Listing, Widened
 from hearthnet.ledger.roster import Departed, Listed
 from hearthnet.models.standin import STANDIN
 from hearthnet.routing.hosts import Hosts, Pool
@@ -34,6 +34,10 @@ class Watched:
 
     def widen(self, tag):
         self.advance([Widened(tag, self.bulletin[tag].grains + GRAINS, 0)])
+
+    def farthest(self):
+        opposite = (self.host.position + 2**63) % 2**64
+        return min(self.ledger.roster.hosts(), key=lambda host: abs(host.position - opposite))
 
     def duties(self):
         def holders(entry):
@@ -63,9 +67,15 @@ def test_a_host_looks_at_no_slot_when_a_far_host_leaves_and_at_one_when_a_text_g
     network, looks = Watched(1000, [100] * 10), []
     leads = Pool.leads
     monkeypatch.setattr(Pool, "leads", lambda *arguments: looks.append(1) or leads(*arguments))
-    opposite = (network.host.position + 2**63) % 2**64
-    far = min(network.ledger.roster.hosts(), key=lambda host: abs(host.position - opposite))
-    network.advance([Departed(far.number)])
+    network.advance([Departed(network.farthest().number)])
     assert not looks
     network.widen(min(network.bulletin.keys() - network.sought))
     assert len(looks) == 1
+
+
+def test_a_host_finds_a_text_that_a_far_hosts_leaving_has_made_every_hosts_duty():
+    network = Watched(201, [100 - LEAST_WIDTH] * 10)
+    assert network.sought < network.bulletin.keys()
+    network.advance([Departed(network.farthest().number)])
+    assert all(Slots(network.pool, entry, 0).everywhere for entry in network.bulletin.values())
+    assert network.sought == network.bulletin.keys()

@@ -25,7 +25,7 @@ from hearthnet.models.outline import Mark, Outline
 from hearthnet.models.request import Request
 from hearthnet.net.runtime import Runtime, Timer, uniform
 from hearthnet.routing.hosts import Hosts
-from hearthnet.routing.slots import Slots, counters, is_counter
+from hearthnet.routing.slots import EVERYWHERE_SHARE, Slots, counters, is_counter
 
 REVIEW_SECONDS = 20.0
 # A text is held this long beyond its duty: until the ledger has heard a wish, and gateways the news.
@@ -87,8 +87,9 @@ class Texts:
         self._epoch = -1
         self._surroundings: object = None
         """Both as they were when the last sweep was ordered."""
-        self._searched: dict[bytes, int] = {}
+        self._searched: dict[tuple[bytes, bytes], int] = {}
         """By seed and tag, how many of a wide text's first slots are others', in those surroundings."""
+        self._pool_size = 0
         ledger.watch(self._on_advance)
         runtime.call_later(REVIEW_SECONDS, self._review)
 
@@ -132,6 +133,12 @@ class Texts:
                     self._runtime.call_later(0, self._sweep)
                 self._epoch, self._surroundings = roster.epoch.number, surroundings
                 self._unswept.update(dict.fromkeys(roster.bulletin))
+            elif len(pool) < self._pool_size:
+                # Any host's leaving, however far away, can make every host a slot of the widest texts.
+                wide = EVERYWHERE_SHARE * len(pool)
+                for tag in [tag for (_, tag), others in self._searched.items() if others >= wide]:
+                    self._check(tag)
+            self._pool_size = len(pool)
         for change in changes or ():
             if isinstance(change, Listing | Widened):
                 self._check(change.tag)
@@ -183,7 +190,7 @@ class Texts:
         if not (host and offering(host) and entry and entry.model == host.model and entry.live_at(time)):
             return None, False
         pool = self._hosts.pool(host.model)
-        slots, lot = Slots(pool, entry, time), entry.seed + tag
+        slots, lot = Slots(pool, entry, time), (entry.seed, tag)
         first = 0 if slots.everywhere else slots.first(host, self._searched.get(lot, 0))
         if first > LEAST_WIDTH:
             self._searched[lot] = first

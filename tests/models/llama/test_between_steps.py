@@ -3,14 +3,16 @@
 from contextlib import closing
 from random import Random
 from threading import Event, current_thread
+from threading import enumerate as python_threads
 from unittest.mock import patch
 
 import numpy as np
+import psutil
 import pytest
 
 from hearthnet.lab.devnet import wait_for
 from hearthnet.models.engine import Grade
-from hearthnet.models.llama import batcher
+from hearthnet.models.llama import batcher, drawing
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.grammar import Grammar
 from hearthnet.models.llama.native import Context, Network, Run
@@ -50,6 +52,23 @@ def test_streams_go_on_while_an_answer_is_weighed_and_leave_its_logits_whole(
         stepped.set()
         driver.run_until(lambda: grades)
     assert grades == [Grade.PASS]
+
+
+@pytest.mark.skipif(not drawing._PARALLEL, reason="this build has no OpenMP")
+def test_an_idle_model_keeps_no_workers_which_would_slow_the_others(driver, tmp_path):
+    def workers():
+        own = {thread.native_id for thread in python_threads()}
+        return {thread.id for thread in psutil.Process().threads()} - own - before
+
+    before, busy = set(), set()
+    with closing(Llama(driver, *(weights := tiny.make(tmp_path)), SETTINGS)) as llama:
+        driver.answer(llama, [ask(max_tokens=2)])
+    before = workers()
+    with closing(Llama(driver, *weights, EngineSettings(threads=2, streams=1))) as llama:
+        llama._batcher.context.on_read = lambda tokens: busy.update(workers())
+        driver.answer(llama, [ask(max_tokens=2)])
+        assert busy
+        wait_for(lambda: not workers(), 30, "the workers' end")
 
 
 def test_a_machine_that_reads_twelve_tokens_a_second_takes_slices_as_long_as_streams_allow():

@@ -68,6 +68,8 @@ def test_a_whole_step_draws_as_each_of_its_rows_does(compiler, monkeypatch, para
         scanned = once.submit(drawing.scan, np.array(rows), draws, 3).result()
     assert [row.finite for row in scanned] == list(np.isfinite(rows).all(1))
     assert list(map(Draw.winner, draws, scanned)) == list(map(sample, rows, requests, positions))
+    for draw, row, request, position in zip(draws, scanned, requests, positions, strict=True):
+        assert not row.finite or draw.fingerprint(row) == fingerprint(row.logits, request, position)
 
 
 def test_the_draw_is_the_plain_one_at_the_very_edge_of_top_p():

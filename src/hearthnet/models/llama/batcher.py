@@ -13,7 +13,7 @@ import logging
 from array import array
 from collections import deque
 from collections.abc import Callable, Iterable
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, wait
 from functools import partial
 from itertools import pairwise
 from math import ceil
@@ -26,7 +26,7 @@ from hearthnet.models.engine import new_counters
 from hearthnet.models.llama import drawing
 from hearthnet.models.llama.costs import Cost
 from hearthnet.models.llama.memory import PoolPlan
-from hearthnet.models.llama.native import BATCH_OUTPUTS, BATCH_TOKENS, Context, Logits, Run
+from hearthnet.models.llama.native import BATCH_OUTPUTS, BATCH_TOKENS, Context, Logits, Run, dismiss_workers
 from hearthnet.models.llama.pool import Pool
 from hearthnet.models.llama.tasks import Callback, Task
 from hearthnet.models.llama.threads import DeepThread
@@ -109,10 +109,8 @@ class Batcher:
         self._thread: Thread | None = None
 
     def start(self, context: Context, plan: PoolPlan) -> None:
-        # A new pool makes a pass. OpenMP keeps workers for each living thread that has made one, and once
-        # it has more than cores they sleep at every barrier. So this pass is on a thread that ends.
-        with ThreadPoolExecutor(1) as once:
-            pool = once.submit(Pool, context, plan.saved_bytes).result()
+        pool = Pool(context, plan.saved_bytes)
+        dismiss_workers()  # A new pool makes a pass.
         self.context, self._pool = context, pool
         sequences = pool.size - (not pool.rigid)  # One is for the opening.
         self.room = Room(
@@ -259,7 +257,10 @@ class Batcher:
             if not self._thread:
                 return
             try:
-                if not self._turn() and not self._woken.wait(SHRINK_SECONDS):
+                if self._turn():
+                    continue
+                dismiss_workers()
+                if not self._woken.wait(SHRINK_SECONDS):
                     self._pool.shrink()
                     self._woken.wait()
             except Exception:

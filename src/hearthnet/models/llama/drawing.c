@@ -16,12 +16,13 @@
 typedef struct {
     const float *logits;
     int size, best, finite, drawn;
+    uint8_t fingerprint[PICKS];
     float peaks[CHUNKS];
 } Row;
 
 typedef struct {
     const float *table;
-    const ptrdiff_t *loud;
+    const ptrdiff_t *loud, *picks;
     int start, loud_count, cut, top_k;
     float loudness, heat, floor;
     double top_p;
@@ -199,6 +200,14 @@ int winner(const Row *row, const Draw *draw, const uint8_t *mask) {
     return id;
 }
 
+/* `evidence.fingerprint`. */
+static void fingerprint(Row *row, const Draw *draw) {
+    double mean = 0;
+    for (int i = 0; i < PICKS; i++) mean += row->logits[draw->picks[i]] / (double)PICKS;
+    for (int i = 0; i < PICKS; i++)
+        row->fingerprint[i] = (int)fmod(nearbyint((row->logits[draw->picks[i]] - mean) * STEPS_PER_NAT), 256);
+}
+
 typedef struct {
     const float *logits;
     Row *rows;
@@ -213,6 +222,7 @@ static void take_rows(Step *step) {
         row->size = step->size;
         scan(row);
         row->drawn = row->finite && step->draws[i] ? winner(row, step->draws[i], NULL) : UNSURE;
+        if (row->drawn != UNSURE) fingerprint(row, step->draws[i]);
     }
 }
 

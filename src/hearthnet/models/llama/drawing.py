@@ -18,6 +18,7 @@ from typing import Self
 import llama_cpp
 
 from hearthnet.models.llama import sampler
+from hearthnet.models.llama.evidence import FINGERPRINT_BYTES, STEPS_PER_NAT, fingerprint, picks
 from hearthnet.models.llama.native import Logits
 from hearthnet.models.request import Request
 
@@ -26,7 +27,8 @@ log = logging.getLogger(__name__)
 # A row is scanned in this many chunks. Each one's peak shows whether it has any likely token.
 _CHUNKS = 512
 # A fused multiplication and addition would round otherwise than NumPy's two.
-_COMPILE = "cc", "-O3", "-march=native", "-ffp-contract=off", "-shared", "-fPIC", f"-DCHUNKS={_CHUNKS}"
+_COMPILE = "cc", "-O3", "-march=native", "-ffp-contract=off", "-shared", "-fPIC"
+_MACROS = f"-DCHUNKS={_CHUNKS}", f"-DPICKS={FINGERPRINT_BYTES}", f"-DSTEPS_PER_NAT={STEPS_PER_NAT}"
 _COMPILE_SECONDS = 60
 _UNSURE = -1
 # Runs work on llama.cpp's own threads, if it has OpenMP. Any others would compete with them for the cores.
@@ -41,7 +43,7 @@ def library() -> ctypes.PyDLL | None:
             subprocess.run(["xcode-select", "-p"], check=True, capture_output=True)
         with TemporaryDirectory() as folder:
             source, built = Path(__file__).with_suffix(".c"), f"{folder}/drawing.so"
-            command = [*_COMPILE, str(source), "-o", built, "-lm"]
+            command = [*_COMPILE, *_MACROS, str(source), "-o", built, "-lm"]
             subprocess.run(command, check=True, capture_output=True, timeout=_COMPILE_SECONDS)
             return ctypes.PyDLL(built)
     except (OSError, subprocess.SubprocessError):
@@ -57,11 +59,12 @@ class Row(ctypes.Structure):
     finite: int
     """Whether all the logits are."""
     drawn: int
-    """The winner without any mask, if `scan` has found it."""
+    """The winner without any mask, if `scan` has found it. Then it has made the fingerprint too."""
 
     _fields_ = (
         ("address", ctypes.c_void_p),
         *((name, ctypes.c_int) for name in ("size", "best", "finite", "drawn")),
+        ("fingerprint", ctypes.c_uint8 * FINGERPRINT_BYTES),
         ("peaks", ctypes.c_float * _CHUNKS),
     )
 
@@ -80,7 +83,7 @@ class Draw(ctypes.Structure):
     """One answer's noise and cut-offs, for rows of `size` logits."""
 
     _fields_ = (
-        *((name, ctypes.c_void_p) for name in ("table", "loud")),
+        *((name, ctypes.c_void_p) for name in ("table", "loud", "picks")),
         *((name, ctypes.c_int) for name in ("start", "loud_count", "cut", "top_k")),
         *((name, ctypes.c_float) for name in ("loudness", "heat", "floor")),
         ("top_p", ctypes.c_double),
@@ -97,7 +100,14 @@ class Draw(ctypes.Structure):
     def at(self, position: int) -> Self:
         """Move to a position's noise. That needs no logits, so it can be done while the model works."""
         self._position, self.start = position, sampler.window(self._request, position)
+        self._picks = picks(self._request, position, self._size)
+        self.picks = self._picks.ctypes.data
         return self
+
+    def fingerprint(self, row: Row) -> bytes:
+        if row.drawn != _UNSURE:
+            return bytes(row.fingerprint)
+        return fingerprint(row.logits, self._request, self._position)
 
     def winner(self, row: Row, mask: bytes = b"") -> int:
         """Among the tokens that a grammar's mask allows."""

@@ -26,7 +26,7 @@ from hearthnet.models.request import Request
 
 FINGERPRINT_BYTES = 16
 # A logit is kept modulo 256 steps, which is ample for the small errors that must be told apart.
-_STEPS_PER_NAT = 32
+STEPS_PER_NAT = 32
 # The logits of two unrelated models have a spread of 2.3. Rounding, on any backend, gives under half of this.
 UNRELATED_SPREAD = 1.0
 # Rounding can tip a model at a few tokens, as when it picks another expert. This is four unrelated tokens.
@@ -50,7 +50,10 @@ BLANK = bytes(FINGERPRINT_BYTES)
 
 
 def fingerprint(logits: Logits, request: Request, position: int) -> bytes:
-    return fingerprint_of(logits[picks(request, position, len(logits))].tolist())
+    # On so few values, Python is faster than numpy.
+    picked = logits[picks(request, position, len(logits))].tolist()
+    mean = sum(picked) / len(picked)
+    return bytes([round((logit - mean) * STEPS_PER_NAT) % 256 for logit in picked])
 
 
 def picks(request: Request, position: int, size: int) -> NDArray[np.intp]:
@@ -59,18 +62,12 @@ def picks(request: Request, position: int, size: int) -> NDArray[np.intp]:
     return np.asarray(draws % size, np.intp)
 
 
-def fingerprint_of(picked: list[float]) -> bytes:
-    # On so few values, Python is faster than numpy.
-    mean = sum(picked) / len(picked)
-    return bytes([round((logit - mean) * _STEPS_PER_NAT) % 256 for logit in picked])
-
-
 def spread(own: bytes, token: Token) -> float:
     """The root mean square difference between two fingerprints, in logits."""
     if not _is_centred(token.fingerprint):
         return inf
     steps = np.frombuffer(own, np.int8) - np.frombuffer(token.fingerprint, np.int8)
-    return sqrt(np.square(steps, dtype=np.float32).mean()) / _STEPS_PER_NAT
+    return sqrt(np.square(steps, dtype=np.float32).mean()) / STEPS_PER_NAT
 
 
 def _is_centred(claimed: bytes) -> bool:

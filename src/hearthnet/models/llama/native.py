@@ -5,7 +5,7 @@ import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, lru_cache
 from math import ceil
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -30,6 +30,7 @@ _ATTENTION_COST = 5
 MAX_SEQUENCES = 256
 _GPU, _INTEGRATED_GPU = 1, 2
 _NO_ROOM = 1
+_SOFT_PAUSE = 1
 _NO_DEVICES = ctypes.c_void_p()
 _listener = threading.local()
 
@@ -161,6 +162,16 @@ def built_for_amx() -> bool:
     return b"AMX_INT8 = 1" in llama.llama_print_system_info()
 
 
+def dismiss_workers() -> None:
+    """End the threads that OpenMP keeps for this one's passes. The next pass starts others.
+
+    Once a process has more of them than cores, even idle ones, they sleep at every barrier. That halves the
+    speed of a host that has loaded several models. See journal/the-gap-to-llama-server.md.
+    """
+    if pause := getattr(llama.llama_cpp._lib, "omp_pause_resource_all", None):
+        pause(_SOFT_PAUSE)
+
+
 def has_gpu() -> bool:
     return bool(llama.llama_supports_gpu_offload())
 
@@ -279,6 +290,11 @@ def fill(batch: object, runs: Sequence[Run]) -> None:
                 _set_output(batch, index, True)
 
 
+@lru_cache
+def _view(address: int, shape: tuple[int, int]) -> Logits:
+    return np.ctypeslib.as_array(ctypes.cast(address, ctypes.POINTER(ctypes.c_float)), shape)
+
+
 class Context:
     """A pool of `cells` tokens of attention state, shared by `sequences` numbered from 0."""
 
@@ -315,7 +331,7 @@ class Context:
         shape = sum(run.outputs for run in runs), self.network.tokens
         if not shape[0]:
             return np.empty(shape, np.float32)
-        return np.ctypeslib.as_array(llama.llama_get_logits(self._handle), shape)
+        return _view(ctypes.addressof(llama.llama_get_logits(self._handle).contents), shape)
 
     def share(self, source: int, target: int, start: int = -1, end: int = -1) -> None:
         """Give a sequence the cells of another, in place of its own. A rigid model may abort at a range."""

@@ -21,16 +21,7 @@ from hearthnet.models.llama.budget import ThoughtBudget
 from hearthnet.models.llama.compiler import OutOfTime, TooCostly
 from hearthnet.models.llama.drawing import Draw, Row
 from hearthnet.models.llama.embeddings import Embeddings
-from hearthnet.models.llama.evidence import (
-    BLANK,
-    UNRELATED_SPREAD,
-    Evidence,
-    Sample,
-    fingerprint,
-    fingerprint_of,
-    picks,
-    spread,
-)
+from hearthnet.models.llama.evidence import BLANK, UNRELATED_SPREAD, Evidence, Sample, fingerprint, spread
 from hearthnet.models.llama.grammar import Grammar, GrammarError
 from hearthnet.models.llama.native import Logits
 from hearthnet.models.llama.runs import Runs
@@ -256,7 +247,7 @@ class Writing(Task):
     rejected = unproved = broken = marked = False
     unenforceable = ""
     _prepared = -1
-    """The position that `_draw`, `_picks` and `_tippable` are for."""
+    """The position that `_draw` and `_tippable` are for."""
 
     def begin(self, on_first: Callback, on_end: Callback) -> None:
         self._on_first, self._on_end = on_first, on_end
@@ -285,7 +276,6 @@ class Writing(Task):
         if self._prepared != self.position:
             self._prepared = self.position
             self._draw.at(self.position)
-            self._picks = picks(self.request, self.position, len(self.setting.vocabulary.pieces))
             self._tippable = self.marked or self._is_tippable()
             if self._grammar:
                 self._grammar.prepare()
@@ -297,7 +287,7 @@ class Writing(Task):
         if not sampler.is_allowed(allowed, mask, id):
             raise GrammarError
         self.marked |= self._tippable or not sampler.is_allowed(allowed, mask, row.best)
-        return Token(id, self.setting.vocabulary.pieces[id], fingerprint_of(logits[self._picks].tolist()))
+        return Token(id, self.setting.vocabulary.pieces[id], self._draw.fingerprint(row))
 
     def _step(self, row: Row) -> None:
         try:

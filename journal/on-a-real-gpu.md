@@ -27,10 +27,11 @@ two steps](between-two-steps.md). One stream is 4 to 13% slower than the server'
 
 Two small models were trained on the card, to see whether GPU and CPU hosts pass each other. The script was written for 0.4.0 and had not been rehearsed, so it failed as it saved them.
 By the time it was mended, no card could be had. Rehearse on a CPU first, and measure agreement before speed.
+At `39dfa0c6` the training, calibrations and audits were rehearsed on a CPU with a CUDA build, but in two more tries no card could be had.
 
 | Question | What is known | How to measure it, in `experiments/real_models` |
 |---|---|---|
-| **Do honest GPU and CPU hosts pass each other,** and are cheaper weights still caught? | Only [an imitation](noise-is-not-proof.md#calibration), and software Vulkan. At `707f28b`, Q4_K_M's mean spread between CUDA and a CPU was 1.4 to 2.1 times a CPU's own, on a small trained model | `honest.py gpu:cpu cpu:gpu gpu=CHEAPER.gguf:cpu` |
+| **Do honest GPU and CPU hosts pass each other,** and are cheaper weights still caught? | Only [an imitation](noise-is-not-proof.md#calibration), and [software Vulkan](a-gpu-in-ci.md). At `707f28b`, Q4_K_M's mean spread between CUDA and a CPU was 1.4 to 2.1 times a CPU's own, on a small trained model | `honest.py gpu:cpu cpu:gpu gpu=CHEAPER.gguf:cpu` |
 | First tokens, schemas, long prompts and a juror's time | Figures from CPUs | `speed.py`, `rates.py`, `gaps.py` |
 | Does main memory restore the 40,000 tokens a second of `peak-ram`? | [It does without a card](a-hosts-memory.md#copies-in-main-memory). For the 8B that is 5.2 GB a second, which would have to cross the card's bus | `main_memory.py` |
 | How many streams of 3,000 tokens fit on 8 GiB? | [Six, by the planner](a-hosts-memory.md#an-8-gib-card) | A host on such a card |

@@ -98,6 +98,10 @@ That step took 29 to 47 s at 60,000 tokens. We traced it among 20 simulated host
 | The new juror was reading a sample of an earlier step, which kept two thirds of its time | Between audits' turns, one that a user waits for goes first | 46.7 s | 34.2 s |
 | With one host fewer, one fewer was spared. That slow host then entered the circle, and the *next* step waited for it | A conversation keeps its count while that is within two of the day's. The mark allows for the count that it uses | 67 s in four seeds of six | 7 s in all, as before the death |
 
+**The kept count first broke the limit of 81%.** With two of 20 gone and two still spared, the lot was among 16, so colluders were in 85% of running circles (computed). Now a count is kept only while the exact share
+is within the limit. Of peaks from 14 to 259, that takes all the slack at 14, 15 and 20, and half of it at 16, 21, 22 and 27. There a departure can again cost a slow host's reading, as in the table's second row.
+Never keeping a higher count would have cost that at every size. The limit holds for each circle as it stands: a conversation whose members change has had more readers.
+
 The reading itself stays. These are computed, for 80, 200 and 3,000 hosts.
 
 | Option | Why not |

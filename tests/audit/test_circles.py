@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from hearthnet.audit.escalation import Result
 from hearthnet.gateway.outcome import Completion, Options
 from hearthnet.ledger.jury import may_spare
-from hearthnet.ledger.thresholds import HELD_LEAD
+from hearthnet.ledger.odds import Draw
+from hearthnet.ledger.thresholds import HELD_LEAD, colluders_among
 from hearthnet.models.profiles import SLOW
 from hearthnet.models.request import Message, Request
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
@@ -49,13 +50,25 @@ def test_an_agent_of_fifty_steps_outlives_an_epoch_and_its_host():
 
 
 def test_a_host_that_leaves_from_outside_a_circle_changes_none_of_its_members():
-    town, salts = Town(hosts=20, jury_size=7, audit_rate=0.0), [b"%d" % salt for salt in range(50)]
+    town, salts = Town(hosts=19, jury_size=7, audit_rate=0.0), [b"%d" % salt for salt in range(50)]
     gone = max(town.honest, key=lambda host: town.node(host).speed)
     circles = {salt: members for salt in salts if gone not in (members := circle(town.gateway, salt))}
     town.hosts[gone].presence.leave()
     town.load(15, rate=1)
     assert may_spare(town.gateway.ledger.roster, STANDIN.name) == 1
     assert circles and all(circle(town.gateway, salt) == members for salt, members in circles.items())
+
+
+def test_colluders_are_in_at_most_81_percent_of_running_circles_as_members_leave():
+    town, salts = Town(hosts=20, jury_size=7, audit_rate=0.0), [b"%d" % salt for salt in range(50)]
+    for gone in sorted(town.honest, key=lambda host: town.node(host).speed)[-2:]:
+        (size,) = {len(circle(town.gateway, salt)) for salt in salts}
+        town.hosts[gone].presence.leave()
+        town.load(15, rate=1)
+        spared = max(town.gateway.auditor._plan(STANDIN.name, salt).spared for salt in salts)
+        first = town.gateway.ledger.roster.present - spared
+        assert Draw(first, colluders_among(20), size).at_least(1) <= 0.81
+    assert town.gateway.ledger.roster.present == 18
 
 
 def test_a_held_answer_waits_for_only_a_part_of_a_sample_that_came_first():

@@ -253,6 +253,9 @@ class Auditor:
         spared = may_spare(self._ledger.roster, model)
         if salt:
             kept = self._spared.get(salt, spared)
+            # Guard: test_colluders_are_in_at_most_81_percent_of_running_circles_as_members_leave
+            # Without it: pass
+            kept = min(kept, may_spare(self._ledger.roster, model, kept))
             spared = self._spared[salt] = kept if abs(kept - spared) <= SPARED_SLACK else spared
         return Plan(seed, spared=spared, trusted=self.trusted)
 

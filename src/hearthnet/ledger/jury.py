@@ -136,14 +136,19 @@ def pool_of(roster: Roster, model: str) -> list[Node]:
     return list(filter(judging, listed))
 
 
-def may_spare(roster: Roster, model: str) -> int:
-    """How many of a pool may be asked last for being slow. None at night."""
+def may_spare(roster: Roster, model: str, kept: int = 0) -> int:
+    """How many of a pool may be asked last for being slow. None at night.
+
+    A conversation that has `kept` a higher count may go on with it, unless colluders would read too much.
+    """
     # The lead allows for a pool that has far over its share of colluders, and would rise steeply.
     if len(roster.pools.get(model, ())) < len(roster.pooled):
         return 0
     peak = share_of(roster, model, max(roster.peak, roster.usual))
     readers = attendance(roster, model)[1] - roster.abstaining.get(model, 0)
-    return max(0, readers - thresholds.drawn_evenly(peak))
+    spared = max(0, readers - thresholds.drawn_evenly(peak))
+    stays = spared < kept < readers and thresholds.keeps_circles_private(readers - kept, peak)
+    return kept if stays else spared
 
 
 def most_readers(roster: Roster) -> int:

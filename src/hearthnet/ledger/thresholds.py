@@ -99,6 +99,14 @@ def drawn_evenly(peak: int) -> int:
     return peak - (peak - 1) // 7
 
 
+def keeps_circles_private(first: int, peak: int) -> bool:
+    """Whether colluders are in at most 81% of the circles that a lot picks among the `first`."""
+    colluders = min(first, colluders_among(peak))
+    others = Draw(first - 1, max(0, colluders - 1), min(first - 1, MAX_READERS))
+    size = 1 + max(HELD_LEAD, safe_lead(others, first, FORGERY_ODDS))
+    return Draw(first, colluders, min(first, size)).at_least(1) <= Fraction(81, 100)
+
+
 def quorum_among(size: int) -> int:
     return -(-3 * size // 5)
 

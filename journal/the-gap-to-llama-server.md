@@ -1,6 +1,6 @@
 # The gap to llama-server, and announced waits
 
-[Between two steps](between-two-steps.md) replaces the rates on this page, and `rates.py` now measures them.
+[Between two steps](between-two-steps.md) replaces the rates on this page, but for [those of sixteen streams](#what-limits-sixteen-streams), and `rates.py` now measures them.
 
 ## How it was measured
 
@@ -62,6 +62,36 @@ queries away.
 
 These times include tokenizing, up to 19 ms, which is over before a wait is announced. Counted from the announcement, the
 first guess takes the GPU's figure from 62 to 88. **On a real machine, nine in ten is still not shown.**
+
+## What limits sixteen streams
+
+Later we timed each pass of `rates.py`'s case with prompts of 32 and `top_k` 40, on four threads of the busy EPYC. **The target is still missed.** These runs chose between designs, so their prompts are not fresh.
+
+| Median seconds | Slices | Steps of fewer streams | Full steps | All else | Whole | llama-server | Share in each pair |
+|---|---|---|---|---|---|---|---|
+| SmolLM2-135M, answers of 128, seven pairs | 0.67 | 0.18 | 3.66 | 0.21 | 4.72 | 4.58 | 83 to 118% |
+| With huge pages for the pool | 0.89 | 0.21 | 3.68 | 0.20 | 4.79 | | 83 to 118% |
+| Without regrouping | 0.70 | 0.21 | 3.55 | 0.13 | 4.57 | | 92 to 113% |
+| SmolLM2-1.7B at Q4_K_M, answers of 48, three pairs | 4.15 | 2.58 | 5.30 | 0.11 | 11.87 | 10.30 | 84, 89, 91% |
+| Without repacked weights | 3.44 | 1.83 | 5.08 | 0.11 | 10.16 | | 87, 98, 103% |
+
+Over 95% of the time is in llama.cpp's passes, which the server shares. So on the small model a host is level with it within the noise, and neither variant can be told apart.
+On the larger one, the passes' shapes matter (`passes.py`, medians of five):
+
+| Ms for a pass of so many tokens | 1 | 4 | 8 | 15 | 16 | 32 | 47 | 128 |
+|---|---|---|---|---|---|---|---|---|
+| Repacked, as by default | 20 | 55 | 102 | 173 | 119 | 204 | 313 | 716 |
+| Plain | 23 | 71 | 108 | 112 | 115 | 155 | 200 | 440 |
+
+Repacked weights are fast only for whole groups of 16 tokens. The server reads all prompts together while its streams wait. A host reads each alone, and made 24 steps of fewer streams, since gateways give up on a stream that waits.
+
+- **Plain weights** read 1.6 times as fast on this CPU, but took one stream from 105% of the server's rate to 94%, in five pairs. We kept the default. A host that mostly reads would gain by the other.
+- **Padding a pass to a multiple of 16** would gain about 6 points (computed). Each padding token of a step needs a sequence of its own, so it was not built.
+
+### Several models in one process
+
+The first of these comparisons had three engines in one process, and each ran at 43 to 51% of the server's rate, though the others were idle. OpenMP keeps workers for each engine's thread, and with
+more workers than cores it sleeps at every barrier. A host that judges other models is in the same state. So an engine now ends its workers whenever it has nothing to do. The first three rows above are again from one process.
 
 ## No GPU at the time
 

@@ -82,6 +82,18 @@ spins while another is off its core. Single-threaded processes lost only their s
 So short rounds run side by side, as many as cores and memory allow. The two documents get all threads in turn, and eight answers of 32 tokens each. The
 third document went. Fewer short answers would be the next saving, but one round in 16 set Granite's worst spread, 0.76 against 0.42. The changes were not timed apart.
 
-**The goal of 10 minutes for a 1.7B model on eight cores was not shown.** For SmolLM2-1.7B at Q4_K_M, the short rounds took 5 minutes 40 s, with the
-32-core machine's load at about 20. The load then rose to about 50, and the documents were 62% done after 9 minutes 30 s more, when we stopped it. Their
-eight threads still wait for each other. An idle machine is untried. The next thing to try is the two sides of each document as processes beside the short rounds.
+**The goal of 10 minutes for a 1.7B model on eight cores is missed.** These are single runs on SmolLM2-1.7B-Instruct, converted from its checkpoint to Q8_0 and then to Q4_K_M.
+The cores are virtual, and the rest of the 32 were busy. An idle machine is untried.
+
+| Cores | The machine's load | Short rounds | Documents | Whole | Minutes of CPU |
+|---|---|---|---|---|---|
+| 8 | 20, then 50 | 5:40 | Stopped at 62%, after 9:30 | | |
+| **8** | 10 to 27 | 5:54 | 4:30 | **11:29** | 79 |
+| 5 | 25 to 47 | 7:13 | 6:32 | 15:01 | 66 |
+| 5, with three savings | 18 to 33 | 7:13 | 7:47 | 16:30 | 75 |
+
+The savings (`experiments/leaner_calibration.patch`) drop the rounds between two imitations, let all streams step together, and reuse a document to the token. We had computed about 5% for each. The machine's
+own changes are larger than that, so no gain was shown, and they were left out. That run's margin tolerance was also 5.5, where the others gave 2.4 and 2.7: it rests on one worst token.
+
+The time is in llama.cpp's products. One core reads a token in 22 ms at Q4_K_M, and 33 ms in the 8-bit copy that imitates a GPU. `--answers 144` would spare eight cores the second wave of short rounds,
+which gives about nine minutes (computed). It is not the default, since fewer answers give tighter tolerances, which an honest host is likelier to exceed.

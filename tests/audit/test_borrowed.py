@@ -96,8 +96,14 @@ def test_a_slot_that_has_yet_to_get_its_text_is_not_sent_it(monkeypatch):
     assert max(sizes) < 2000
 
 
-def test_a_prompt_without_tools_leaves_no_text_with_the_host_that_fetched_it():
+KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is kept while the ration runs low")
+
+
+@pytest.mark.parametrize("spent", [0, pytest.param(0.6, marks=KEPT)])
+def test_a_prompt_without_tools_leaves_no_text_with_the_host_that_fetched_it(spent):
     tag, held = holders(network := without_holders(listed_town(tools=False, audit_rate=0.0)))
+    for host in network.hosts.values():
+        host.borrowed._ration.take(spent * BURST_BYTES, host.runtime.now())
     completed(network, network.ask(agent("Where?", tools=False)))
     assert [host for host in network.hosts.values() if host.borrowed.copy(tag)] == held
 
@@ -121,6 +127,18 @@ def test_a_host_whose_ration_strangers_have_spent_is_not_late_and_adds_no_reader
     completed(network, network.ask(agent("Where?", tools=False)))
     counters = network.gateway.counters()
     assert (counters["attempts_total"] - before, counters.get("attempts_late_total", 0)) == (1, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A fetch has time for one silent holder")
+def test_two_slots_that_ignore_fetches_make_no_honest_host_late():
+    tag, held = holders(network := without_holders(listed_town(tools=False)))
+    silent = {host.key.id for host in held if host.texts.is_slot(tag)}
+    for host in network.hosts.values():
+        host.borrowed._fetch = lambda holder, *rest, plain=host.borrowed._fetch: (
+            holder.id in silent or plain(holder, *rest)
+        )
+    completed(network, network.ask(agent("Where?", tools=False)))
+    assert not network.gateway.counters().get("attempts_late_total")
 
 
 def test_a_text_that_no_holder_gives_costs_a_prompt_no_further_reader():

@@ -67,3 +67,26 @@ the times of the frames, under 10 ms of jitter on every link.
 
 Timing finds nearly every query that it could, so assume that a colluding entry and host always succeed. They could also just
 signal to each other with the gaps between frames.
+
+## Fetched texts, unpinned texts and gathered frames
+
+A tester, a model, read these mechanisms at `3794d3ec`. `hearthnet lab run privacy`, `names`, `frames` and `hostile` passed there, so every finding came from reading.
+
+| Finding | Outcome |
+|---|---|
+| An entry gathered all links' frames by one timer. A stranger's own wait showed when a busy user's frames came, so a host could look for that user's entry | Each link has its own timer and limit |
+| A host whose ration for fetching was spent waited 3 s, and was blamed as late. With all rations spent, one prompt took five attempts | It says so at once: one attempt. The entry still sees the text's length |
+| A far host's leaving could make every host a text's slot, unnoticed | Hosts look at the widest texts when the pool shrinks |
+| A host whose ration runs low keeps a trace of plain prompts, and two silent slots make honest hosts late | [Open](bugs/an-entry-sees-a-listed-texts-length.md) |
+
+**Beside junk that unpins texts, colluders still read more than under 0.4.0.** These are percentages of conversations, from `experiments/routing/readers.py` on seeds 4501 to 4504.
+
+| Colluders | 0.4.0 | Aged, with `spoil` | Readers of a prompt |
+|---|---|---|---|
+| `modest` | 28.4 | 30.8 | 1.29, 1.37 |
+| `greedy+hoard` | 27.8 | 29.5 | 1.11, 1.24 |
+| `greedy+hoard+doors+widen+junk` | 36.9 | 37.0 | 1.13, 1.20 |
+
+Each gap in reading is near the noise, but agrees with [other seeds](readers-and-listed-texts.md#against-040).
+
+Ageing now cuts prompts short. That changed what the ideal cache is credited with for none of 1,804 such prompts. It gave 8 of them a text that the whole prompt could not have listed.

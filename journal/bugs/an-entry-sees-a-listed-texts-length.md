@@ -20,5 +20,9 @@ Prompts without tools were at first left out of that, since a fetch takes a roun
 
 **What is left.** The text is still sent to a reader who says that no holder gave it, since the prompt could not be served otherwise. A flood of that reader can cause this.
 If all holders are silent at once, hosts are late with their fetches, and a prompt has up to four readers (one simulated run).
+Two silent slots are enough: ten prompts took 30 attempts. Asking all the others after one silence might cure that, but would multiply downloads whenever relays are slow, so we didn't.
 
-**Tests.** `tests/audit/test_borrowed.py`.
+A host that has spent half its ration does keep the text, and a stranger can bring that about. This breaks the rule that an undrawn prompt changes nothing that another user can find.
+Without it, requests for one text could spend the whole ration, and entries would see every other text's length.
+
+**Tests.** `tests/audit/test_borrowed.py`, where those two are expected to fail.

@@ -54,6 +54,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Silent outages](silent-outages.md) | Hang up on a silent entry, leave one that meddles, and race no one while relays are behind |
 | [Waiting at the gateway](waiting-at-the-gateway.md) | A window and a fair queue, where waiting costs the network nothing |
 | [Three APIs](three-apis-one-rule.md) | Drop what can't shape an answer, and honour or refuse the rest |
+| [Timing each API](timing-each-api.md) | Each feature on small and large inputs, upgrades by the guide, and files that people write |
 | [The apps that people have](the-apps-people-have.md) | Ollama's API is one more translation, and several answers end together |
 | [Pausing a host](pausing-a-host.md) | The order in which a host goes to rest, and how a page with no script may ask for it |
 | [Other people's machines](other-peoples-machines.md) | Installing, volunteering and founding, as they are really done |

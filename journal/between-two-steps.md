@@ -34,6 +34,7 @@ A first run on fresh seeds gave 4.2 to 6.1 ms with a schema: where a grammar all
 A later profile found only 0.2 ms in the scan. The rest was Python, on caches that the step had emptied: 9 µs for each stream's token and fingerprint, and 40 to wrap the logits in an array.
 The fingerprint is now made in C, which leaves 4 µs, and the array is kept. In nine runs each, three at a time in turn, **the sampled gap fell from 1.18 ms (0.93 to 1.26) to 0.96 (0.88 to 1.16).**
 Both sides carried the profile's timers, and used its seed. The older code met the aim that day too, so load matters as much as this gain.
+On a fresh seed, three runs gave **1.21 to 1.23 ms** sampled, and 1.9 with a schema.
 
 - **NumPy alone lost** (`experiments/drawing_in_numpy.patch` has its draw). Python's threads made its scans slower, 1.0 ms against 0.8.
 - Prefetching and 512-bit vectors gained nothing: 0.51 and 0.49 ms, against 0.48.

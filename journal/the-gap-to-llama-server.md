@@ -91,7 +91,10 @@ Repacked weights are fast only for whole groups of 16 tokens. The server reads a
 ### Several models in one process
 
 The first of these comparisons had three engines in one process, and each ran at 43 to 51% of the server's rate, though the others were idle. OpenMP keeps workers for each engine's thread, and with
-more workers than cores it sleeps at every barrier. A host that judges other models is in the same state. So an engine now ends its workers whenever it has nothing to do. The first three rows above are again from one process.
+more workers than cores it sleeps at every barrier. A host that judges other models is in the same state. For the table's first three rows, again from one process, each engine ended its workers as soon as it had nothing to do.
+
+On fresh prompts, sixteen streams then gave 93% (77 to 109) with `top_k`, and 117% (99 to 124) greedy, in five pairs each. But one stream gave only 88 to 93%, in five runs of five pairs.
+**So an engine ends its workers only after 10 idle seconds,** and several models that are all in use can still slow each other. One stream then gave 95% (86 to 103), in one such run.
 
 ## No GPU at the time
 

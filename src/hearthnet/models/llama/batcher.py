@@ -257,10 +257,8 @@ class Batcher:
             if not self._thread:
                 return
             try:
-                if self._turn():
-                    continue
-                dismiss_workers()
-                if not self._woken.wait(SHRINK_SECONDS):
+                if not self._turn() and not self._woken.wait(SHRINK_SECONDS):
+                    dismiss_workers()
                     self._pool.shrink()
                     self._woken.wait()
             except Exception:

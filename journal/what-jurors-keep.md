@@ -118,4 +118,25 @@ In the slowest calls the last juror read for under 5 s, and most of the rest was
 | ... or no juror is replaced for being late | 2.3 | 15.8 | 52 | 3 |
 
 The last three rows also lack [the older gate](one-gate-for-jurors.md). The second row lost 43 queries of 2,136 with `--held 0.13`, where the order by lanes lost 33, and held answers waited 10.1 s at the median, not 7.4. So we didn't keep it.
-Those 33 are more than the earlier table has, and we haven't traced why. What does give room is main memory, a trusted juror, or a client that says it loads nothing.
+Those 33 are more than the earlier table has. The later changes to the gate and the polls are not the cause: over 90 s of that seed, `39dfa0c6` lost 100 of 3,158 and `f44f3ee2` lost 77 of 3,127 (one run each).
+But more now fail slowly: 57 missed their deadline and 20 were refused, against 41 and 59. `39dfa0c6` lost 46 of 1,375 in its first 40 s, so a run's length doesn't explain the earlier 4. We didn't bisect further back.
+What does give room is main memory, a trusted juror, or a client that says it loads nothing.
+
+## The slowest calls among 80 hosts
+
+[Real processes](timing-0-5-0.md) gave a p99 of 10 s, where the target is 7. We simulated `f44f3ee2` once with the same traffic: `--tools 0.2 --hosts 80 --seconds 50 --age 7200 --seed 7101`. Nothing was lost.
+
+| 542 calls, in seconds | Median | p90 | p98 | p99 | Slowest |
+|---|---|---|---|---|---|
+| Wait for release | 0.34 | 1.5 | 5.5 | 7.5 | 20.1 |
+| Floor: the most that one of its jurors had left to read when its hearing came | 0.10 | 1.5 | 3.3 | 4.8 | 11.9 |
+
+The floor takes circles and caches as they were, with no queue or link delay. Hosts of each speed read for about a third of their time, so capacity isn't lacking. Of the slowest 11 calls:
+
+- Nine waited for a slow juror. Six were first steps. Five were later steps, with 1.5 to 6.8 s left to read at a juror that had seen the conversation.
+- In eight, the last juror to finish was one of the first asked. Its own reading was 59% of its time, and queueing the rest, mostly behind other calls' hearings and previews.
+- None of those eight hearings fitted [the budget](#the-budget). One of over 3 s never does.
+- Further jurors were asked in five, and brought the release in two. Asking sooner would add readers.
+
+So the target is above the floor, and still missed. We changed nothing. Two ideas remain untried: a larger budget, and adding waiting hearings to the wait that a host announces.
+Neither is likely to gain much, since plain prompts were a small part of the queueing.

@@ -1,6 +1,6 @@
 # The large runs, and the questions for many machines
 
-`experiments/large/run.py` plays the scenarios beside it. Each figure here is of one run, at the code of `dfc85ef8` on an earlier base: before gateways checked fewer frames under load, before conversations
+`experiments/large/run.py` plays the scenarios beside it. Each figure here is of one run. Those before [the first try](#the-first-try) are of the code of `dfc85ef8` on an earlier base: before gateways checked fewer frames under load, before conversations
 kept a circle of readers, and before followers applied heads as they arrive. The machine was a 32-core AMD EPYC virtual one, and the seed 2311.
 
 ## A large network didn't start
@@ -94,3 +94,22 @@ A profile found one waste in the product. After each block a follower listed the
 **The next question** is the first again, with 125 gateways and 16 hosts to a core, which takes 728 cores.
 
 **`tenfold` can't be run.** In calm the peak kept 220 cores busy, with the machines' tunnels. Ten times that is more than the 2,048 that we can have, before any room for faults, and each minute would cost 37 core-hours of the 390 that will be left.
+
+## The peak
+
+At `f977e748`, on seed 7405 and 118 machines: one run of 18 minutes and 2,119,241 queries. It cost 349 core-hours, 40 of them because we gave the machines back three minutes late.
+[The manual](../docs/performance.md#the-peak-on-118-machines) has the figures. In calm the median machine of gateways was 27% busy, of hosts 31% and of relays 42%, and the load was 0.1 s late at p99 over the whole run.
+
+**So the third try's collapse was the test bed's.** The same cut now cost users outside the site no query. The 1,000 users with gateways in their own processes had a p99 of 1.80 s in calm, and all users 1.86, so sharing a process no longer sways the result.
+
+**What missed.**
+
+- **Service returned 15.2 s after the power, where 15 are allowed.** That is counted from the command that starts the relays. On the one machine whose logs we read they had opened their stores after 8 s,
+  and the first block came after 11. We didn't run again for a better figure.
+- **p99 was 3.2 s for 80 s after the second turn,** which came 40 s after the site's heal. Prefill doubled and hits fell from 82% to 73%, with no shortage of CPU. Two things happen at that turn.
+  A text's slots are dealt anew, for good, two epochs after it is listed, and ageing lists two hours' texts in one epoch. So all of them moved at once, where a real network would move those of ten minutes.
+  And about 60 hosts were verified at once, and as many suspended within 80 s: stallers, we take it, whose suspensions had ended. We take the first for the main cause, since only it explains the prefill, but didn't separate them. The first turn had neither, and its p99 was 1.84 s.
+- **The goal of 1.0 s.** Hits are 82% against an ideal 94%. In the third try a quarter of the 6,000 prefixes were still unlisted after two hours, since each needs three gateways that drew the lot.
+  Stallers and liars are in this run too. We didn't attribute its tail.
+
+**Not tried:** tool calls, the two checks of privacy, and `outages_refuse`, since the power cut was listed only as one that may stop service. It did stop it: from 20 s after the cut until the relays returned, every query that was sent was refused, but for a few that waited for the return.

@@ -13,7 +13,7 @@ fresh block. The relays' machines seem to have
 [filled their tunnels](../thirty-thousand-hosts.md#twenty-thousand-queries-a-second).
 [Relays that are short of CPU](starved_relays_starve_their_ledger.md) still let their ledger halt on one machine.
 
-Neither has been run since, so nothing shows that 0.4.0 passes either, or that it does no worse.
+0.4.0 ran neither. [0.5.0's peak](../large-runs.md#the-peak) failed one check, by returning 0.2 s late from a power cut. It has not run at ten times that size.
 
 ## Four hundred hosts on one machine
 

@@ -254,8 +254,10 @@ def test_a_store_of_another_network_is_refused():
         restart(other.relays[0], rig.relays[0].machine.store.synced)
 
 
-def test_colluders_who_are_needed_for_a_quorum_cannot_expire_the_living():
-    rig = usurped().run(130)
+# The colluder gets its chance only if it leads while a living relay is overdue.
+@pytest.mark.parametrize("epoch_seconds", [5, 6, 7, 8, 9])
+def test_colluders_who_are_needed_for_a_quorum_cannot_expire_the_living(epoch_seconds):
+    rig = usurped(epoch_seconds).run(130)
     assert all(node.id in rig.relays[-1].ledger.roster.nodes for node in rig.relays[3:])
     for node in rig.relays[1:3]:
         node.start()

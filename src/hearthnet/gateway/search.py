@@ -16,7 +16,6 @@ from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.models.engine import Busy
 from hearthnet.models.outline import BYTES_PER_TOKEN
 from hearthnet.models.request import Request
-from hearthnet.models.text import estimate_tokens
 from hearthnet.overlay.client.attempt import Attempt, End
 from hearthnet.overlay.client.core import Client
 from hearthnet.overlay.client.health import Outcome
@@ -57,7 +56,7 @@ class Search:
         """Whether jurors must read a conversation that is new to them, whatever examples it begins with."""
         self._unpreviewed = request if expects_call(request) else None
         self._client = client
-        self._size = UPLOAD_FACTOR * BYTES_PER_TOKEN * estimate_tokens(request)
+        self._size = UPLOAD_FACTOR * BYTES_PER_TOKEN * prompt.tokens
         self._heard_within = heard_within
         self._health = client.health
         self._auditor = auditor

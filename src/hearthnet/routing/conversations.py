@@ -62,16 +62,18 @@ class Conversations:
 
     def find(self, prompt: Prompt, pinned: int = 0) -> Home | None:
         """`pinned` is how many of its tokens the prompt would find at a slot."""
-        turn = next(filter(None, map(self._exchanges.get, prompt.exchanges)), None)
+        _, turn = self._exchanges.first(prompt.exchanges) or (b"", None)
         homes = filter(None, (turn and turn[0], self._branch(prompt, pinned)))
         home = max(homes, key=lambda home: home.tokens, default=None) or self._last_step(prompt)
         return home and home._replace(tokens=min(home.tokens, prompt.tokens))
 
     def sent(self, prompt: Prompt, salt: bytes, host: bytes, pending: bool = True) -> None:
         """Note a prompt that is on its way to a host, so that the rest of its batch follows it."""
-        for exchange in prompt.exchanges:
+        exchanges = iter(prompt.exchanges)
+        while found := self._exchanges.first(exchanges):
+            exchange, (_, short) = found
             # Guard: test_conversations_with_the_same_greeting_and_answer_share_no_salt
-            if (turn := self._exchanges.get(exchange)) and turn[1]:
+            if short:
                 del self._exchanges[exchange]
         public_from = self._now()
         if (nearest := self._nearest(prompt)) and nearest[0].salt == salt:

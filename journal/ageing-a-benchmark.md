@@ -34,7 +34,17 @@ One network of 40 hosts ran for 52 minutes on real processes, at `1fe0706c` and 
 | `--age 3000` | 1,083 | 85 | 0.25 | 1.04 |
 
 **The hits agree, and the times don't.** The machine had up to four busy processes for each core during the long run, which may explain that. But so might something that grows with age, or an epoch's turn in a process of 533 gateways.
-Until it is repeated on a quiet machine, `--age` is shown to give only the hits that waiting gives.
+
+So we repeated it for 97 minutes, on five cores that nothing else was given, with 133 gateways to a process and seed 7001. Both networks ran `39dfa0c6`, and the aged one had [the later fixes to ageing](large-runs.md#the-second-try).
+Each row is one run's last 400 s. No query failed or was wrong.
+
+| | Queries | Hits, % | Median | p90 | p99 | p99.9 | The load's lag at p99.9 |
+|---|---|---|---|---|---|---|---|
+| After waiting 90 minutes | 10,719 | 86.9 | 0.219 | 0.49 | 1.00 | 2.55 | 0.53 |
+| `--age 5400` | 10,513 | 87.7 | 0.218 | 0.45 | 0.82 | 1.53 | 0.05 |
+
+**Hits and the median agree, and `--age` gave a p99 that was 0.18 s better.** The long run's load paused ten times as long, perhaps to collect its records, and its gateways paused with it. But one pair can't show that this is the whole gap.
+So take an aged p99 as up to a fifth too kind.
 
 ## An earlier comparison
 

@@ -1,6 +1,6 @@
 # Figures of earlier commits
 
-[docs/performance.md](../docs/performance.md) has replaced these. Each is of the commit that it names, up to commit `12d39c3e`.
+[docs/performance.md](../docs/performance.md) has replaced these. Each is of the commit that it names, up to commit `d5e1fc4b`.
 
 Model time is emulated, and every answer is compared with the reference. Times are added seconds to the first token, on seeds that nothing was tuned on.
 
@@ -278,3 +278,82 @@ whoever has more hardware serves the rest.
 
 Of the [threat model's table](../docs/threat-model.md#what-colluders-read), only the two rows of those who just decline
 nothing were measured again after [spares went by lot](bugs/a_flash_crowd_piles_up.md).
+
+## On the way to 0.5.0
+
+All of these came before [the fixes to ageing](large-runs.md#the-second-try).
+
+### The main job
+
+    hearthnet bench --traffic peak --hosts 80 --relays 30 --embedded 1066 --processes 2 --link-delay \
+        --set audit_rate=0.025 --warmup 70 --seconds 50 --age 7200 --seed 5301
+
+Liars add `--cheat brag=12`. Stallers add `--cheat brag+picky+haggle=12 -- --byzantine 4`, so four relays collude too.
+0.4.0 has neither `--age` nor `peak-ram`, and age hardly helps it. `--age` is [shown](ageing-a-benchmark.md) to give the hits that waiting gives, but not its times.
+
+**On an aged network the median and p99 fall by about half. A new network is no faster, and can be slower. The overlay takes about 30% more CPU.**
+The targets for p99 are missed among honest hosts (1.0 s) and with main memory (0.8 s) in two runs of three, and among liars (1.2 s) in all.
+
+0.4.0 (`12d39c3e`) and `900bafe7` ran in turn, on seeds 5301 to 5303. Three networks ran side by side.
+Each network had about 2,700 queries, and all were complete and right.
+
+| Hosts | Figure | 0.4.0 | `900bafe7`, aged |
+|---|---|---|---|
+| Honest | Median | 0.48, 0.41, 0.47 | 0.23, 0.23, 0.23 |
+| | p99 | 2.44, 2.22, 2.28 | 1.05, 1.01, 0.95 |
+| | Cache hits, % | 51, 51, 47 | 84, 85, 86 |
+| | Prefill, s a query | 0.60, 0.62, 0.62 | 0.24, 0.26, 0.24 |
+| | Hosts that read a prompt | 1.33, 1.30, 1.36 | 1.07, 1.08, 1.05 |
+| | Relays' KB a query | 39, 38, 40 | 37, 37, 37 |
+| | Overlay CPU, ms a query | 65, 52, 51 | 69, 69, 65 |
+| 15% liars | Median | 0.48, 0.43, 0.46 | 0.23, 0.23, 0.23 |
+| | p99 | 3.11, 2.77, 2.71 | 1.49, 1.43, 1.41 |
+| | Upper bound on queries that colluders read, % | 28, 30, 24 | 19, 16, 20 |
+| 15% stallers | Median | 0.63, 0.58, 0.57 | 0.27, 0.28, 0.30 |
+| | p99 | 3.60, 2.95, 3.14 | 1.75, 1.66, 2.03 |
+| | Upper bound on queries that colluders read, % | 41, 44, 36 | 22, 32, 34 |
+
+Other tenants disturbed the first run of each: the machine's cores waited 729 and 157 s in all, against under 4 s in the rest.
+
+Honest hosts on a new network, and on an aged one with `--profile peak-ram`, ran in the same way at the earlier `d9013611`, on seeds 5201 to 5203. 0.4.0 lacks that profile too.
+
+| Network | Figure | 0.4.0 | `d9013611` |
+|---|---|---|---|
+| New | Median | 0.43, 0.49, 0.48 | 0.51, 0.53, 0.45 |
+| | p99 | 2.45, 3.21, 2.57 | **2.68, 4.17**, 2.49 |
+| | Cache hits, % | 55, 47, 50 | 56, 47, 57 |
+| | Relays' KB a query | 38, 40, 41 | 63, 63, 55 |
+| Aged, with main memory | Median | 0.44, 0.54, 0.47 | 0.27, 0.22, 0.22 |
+| | p99 | 2.21, 3.28, 2.52 | 0.92, 0.77, 0.84 |
+| | Cache hits, % | 54, 45, 50 | 92, 91, 91 |
+
+Other tenants disturbed these runs. The machine's cores waited 494 s in all in the first of `d9013611`, and 34 to 143 s in the others.
+
+Routing has changed since those commits. Its [comparison with 0.4.0](evening-the-slots.md#on-real-processes) was too disturbed to use.
+By itself, with four aged networks side by side, `d5e1fc4b` had an honest p99 of 1.03, 0.77 and 0.95 on seeds 6801 to 6803, and 1.62 among stallers on the last. No query failed or was wrong.
+
+### Tool calls
+
+**These are single runs, with four networks side by side,** of `d5e1fc4b` on seed 6701. They add `--profile peak-ram --processes 4` to the command above. No query was refused or wrong.
+Without that profile, 0.4.0 refused 5 to 9% of all queries at `--tools 0.2`, and its calls took 9 to 10 s at the median (seeds 6501 to 6503).
+
+| Median and p99 | A call's added time | From its last token's arrival to its release | Other queries |
+|---|---|---|---|
+| No tools | | | 0.21, 1.00 |
+| `--tools 0.2` | 1.11, 5.92 | 0.34, 4.46 | 0.24, 0.97 |
+| ... and `--cheat honest+mute=12`, which silences 15% of jurors | 1.64, 9.85 | 0.76, **9.03** | 0.34, 1.48 |
+| `--traffic peak-agents --tools 0.5` | 1.08, 3.31 | 0.31, **2.60** | 0.28, 1.44 |
+
+Silent jurors make p99 just over twice as long, which is the limit. The last row misses its target of 2.5 s, and gave 3.57 s on an earlier commit and another seed. Without main memory, or with 13% of plain answers held, p99 is [over 30 s in simulation](what-jurors-keep.md).
+
+### One heavy gateway
+
+**A gateway carries 100 queries a second with no refusals, and misses its target of 9 ms of CPU for each.** These are the ranges of three alternating runs of
+`experiments/heavy.py`, each through three APIs. [Later changes](where-a-querys-cpu-went.md) save the gateway about 7%,
+and [gathered frames](gathering-frames.md) a further 5 to 8%, or 11 to 22% at the lower rate.
+
+| CPU, ms a query | 0.4.0 | `bd97aa57` |
+|---|---|---|
+| Gateway, at 100 a second of 500 tokens | 9.3 to 10.6 | **10.0 to 11.2** |
+| Relays, at that load | 3.9 to 4.1 | **8.2 to 8.6** |
+| Gateway, at 10 a second of 6,000 tokens | 13.4 to 16.6 | **20.8 to 22.1** |

@@ -47,16 +47,20 @@ and `scripts` is text that is not Latin. Every answer was right.
 | pause | 1462, 2622 |
 | resume | 2057, 2062 |
 
+With `trusted_jurors`, one required call took 25 to 34 ms. Joining by an invitation link took 5.2 and 7.8 s. An install from a git URL served the official client.
+
 In one run, 32 embeddings took 0.55 s, and 320 took 5.3 to 5.7 s, through either API. The first took 1.3 s, with loading.
 
 ## Gaps
 
 No API stands out, and ten times the input takes at most about ten times as long, except for a streamed list of prompts.
-**None of these was fixed:**
+**These remain:**
 
 - 128 streamed prompts took 3.1 s, where whole ones took 1.1. In an earlier round, both took 0.95 s.
 - 10,001 short messages take four times as long as one longer text. Parsing them takes about 95 ms, and routing's outline
   70. The parser has no hot spot. Half of the outline is `_essence`, which reads each earlier answer for thoughts and calls.
+  Looking its 5,000 turns up one at a time took the gateway 20 ms more, and one pass now takes 0.3. That is a tenth of the gap to 0.4.0,
+  which took 154 to 221 ms in one later run on the same cores.
 - With `auto`, jurors don't read a conversation's first prompt early. That is chosen, since the answer may need no juror,
   and then none should have read it. Hosts with no pacing can't show what it costs.
 

@@ -45,3 +45,10 @@ The six scenarios of change ran 108 times from seed 101 at `bc2d746`, and 126 ti
 lab had a dropped cheat invite a relay, which was rightly never listed. Both pass now, and nothing else broke.
 Our first repair of `growth` let no colluder invite at all, which lightened the scenario. Now only a founder that is dropped or off the roster is passed over.
 Those runs of `turnover` and `switch` had the wide excuse for a retired model.
+
+## Before 0.5.0
+
+| Seeds | Commits | Broke a check |
+|---|---|---|
+| 1500001 to 1500233 | `39dfa0c6` to `ced62f8c` | 1500188 and 1500228, which are [fixed](a-queue-that-waits.md). 1500008, through [slow jurors](bugs/slow-jurors-fill-up-first.md). 1500140 and 1500211, where [the check is wrong](bugs/leads-not-followed.md) |
+| 1600001 to 1600200 | `c2dda6ef` | 1600031, 1600151 and 1600196, which we have not traced. In the first two, about one query in 70 fails in calm, the first an agent's as `overloaded`, as with slow jurors |

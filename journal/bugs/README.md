@@ -5,6 +5,7 @@ and is not part of the project. All testers were models.
 
 ## Open
 
+- [In a small network, a restored text reaches few hosts](a-restored-text-reaches-few-hosts.md)
 - [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
 - [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)

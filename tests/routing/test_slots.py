@@ -160,6 +160,19 @@ def test_a_text_that_every_holder_has_lost_is_given_notice_and_its_next_declarat
     assert all(host.engine.cache.pins for host in network.hosts.values())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Hosts ask only the numbered slots for a copy")
+def test_one_declaration_restores_a_lost_text_to_all_where_every_host_is_a_slot():
+    network, pinning = declared(hosts=8, relays=4, gateways=2), []
+    for _ in range(8):
+        for host in list(network.hosts):
+            network.restart(host)
+        network.world.run(40)
+        play(network, 1, 1, lambda _: application(100 + len(pinning)), PUBLIC)
+        network.world.run(150)
+        pinning.append(sum(bool(host.engine.cache.pins) for host in network.hosts.values()))
+    assert pinning == [8] * 8
+
+
 def test_only_a_host_that_signs_is_sent_a_copy_and_only_its_ration():
     network = declared(hosts=6, relays=4, gateways=1)
     (tag,), (holder, asker, other, *_) = network.gateway.ledger.roster.bulletin, network.hosts.values()

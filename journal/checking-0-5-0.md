@@ -1,8 +1,71 @@
 # Checking 0.5.0 after its last fix
 
-*This ran on commit `900bafe7`. The recorder and its judge are testers', and are not in the repository. [A later record](checking-agents-and-apps.md) traced such cache hits to a query's own retry.*
+*The newest records come first. [The earlier one](#the-record) ran on commit `900bafe7`. The recorders and judges are testers', and are not in the repository. [A later record](checking-agents-and-apps.md) traced its odd cache hits to a query's own retry.*
 
 **Problem.** The middle relay, the ledger's lane, listed texts, held answers' readers and `pause` all came after the previous record.
+
+## The last records
+
+A tester, a model that wrote none of the product, listed the promises of the brief and the manual, and wrote a new recorder and judge. They use the HTTP APIs, `devnet`, `reference`, and nodes' folders, sockets and memory, and none of the lab's checks.
+
+Each run had two networks of real processes for 12 minutes, on three cores each, with link delays and default parameters. So the epoch turned at 600 s, with a relay down.
+
+- **The stand-in:** 13 relays (2 Byzantine), 27 hosts (4 cheats) and 8 gateways. First, 112 other gateways sent two system prompts and left, so that the sharing lot listed them. That is the cache's only age.
+- **`smollm2-135m`:** 7 relays (1 Byzantine), 8 hosts (1 cheat) and 3 gateways, with one `public` text. A text counts as right if plain llama.cpp scores each token within one logit of its best, and a call if it fits its schema.
+
+Queries were streamed and whole, through chat completions, responses, messages and Ollama's API. Each role was killed, paused, cut off, and given an old and an empty `state/`. One gateway's clock jumped an hour.
+Each network also lost over a third of its relays, then most hosts, was split in half, had every process killed at once, and lost every relay.
+
+| Commit | `f44f3ee2` |
+|---|---|
+| Queries | 6,537 |
+| On the real model | 409 |
+| Complete | 4,968 |
+| Tool calls | 720 |
+| Faults | 38 |
+| Whole hits on texts that the crowd listed | 359 of 378 |
+
+| What is promised | Broken at `f44f3ee2` |
+|---|---|
+| Promise 1: one whole answer or one explicit error, unless the gateway was killed | 0 of 6,537 |
+| Promise 1: it ends by its deadline plus 0.25 s, unless the gateway was paused | 1 of 6,516 |
+| An honest host's complete answer is right | 0 of 4,857 |
+| What a broken stream showed is the start of the right answer | 0 of 64 |
+| `Hearthnet-Whole` shows all or nothing | 0 of 188 |
+| A refusal is 504, or 429 or 503 with `Retry-After` | 0 of 1,300 |
+| Promise 2: no prompt is in a relay's memory. The same search finds them in hosts' | 0 of 120 |
+| Promise 2: hosts and gateways have links only to relays | 0 of 138 |
+| No prompt is in a file, log or status page | 0 of 2,601 |
+| Neither a `private` prompt nor a copy of an unlisted one hits, unless it asked its host twice | 0 of 169 |
+| Each user gets a hit on each text that others listed | 0 of 25 |
+| Promise 3: each node's verdicts begin the one order | 0 of 9,564 |
+| Promise 3: nodes at one height agree on committee, time and verdicts | 0 of 38,827 |
+| Promise 3: a whole list has every verdict over 22 s old | 0 of 7,323 |
+| A ready node's head is at most 22 s old | 0 of 29,678 |
+| Promise 4: no answer or trace names a host 30 s after its ban | 0 of 4,409 |
+| Promise 4: that host's count of queries stands still | 0 of 4,356 |
+| Promise 5: no new query gets text 20 s after the committee is lost | 0 of 282 |
+| Promise 5: nor 30 s after the jurors are lost | 0 of 101 |
+| A tool call or audited answer has passed jurors and is right, whoever wrote it | 0 of 912 |
+| No verdict punishes an honest host | 0 of 13 |
+| A host that always cheats, or is seen to fail an audit, is banned | 0 of 3 |
+| A gateway's first query 15 s after an outage completes, counted from when all programs answer HTTP | 0 of 61 |
+| Queries complete under minor faults, but for cheats' and those with deadlines of 6 s or less | 0 of 3,409 |
+| Every honest node is ready in the second epoch | 0 of 58 |
+| No log has a traceback | 0 of 178 |
+
+**In the first run,** one ending was seen 1.3 s late. The recorder had stalled for 2.5 s while it ended the crowd, and the gateway's trace has that ending at 2.7 s of 3.
+To show that a check can fail, the judge doctors a record for it. Two of those changes were too mild to break a promise. We then made them stronger and made the recorder's signals cheaper, and changed no check.
+Cheats completed 24 wrong answers before their bans, none of them held.
+
+After every process had been killed, the real model's `public` text had no hit in 11 uses by others, seven of them after it was declared again. The manual says that one such prompt restores it.
+In simulation with eight hosts, one of eight restorations had reached only three hosts after 150 s. The likely cause is that any host of so small a network may get that prompt, while the others ask only numbered slots, counting hosts and the lister for a copy.
+But four other restorations began outside those and did spread, so that is not the whole cause. It is not fixed, and has no test yet.
+
+**Old bugs.** There was time for 90 of 151 scripts, at `c2dda6ef`, eight at once on six saturated cores. Of those, 76 held. Six ended in their set-up, as they had before, and six more gave no result.
+Two failed, and were not run again on idle cores. In one of them, `small_schema_freezes_every_host`, all 45 queries completed, but three took over 10 s.
+
+The records don't see inside links or shares. Killing a process loses no unsynced write. Nor do they cover overload, uninvited hosts, trusted jurors, nights, recoveries or upgrades.
 
 ## The record
 

@@ -16,43 +16,45 @@ Each run had two networks of real processes for 12 minutes, on three cores each,
 Queries were streamed and whole, through chat completions, responses, messages and Ollama's API. Each role was killed, paused, cut off, and given an old and an empty `state/`. One gateway's clock jumped an hour.
 Each network also lost over a third of its relays, then most hosts, was split in half, had every process killed at once, and lost every relay.
 
-| Commit | `f44f3ee2` |
-|---|---|
-| Queries | 6,537 |
-| On the real model | 409 |
-| Complete | 4,968 |
-| Tool calls | 720 |
-| Faults | 38 |
-| Whole hits on texts that the crowd listed | 359 of 378 |
+| Commit | `f44f3ee2` | `6aa33b1a` |
+|---|---|---|
+| Queries | 6,537 | 6,738 |
+| On the real model | 409 | 445 |
+| Complete | 4,968 | 5,306 |
+| Tool calls | 720 | 737 |
+| Faults | 38 | 38 |
+| Whole hits on texts that the crowd listed | 359 of 378 | 261 of 433 |
 
-| What is promised | Broken at `f44f3ee2` |
-|---|---|
-| Promise 1: one whole answer or one explicit error, unless the gateway was killed | 0 of 6,537 |
-| Promise 1: it ends by its deadline plus 0.25 s, unless the gateway was paused | 1 of 6,516 |
-| An honest host's complete answer is right | 0 of 4,857 |
-| What a broken stream showed is the start of the right answer | 0 of 64 |
-| `Hearthnet-Whole` shows all or nothing | 0 of 188 |
-| A refusal is 504, or 429 or 503 with `Retry-After` | 0 of 1,300 |
-| Promise 2: no prompt is in a relay's memory. The same search finds them in hosts' | 0 of 120 |
-| Promise 2: hosts and gateways have links only to relays | 0 of 138 |
-| No prompt is in a file, log or status page | 0 of 2,601 |
-| Neither a `private` prompt nor a copy of an unlisted one hits, unless it asked its host twice | 0 of 169 |
-| Each user gets a hit on each text that others listed | 0 of 25 |
-| Promise 3: each node's verdicts begin the one order | 0 of 9,564 |
-| Promise 3: nodes at one height agree on committee, time and verdicts | 0 of 38,827 |
-| Promise 3: a whole list has every verdict over 22 s old | 0 of 7,323 |
-| A ready node's head is at most 22 s old | 0 of 29,678 |
-| Promise 4: no answer or trace names a host 30 s after its ban | 0 of 4,409 |
-| Promise 4: that host's count of queries stands still | 0 of 4,356 |
-| Promise 5: no new query gets text 20 s after the committee is lost | 0 of 282 |
-| Promise 5: nor 30 s after the jurors are lost | 0 of 101 |
-| A tool call or audited answer has passed jurors and is right, whoever wrote it | 0 of 912 |
-| No verdict punishes an honest host | 0 of 13 |
-| A host that always cheats, or is seen to fail an audit, is banned | 0 of 3 |
-| A gateway's first query 15 s after an outage completes, counted from when all programs answer HTTP | 0 of 61 |
-| Queries complete under minor faults, but for cheats' and those with deadlines of 6 s or less | 0 of 3,409 |
-| Every honest node is ready in the second epoch | 0 of 58 |
-| No log has a traceback | 0 of 178 |
+| What is promised | Broken at `f44f3ee2` | Broken at `6aa33b1a` |
+|---|---|---|
+| Promise 1: one whole answer or one explicit error, unless the gateway was killed | 0 of 6,537 | 0 of 6,738 |
+| Promise 1: it ends by its deadline plus 0.25 s, unless the gateway was paused | 1 of 6,516 | 0 of 6,715 |
+| An honest host's complete answer is right | 0 of 4,857 | 0 of 5,239 |
+| What a broken stream showed is the start of the right answer | 0 of 64 | 0 of 71 |
+| `Hearthnet-Whole` shows all or nothing | 0 of 188 | 0 of 204 |
+| A refusal is 504, or 429 or 503 with `Retry-After` | 0 of 1,300 | 0 of 1,161 |
+| Promise 2: no prompt is in a relay's memory. The same search finds them in hosts' | 0 of 120 | 0 of 120 |
+| Promise 2: hosts and gateways have links only to relays | 0 of 138 | 0 of 138 |
+| No prompt is in a file, log or status page | 0 of 2,601 | 0 of 2,601 |
+| Neither a `private` prompt nor a copy of an unlisted one hits, unless it asked its host twice | 0 of 169 | 0 of 186 |
+| Each user gets a hit on each text that others listed | 0 of 25 | 0 of 25 |
+| Promise 3: each node's verdicts begin the one order | 0 of 9,564 | 0 of 9,804 |
+| Promise 3: nodes at one height agree on committee, time and verdicts | 0 of 38,827 | 0 of 39,248 |
+| Promise 3: a whole list has every verdict over 22 s old | 0 of 7,323 | 0 of 7,575 |
+| A ready node's head is at most 22 s old | 0 of 29,678 | 0 of 30,344 |
+| Promise 4: no answer or trace names a host 30 s after its ban | 0 of 4,409 | 0 of 4,757 |
+| Promise 4: that host's count of queries stands still | 0 of 4,356 | 0 of 4,959 |
+| Promise 5: no new query gets text 20 s after the committee is lost | 0 of 282 | 0 of 282 |
+| Promise 5: nor 30 s after the jurors are lost | 0 of 101 | 0 of 101 |
+| A tool call or audited answer has passed jurors and is right, whoever wrote it | 0 of 912 | 0 of 966 |
+| No verdict punishes an honest host | 0 of 13 | 0 of 13 |
+| A host that always cheats, or is seen to fail an audit, is banned | 0 of 3 | 0 of 3 |
+| A gateway's first query 15 s after an outage completes, counted from when all programs answer HTTP | 0 of 61 | 0 of 62 |
+| Queries complete under minor faults, but for cheats' and those with deadlines of 6 s or less | 0 of 3,409 | 0 of 3,624 |
+| Every honest node is ready in the second epoch | 0 of 58 | 0 of 58 |
+| No log has a traceback | 0 of 178 | 0 of 178 |
+
+**The final run** was of `6aa33b1a`, after the last fix, with a new seed. All 26 checks held. The judge noticed 55 of 55 doctored records.
 
 **In the first run,** one ending was seen 1.3 s late. The recorder had stalled for 2.5 s while it ended the crowd, and the gateway's trace has that ending at 2.7 s of 3.
 To show that a check can fail, the judge doctors a record for it. Two of those changes were too mild to break a promise. We then made them stronger and made the recorder's signals cheaper, and changed no check.

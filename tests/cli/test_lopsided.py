@@ -37,7 +37,7 @@ def test_commands_count_votes_and_a_recovery_keeps_repeated_seats(tmp_path):
         assert "13 of 13 seats can vote, and a block takes 9" in run(first, "status", "--network")
 
         net.kill(heavy)
-        wait_for(lambda: other.status()["spare_seats"] == 1, 60, "the loss to be counted")
+        wait_for(lambda: first.status()["spare_seats"] == other.status()["spare_seats"] == 1, 60, "the loss")
         shown = run(first, "status", status=1)
         assert "one loss from halting" in shown and "It can lose 1 more seat." in shown
         assert "the ledger would halt" in run(other, "leave", status=1)

@@ -36,7 +36,6 @@ Leads that proved to be bugs have their own pages.
 | Lab | Seed 1200063 broke `outages_refuse`: 2 of 193 refusals said `no_jury` while the committee's majority was down. Nothing was served, and 0.4.0 passes that seed. So does `33b24590`, which fixed [a like fault](a-woken-seat-blamed-the-hosts.md). Seeds 1200089 and 1200094 break `completions` and `service_returns`, in 0.4.0 too (seen, not traced) |
 | Demo | It says that the prompt travels as three shares, though a gateway with under six entries sends two |
 | Gateway | On a crowded machine, [a burst of 1,000 queries](../checking-agents-and-apps.md#the-burst) once ended 1.5 s after their deadline (seen, not traced) |
-| Cache | Among eight hosts, a lost text that is declared again [may reach only some](../checking-0-5-0.md#the-last-records) (reproduced, partly traced) |
 | Cache | About 24 s after halts, [3 uses of a listed text missed](../checking-0-5-0.md#the-record) (seen, not traced) |
 | Sleep | No real machine has been suspended, so Linux's signal of waking has never been received |
 

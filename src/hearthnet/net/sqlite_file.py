@@ -6,9 +6,9 @@ import zlib
 from contextlib import closing
 from pathlib import Path
 
-# Format 1 had no checksums. Formats 4, 6 and 7 have records that the release before would erase or overlook.
+# Format 1 had no checksums. Formats from 4 on have records that the release before would erase or overlook.
 # There is no format 3 or 5, which one flipped bit would turn into 1.
-FORMAT_VERSION = 7
+FORMAT_VERSION = 8
 _FIRST_CHECKSUMMED_FORMAT = 2
 _CHECKSUM_BYTES = 4
 

@@ -1,0 +1,12 @@
+# The formats of 0.6
+
+**Problem.** The fixes after 0.5.0 change seats, receipts, invitations, listed texts and how JSON is graded. Each change of a format costs every volunteer an
+upgrade on the same day. So all of them share one set of numbers, raised before any of that work: link 6, store 8 and transcript rules 6.
+[The rules of 0.5](formats-of-0-5.md#rules) still hold.
+
+One flipped bit turns 8 into 0, 9, 10 or 12, and not into 1, the format without checksums. A store that has tables and names format 0 already counts as damaged.
+
+## Who changes what
+
+| Work | On the wire | Stored |
+|---|---|---|

@@ -14,9 +14,11 @@ from pathlib import Path
 import openai
 import pytest
 
+from hearthnet.crypto.signing import SigningKey
 from hearthnet.lab.devnet import Devnet, wait_for
 from hearthnet.lab.impaired import Impairments, impair
 from hearthnet.node.client import fetch, request
+from hearthnet.node.files import write_key
 from hearthnet.node.folder import Folder
 from tests.cli.person import Person
 
@@ -224,3 +226,12 @@ def test_a_closed_network_names_the_missing_and_the_vote_that_reopens_it(tmp_pat
             assert "carried" in "".join(founders.map(lambda node: person.run(*vote, node.dir), voters))
         host.is_well()
         client_of(net).chat.completions.create(**HELLO, max_tokens=5)
+
+
+def test_a_command_reaches_no_other_node_at_its_folders_address(net, person, tmp_path):
+    starting = Folder(shutil.copytree(net.hosts[0].dir, tmp_path / "second", ignore=lambda *_: ["state"]))
+    write_key(starting.key_path, SigningKey(bytes(32)))
+    starting.lock.take()
+    for command in ("status", "pause"):
+        assert "another node has that address" in person.run(command, "--dir", starting.path, status=1)
+    assert not Folder(Path(net.hosts[0].dir)).paused

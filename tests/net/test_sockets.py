@@ -2,6 +2,8 @@
 
 import asyncio
 import socket
+import subprocess
+import sys
 from unittest.mock import Mock
 
 import pytest
@@ -116,6 +118,26 @@ def test_the_environment_names_the_proxy_unless_a_setting_does(monkeypatch):
     assert proxy_for("", "relay.home", 7000) is proxy_for("", "10.0.0.1", 7000) is None
     assert proxy_for("none", "relay.example", 7000) is None
     assert proxy_for("http://c:3", "relay.home", 7000) == "http://c:3"
+
+
+@pytest.mark.parametrize("name", ["all_proxy", "https_proxy"])
+def test_an_empty_variable_hides_no_proxy(monkeypatch, name):
+    monkeypatch.setattr("os.environ", {name: "", name.upper(): "socks5://b:2"})
+    assert proxy_for("", "relay.example", 7000) == "socks5://b:2"
+
+
+OLD_HEADERS = """
+import socket, time
+clock, option = time.CLOCK_BOOTTIME, socket.TCP_USER_TIMEOUT
+del time.CLOCK_BOOTTIME, socket.TCP_USER_TIMEOUT
+from hearthnet.net import sockets
+assert sockets._now.args == (clock,) and option in dict(sockets._TCP_OPTIONS)
+"""
+
+
+@pytest.mark.skipif(not hasattr(socket, "TCP_USER_TIMEOUT"), reason="needs Linux's names to compare with")
+def test_a_python_built_with_old_headers_has_the_same_clock_and_options():
+    assert subprocess.run([sys.executable, "-c", OLD_HEADERS]).returncode == 0
 
 
 @pytest.mark.skipif(not has_ipv6(), reason="needs IPv6 on the loopback interface")

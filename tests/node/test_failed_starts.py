@@ -2,9 +2,13 @@
 
 import argparse
 import email
+import errno
 import io
 import os
 import shutil
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 from urllib.request import AbstractHTTPHandler
 from urllib.response import addinfourl
@@ -81,6 +85,71 @@ def test_restrictions_are_saved_before_a_link_is_fetched_and_other_options_once_
     prepare("gateway", "--proxy", "none")
     assert seen == [True] and restricted(folder) and Folder(folder.path).config.proxy != "none"
     assert Folder(folder.path).config.http != "127.0.0.1:3"
+
+
+A, B = "a" * 64, "b" * 64
+
+
+@pytest.mark.parametrize(
+    ("role", "old", "new", "kept"),
+    [
+        ("gateway", "--cache private", "--cache public", {"cache": "private"}),
+        ("gateway", "--cache public", "--cache own", {"cache": "own"}),
+        ("gateway", "--private-cache", "--no-private-cache --cache own", {"private_cache": True}),
+        ("gateway", "--members-only", "--no-members-only --cache public", {"cache": "shared"}),
+        ("gateway", f"--trusted-jurors {A}", f"--trusted-jurors {B}", {"trusted_jurors": ()}),
+        ("gateway", "--allowed-origins http://a", "--allowed-origins", {"allowed_origins": ()}),
+        ("gateway", "--private-addresses", "--no-private-addresses", {"private_addresses": False}),
+        ("gateway", "--entries a:1 b:1", "--entries a:1 b:1 c:1", {"entries": ("a:1", "b:1")}),
+        ("gateway", "--entries a:1 b:1", "--entries c:1 d:1", {"entries": ("c:1", "d:1")}),
+        ("gateway", "--proxy none", "--proxy=", {"proxy": ""}),
+        ("gateway", "--http 0.0.0.0:1", "--http 127.0.0.1:2", {"http": "127.0.0.1:2"}),
+        ("host", "", "--disk-gb 0 --gpu-layers 0", {"disk_gb": 0, "gpu_layers": 0}),
+        ("host", "--threads 2 --daily-gb 1", "--threads 8 --daily-gb 0", {"threads": 2, "daily_gb": 1}),
+        ("host", "--hours 22:00-07:00", "--hours 00:00-24:00", {"hours": "22:00-07:00"}),
+        ("host", "--hours 22:00-07:00", "--hours 23:00-06:00", {"hours": "23:00-06:00"}),
+        ("relay", "--address a:1", "--listen 127.0.0.1:1", {"listen": "127.0.0.1:1"}),
+    ],
+)
+def test_a_failed_start_keeps_the_stricter_of_each_setting(role, old, new, kept):
+    prepare(role, "--join", LINK, *old.split()).save_changes()
+    folder = prepare(role, *new.split())
+    assert {name: getattr(Folder(folder.path).config, name) for name in kept} == kept
+    folder.save_changes()
+    assert Folder(folder.path).config == folder.config
+
+
+def test_every_setting_has_a_rule_for_the_stricter_value():
+    from hearthnet.node.strictness import STRICTER
+
+    assert set(STRICTER) == {name for kind in KINDS.values() for name in kind.__struct_fields__}
+
+
+@pytest.mark.parametrize("role", ["gateway", "relay"])
+def test_one_failed_stat_changes_no_file_and_no_setting(monkeypatch, tmp_path, home, role):
+    options = PRIVATE if role == "gateway" else ("--address", "a:1", "--upload-mbit", 1)
+    (first := prepare(role, "--dir", tmp_path / role, "--join", LINK, *options)).save_changes()
+    files.make_folder(home)
+    files.write_key(home / "operator.key", first.key)  # Another's, which must not replace the node's own.
+    kept, stat = {path: path.read_bytes() for path in first.path.iterdir()}, os.stat
+
+    def fail_once(path, **options):
+        if next(calls) == turn:
+            raise OSError(errno.EIO, "Input/output error")
+        return stat(path, **options)
+
+    for turn in count():
+        calls = count()
+        with monkeypatch.context() as faulty, suppress(SetupError):
+            faulty.setattr(Path, "exists", os.path.exists)  # As from Python 3.14.
+            faulty.setattr(Path, "is_symlink", os.path.islink)
+            faulty.setattr(os, "stat", fail_once)
+            again = prepare(role, "--dir", first.path)
+            assert (again.config, again.mark) == (first.config, kept.get(first.mark_path, b""))
+        assert {path: path.read_bytes() for path in first.path.iterdir()} == kept
+        if next(calls) <= turn:
+            break
+    assert turn > 3
 
 
 def short_link(network: bytes, address: str = "127.0.0.1:2000") -> str:

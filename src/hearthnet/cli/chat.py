@@ -30,7 +30,8 @@ def register(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     system.forbid_core_dumps()  # A core dump would put the conversation on a disk.
     try:
-        chat = Chat(*_find_gateway(args), args.model, args.system, args.audit)
+        url, key, node = _find_gateway(args)
+        chat = Chat(url, key, args.model, args.system, args.audit, node)
         if args.question or not sys.stdin.isatty():
             chat.ask(_read_question(args.question))
         else:
@@ -53,15 +54,15 @@ def _converse(chat: Chat) -> None:
     chat.converse()
 
 
-def _find_gateway(args: argparse.Namespace) -> tuple[str, str]:
-    """Its URL and key. The folder's key goes only to the folder's address."""
+def _find_gateway(args: argparse.Namespace) -> tuple[str, str, bytes]:
+    """Its URL, key and id, if known. The folder's key goes only to the folder's address."""
     key = os.environ.get("HEARTHNET_API_KEY", "")
     if not args.url:
-        config = Folder(args.dir).config
-        return f"http://{config.http}", key or config.api_key
+        folder = Folder(args.dir)
+        return f"http://{folder.config.http}", key or folder.config.api_key, folder.key.id
     if not (parts := _URL.fullmatch(args.url)) or int(parts["port"] or 0) > 65535:
         raise SetupError(f"--url must look like http://127.0.0.1:8470, not {args.url!r}")
-    return (parts["scheme"] or "http://") + parts["address"], key
+    return (parts["scheme"] or "http://") + parts["address"], key, b""
 
 
 def _read_question(words: list[str]) -> str:

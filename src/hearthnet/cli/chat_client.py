@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from hearthnet.cli.terminal import note, printable
-from hearthnet.node.client import request
+from hearthnet.node.client import meant_for, request
 
 # An answer may take any time: the gateway keeps its deadline. All else waits at most for a page of verdicts.
 _QUICK_SECONDS = 15.0
@@ -53,10 +53,12 @@ class _Turn:
 class Chat:
     """Answers go to standard output, and everything else to standard error."""
 
-    def __init__(self, url: str, api_key: str, model: str | None, system: str | None, audit: bool) -> None:
+    def __init__(
+        self, url: str, api_key: str, model: str | None, system: str | None, audit: bool, node: bytes = b""
+    ) -> None:
         self._url = url
         self._api_key = api_key
-        self._headers = {"Hearthnet-Audit": "always"} if audit else {}
+        self._headers = meant_for(node) | ({"Hearthnet-Audit": "always"} if audit else {})
         self._system = [{"role": "system", "content": system}] if system else []
         self._turns: list[_Turn] = []
         self.model = self._choose_model(model)

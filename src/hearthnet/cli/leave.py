@@ -8,7 +8,7 @@ from hearthnet.ledger import seating
 from hearthnet.ledger.state.transactions import Leave
 from hearthnet.node.condition import Cause, command
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import read_text, write_file, writing
+from hearthnet.node.files import exists, read_text, write_file, writing
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import LEAVE_SECONDS, UNLESS_NEEDED, has_left, is_dropped
 from hearthnet.node.needs import harm_of_leaving
@@ -61,8 +61,8 @@ def _ask(folder: Folder, pid: int, request: bytes) -> bool:
                 f"process {pid} has not stopped in {seconds:.0f} s, so it is frozen or still starting; "
                 "stop it, and run this again"
             )
-        if not folder.leave_path.exists():
-            if folder.stay_path.exists():
+        if not exists(folder.leave_path):
+            if exists(folder.stay_path):
                 return False
             write_file(folder.leave_path, request, durable=False)
         time.sleep(0.1)

@@ -19,7 +19,7 @@ from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.wire import Digest, Id, Record, encode
 from hearthnet.node import system
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import read_bytes, write_file
+from hearthnet.node.files import exists, read_bytes, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.invitation_links import Ticket, redeem
 from hearthnet.node.joining import (
@@ -85,7 +85,7 @@ def read_offer(source: str, folder: Folder) -> Offer:
             network = file.genesis.network()
         check_join_file(folder, file)
     except SetupError as error:
-        joined = folder.genesis_path.exists() and network in (None, folder.genesis.network())
+        joined = exists(folder.genesis_path) and network in (None, folder.genesis.network())
         if not (joined and (link or _has_worked(names, folder))):
             raise
         _go_without(error, folder)
@@ -96,7 +96,7 @@ def read_offer(source: str, folder: Folder) -> Offer:
 
 def take_offer(offer: Offer, folder: Folder) -> None:
     """Keep what it brings. Neither a full disk nor a file that once worked stops a restart."""
-    joined, known = folder.genesis_path.exists(), _sources(folder)
+    joined, known = exists(folder.genesis_path), _sources(folder)
     ticket = Ticket.read(offer.file.invitation)
     try:
         join(folder, replace(offer.file, invitation=b"") if ticket else offer.file, folder.config.role)
@@ -123,7 +123,7 @@ def _has_worked(names: list[bytes], folder: Folder) -> bool:
 
 def _sources(folder: Folder) -> list[bytes]:
     """The newest comes first."""
-    names, size = read_bytes(folder.source_path) if folder.source_path.exists() else b"", len(_name(b""))
+    names, size = read_bytes(folder.source_path) if exists(folder.source_path) else b"", len(_name(b""))
     return [names[start : start + size] for start in range(0, len(names), size)]
 
 
@@ -152,8 +152,8 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
             await visitor.catch_up()
         except SetupError as error:
             # A halted ledger may be waiting for a relay that is being restored from its keys.
-            restored = folder.config.role == "relay" and folder.key_path.exists()
-            if not (restored and visitor.at_halt) or folder.genesis_path.exists():
+            restored = folder.config.role == "relay" and exists(folder.key_path)
+            if not (restored and visitor.at_halt) or exists(folder.genesis_path):
                 raise SetupError(str(error)) from error
         # Guard: test_only_a_new_short_link_takes_a_relay_off_its_ledger
         # Without it: keeps = False

@@ -20,7 +20,7 @@ from hearthnet.ledger.state.founding import GenesisError, found, founding_quotas
 from hearthnet.ledger.state.transactions import Invite, encode_transaction
 from hearthnet.net.wire import encode
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import read_text, write_json
+from hearthnet.node.files import exists, read_text, write_json
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.invitation_links import Ticket, issue, revoke_all
 from hearthnet.node.joining import JoinFile, parse_join_file
@@ -255,7 +255,7 @@ def _join_file_at(path: Path) -> JoinFile | None:
     if not (path.is_file() and path.stat().st_size):
         return None
     folder = Folder(path.resolve().parent)
-    if path.resolve() == folder.genesis_path and folder.key_path.exists():
+    if path.resolve() == folder.genesis_path and exists(folder.key_path):
         raise SetupError(f"{path} is a node's own; choose another --out")
     try:
         return parse_join_file(read_text(path).strip(), str(path))

@@ -14,7 +14,7 @@ from hearthnet.ledger.records import Model, Parameters
 from hearthnet.node.cards import Card
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import read_json
+from hearthnet.node.files import exists, read_json
 from hearthnet.node.folder import Folder
 
 LISTED_ROLES = ("relay", "host")
@@ -47,7 +47,7 @@ def folders(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Fo
     if chosen:
         return [Folder(chosen)]
     usual = [Folder(home() / role) for role in roles]
-    if found := [folder for folder in usual if folder.config_path.exists()]:
+    if found := [folder for folder in usual if exists(folder.config_path)]:
         return found
     raise SetupError(f"{home()} holds no {' and no '.join(roles)}; start one, or give its folder with --dir")
 
@@ -55,7 +55,7 @@ def folders(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Fo
 def joined(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Folder]:
     """As `folders`, but without those that have only made a card, if there are others."""
     found = folders(chosen, roles)
-    return [folder for folder in found if folder.genesis_path.exists()] or found
+    return [folder for folder in found if exists(folder.genesis_path)] or found
 
 
 def operator_folder(chosen: Path | None) -> Folder:

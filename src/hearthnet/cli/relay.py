@@ -8,6 +8,7 @@ from hearthnet.cli import setup
 from hearthnet.ledger.follow import marks
 from hearthnet.node.config import RelayConfig
 from hearthnet.node.errors import SetupError
+from hearthnet.node.files import exists
 from hearthnet.node.process import run_nodes
 from hearthnet.node.visit import Visit, visit
 from hearthnet.relay.checkup import Reach, check_reach
@@ -33,7 +34,7 @@ async def _check(config: RelayConfig, visitor: Visit) -> None:
     folder = visitor.folder
     listed = visitor.ledger.roster.nodes.get(folder.key.id)
     unchanged = listed is not None and listed.address == config.address
-    if unchanged and folder.store_path.exists():
+    if unchanged and exists(folder.store_path):
         return
     reach, message = await check_reach(visitor, config, listening=False)
     if reach is Reach.NO and not unchanged:
@@ -42,7 +43,7 @@ async def _check(config: RelayConfig, visitor: Visit) -> None:
     folder.save_changes()
     # A relay that has run before, or is restored from its keys, may be a member although it is unlisted.
     mark = marks.read(folder.mark)
-    if not (listed or folder.invitation or mark.block or mark.loss or folder.store_path.exists()):
+    if not (listed or folder.invitation or mark.block or mark.loss or exists(folder.store_path)):
         raise SetupError(
             "a relay needs a member's invitation. Ask one to run this, and give its file with --join:\n"
             f"  hearthnet network invite {folder.key.id.hex()} --out invitation.json"

@@ -13,7 +13,6 @@ import msgspec
 
 from hearthnet.cli import options
 from hearthnet.cli.links import read_offer, take_offer
-from hearthnet.net.dialling import DIRECT
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import Store
@@ -24,17 +23,12 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.process import run_nodes
 from hearthnet.node.service import Service
 from hearthnet.node.state import note_keys, open_state
+from hearthnet.node.strictness import restrictions
 
 C = TypeVar("C", GatewayConfig, HostConfig, RelayConfig)
 
 # Settings with no option. Other users can read a command line, so the key can come from HEARTHNET_API_KEY.
 _NOT_OPTIONS = ("version", "api_key")
-# Settings that only restrict a node. A start that fails must not leave a folder that runs without them.
-_RESTRICTIONS = (
-    *("api_key", "proxy", "entries", "members_only", "audit_always", "whole_answers"),
-    *("cache", "private_cache", "trusted_jurors"),
-    *("hours", "daily_gb", "max_streams", "threads", "memory_gb", "disk_gb", "upload_mbit"),
-)
 _ARGUMENTS: dict[type, dict[str, Any]] = {
     bool: {"action": argparse.BooleanOptionalAction},
     int: {"type": int, "metavar": "N"},
@@ -71,36 +65,31 @@ def prepare(args: argparse.Namespace, kind: type[C], needs_network: bool = True)
     """Make or update the folder, and lock it. What is asked is checked before anything is written."""
     folder, role = Folder(args.dir), str(kind.__struct_config__.tag)
     changes = _given_settings(args, kind)
-    if not (args.join or folder.genesis_path.exists()) and needs_network:
+    if not (args.join or exists(folder.genesis_path)) and needs_network:
         raise SetupError(
             f"{folder.path} is in no network yet; give a member's file or link with --join, "
             "or try a network on this machine with: hearthnet demo"
         )
-    new = None if exists(folder.config_path) else make_config({"role": role} | changes, "options")
-    if new:
-        folder.config = new
+    if not exists(folder.config_path):
+        needed = {name: changes[name] for name in ("address",) if name in changes}
+        folder.config = make_config({"role": role} | needed, "options")
     elif folder.config.role != role:
         raise SetupError(f"{folder.path} is a {folder.config.role}'s folder; give the {role} its own --dir")
-    folder.change_config(**changes)
-    restrictions = {
-        name: changes[name] for name in _RESTRICTIONS if changes.get(name) and changes[name] != DIRECT
-    }
-    if restrictions:
-        _establish(folder, args, restrictions)
-        folder.change_config(**changes)  # A new folder has only those, and the fetch needs `--proxy none`.
+    old = folder.config
+    folder.change_config(**changes)  # They are saved whole once they have worked.
+    if stricter := restrictions(old, folder.config):
+        _establish(folder, args, old, stricter)
     offer = read_offer(args.join, folder) if args.join else None
-    if not restrictions:
-        _establish(folder, args, {})
-    # The other options are saved once they have worked.
-    folder.change_config(**changes)
+    if not stricter:
+        _establish(folder, args, old, {})
     if offer:
         take_offer(offer, folder)
     assert isinstance(folder.config, kind)
     return folder, folder.config
 
 
-def _establish(folder: Folder, args: argparse.Namespace, restrictions: dict[str, Any]) -> None:
-    """Lock the folder, and see that it has keys, and settings with these `restrictions`."""
+def _establish(folder: Folder, args: argparse.Namespace, old: Config, stricter: dict[str, Any]) -> None:
+    """Lock the folder, and see that it has keys, and its `old` settings with the `stricter` values."""
     make_folder(folder.path)
     folder.lock.take()
     config = folder.config
@@ -112,12 +101,12 @@ def _establish(folder: Folder, args: argparse.Namespace, restrictions: dict[str,
     if new:
         ensure_key(folder.key_path)
     if config.role == "relay":
-        note_keys(folder, new, before_joining=not (args.join or folder.genesis_path.exists()))
+        note_keys(folder, new, before_joining=not (args.join or exists(folder.genesis_path)))
     if exists(folder.config_path):
-        folder.save_changes(restrictions)
-        return
-    needed = {"address": config.address} if isinstance(config, RelayConfig) else {}
-    folder.write_config(make_config({"role": config.role} | needed | restrictions, "options"))
+        folder.save_settings(stricter)
+    else:
+        folder.write_config(msgspec.structs.replace(old, **stricter))
+        folder.config = config
 
 
 def serve(folder: Folder, build: Callable[[Runtime, Store], Service]) -> int:
@@ -152,14 +141,14 @@ def _if_lost(folder: Folder) -> str:
 
 
 def _adopt_operator(folder: Folder, chosen: Path | None) -> None:
-    if not folder.operator_path.exists():
-        if exists(folder.key_path) and not (chosen or _default_operator().exists()):
+    if not exists(folder.operator_path):
+        if exists(folder.key_path) and not (chosen or exists(_default_operator())):
             raise SetupError(
                 f"{folder.path} has a node's key but no operator.key, and the network knows that node only "
                 "under its own operator; give that key with --operator, from a backup or another of your "
                 f"nodes. {_if_lost(folder)}"
             )
-        if sys.stderr.isatty() and not (chosen or _default_operator().exists()):
+        if sys.stderr.isatty() and not (chosen or exists(_default_operator())):
             print(_NEW_OPERATOR.format(folder=folder.path, key=_default_operator()), file=sys.stderr)
         write_key(folder.operator_path, read_key(chosen) if chosen else ensure_key(_default_operator()))
     elif chosen and read_key(chosen).id != folder.operator.id:
@@ -169,6 +158,6 @@ def _adopt_operator(folder: Folder, chosen: Path | None) -> None:
             "For a new node, use another --dir"
         )
     # The machine's next node is the same person's. One elsewhere may be another's, unless its key was given.
-    if (chosen or folder.path.parent == options.home()) and not _default_operator().exists():
+    if (chosen or folder.path.parent == options.home()) and not exists(_default_operator()):
         with contextlib.suppress(SetupError):
             ensure_key(_default_operator(), folder.operator)

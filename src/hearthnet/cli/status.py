@@ -11,6 +11,7 @@ from hearthnet.cli import options
 from hearthnet.cli.terminal import printable
 from hearthnet.node.condition import Problem, command
 from hearthnet.node.errors import SetupError
+from hearthnet.node.files import exists
 from hearthnet.node.folder import Folder, network_name
 
 _SECONDS = 15.0
@@ -44,7 +45,7 @@ def run(args: argparse.Namespace) -> int:
 
 def _show(folder: Folder) -> bool:
     config = folder.config
-    network = network_name(folder.genesis) if folder.genesis_path.exists() else "no network yet"
+    network = network_name(folder.genesis) if exists(folder.genesis_path) else "no network yet"
     print(f"{config.role.capitalize()} {folder.key.id.hex()}\n  In {network}.")
     if not (pid := folder.lock.holder()):
         print(f"  Not running. Start it with: {command(folder, config.role)}")

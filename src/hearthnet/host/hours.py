@@ -7,7 +7,7 @@ from weakref import WeakSet
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.net.runtime import Link, LinkHandler, Runtime, Timer
-from hearthnet.node.config import HostConfig, minutes_of
+from hearthnet.node.config import HostConfig, is_within_hours
 
 
 class Rest(NamedTuple):
@@ -22,10 +22,8 @@ PAUSED = Rest("Paused.", ("resume",), "To serve again:")
 
 def reason_to_rest(config: HostConfig, now: time.struct_time, bytes_today: float) -> Rest | None:
     """Why the host must be off the network at this local time, if it must."""
-    if config.hours:
-        start, end = minutes_of(config.hours)
-        if (now.tm_hour * 60 + now.tm_min - start) % 1440 >= ((end - start) % 1440 or 1440):
-            return Rest(f"Resting, since its hours are {config.hours}.", ("host", "--hours", "00:00-24:00"))
+    if not is_within_hours(config.hours, now.tm_hour * 60 + now.tm_min):
+        return Rest(f"Resting, since its hours are {config.hours}.", ("host", "--hours", "00:00-24:00"))
     if 0 < config.daily_gb * 1e9 <= bytes_today:
         reason = f"Resting until midnight, since it has used its {config.daily_gb:g} GB for today."
         return Rest(reason, ("host", "--daily-gb", "0"))

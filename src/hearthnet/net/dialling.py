@@ -1,6 +1,7 @@
 """Opens the TCP connection under a link: directly, or through the user's proxy and then in no other way."""
 
 import asyncio
+import os
 import socket
 from urllib.parse import unquote, urlsplit
 from urllib.request import getproxies_environment, proxy_bypass_environment  # type: ignore[attr-defined]
@@ -34,10 +35,20 @@ def parse_proxy(url: str) -> tuple[bool, str, int, str, str]:
     return parts.scheme != "http", parts.hostname, parts.port or _USUAL_PORTS[parts.scheme], user, password
 
 
+def named_proxies() -> dict[str, str]:
+    """Those that the environment names, as curl reads it. To urllib, an empty `all_proxy` hides ALL_PROXY."""
+    names = {scheme: f"{scheme}_proxy" for scheme in ("all", "https")}
+    return {
+        scheme: url
+        for scheme, name in names.items()
+        if (url := os.environ.get(name) or os.environ.get(name.upper()))
+    }
+
+
 def proxy_for(setting: str, host: str, port: int) -> str | None:
     if setting != FROM_ENVIRONMENT:
         return None if setting == DIRECT else setting
-    proxies = getproxies_environment()
+    proxies = getproxies_environment() | named_proxies()
     exempt = proxy_bypass_environment(f"{host}:{port}", proxies)
     return None if exempt else proxies.get("all") or proxies.get("https")
 

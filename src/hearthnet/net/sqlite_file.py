@@ -6,6 +6,8 @@ import zlib
 from contextlib import closing
 from pathlib import Path
 
+from hearthnet.net.paths import mode_of
+
 # Format 1 had no checksums. Formats from 4 on have records that the release before would erase or overlook.
 # There is no format 3 or 5, which one flipped bit would turn into 1.
 FORMAT_VERSION = 8
@@ -19,7 +21,7 @@ class StoreError(Exception):
 
 def damage(path: Path) -> str | None:
     """What is wrong with a store's file, if anything. It is only read, and its node may be running."""
-    if not path.exists():
+    if not _is_there(path):
         return None
     try:
         with closing(_open_for_reading(path)) as database:
@@ -47,7 +49,7 @@ def damage(path: Path) -> str | None:
 
 def read_values(path: Path, start: bytes, stop: bytes) -> list[bytes]:
     """Those with start <= key < stop, in key order. The file is only read, and its node may be running."""
-    if not path.exists():
+    if not _is_there(path):
         return []
     try:
         with closing(_open_for_reading(path)) as database:
@@ -61,12 +63,19 @@ def read_values(path: Path, start: bytes, stop: bytes) -> list[bytes]:
         raise StoreError(f"can't read {path}: {error}; restart the node, which repairs it") from error
 
 
+def _is_there(path: Path) -> bool:
+    try:
+        return bool(mode_of(path))
+    except OSError as error:
+        raise StoreError(f"can't read {path}: {error.strerror}") from error
+
+
 def _open_for_reading(path: Path) -> sqlite3.Connection:
     """On closing, a writer moves SQLite's log into the file, whose old date may be the only sign of a copy.
 
     Where there is no log, a read-only connection would leave one behind.
     """
-    mode = "ro" if Path(f"{path}-wal").exists() else "rw"
+    mode = "ro" if _is_there(Path(f"{path}-wal")) else "rw"
     return sqlite3.connect(f"{path.absolute().as_uri()}?mode={mode}", uri=True)
 
 

@@ -20,6 +20,7 @@ from functools import partial
 from itertools import count
 from pathlib import Path
 
+from hearthnet.net.paths import mode_of
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sqlite_file import StoreError, checked, damage, is_damage, open_for_writing, with_checksum
 from hearthnet.net.store import Batch, apply_batch
@@ -185,9 +186,9 @@ class SqliteStore:
     def _move_file(self, label: str) -> str:
         """To a name that no earlier file has, since that one may be the last copy of something."""
         names = (f"{self._path}.{label}{f'-{number}' if number > 1 else ''}" for number in count(1))
-        name = next(name for name in names if not Path(name).exists())
+        name = next(name for name in names if not mode_of(Path(name)))
         for suffix in ("-wal", "-shm", ""):
-            if (file := Path(f"{self._path}{suffix}")).exists():
+            if mode_of(file := Path(f"{self._path}{suffix}")):
                 file.replace(name + suffix)
         return name
 

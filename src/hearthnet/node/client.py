@@ -7,6 +7,13 @@ from contextlib import closing, contextmanager
 from typing import Any
 from urllib.parse import urlsplit
 
+NODE_HEADER = "Hearthnet-Node"
+
+
+def meant_for(node: bytes) -> dict[str, str]:
+    """Headers for which any other node refuses a request. A folder's address may be another's by now."""
+    return {NODE_HEADER: node.hex()} if node else {}
+
 
 def read_verdicts(base_url: str, timeout: float, after: int = 0) -> list[dict[str, Any]]:
     found: list[dict[str, Any]] = []
@@ -15,9 +22,11 @@ def read_verdicts(base_url: str, timeout: float, after: int = 0) -> list[dict[st
     return found
 
 
-def fetch(url: str, timeout: float, api_key: str = "", body: Any = None) -> bytes:
+def fetch(url: str, timeout: float, api_key: str = "", body: Any = None, node: bytes = b"") -> bytes:
     """The body of the reply to a `request`. Raises OSError unless the reply is a 200."""
-    with request(url, timeout, api_key, body) as reply:
+    with request(url, timeout, api_key, body, meant_for(node)) as reply:
+        if reply.status == http.client.MISDIRECTED_REQUEST:
+            raise OSError("another node has that address")
         if reply.status != http.client.OK:
             raise OSError(f"HTTP {reply.status}")
         return reply.read()

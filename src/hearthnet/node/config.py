@@ -194,7 +194,7 @@ class RelayConfig(_Config, frozen=True, kw_only=True, tag="relay"):
         super().__post_init__()
         if 0 < self.upload_mbit < LEAST_UPLOAD_MBIT:
             raise ValueError(f"`upload_mbit` must be at least {LEAST_UPLOAD_MBIT}, or 0 for no cap")
-        if not split_address(self.address)[0].strip("0.:"):
+        if is_every_interface(self.address):
             raise ValueError(
                 f"no one can dial {self.address}; `address` is the public one, and `listen` is bound"
             )
@@ -215,6 +215,16 @@ def minutes_of(hours: str) -> tuple[int, int]:
         raise ValueError(f'`hours` must look like "22:00-07:00", not {hours!r}')
     hour, minute, last_hour, last_minute = map(int, found.groups())
     return hour * 60 + minute, last_hour * 60 + last_minute
+
+
+def is_within_hours(hours: str, minute: int) -> bool:
+    """`minute` is counted from midnight. No hours mean all day."""
+    start, end = minutes_of(hours) if hours else (0, 0)
+    return (minute - start) % 1440 < ((end - start) % 1440 or 1440)
+
+
+def is_every_interface(address: str) -> bool:
+    return not split_address(address)[0].strip("0.:")
 
 
 def describe(kind: type[Config]) -> dict[str, str]:

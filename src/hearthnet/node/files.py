@@ -3,6 +3,7 @@
 import io
 import os
 import shlex
+import stat
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -14,6 +15,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from hearthnet.crypto.signing import SigningKey
+from hearthnet.net.paths import mode_of
 from hearthnet.node.errors import SetupError
 from hearthnet.node.system import others_can_read, sync_file, sync_folder
 
@@ -47,11 +49,11 @@ def writing(path: Path) -> Iterator[None]:
 def exists(path: Path) -> bool:
     """A link that leads nowhere is an error, since a new file in its place would hide the owner's."""
     with reading(path):
-        if path.is_symlink() and not path.exists():
+        if not (mode := mode_of(path)) and _is_link(path):
             raise SetupError(
                 f"{path} links to {path.readlink()}, which is missing; restore that, or delete the link"
             )
-        return path.exists()
+        return bool(mode)
 
 
 def read_bytes(path: Path) -> bytes:
@@ -138,7 +140,7 @@ def write_after(first: Callable[[], object], files: Mapping[Path, bytes], drafts
 
 
 def draft_of(path: Path) -> Path:
-    target = path.resolve() if path.is_symlink() else path
+    target = _followed(path)
     return target.with_name(f".{target.name}.draft")
 
 
@@ -156,14 +158,23 @@ def _threads(pid: int) -> ThreadPoolExecutor:
 def _target(path: Path) -> Path:
     if exists(path) and not path.is_file():
         raise SetupError(f"can't write {path}: it is not a plain file")
-    return path.resolve() if path.is_symlink() else path
+    return _followed(path)
+
+
+def _followed(path: Path) -> Path:
+    with reading(path):
+        return path.resolve() if _is_link(path) else path
+
+
+def _is_link(path: Path) -> bool:
+    return stat.S_ISLNK(mode_of(path, follow_symlinks=False))
 
 
 def _place_first(draft: str, path: Path) -> None:
     try:
         os.link(draft, path)
     except OSError:
-        if not path.exists():  # Some file systems have no hard links.
+        if not mode_of(path):  # Some file systems have no hard links.
             os.replace(draft, path)
             return
     os.unlink(draft)
@@ -172,7 +183,7 @@ def _place_first(draft: str, path: Path) -> None:
 def make_folder(path: Path) -> None:
     """A new folder's name is synced too, or a power cut could take it and the keys in it."""
     try:
-        missing = [folder for folder in (path, *path.parents) if not folder.exists()]
+        missing = [folder for folder in (path, *path.parents) if not mode_of(folder)]
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
         for folder in missing:
             sync_folder(folder.parent)
@@ -188,7 +199,9 @@ def write_key(path: Path, key: SigningKey, durable: bool = True, replace: bool =
 
 def read_key(path: Path) -> SigningKey:
     text = read_text(path).strip()
-    if others_can_read(path):
+    with reading(path):
+        exposed = others_can_read(path)
+    if exposed:
         raise SetupError(
             f"other users can read the secret key {path}; run: chmod 600 {shlex.quote(str(path))}"
         )

@@ -18,7 +18,6 @@
 `config.toml` is written last, so a folder that has it is whole.
 """
 
-import os
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from functools import cached_property
@@ -31,6 +30,7 @@ from hearthnet.crypto.signing import ID_BYTES, SigningKey
 from hearthnet.ledger.records import Genesis
 from hearthnet.net.dialling import DIRECT
 from hearthnet.net.names import Target
+from hearthnet.net.paths import mode_of
 from hearthnet.net.scope import Scope
 from hearthnet.net.sockets import split_address
 from hearthnet.net.sqlite_file import read_values
@@ -101,18 +101,24 @@ class Folder:
 
     @property
     def paused(self) -> bool:
-        return os.path.lexists(self.path / "paused")
+        """A disk that can't tell doesn't lift a pause."""
+        try:
+            return bool(mode_of(self.path / "paused", follow_symlinks=False))
+        except OSError:
+            return True
 
     def set_paused(self, paused: bool) -> None:
         with writing(path := self.path / "paused"):
             if not paused:
                 path.unlink(missing_ok=True)
-            elif not self.paused:
+            elif not mode_of(path, follow_symlinks=False):
                 write_file(path, b"")
 
     def ask(self, path: str, kind: type[T], seconds: float = _LOCAL_SECONDS, body: Any = None) -> T:
         """What the running node replies. Raises OSError, or msgspec's DecodeError."""
-        reply = fetch(f"http://{self.config.http}{path}", seconds, self.config.api_key, body)
+        if not self.lock.holder():
+            raise OSError("it is not running")
+        reply = fetch(f"http://{self.config.http}{path}", seconds, self.config.api_key, body, self.key.id)
         return msgspec.json.decode(reply, type=kind)
 
     @cached_property
@@ -172,7 +178,7 @@ class Folder:
     @cached_property
     def genesis(self) -> Genesis:
         genesis = read_genesis(self.genesis_path)
-        if self.network_path.exists() and read_text(self.network_path).strip() != genesis.network().hex():
+        if exists(self.network_path) and read_text(self.network_path).strip() != genesis.network().hex():
             raise SetupError(
                 f"{self.genesis_path} was edited, which makes another network; delete it and --join again"
             )
@@ -188,7 +194,7 @@ class Folder:
 
     @cached_property
     def invitation(self) -> bytes:
-        if not self.invitation_path.exists():
+        if not exists(self.invitation_path):
             return b""
         try:
             return bytes.fromhex(read_text(self.invitation_path))
@@ -197,11 +203,11 @@ class Folder:
 
     @property
     def checkpoint(self) -> bytes:
-        return read_bytes(self.checkpoint_path) if self.checkpoint_path.exists() else b""
+        return read_bytes(self.checkpoint_path) if exists(self.checkpoint_path) else b""
 
     @property
     def mark(self) -> bytes:
-        return read_bytes(self.mark_path) if self.mark_path.exists() else b""
+        return read_bytes(self.mark_path) if exists(self.mark_path) else b""
 
     def stored(self, key: bytes) -> bytes | None:
         """From the store, whose node may be running. Raises StoreError."""
@@ -218,14 +224,19 @@ class Folder:
             self.config = config
             self._unsaved |= changes
 
-    def save_changes(self, only: Collection[str] | None = None) -> None:
-        if changes := {name: value for name, value in self._unsaved.items() if only is None or name in only}:
-            text, saved = read_text(self.config_path), read_settings(self.config_path)
-            if text == render_config(make_config(saved, self.config_path)):
-                self._save(render_config(make_config(saved | changes, "options")), True)
-            else:
-                self._save(amend_config(text, changes), True)
-            self._unsaved = {name: value for name, value in self._unsaved.items() if name not in changes}
+    def save_changes(self) -> None:
+        self.save_settings(self._unsaved)
+        self._unsaved = {}
+
+    def save_settings(self, changes: Mapping[str, Any]) -> None:
+        """A file that has these values already is left alone, so it may be read-only."""
+        if not changes:
+            return
+        text, settings = read_text(self.config_path), read_settings(self.config_path)
+        saved = make_config(settings, self.config_path)
+        if (changed := make_config({**settings, **changes}, "options")) != saved:
+            unedited = text == render_config(saved)
+            self._save(render_config(changed) if unedited else amend_config(text, changes), True)
 
     def _save(self, text: str, durable: bool) -> None:
         write_file(self.config_path, text.encode(), secret=True, durable=durable)  # It may hold an API key.
@@ -233,6 +244,6 @@ class Folder:
     def write_invitation(self, invitation: bytes, durable: bool = True) -> None:
         """`--join` may be in the command of every start, and a full disk must not fail that."""
         text = f"{invitation.hex()}\n".encode()
-        if not (self.invitation_path.exists() and read_bytes(self.invitation_path) == text):
+        if not (exists(self.invitation_path) and read_bytes(self.invitation_path) == text):
             write_file(self.invitation_path, text, durable=durable)
         self.invitation = invitation

@@ -20,11 +20,11 @@ from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.state.founding import GenesisError, check_genesis
 from hearthnet.ledger.state.transactions import Invite, well_formed
-from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT, proxy_for
+from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT, named_proxies, proxy_for
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sqlite_file import StoreError
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import MAX_FILE_BYTES, read_text, write_file, write_json
+from hearthnet.node.files import MAX_FILE_BYTES, exists, read_text, write_file, write_json
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.state import has_bypassed, newest_block, note_founding, recovered_at
 
@@ -118,12 +118,16 @@ class _EachHop(BaseHandler):
         # urllib follows only HTTPS_PROXY, and going round the user's proxy would show their address.
         if self._proxy is not None:
             wanted = proxy_for(self._proxy, address.hostname or "", address.port or 443)
-            if wanted and (self._proxy or wanted != getproxies().get("https")):
+            if wanted and (self._proxy or wanted != _download_proxies().get("https")):
                 raise ValueError("it can't go through your proxy")
 
 
+def _download_proxies() -> dict[str, str]:
+    return getproxies() | named_proxies()
+
+
 def _download(url: str, proxy: str | None) -> str:
-    opener = build_opener(_EachHop(proxy), ProxyHandler({} if proxy == DIRECT else None))
+    opener = build_opener(_EachHop(proxy), ProxyHandler({} if proxy == DIRECT else _download_proxies()))
     try:
         with opener.open(url, timeout=_FETCH_SECONDS) as reply:
             text: str = reply.read(MAX_FILE_BYTES).decode("utf-8-sig")
@@ -134,7 +138,7 @@ def _download(url: str, proxy: str | None) -> str:
 
 def check_join_file(folder: Folder, offer: JoinFile) -> None:
     """Refuse a file that is unsound, or is for another network or node than `folder`'s."""
-    if not folder.genesis_path.exists():
+    if not exists(folder.genesis_path):
         try:
             check_genesis(offer.genesis)
         except GenesisError as error:
@@ -156,7 +160,7 @@ def join(folder: Folder, offer: JoinFile, role: str) -> None:
     if offer.invitation and role != "gateway":
         _check_invitation(folder, offer.invitation)
         folder.write_invitation(offer.invitation)
-    if folder.store_path.exists():
+    if exists(folder.store_path):
         _keep_genesis(folder, offer)  # The store is compared with the checkpoint, and that needs it.
     if offer.checkpoint:
         _take_checkpoint(folder, offer, role)
@@ -170,7 +174,7 @@ def needs_no_link(folder: Folder, drafted: int) -> bool:
     A copy is no exception, since it may be the last to have a verdict.
     """
     mark = marks.read(folder.mark)
-    if not (mark.block and folder.genesis_path.exists()) or drafted > recovered_at(folder):
+    if not (mark.block and exists(folder.genesis_path)) or drafted > recovered_at(folder):
         return False
     with suppress(PeerError, StoreError):
         if newest_block(folder, folder.genesis) == mark.block and not folder.stored(disk.RIVAL):
@@ -179,7 +183,7 @@ def needs_no_link(folder: Folder, drafted: int) -> bool:
 
 
 def _keep_genesis(folder: Folder, offer: JoinFile) -> None:
-    if not folder.genesis_path.exists():
+    if not exists(folder.genesis_path):
         note_founding(folder, offer.genesis)
         write_file(folder.network_path, f"{offer.network}\n".encode())
         write_json(folder.genesis_path, offer.genesis)
@@ -209,7 +213,7 @@ def _take_checkpoint(folder: Folder, offer: JoinFile, role: str) -> None:
 
 
 def _last_given(path: Path) -> int:
-    text = read_text(path).strip() if path.exists() else ""
+    text = read_text(path).strip() if exists(path) else ""
     return int(text) if text.isdecimal() else 0
 
 

@@ -2,11 +2,13 @@
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from hearthnet import RELEASE
 from hearthnet.node import metrics
 from hearthnet.node.access import error_reply
+from hearthnet.node.client import NODE_HEADER
 from hearthnet.node.condition import Cause
 from hearthnet.node.needs import census
 from hearthnet.node.service import Service
@@ -15,6 +17,14 @@ from hearthnet.node.verdicts import page_after, verdict_json
 
 def add_routes(app: web.Application, service: Service) -> None:
     ledger = service.program.ledger
+
+    @web.middleware
+    async def only_ours(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if (named := request.headers.get(NODE_HEADER)) and named != service.folder.key.id.hex():
+            return error_reply(
+                421, "another_node", "Another node than the one that you named has this address."
+            )
+        return await handler(request)
 
     async def status(request: web.Request) -> web.Response:
         """The details walk the whole roster, so they come only on request."""
@@ -54,6 +64,7 @@ def add_routes(app: web.Application, service: Service) -> None:
         text = metrics.render(service.figures() | {"ready": condition["ready"]}, RELEASE, causes)
         return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
+    app.middlewares.append(only_ours)
     app.router.add_get("/status", status)
     app.router.add_get("/health", health)
     app.router.add_get("/network", network)

@@ -19,7 +19,7 @@ from hearthnet.net.sqlite_store import SqliteStore
 from hearthnet.net.store import Batch, Store
 from hearthnet.node import copies, system
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import draft_of, read_bytes, write_after, write_file
+from hearthnet.node.files import draft_of, exists, read_bytes, write_after, write_file
 from hearthnet.node.folder import Folder
 
 
@@ -51,7 +51,7 @@ def has_bypassed(folder: Folder, checkpoint: bytes) -> bool:
         with open_state(folder, SocketRuntime(asyncio.get_running_loop())) as store:
             return checkpoints.bypasses(folder.genesis, store, checkpoint)
 
-    return folder.store_path.exists() and system.run(look())
+    return exists(folder.store_path) and system.run(look())
 
 
 def check_state(folder: Folder) -> str:
@@ -95,7 +95,7 @@ def recovered_at(folder: Folder) -> int:
 def note_keys(folder: Folder, new: bool, before_joining: bool) -> None:
     """See that a relay's folder has a mark, which says whether its key may have voted elsewhere."""
     mark = marks.read(folder.mark)
-    whole = folder.mark or (folder.config_path.exists() and folder.store_path.exists())
+    whole = folder.mark or (exists(folder.config_path) and exists(folder.store_path))
     if new:
         _write_mark(folder, Mark())
     elif not whole or mark.node not in (b"", folder.key.id):
@@ -105,7 +105,7 @@ def note_keys(folder: Folder, new: bool, before_joining: bool) -> None:
 def note_founding(folder: Folder, genesis: Genesis) -> None:
     """Restored keys whose card is older than the network have lost nothing of it."""
     mark = marks.read(folder.mark)
-    restored = mark.loss is Loss.BLOCKS and not mark.block and not folder.store_path.exists()
+    restored = mark.loss is Loss.BLOCKS and not mark.block and not exists(folder.store_path)
     if restored and 0 < mark.written < genesis.time and not copies.is_copy(folder, mark):
         _write_mark(folder, Mark())
 
@@ -115,14 +115,14 @@ def _write_mark(folder: Folder, mark: Mark, dated: bool = True) -> None:
 
 
 def _as_file(folder: Folder, mark: Mark, dated: bool = True) -> bytes:
-    node = folder.key.id if folder.key_path.exists() else b""
+    node = folder.key.id if exists(folder.key_path) else b""
     return marks.pack(replace(mark, written=int(1000 * time.time()) if dated else 0, node=node))
 
 
 def _keep_drafted_vote(folder: Folder, store: Store) -> None:
     """A power cut may have left a vote to finalize in the mark's draft, which the next write overwrites."""
     path = draft_of(folder.mark_path)
-    if path.exists() and (draft := marks.unpack(read_bytes(path))) and draft.finalizing:
+    if exists(path) and (draft := marks.unpack(read_bytes(path))) and draft.finalizing:
         mark = _trusted_mark(folder, store)
         # Guard: test_a_vote_to_finalize_outlasts_a_power_cut_that_takes_the_store_and_the_last_rename
         if _only_votes(mark, draft):

@@ -28,6 +28,7 @@ from hearthnet.net.store import MemoryStore
 from hearthnet.node import system
 from hearthnet.node.condition import Contact, Problem, assess, assess_network
 from hearthnet.node.errors import SetupError
+from hearthnet.node.files import exists
 from hearthnet.node.folder import Folder
 from hearthnet.node.service import wait_until
 from hearthnet.node.state import trust_checkpoint
@@ -102,9 +103,7 @@ class Visit:
             leased = await self.follow()
         if not leased:
             problem = assess_network(self.folder, self.ledger, self.contact(), None)[0]
-            raise SetupError(
-                "\n".join(problem.lines()) if self.folder.genesis_path.exists() else problem.text
-            )
+            raise SetupError("\n".join(problem.lines()) if exists(self.folder.genesis_path) else problem.text)
 
     async def problems(self, spare_seats: int | None) -> list[Problem]:
         """Those that can be seen from outside the node, once `follow` has ended."""

@@ -1,0 +1,68 @@
+"""Which of two values of a setting restricts a node more.
+
+A start saves the stricter of its old and new settings before it dials, and the new ones once it runs. So one
+that fails keeps each restriction that it was given, and lifts none.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any, TypeVar
+
+from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT
+from hearthnet.node.access import is_loopback
+from hearthnet.node.config import Config, is_every_interface, is_within_hours
+from hearthnet.overlay.wire.shares import THRESHOLD
+
+T = TypeVar("T")
+
+
+def _old(old: T, new: T) -> T:
+    """For a setting that restricts nothing."""
+    return old
+
+
+def _cap(none: float, old: float, new: float) -> float:
+    return min(old, new, key=lambda cap: (cap == none, cap))
+
+
+def _shared(old: tuple[str, ...], new: tuple[str, ...]) -> tuple[str, ...]:
+    return tuple(each for each in old if each in new)
+
+
+def _entries(old: tuple[str, ...], new: tuple[str, ...]) -> tuple[str, ...]:
+    """None means any relay. The old ones that a new list leaves out are no longer trusted."""
+    return shared if len(set(shared := _shared(old, new))) >= THRESHOLD else new or old
+
+
+def _proxy(old: str, new: str) -> str:
+    return min(new, old, key=lambda proxy: (proxy == DIRECT, proxy == FROM_ENVIRONMENT))
+
+
+def _hours(old: str, new: str) -> str:
+    cuts = any(is_within_hours(old, at) and not is_within_hours(new, at) for at in range(24 * 60))
+    return new if cuts else old
+
+
+STRICTER: dict[str, Callable[[Any, Any], Any]] = {
+    **dict.fromkeys(("version", "log_level", "aliases", "drain_seconds", "address"), _old),
+    **dict.fromkeys(("model", "weights", "cache_tokens", "profile"), _old),
+    **dict.fromkeys(("audit_always", "private_cache", "members_only", "whole_answers"), max),
+    **dict.fromkeys(("private_addresses", "max_streams", "disk_gb"), min),
+    **dict.fromkeys(("threads", "memory_gb", "daily_gb", "upload_mbit"), partial(_cap, 0)),
+    **dict.fromkeys(("allowed_origins", "trusted_jurors"), _shared),
+    "gpu_layers": partial(_cap, -1),
+    "cache": partial(min, key=("private", "shared", "own", "public").index),
+    "api_key": lambda old, new: new or old,
+    "http": partial(max, key=is_loopback),
+    "listen": partial(min, key=lambda address: not address or is_every_interface(address)),
+    "entries": _entries,
+    "proxy": _proxy,
+    "hours": _hours,
+}
+"""Each takes the old value and the new. Where each forbids something that the other allows, the new wins."""
+
+
+def restrictions(old: Config, new: Config) -> dict[str, Any]:
+    """The changes that make `old` as strict as `new`."""
+    values = {name: STRICTER[name](getattr(old, name), getattr(new, name)) for name in old.__struct_fields__}
+    return {name: value for name, value in values.items() if value != getattr(old, name)}

@@ -27,6 +27,7 @@ from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import JoinFile, pack_link, read_source
+from hearthnet.node.strictness import STRICTER
 from hearthnet.node.visit import Visit
 from hearthnet.relay.reach import Founding
 
@@ -120,8 +121,6 @@ def test_a_failed_start_keeps_the_stricter_of_each_setting(role, old, new, kept)
 
 
 def test_every_setting_has_a_rule_for_the_stricter_value():
-    from hearthnet.node.strictness import STRICTER
-
     assert set(STRICTER) == {name for kind in KINDS.values() for name in kind.__struct_fields__}
 
 

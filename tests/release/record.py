@@ -3,8 +3,8 @@
     git worktree add ../release 8cf4654 && make -C ../release demo
     ../release/.venv-make/bin/python tests/release/record.py
 
-0.1.0 is 707f28b, 0.3.0 is 46d3afd and 0.4.0 is 12d39c3e. `folders.tar.xz` holds three folders of that
-release's `hearthnet devnet`, killed after a conviction.
+0.1.0 is 707f28b, 0.3.0 is 46d3afd, 0.4.0 is 12d39c3e and 0.5.0 is 636448a9. `folders.tar.xz` holds three
+folders of that release's `hearthnet devnet`, killed after a conviction.
 """
 
 import lzma

@@ -14,6 +14,7 @@ from hearthnet.gateway.outcome import AuditState
 from hearthnet.gateway.refusals import NO_LEASE
 from hearthnet.gateway.web import queries
 from hearthnet.ledger.records import UNANSWERED_PROBES, Standing, Verdict
+from hearthnet.node.files import ensure_key
 from tests.gateway.api.front import HOST, LOST, complete, sleep_through_a_ban
 
 pytestmark = pytest.mark.real
@@ -43,6 +44,7 @@ def test_the_folder_gives_the_address_and_key(open_front, tmp_path, capsys, key)
     front = open_front(api_key=key)
     settings = f'role="gateway"\nhttp="127.0.0.1:{front.port}"\napi_key="{key}"'
     (tmp_path / "config.toml").write_text(settings, encoding="utf-8")
+    ensure_key(tmp_path / "node.key")
     assert main(["chat", "--dir", str(tmp_path), "Hi"]) == 0
     assert main(["chat", "--url", front.url, "Hi"]) == 1
     assert "api_key" in capsys.readouterr().err

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from hearthnet.gateway.outcome import Options
 from hearthnet.host.borrowed import BURST_BYTES, MAX_WAITING, SEARCH_SECONDS
 from hearthnet.lab.bench.workload import prose
+from hearthnet.ledger.bulletin import TAG_BYTES
 from hearthnet.models.engine import KEEP_SECONDS
 from hearthnet.models.request import Message
 from hearthnet.overlay.client.exchange import Exchange
@@ -54,8 +55,8 @@ def tokens_read(network):
 
 
 def holders(network):
-    (tag,) = network.gateway.ledger.roster.bulletin
-    return tag, [host for host in network.hosts.values() if host.texts.copy(tag)]
+    (key,) = {text.key for host in network.hosts.values() for text in host.texts._held.values()}
+    return key, [host for host in network.hosts.values() if host.texts.copy(key)]
 
 
 def next_step(reading, result):
@@ -87,36 +88,22 @@ def test_an_entry_does_not_see_the_length_of_a_listed_text_when_its_slots_are_fu
 
 
 def test_a_slot_that_has_yet_to_get_its_text_is_not_sent_it(monkeypatch):
-    tag, held = holders(network := listed_town(tools=False))
-    slot = next(host for host in held if host.texts.is_slot(tag))
+    key, held = holders(network := listed_town(tools=False))
+    slot = next(host for host in held if host.texts.is_slot(key[:TAG_BYTES]))
     network.gateway.auditor.usable = lambda host: host.id == slot.key.id
-    slot.texts._forget(tag)
+    slot.texts._forget(key[:TAG_BYTES])
     sizes = uploads(network, monkeypatch)
     completed(network, network.ask(agent("Where?", tools=False)))
     assert max(sizes) < 2000
 
 
-KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is kept while the ration runs low")
-
-
-@pytest.mark.parametrize("spent", [0, pytest.param(0.6, marks=KEPT)])
+@pytest.mark.parametrize("spent", [0, 0.6])
 def test_a_prompt_without_tools_leaves_no_text_with_the_host_that_fetched_it(spent):
-    tag, held = holders(network := without_holders(listed_town(tools=False, audit_rate=0.0)))
+    key, held = holders(network := without_holders(listed_town(tools=False, audit_rate=0.0)))
     for host in network.hosts.values():
         host.borrowed._ration.take(spent * BURST_BYTES, host.runtime.now())
     completed(network, network.ask(agent("Where?", tools=False)))
-    assert [host for host in network.hosts.values() if host.borrowed.copy(tag)] == held
-
-
-def test_a_stranger_cannot_spend_a_hosts_ration_by_having_it_fetch_one_text_again_and_again():
-    tag, held = holders(network := listed_town(tools=False))
-    borrowed, got = next(host for host in network.hosts.values() if host not in held).borrowed, []
-    borrowed._fetch = lambda holder, tag, done: done(held[0].texts.copy(tag))
-    for _ in range(BURST_BYTES // TOKENS):
-        if not borrowed.fetch(tag, ready := lambda: got.append(borrowed.copy(tag)), keep=False):
-            ready()
-        network.world.run(0.002)
-    assert len(got) == BURST_BYTES // TOKENS and all(got)
+    assert [host for host in network.hosts.values() if host.borrowed.copy(key)] == held
 
 
 def test_a_host_whose_ration_strangers_have_spent_is_not_late_and_adds_no_reader():
@@ -129,16 +116,29 @@ def test_a_host_whose_ration_strangers_have_spent_is_not_late_and_adds_no_reader
     assert (counters["attempts_total"] - before, counters.get("attempts_late_total", 0)) == (1, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A fetch has time for one silent holder")
 def test_two_slots_that_ignore_fetches_make_no_honest_host_late():
-    tag, held = holders(network := without_holders(listed_town(tools=False)))
-    silent = {host.key.id for host in held if host.texts.is_slot(tag)}
+    key, held = holders(network := without_holders(listed_town(tools=False)))
+    silent = {host.key.id for host in held if host.texts.is_slot(key[:TAG_BYTES])}
     for host in network.hosts.values():
         host.borrowed._fetch = lambda holder, *rest, plain=host.borrowed._fetch: (
             holder.id in silent or plain(holder, *rest)
         )
     completed(network, network.ask(agent("Where?", tools=False)))
     assert not network.gateway.counters().get("attempts_late_total")
+
+
+@pytest.mark.parametrize("slot", [True, False])
+def test_a_host_whose_every_fetch_is_ignored_asks_for_the_text_and_is_not_late(slot):
+    key, held = holders(network := listed_town(tools=False, audit_rate=0.0))
+    tag = key[:TAG_BYTES]
+    host = next(
+        each for each in network.hosts.values() if (each.texts.is_slot(tag) if slot else each not in held)
+    )
+    network.gateway.auditor.usable = lambda each: each.id == host.key.id
+    host.borrowed._fetch = host.texts._fetch = lambda *given: None
+    host.texts._forget(tag)
+    completed(network, network.ask(agent("Where?", tools=False)))
+    assert not network.gateway.counters().get("attempts_late_total") and host.texts.is_slot(tag) == slot
 
 
 def test_a_text_that_no_holder_gives_costs_a_prompt_no_further_reader():
@@ -179,7 +179,7 @@ def test_a_circle_that_has_lost_the_conversation_is_still_not_sent_its_listed_te
 @pytest.mark.parametrize("hostile", ["silent", "forging"])
 def test_one_honest_holder_is_enough(monkeypatch, hostile):
     network = listed_town()
-    tag, (honest, *others) = holders(network)
+    key, (honest, *others) = holders(network)
     for host in others:
         if hostile == "silent":
             network.machines[host.key.id].pause()
@@ -187,10 +187,10 @@ def test_one_honest_holder_is_enough(monkeypatch, hostile):
             host.copies.answer = lambda order, text, plain=host.copies.answer: plain(
                 order, agent("?", "false")
             )
-    borrower, done = next(host for host in network.hosts.values() if not host.texts.copy(tag)), []
-    borrower.borrowed.fetch(tag, lambda: done.append(borrower.borrowed.copy(tag)))
+    borrower, done = next(host for host in network.hosts.values() if not host.texts.copy(key)), []
+    borrower.borrowed.fetch(key, lambda: done.append(borrower.borrowed.copy(key)))
     network.world.run(SEARCH_SECONDS)
-    assert done == [honest.texts.copy(tag)] and not borrower.texts.copy(tag)
+    assert done == [honest.texts.copy(key)] and not borrower.texts.copy(key)
 
 
 def test_a_call_is_released_though_no_holder_gives_its_text():
@@ -201,10 +201,10 @@ def test_a_call_is_released_though_no_holder_gives_its_text():
 
 
 def test_only_so_many_wait_for_texts_and_none_for_one_that_is_not_listed():
-    tag, held = holders(network := listed_town())
+    key, held = holders(network := listed_town())
     borrowed, done = next(host for host in network.hosts.values() if host not in held).borrowed, []
-    assert borrowed.fetch(bytes(len(tag)), done.clear) is None
-    *cancels, refused = (borrowed.fetch(tag, lambda n=n: done.append(n)) for n in range(MAX_WAITING + 1))
+    assert borrowed.fetch(bytes(len(key)), done.clear) is None
+    *cancels, refused = (borrowed.fetch(key, lambda n=n: done.append(n)) for n in range(MAX_WAITING + 1))
     cancels[0]()
     network.world.run(1)
     assert refused is None and done == list(range(1, MAX_WAITING))
@@ -217,15 +217,15 @@ def test_a_juror_reads_a_listed_text_once_for_all_conversations_and_then_forgets
     read = [now - then for now, then in zip(tokens_read(network), before, strict=True)]
     assert max(read) < 2 * TOKENS < sum(read) / 4
     network.world.run(KEEP_SECONDS)
-    tag, held = holders(network)
+    key, held = holders(network)
     others = [host for host in network.hosts.values() if host not in held]
-    assert not any(host.borrowed.copy(tag) or len(host.engine.cache) for host in others)
+    assert not any(host.borrowed.copy(key) or len(host.engine.cache) for host in others)
 
 
 def test_a_private_prompt_leaves_no_listed_text_with_its_jurors():
-    tag, held = holders(network := listed_town())
+    key, held = holders(network := listed_town())
     completed(network, network.ask(agent("Where?"), Options(cache="private")))
-    assert [host for host in network.hosts.values() if host.borrowed.copy(tag)] == held
+    assert [host for host in network.hosts.values() if host.borrowed.copy(key)] == held
     assert all(host in held for host in network.hosts.values() if host.engine.cache.pins)
 
 

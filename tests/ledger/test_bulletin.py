@@ -14,12 +14,14 @@ from hearthnet.ledger.bulletin import (
     Widened,
     Wish,
 )
-from hearthnet.ledger.roster import CHANGES
+from hearthnet.ledger.roster import CHANGES, offering
 from hearthnet.ledger.state import slots
 from hearthnet.ledger.state.book import Book
-from hearthnet.ledger.state.transactions import FRESH_MS, Reserve, Wishes
+from hearthnet.ledger.state.transactions import FRESH_MS, Expel, Reserve, Wishes
 from hearthnet.net.wire import encode
-from tests.ledger.book_rig import MODEL, Rig, names
+from hearthnet.routing.hosts import Pool
+from hearthnet.routing.slots import Slots
+from tests.ledger.book_rig import MODEL, Rig, key, names
 
 TAG, TEXT = b"part", b"the text"
 LIST, WIDEN, RIVAL = Wish(TAG, TEXT), Wish(TAG, TEXT, 1), Wish(TAG, b"a variant")
@@ -44,11 +46,61 @@ def listed(epoch_seconds=1e6):
     return rig
 
 
-def test_each_wish_adds_its_slots_once():
+def pool(rig):
+    return Pool(list(filter(offering, rig.roster.hosts())))
+
+
+def slot_names(rig, tag=TAG, further=0, hosts=8):
+    dealt, named = (
+        Slots(pool(rig), rig.roster.bulletin[tag], rig.time),
+        {key(h).id: h for h in names("h", hosts)},
+    )
+    return [named[dealt.slot(number).id] for number in range(dealt.width + further)]
+
+
+def widener(rig):
+    *present, coming = slot_names(rig, further=1)
+    return next(host for host in present if host != coming)
+
+
+def test_each_wish_adds_one_slot_once():
     rig = listed()
-    rig.block(request := asking(rig, "h0", WIDEN, WIDEN), asking(rig, "h1", Wish(TAG, TEXT, 3)))
-    assert width(rig) == 7
-    assert not rig.block(request).changes and width(rig) == 7
+    rig.block(request := asking(rig, widener(rig), Wish(TAG, TEXT, SLOT_BURST)))
+    assert width(rig) == 3
+    assert not rig.block(request).changes and width(rig) == 3
+
+
+def test_no_members_wishes_raise_its_share_of_a_texts_slots():
+    rig = Rig(hosts=40, epoch_seconds=1e6)
+    for number, host in enumerate(3 * names("h", 40)):
+        rig.block(asking(rig, host, Wish(tag := number.to_bytes(4), TEXT, 4)), seconds=20)
+        assert len(before := slot_names(rig, tag, hosts=40)) == 2
+        rig.block(asking(rig, host, *[Wish(tag, TEXT, 1)] * 4), seconds=20)
+        assert slot_names(rig, tag, hosts=40).count(host) == before.count(host)
+
+
+def test_the_epoch_in_which_a_text_is_listed_does_not_decide_its_first_slots():
+    def first_slots(epochs):
+        (rig := Rig()).next_epoch(epochs)
+        rig.block(asking(rig, "h0", LIST))
+        return tuple(slot_names(rig))
+
+    assert len(set(map(first_slots, range(1, 5)))) == 1
+
+
+def test_the_ledger_draws_slots_from_the_same_members_as_gateways_do():
+    rig = listed(epoch_seconds=600.0)
+    for step in (
+        lambda: rig.leave("h3"),
+        lambda: rig.block(rig.joining("uninvited")),
+        rig.next_epoch,
+        lambda: rig.decree(Expel(rig.node("h5").operator)),
+        lambda: rig.block(rig.joining("h3")),
+        lambda: rig.next_epoch(4),
+    ):
+        step()
+        drawn, seen = rig.book._draft(rig.time).ring(MODEL.name), pool(rig).members
+        assert [(h.id, h.position) for h in drawn] == [(h.id, h.position) for h in seen] != []
 
 
 def test_only_a_serving_member_host_is_heard_and_only_with_a_fresh_wish():
@@ -64,16 +116,19 @@ def test_only_a_serving_member_host_is_heard_and_only_with_a_fresh_wish():
 def test_only_hosts_of_its_model_widen_or_renew_a_text():
     rig = listed()
     before, outsider = rig.roster.bulletin[TAG], replace(rig.node("h1"), model="another")
-    after, _ = slots.grant(rig.roster, outsider, Allowance(), WIDEN, rig.time + 600 * LIFE_SECONDS)
+    after, _ = slots.grant(
+        rig.roster, [outsider], outsider, Allowance(), WIDEN, rig.time + 600 * LIFE_SECONDS
+    )
     assert after == replace(before, ends=after.ends) and after.ends < before.ends
 
 
 def test_a_host_adds_only_its_allowance_however_often_it_asks():
-    rig = listed()
-    began = rig.time
+    (rig := Rig(hosts=100, epoch_seconds=1e6)).block(asking(rig, "h0", LIST))
+    first, second, *further = slot_names(rig, further=30, hosts=100)
+    began, host = rig.time, second if first in further else first
     for _ in range(200):
-        rig.block(asking(rig, "h1", *[Wish(TAG, TEXT, 3)] * SLOT_BURST), seconds=5)
-    added = (rig.book._tables.accounts[rig.node("h1").id].slots_paid - began) // SLOT_COST_MS
+        rig.block(asking(rig, host, *[Wish(TAG, TEXT, 3)] * SLOT_BURST), seconds=5)
+    added = (rig.book._tables.accounts[rig.node(host).id].slots_paid - began) // SLOT_COST_MS
     assert SLOT_BURST < width(rig) <= added <= SLOT_BURST + (rig.time - began) // SLOT_COST_MS
 
 
@@ -91,7 +146,8 @@ def test_a_member_that_lists_all_the_junk_it_can_still_renews(monkeypatch):
 
 def test_a_text_narrows_with_time_and_then_leaves_the_bulletin():
     rig = listed(epoch_seconds=LIFE_SECONDS / 4)
-    rig.block(*(asking(rig, host, WIDEN, WIDEN) for host in names("h", 8)))
+    for _ in range(16):
+        rig.block(asking(rig, widener(rig), WIDEN))
     widths = [
         width(rig, later=seconds) for seconds in range(0, 8 * HALF_LIFE_SECONDS, HALF_LIFE_SECONDS // 10)
     ]

@@ -7,11 +7,12 @@ import pytest
 from hearthnet.host.texts import Texts
 from hearthnet.lab.scripted import ScriptedLedger, host_record
 from hearthnet.lab.world import World
+from hearthnet.ledger import ring
 from hearthnet.ledger.bulletin import GRAINS, LEAST_WIDTH, Listing, Widened
 from hearthnet.ledger.roster import Departed, Listed
 from hearthnet.models.standin import STANDIN
-from hearthnet.routing.hosts import Hosts, Pool
-from hearthnet.routing.slots import Slots, counters
+from hearthnet.routing.hosts import Hosts
+from hearthnet.routing.slots import COUNTERS, Slots, counters
 
 
 class Watched:
@@ -24,8 +25,8 @@ class Watched:
         self.pool, machine = table.pool(STANDIN.name), self.world.machine("host")
         Texts(machine, self.ledger, table, self.host.id, None, None, lambda _, tag, __: self.sought.add(tag))
         self.advance(
-            Listing(number.to_bytes(4), b"text", STANDIN.name, b"", 0, ends=1, grains=width * GRAINS)
-            for number, width in enumerate(widths)
+            Listing(n.to_bytes(4), b"text", STANDIN.name, b"", 0, ends=1, grains=width * GRAINS, public=True)
+            for n, width in enumerate(widths)
         )
 
     def advance(self, changes):
@@ -60,17 +61,17 @@ def test_a_host_finds_each_duty_that_churn_and_widening_bring(uninvited):
             network.widen(tag)
         if step % 15 == 0:
             assert network.sought >= network.duties()
-    assert len(first) < len(network.sought) < 60
+    assert not network.sought if 0 in uninvited else len(first) < len(network.sought) < 60
 
 
 def test_a_host_looks_at_no_slot_when_a_far_host_leaves_and_at_one_when_a_text_gains_one(monkeypatch):
     network, looks = Watched(1000, [100] * 10), []
-    leads = Pool.leads
-    monkeypatch.setattr(Pool, "leads", lambda *arguments: looks.append(1) or leads(*arguments))
+    has_slot = ring.has_slot
+    monkeypatch.setattr(ring, "has_slot", lambda *given: looks.append(given[2]) or has_slot(*given))
     network.advance([Departed(network.farthest().number)])
     assert not looks
     network.widen(min(network.bulletin.keys() - network.sought))
-    assert len(looks) == 1
+    assert len([number for number in looks if number >= COUNTERS]) == 1 and len(looks) <= 1 + COUNTERS
 
 
 def test_a_host_finds_a_text_that_a_far_hosts_leaving_has_made_every_hosts_duty():

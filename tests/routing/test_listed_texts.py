@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.gateway.outcome import Options
+from hearthnet.host.borrowed import Borrowed
 from hearthnet.host.texts import Texts
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.world import World
@@ -210,8 +211,8 @@ def test_a_slot_restores_what_is_left_out_of_any_request_and_nothing_from_anothe
     sent, omitted = SentHistories(runtime).abridge(terms, b"salt", (tag, end))
     assert len(encode(sent)) < len(encode(terms)) - 0.9 * end.end
     restore = partial(HeldHistories(runtime).restore, sent, b"salt", omitted)
-    assert restore({tag: end.cut(request)}.get) == terms
-    assert restore({}.get) is restore({tag: chat(DOCUMENT)}.get) is None
+    assert restore({omitted.listed: end.cut(request)}.get) == terms
+    assert restore({}.get) is restore({omitted.listed: chat(DOCUMENT)}.get) is None
 
 
 def test_a_listed_text_is_not_uploaded_unless_its_slot_has_lost_it(monkeypatch):
@@ -222,6 +223,7 @@ def test_a_listed_text_is_not_uploaded_unless_its_slot_has_lost_it(monkeypatch):
     network.finish(reading := network.ask(application(1)))
     assert reading.text == right_answer(application(1)) and reading.endings[0].cached_tokens > 1900
     assert sum(sizes) < 500
-    monkeypatch.setattr(Texts, "copy", lambda *given: None)
+    monkeypatch.setattr(Texts, "hand_on", lambda *given: None)
+    monkeypatch.setattr(Borrowed, "copy", lambda *given: None)
     network.finish(reading := network.ask(application(2)))
     assert reading.text == right_answer(application(2)) and sizes[-1] > 8000

@@ -20,9 +20,8 @@ from hearthnet.models import sharing
 from hearthnet.models.outline import Outline
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Message, Request
-from hearthnet.net.wire import encode
 from hearthnet.overlay.wire.messages import Copy
-from hearthnet.routing.hosts import UNINVITED_SHARE, Pool
+from hearthnet.routing.hosts import Pool
 from hearthnet.routing.slots import Slots
 from tests.gateway.rig import right_answer, town
 
@@ -97,7 +96,7 @@ def test_public_covers_only_tools_and_system_messages(sizes):
     network = declared(pasted, **sizes)
     assert 512 < hits(network, pasted) < 700
     (tag,) = network.gateway.ledger.roster.bulletin
-    copies = {host.texts.copy(tag) for host in network.hosts.values()} - {None}
+    copies = {host.texts.hand_on(Copy(tag, bytes(32))) for host in network.hosts.values()} - {None}
     assert copies == {Request("standin", (application(0)[0], Message("user", "\0")), 0)}
 
 
@@ -131,16 +130,14 @@ def test_free_keys_cannot_be_tried_until_they_win_a_chosen_texts_slot():
         pool.add(key)
         won |= {slots for slots in texts if slots.slot(0) == key}
         pool.remove(key)
-    assert len(won) <= UNINVITED_SHARE * len(texts)
+    assert not won
 
 
-@pytest.mark.parametrize(
-    ("members", "uninvited", "share"), [(57, 3, 0.05), (40, 40, 0.1), (6, 54, 0.7), (0, 20, 1)]
-)
-def test_uninvited_hosts_have_their_share_of_slots_and_every_host_knows_its_own(members, uninvited, share):
+@pytest.mark.parametrize(("members", "uninvited"), [(57, 3), (40, 40), (6, 54)])
+def test_only_members_are_slots_and_every_host_knows_its_own(members, uninvited):
     pool = pool_of(members, uninvited)
     texts, hosts = [dealt(pool, text) for text in range(2000)], list(pool.ranked(bytes(16)))
-    assert sum(not slots.slot(0).member for slots in texts) / len(texts) == pytest.approx(share, abs=0.025)
+    assert all(slots.slot(0).member and slots.slot(1).member for slots in texts)
     for slots in texts[:50]:
         assert {host for host in hosts if host in slots} == {slots.slot(0), slots.slot(1)}
 
@@ -160,7 +157,6 @@ def test_a_text_that_every_holder_has_lost_is_given_notice_and_its_next_declarat
     assert all(host.engine.cache.pins for host in network.hosts.values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Hosts ask only the numbered slots for a copy")
 def test_one_declaration_restores_a_lost_text_to_all_where_every_host_is_a_slot():
     network, pinning = declared(hosts=8, relays=4, gateways=2), []
     for _ in range(8):
@@ -173,17 +169,14 @@ def test_one_declaration_restores_a_lost_text_to_all_where_every_host_is_a_slot(
     assert pinning == [8] * 8
 
 
-def test_only_a_host_that_signs_is_sent_a_copy_and_only_its_ration():
-    network = declared(hosts=6, relays=4, gateways=1)
-    (tag,), (holder, asker, other, *_) = network.gateway.ledger.roster.bulletin, network.hosts.values()
+def test_each_text_and_all_together_get_only_a_ration_of_a_holders_uplink():
+    copies = next(iter(town(hosts=6, relays=4).hosts.values())).copies
 
-    def sent(named, signer):
-        order = Copy(tag, named.key.id, signer.key.sign(holder.copies._statement(holder.key.id, tag)))
-        return len(holder.copies.answer(order, holder.texts.copy(tag)))
+    def sent(text):
+        return sum(len(copies.answer(Copy(text.to_bytes(4), bytes(32)), RULES)) for _ in range(1500))
 
-    assert not sent(asker, other)
-    assert 2e6 < sum(sent(asker, asker) for _ in range(1500)) < 2.2e6
-    assert sent(other, other) == len(encode(holder.texts.copy(tag)))
+    first, second, *others = map(sent, range(10))
+    assert 4e6 < first == second < 4.4e6 and sum(others) < 9e6
 
 
 def batch(number):
@@ -290,9 +283,10 @@ def test_a_text_is_handed_on_only_once_it_is_listed():
     trial, wishes = Trial(Random(1)), []
     trial.demand._ask = wishes.append
     send(trial, RULES)
-    assert not trial.texts.copy(wishes[0].tag)
+    order = Copy.of(Outline.of(RULES).parts[0].key_under(wishes[0].tag), trial.ledger.host.id)
+    assert not trial.texts.hand_on(order)
     trial.ledger.ask(wishes[0])
-    assert trial.texts.copy(wishes[0].tag)
+    assert trial.texts.hand_on(order)
 
 
 def test_a_guess_that_is_pinned_under_a_made_up_tag_is_never_tried():

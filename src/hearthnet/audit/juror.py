@@ -89,9 +89,9 @@ READING_LANES = 32
 class ListedTexts(Protocol):
     """As `host.borrowed.Borrowed`."""
 
-    def copy(self, tag: bytes) -> Request | None: ...
+    def copy(self, key: bytes) -> Request | None: ...
 
-    def fetch(self, tag: bytes, ready: Callable[[], object]) -> Cancel | None: ...
+    def fetch(self, key: bytes, ready: Callable[[], object]) -> Cancel | None: ...
 
     def pin(self, request: Request, placement: Placement) -> None: ...
 
@@ -176,8 +176,8 @@ class Juror:
             self._fetching.pop(id(petition), None)
             stops[-1]()
 
-        tag = petition.omitted.listed if petition.omitted else None
-        if not (tag and (stop := self.texts.fetch(tag, ready))):
+        key = petition.omitted.listed if petition.omitted else None
+        if not (key and (stop := self.texts.fetch(key, ready))):
             return self._restore(petition, reply)
         stops = [stop]
         if isinstance(petition, Hearing):

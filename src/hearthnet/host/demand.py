@@ -29,6 +29,7 @@ from hearthnet.models.placement import Placement
 from hearthnet.models.request import Request
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
+from hearthnet.routing.hosts import Hosts
 
 # So many gateways that drew the lot list a text.
 SIGHTINGS = 3
@@ -94,11 +95,11 @@ class Demand:
             return False
         if new := bool(gateway) and tag + gateway not in self._counted:
             self._counted[tag + gateway] = None
-        self._texts.keep(tag, request, end, uses=new)
+        self._texts.keep(tag, request, end, uses=new, public=declared)
+        if not entry or entry.due_at(time, declared):
+            self._ask_once(Wish(tag, end.name, public=declared))
         if new and not covered and self._is_close(tag):
             self._ask(Wish(tag, end.name, 1))
-        elif not entry or entry.due_at(time):
-            self._ask_once(Wish(tag, end.name))
         return True
 
     def _sight(self, family: Family, gateway: bytes) -> Mark | None:
@@ -128,9 +129,10 @@ class Demand:
 class Petitioner:
     """Gathers a host's wishes into transactions."""
 
-    def __init__(self, runtime: Runtime, ledger: Ledger, key: SigningKey) -> None:
+    def __init__(self, runtime: Runtime, ledger: Ledger, hosts: Hosts, key: SigningKey) -> None:
         self._runtime = runtime
         self._ledger = ledger
+        self._hosts = hosts
         self._key = key
         self._wishes: list[Wish] = []
         self._signed_at = 0
@@ -139,8 +141,9 @@ class Petitioner:
     def ask(self, wish: Wish) -> None:
         """It applies the ledger's rule first, so that strangers can't have it send what would be skipped."""
         roster, time = self._ledger.roster, self._ledger.time
-        host = roster.nodes.get(self._key.id)
-        granted = host and grant(roster, host, self._allowance, wish, time)
+        if not (host := roster.nodes.get(self._key.id)):
+            return
+        granted = grant(roster, self._hosts.pool(host.model).members, host, self._allowance, wish, time)
         if granted and len(self._wishes) < SLOT_BURST:
             _, self._allowance = granted
             if not self._wishes:

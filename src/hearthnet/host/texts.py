@@ -1,10 +1,11 @@
 """The listed texts that a host holds. Slots pin theirs, and a text's counting hosts and sponsor keep a copy.
 
-Whoever should hold a text and lacks it asks the others. That one rule fills new slots, the heirs of hosts
-that have left, and hosts that have restarted.
+A slot gets its text from the first prompt that has it. Only for a text that a user has published do those
+who should hold it ask the others, with no prompt's help.
 
 Invariants:
-- Texts are kept in memory only, and handed on only while the bulletin names them.
+- Texts are kept in memory only, and used only while the bulletin names them.
+- Only its key gets a text, or a hit on its pin. The exception is a copy of one that was published to us.
 - A copy is checked against the bulletin's hash, so it may come from anyone.
 - Only drawn uses rank a pin. Anyone can claim those, so a text that the founders have reserved goes first.
 - A pin's name covers its tag, so the same text under a made-up tag can't touch it.
@@ -13,19 +14,22 @@ Invariants:
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
+from hmac import compare_digest
 from itertools import islice
 from math import inf
 
-from hearthnet.ledger.bulletin import LEAST_WIDTH, NOTICE_SECONDS, Listing, Widened, Wish
+from hearthnet.ledger.bulletin import LEAST_WIDTH, NOTICE_SECONDS, TAG_BYTES, Listing, Widened, Wish
 from hearthnet.ledger.records import Node
+from hearthnet.ledger.ring import surroundings
 from hearthnet.ledger.roster import Change, offering
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import Engine
 from hearthnet.models.outline import Mark, Outline
 from hearthnet.models.request import Request
 from hearthnet.net.runtime import Runtime, Timer, uniform
+from hearthnet.overlay.wire.messages import Copy
 from hearthnet.routing.hosts import Hosts
-from hearthnet.routing.slots import EVERYWHERE_SHARE, Slots, counters, is_counter
+from hearthnet.routing.slots import CLUB_HOSTS, EVERYWHERE_SHARE, Slots, counters, is_counter
 
 REVIEW_SECONDS = 20.0
 # A text is held this long beyond its duty: until the ledger has heard a wish, and gateways the news.
@@ -36,19 +40,22 @@ USES_HALF_LIFE_SECONDS = 3600.0
 MAX_HELD_BYTES = 32 << 20
 # Holders may hear of a listing late, so a search that fails is repeated soon, and then ever more seldom.
 RETRY_SECONDS = 1.0
+# A published text that is lost this long gets notice. Its next declaration renews it, so all look again.
 LOST_SECONDS = 240.0
 
 Fetch = Callable[[Node, bytes, Callable[[Request | None], object]], object]
-"""Asks a host for the text with this tag, and calls back once, later."""
+"""Asks a host for the text with this key, and calls back once, later. A published one needs only its tag."""
 
 
 @dataclass
 class _Text:
     name: bytes
+    key: bytes
     request: Request
     size: int
     head: bytes
     """The pin of a shorter text that it begins with, if that should be here too."""
+    public: bool = False
     kept_until: float = -inf
     pinned_until: float = -inf
     tried: float = -inf
@@ -93,14 +100,15 @@ class Texts:
         ledger.watch(self._on_advance)
         runtime.call_later(REVIEW_SECONDS, self._review)
 
-    def keep(self, tag: bytes, request: Request, end: Mark, uses: int = 0) -> None:
+    def keep(self, tag: bytes, request: Request, end: Mark, uses: int = 0, public: bool = False) -> None:
         """Hold the request's text up to `end`, which is listed or about to be, and count its drawn uses."""
         text, now = self._held.get(tag), self._runtime.now()
         if not text or text.name != end.name:
             self._forget(tag)
             heads = [each for each in Outline.of(request).heads if each.ends[0].end < end.end]
-            head = heads[0].tag + heads[0].ends[0].name if heads else b""
-            text = self._held[tag] = _Text(end.name, end.cut(request), end.end, head)
+            head = heads[0].ends[0].key_under(heads[0].tag) if heads else b""
+            text = self._held[tag] = _Text(end.name, end.key_under(tag), end.cut(request), end.end, head)
+        text.public |= public
         text.uses, text.used, text.kept_until = text.rank(now) + uses, now, now + GRACE_SECONDS
         if uses:
             text.pause = 0.0
@@ -108,30 +116,50 @@ class Texts:
         while sum(each.size for each in self._held.values()) > MAX_HELD_BYTES:
             self._forget(min(self._held, key=lambda tag: (self._held[tag].rank(now), -self._held[tag].size)))
 
-    def copy(self, tag: bytes) -> Request | None:
-        text, entry = self._held.get(tag), self._ledger.roster.bulletin.get(tag)
-        # Guard: test_a_text_is_handed_on_only_once_it_is_listed
-        # Without it: return text.request if text else None
-        return text.request if text and entry and entry.text == text.name else None
+    def fill(self, request: Request, keys: Sequence[bytes]) -> None:
+        """Take from a prompt those of its texts that this host is a slot of, and lacks."""
+        for tag in (key[:TAG_BYTES] for key in keys):
+            if (entry := self.lacks(tag)) and (end := Outline.of(request).end(entry.text)):
+                self.keep(tag, request, end)
 
-    def is_lost(self, tag: bytes) -> bool:
-        """Whether this host should hold the text, and has asked all the others in vain."""
-        return tag in self._missed
+    def lacks(self, tag: bytes) -> Listing | None:
+        """The tag's entry, if this host is a slot that has yet to get the text."""
+        entry, slot = (None, False) if self._listed(tag) else self._duty(tag)
+        return entry if slot else None
+
+    def copy(self, key: bytes) -> Request | None:
+        text = self._listed(key[:TAG_BYTES])
+        return text.request if text and compare_digest(text.key, key) else None
+
+    def hand_on(self, order: Copy) -> Request | None:
+        """The text that another host asks for, if it may have it."""
+        if not (text := self._listed(order.tag)):
+            return None
+        # Guard: test_a_popular_text_goes_to_no_host_without_its_key
+        # Without it: allowed = True
+        allowed = text.public or compare_digest(order.proof, Copy.of(text.key, self._id).proof)
+        return text.request if allowed else None
 
     def is_slot(self, tag: bytes) -> bool:
         return tag in self._held and self._held[tag].pinned_until > -inf
+
+    def _listed(self, tag: bytes) -> _Text | None:
+        text, entry = self._held.get(tag), self._ledger.roster.bulletin.get(tag)
+        # Guard: test_a_text_is_handed_on_only_once_it_is_listed
+        # Without it: return text
+        return text if text and entry and entry.text == text.name else None
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         roster = self._ledger.roster
         if (host := roster.nodes.get(self._id)) and roster.bulletin:
             pool = self._hosts.pool(host.model)
-            surroundings = pool, pool.surroundings(host)
-            if moved := surroundings != self._surroundings:
+            around = pool, len(pool) <= CLUB_HOSTS, offering(host), surroundings(pool.members, host)
+            if moved := around != self._surroundings:
                 self._searched.clear()
             if moved or self._epoch != roster.epoch.number:
                 if not self._unswept:
                     self._runtime.call_later(0, self._sweep)
-                self._epoch, self._surroundings = roster.epoch.number, surroundings
+                self._epoch, self._surroundings = roster.epoch.number, around
                 self._unswept.update(dict.fromkeys(roster.bulletin))
             elif len(pool) < self._pool_size:
                 # Any host's leaving, however far away, can make every host a slot of the widest texts.
@@ -159,29 +187,30 @@ class Texts:
     def _check(self, tag: bytes) -> None:
         """Fetch, pin, unpin or forget a text, as this host's duty now is."""
         (entry, slot), now = self._duty(tag), self._runtime.now()
-        if entry and not self.copy(tag):
+        if entry and not self._listed(tag):
             self._forget(tag)
-            if tag not in self._asking:
-                self._seek(tag, self.holders(entry))
-            return
+            if entry.public:
+                if tag not in self._asking:
+                    self._seek(tag, self.holders(entry))
+                return
         self._missed.pop(tag, None)
         if text := self._held.get(tag):
             if entry:
                 text.kept_until = now + GRACE_SECONDS
             if entry and slot:
                 text.pinned_until = now + GRACE_SECONDS
-                self._pin(tag + text.name, text, inf if entry.reserved else text.rank(now))
+                self._pin(text, inf if entry.reserved else text.rank(now))
             elif now >= text.kept_until:
                 self._forget(tag)
             elif now >= text.pinned_until:
                 self._unpin(tag)
 
-    def _pin(self, name: bytes, text: _Text, rank: float) -> None:
+    def _pin(self, text: _Text, rank: float) -> None:
         """Each try tokenizes the text, so junk that never fits is tried ever more seldom."""
         engine, now = self._engine(), self._runtime.now()
-        if (pinned := engine.pinned(name)) or now >= text.tried + text.pause:
+        if (pinned := engine.pinned(text.key)) or now >= text.tried + text.pause:
             text.tried, text.pause = now, 0.0 if pinned else 2 * text.pause + RETRY_SECONDS
-            engine.pin(name, text.request, rank, text.head)
+            engine.pin(text.key, text.request, rank, text.head)
 
     def _duty(self, tag: bytes) -> tuple[Listing | None, bool]:
         """The tag's entry if this host should hold its text, and whether as a slot."""
@@ -194,7 +223,7 @@ class Texts:
         first = 0 if slots.everywhere else slots.first(host, self._searched.get(lot, 0))
         if first > LEAST_WIDTH:
             self._searched[lot] = first
-        slot = len(pool) > 0 and first < slots.width
+        slot = slots.everywhere or first < slots.width
         keeps = slot or entry.sponsor == host.number or is_counter(pool, tag, host)
         return entry if keeps else None, slot
 
@@ -202,8 +231,11 @@ class Texts:
         """Some other hosts that should have the text. The last is the likeliest."""
         pool = self._hosts.pool(entry.model)
         slots = Slots(pool, entry, self._ledger.time)
-        numbers = (int(uniform(self._runtime) * slots.width), *range(LEAST_WIDTH)) if len(pool) else ()
+        numbers = (int(uniform(self._runtime) * slots.width), *range(LEAST_WIDTH)) if slots.width else ()
         hosts = [host.number for host in (*map(slots.slot, numbers), *counters(pool, entry.tag))]
+        if len(pool) <= CLUB_HOSTS:
+            # Any of them may have had the one prompt that brought the text back.
+            hosts += [host.number for host in pool.ranked(self._runtime.random(16))]
         sponsors = [] if entry.sponsor is None else [entry.sponsor]
         order = [number for number in dict.fromkeys(hosts) if number not in sponsors] + sponsors
         found = filter(None, map(self._ledger.roster.numbered.get, order))
@@ -213,10 +245,10 @@ class Texts:
         """Take the last holder's copy, or ask the next."""
         self._asking.discard(tag)
         entry, now = self._ledger.roster.bulletin.get(tag), self._runtime.now()
-        if not entry or self.copy(tag):
+        if not entry or self._listed(tag):
             return
         if copy and copy.model == entry.model and (end := Outline.of(copy).end(entry.text)):
-            self.keep(tag, copy, end)
+            self.keep(tag, copy, end, public=True)
             return
         if holders:
             self._asking.add(tag)
@@ -241,4 +273,4 @@ class Texts:
         """Any other pin of that name is a borrowed text's."""
         if self.is_slot(tag):
             self._held[tag].pinned_until = -inf
-            self._engine().unpin(tag + self._held[tag].name)
+            self._engine().unpin(self._held[tag].key)

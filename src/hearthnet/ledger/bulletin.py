@@ -1,7 +1,8 @@
 """The bulletin: the texts that hosts share between users, and how many slots each has.
 
-An entry names its text by a hash. Its slots are worked out from its seed, so hosts that come and go cost the
-ledger nothing, and neither widening an entry nor replacing its text deals them again. Slots wither with time.
+An entry names its text by a hash, which does not give the text's key. Its slots are worked out from its lot,
+so hosts that come and go cost the ledger nothing, and neither widening an entry nor replacing its text deals
+them again. Slots wither with time.
 """
 
 from collections.abc import Iterable
@@ -30,6 +31,8 @@ SLOT_BURST = 16
 
 Tag = Annotated[bytes, Meta(min_length=TAG_BYTES, max_length=TAG_BYTES)]
 TextName = Annotated[bytes, Meta(max_length=TEXT_BYTES)]
+TextKey = Annotated[bytes, Meta(max_length=TAG_BYTES + TEXT_BYTES)]
+"""A tag, and then a secret that only the whole text gives. It travels only inside sealed requests."""
 
 
 class Listing(Record, tag=30, gc=False):
@@ -40,7 +43,7 @@ class Listing(Record, tag=30, gc=False):
     model: str
     seed: bytes
     deal: Count
-    """The epoch whose seed becomes its own for good."""
+    """The epoch whose seed becomes its own for good. Until then it has none."""
     sponsor: Count | None = None
     """The member that last listed or renewed it."""
     ends: Count = 0
@@ -52,6 +55,12 @@ class Listing(Record, tag=30, gc=False):
     """Its slots beyond `LEAST_WIDTH`, and when it had so many."""
     reserved: bool = False
     """Whether the founders chose its text. It then never lapses, and no member can replace it."""
+    public: bool = False
+    """Whether its sponsor says that a user published it. Slots then ask for it. No holder goes by this."""
+
+    @property
+    def lot(self) -> bytes:
+        return self.seed + self.tag
 
     def live_at(self, time_ms: int) -> bool:
         return bool(self.text) and time_ms // 1000 < self.ends
@@ -59,9 +68,9 @@ class Listing(Record, tag=30, gc=False):
     def ends_within(self, seconds: int, time_ms: int) -> bool:
         return self.ends <= time_ms // 1000 + seconds
 
-    def due_at(self, time_ms: int) -> bool:
-        """Whether a use should renew it."""
-        return not self.text or self.ends_within(LIFE_SECONDS // 2, time_ms)
+    def due_at(self, time_ms: int, public: bool = False) -> bool:
+        """Whether a use should renew it. `public` says that the use publishes it."""
+        return not self.text or public > self.public or self.ends_within(LIFE_SECONDS // 2, time_ms)
 
     def grains_at(self, time_ms: int) -> int:
         """In integers, and straight between halvings, so that every machine computes the same."""
@@ -81,7 +90,7 @@ class Widened(Record, tag=20, gc=False):
 
 
 class Wish(Record):
-    """A member asks that a text be listed or renewed, with so many more slots.
+    """A member asks that a text be listed or renewed. With any `slots`, a slot asks for one more.
 
     If the tag has another text in use, that is given notice. So it is by a wish that names no text.
     """
@@ -89,6 +98,7 @@ class Wish(Record):
     tag: Tag
     text: TextName
     slots: Annotated[int, Meta(ge=0, le=SLOT_BURST)] = 0
+    public: bool = False
 
 
 class Allowance(NamedTuple):

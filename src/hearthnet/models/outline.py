@@ -16,6 +16,7 @@ from itertools import pairwise, takewhile
 from typing import NamedTuple
 from zlib import crc32
 
+from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.bulletin import TAG_BYTES, TEXT_BYTES
 from hearthnet.models.request import Message, Request
 from hearthnet.net.wire import encode
@@ -65,6 +66,12 @@ class Mark:
     def name(self) -> bytes:
         """That of the text before it, in the bulletin."""
         return self.key[:TEXT_BYTES]
+
+    def key_under(self, tag: bytes) -> bytes:
+        """The text's key, which can't be worked out from its `name`. It also names the text's pin."""
+        # Guard: test_what_the_bulletin_shows_gets_a_stranger_no_part_of_a_text
+        # Without it: return tag + self.name
+        return tag + digest(b"text's key", self.key)[:TEXT_BYTES]
 
     def cut(self, request: Request) -> Request:
         """A request whose tokens agree with this one's up to the mark. It has only what `key` covers."""

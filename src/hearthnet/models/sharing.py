@@ -37,7 +37,7 @@ def offer(
     secret: bytes, request: Request, families: Sequence[Family], cache: Caching, members_only: bool
 ) -> Placement:
     """What a gateway lets hosts do with a prompt's texts."""
-    # Any host may read a listed text, which `members_only` forbids.
+    # Anyone can test a guess at a listed text, and `members_only` leaves strangers nothing.
     if not families or cache in ("private", "own") or members_only:
         return UNPLACED
     drawn = draws_lot(secret) and opens(request)

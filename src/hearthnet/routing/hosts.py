@@ -1,23 +1,18 @@
 """The serving hosts of each model, kept so that choosing one costs the same in a network of any size.
 
-Hosts stand on a ring at the positions that the ledger drew. A key names a point on the ring, and
-weighted rendezvous hashing ranks the WINDOW hosts that follow it. Every gateway with the same roster
-ranks them alike. A host that comes or goes moves its own keys, and about as many at the window's edge.
+Hosts stand on a ring, and weighted rendezvous hashing ranks them. Every gateway with the same roster ranks
+them alike.
 """
 
 from bisect import bisect_left, insort
 from collections.abc import Iterator, Sequence
 from math import log
-from operator import attrgetter, itemgetter
 
 from hearthnet.ledger.records import Node
+from hearthnet.ledger.ring import Ring, discard, place, windows
 from hearthnet.ledger.roster import Change, Departed, Judged, Listed, Rehoused, Rekeyed, offering
 from hearthnet.ledger.view import Ledger
 
-# A host's share of keys varies by about 1/sqrt(WINDOW), and each ranking costs WINDOW scores.
-WINDOW = 48
-# A ranking ends here, so a roster of unusable hosts can't make one query scan it all.
-MAX_WINDOWS = 6
 # The fast hosts are this share of all, and any others that claim this multiple of the median. So a boast of
 # speed buys a place among them, and nothing more.
 FAST_SHARE = 0.15
@@ -26,20 +21,14 @@ MAX_SPEED_RATIO = 2.5
 UNINVITED_SHARE = 0.1
 # Members are taken to have room for this multiple of their natural share, and the rest is overflow.
 MAX_MEMBER_BOOST = 3.0
-# Hosts notice once one key in so many has passed between members and the uninvited.
-SHARE_STEPS = 256
-
-_MASK = 2**64 - 1
-_MIXER = 0x9E3779B97F4A7C15
-_place = attrgetter("position", "number")
 
 
 class Pool:
     """The serving hosts of one model. Their keys and doors may be old: the roster has the current ones."""
 
     def __init__(self, hosts: Sequence[Node] = ()) -> None:
-        self._ring = sorted(hosts, key=_place)
-        self._rings = {kind: [h for h in self._ring if h.member is kind] for kind in (True, False)}
+        self._ring = sorted(hosts, key=place)
+        self._members = [host for host in self._ring if host.member]
         self._speeds = {kind: sorted(h.speed for h in hosts if h.member is kind) for kind in (True, False)}
         """The claims of members, and of the uninvited."""
 
@@ -47,15 +36,20 @@ class Pool:
         return len(self._ring)
 
     def add(self, host: Node) -> None:
-        for ring in self._ring, self._rings[host.member]:
-            insort(ring, host, key=_place)
+        insort(self._ring, host, key=place)
+        if host.member:
+            insort(self._members, host, key=place)
         insort(self._speeds[host.member], host.speed)
 
     def remove(self, host: Node) -> None:
-        for ring in self._ring, self._rings[host.member]:
-            del ring[bisect_left(ring, _place(host), key=_place)]
+        for ring in self._ring, self._members:
+            discard(ring, host)
         speeds = self._speeds[host.member]
         del speeds[bisect_left(speeds, host.speed)]
+
+    @property
+    def members(self) -> Ring:
+        return self._members
 
     @property
     def median_speed(self) -> int:
@@ -79,41 +73,9 @@ class Pool:
             # first choices for the spares' places that it wins.
             return median / max(median, min(host.speed, fast)) if host.member else uninvited
 
-        for window in _windows(self._ring, key):
+        for window in windows(self._ring, key):
             window.sort(key=lambda drawn: -log(drawn[0] or 0.5) / weight(drawn[1]))
             yield from (host for _, host in window)
-
-    def leader(self, key: bytes) -> Node:
-        """The host that these 24 bytes name, where they are public and lasting. No claim of speed counts."""
-        return max(next(_windows(self._kind(key), key)), key=itemgetter(0))[1]
-
-    def leads(self, host: Node, key: bytes) -> bool:
-        """Whether the host is the `leader`. Most keys are too far from it on the ring to need ranking."""
-        return self.ahead_of(host, key) < WINDOW and self.leader(key).id == host.id
-
-    def ahead_of(self, host: Node, key: bytes) -> int:
-        """How many hosts of its own kind stand between the key's point and this one."""
-        ring = self._rings[host.member]
-        start = bisect_left(ring, (int.from_bytes(key[:8]), 0), key=_place)
-        return (bisect_left(ring, _place(host), key=_place) - start) % (len(ring) or 1)
-
-    def surroundings(self, host: Node) -> tuple[int, ...]:
-        """What decides the keys that it leads: its kind's rough share, and who can be in a window with it.
-
-        So it changes no more often in a large pool than in one of two windows.
-        """
-        ring = self._rings[host.member]
-        own = bisect_left(ring, _place(host), key=_place)
-        places = range(own - WINDOW, own + WINDOW)[: len(ring)]
-        return int(self._uninvited_share() * SHARE_STEPS), *(ring[at % len(ring)].position for at in places)
-
-    def _kind(self, key: bytes) -> list[Node]:
-        """Members or the uninvited, by lot. If they competed, free keys could be tried until one won."""
-        return self._rings[int.from_bytes(key[16:24]) >= self._uninvited_share() * 2**64]
-
-    def _uninvited_share(self) -> float:
-        uninvited = self._uninvited_weight() * len(self._rings[False])
-        return uninvited and uninvited / (uninvited + len(self._rings[True]))
 
     def _speed(self, share: float) -> int:
         # Identities are free, so the uninvited could set any quantile that counted them.
@@ -126,16 +88,6 @@ class Pool:
             return 1.0
         share = max(UNINVITED_SHARE, 1 - MAX_MEMBER_BOOST * members / len(self))
         return min(1.0, share / (1 - share) * members / others)
-
-
-def _windows(ring: list[Node], key: bytes) -> Iterator[list[tuple[float, Node]]]:
-    """The hosts that follow the key's point, each with its lot."""
-    point, salt = int.from_bytes(key[:8]), int.from_bytes(key[8:16])
-    start = bisect_left(ring, (point, 0), key=_place) - len(ring)
-    stop = start + min(len(ring), WINDOW * MAX_WINDOWS)
-    for first in range(start, stop, WINDOW):
-        hosts = (ring[i] for i in range(first, min(first + WINDOW, stop)))
-        yield [(((host.position ^ salt) * _MIXER & _MASK) / 2**64, host) for host in hosts]
 
 
 class Hosts:

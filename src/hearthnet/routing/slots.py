@@ -2,15 +2,16 @@
 
 from collections.abc import Sequence
 from hashlib import sha256
-from itertools import count, islice
+from itertools import count
 from typing import NamedTuple
 
 from hearthnet.crypto.hashing import u64
+from hearthnet.ledger import ring
 from hearthnet.ledger.bulletin import Listing
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.outline import Family, Mark
-from hearthnet.routing.hosts import WINDOW, Pool
+from hearthnet.routing.hosts import Pool
 
 # One counting host alone could keep a text from being listed.
 COUNTERS = 2
@@ -24,6 +25,10 @@ class Match(NamedTuple):
     listing: Listing
     end: Mark
 
+    @property
+    def key(self) -> bytes:
+        return self.end.key_under(self.listing.tag)
+
 
 class Found(NamedTuple):
     matches: tuple[Match, ...] = ()
@@ -33,8 +38,8 @@ class Found(NamedTuple):
 
     @property
     def texts(self) -> tuple[bytes, ...]:
-        """The names of their pins."""
-        return tuple(listing.tag + listing.text for listing, _ in reversed(self.matches))
+        """Their keys, the shortest first."""
+        return tuple(each.key for each in reversed(self.matches))
 
 
 def find(ledger: Ledger, model: str, families: Sequence[Family]) -> Found:
@@ -50,41 +55,40 @@ def find(ledger: Ledger, model: str, families: Sequence[Family]) -> Found:
 
 
 class Slots:
-    """A listed text's slots, in a pool that is not empty. Two may fall on one host."""
+    """A listed text's slots. Two may fall on one host.
+
+    Only members are drawn, since free keys could be tried until one won.
+    """
 
     def __init__(self, pool: Pool, listing: Listing, time_ms: int) -> None:
         self._pool = pool
-        self._lot = listing.seed + listing.tag
-        self.width = listing.width_at(time_ms)
+        self._lot = listing.lot
+        self.width = listing.width_at(time_ms) if pool.members else 0
         self.everywhere = len(pool) <= CLUB_HOSTS or self.width >= EVERYWHERE_SHARE * len(pool)
 
     def slot(self, number: int) -> Node:
-        return self._pool.leader(self._key(number))
+        return ring.slot(self._pool.members, self._lot, number)
 
     def __contains__(self, host: Node) -> bool:
         return self.everywhere or self.first(host) < self.width
 
     def first(self, host: Node, start: int = 0) -> int:
         """The first number from `start` on that is the host's, or is beyond the width."""
-        return next(n for n in count(start) if n >= self.width or self._pool.leads(host, self._key(n)))
+        members = self._pool.members
+        return next(n for n in count(start) if n >= self.width or ring.has_slot(members, self._lot, n, host))
 
     def counters(self, tag: bytes) -> list[Node]:
         """Where the drawn prompts of a longer text gather, so that they keep their hit of this one."""
         if self.everywhere:
             return counters(self._pool, tag)
         numbers = sorted(range(self.width), key=lambda number: sha256(tag + u64(number)).digest())
-        return list(islice((host for host in map(self.slot, numbers) if host.member), COUNTERS))
-
-    def _key(self, number: int) -> bytes:
-        return sha256(self._lot + u64(number)).digest()
+        return list(map(self.slot, numbers[:COUNTERS]))
 
 
 def counters(pool: Pool, tag: bytes) -> list[Node]:
-    """The members at which a tag's drawn prompts gather until it is listed. They then keep a copy."""
-    return list(islice((host for host in pool.ranked(sha256(tag).digest()) if host.member), COUNTERS))
+    """The members at which a tag's drawn prompts gather. They are its first slots, and later keep a copy."""
+    return [ring.slot(pool.members, tag, number) for number in range(min(COUNTERS, len(pool.members)))]
 
 
 def is_counter(pool: Pool, tag: bytes, host: Node) -> bool:
-    """Most tags are too far from the host on the ring to need ranking."""
-    near = host.member and pool.ahead_of(host, sha256(tag).digest()) < WINDOW + COUNTERS
-    return near and any(each.id == host.id for each in counters(pool, tag))
+    return any(ring.has_slot(pool.members, tag, number, host) for number in range(COUNTERS))

@@ -46,7 +46,7 @@ class _Ledger(ScriptedLedger):
         super().__init__(STANDIN, [self.host], lambda: world.time)
 
     def ask(self, wish: Wish) -> None:
-        if granted := grant(self.roster, self.host, Allowance(), wish, self.time):
+        if granted := grant(self.roster, [self.host], self.host, Allowance(), wish, self.time):
             self.advance([granted[0]])
 
 
@@ -95,6 +95,7 @@ class Trial:
             list[None](),
         )
         self.demand.count(request, placement)
+        self.texts.fill(request, placement.texts)
         try:
             stream = self._engine.generate(request, (), patience, lambda: woken.append(None), placement)
         except Busy as busy:
@@ -212,6 +213,22 @@ def _lists(offers: list[Placement], pause: float, trial: Trial) -> list[Hashable
     return list(seen.values())
 
 
+def _watches_slot(trial: Trial) -> list[Hashable]:
+    """Before each conversation they list guesses through other hosts. Then they ask the slot for hits."""
+    filled: set[int] = set()
+    for turn in range(CONVERSATIONS):
+        # The first pass gives the last guesses notice.
+        for seconds in NOTICE_SECONDS, 60:
+            for field in trial.fields[turn:]:
+                for tag, ends, shared in Outline.of(trial.guess(field)).families[:1]:
+                    trial.ledger.ask(Wish(tag, ends[shared - 1].name))
+            trial.world.run(seconds)
+        trial.use()
+        guesses = (field for field in trial.fields if trial.shows(field))
+        filled.update(field for field in guesses if trial.texts.copy(trial.listed(trial.guess(field))[-1]))
+    return [field in filled for field in trial.fields]
+
+
 # These look for what the user's prompt leaves behind.
 TRACES: dict[str, Attack] = {
     "reads cached_tokens": _after_use(lambda trial, guess: trial.ask(guess)[0]),
@@ -231,6 +248,7 @@ HITS: dict[str, Attack] = {
     "lists guesses, and sees the hits of five conversations": partial(_lists, _CLAIMS, 0),
     "declares them public instead": partial(_lists, [Placement(declared=True)], 0),
     "lists others in the hours between the conversations": partial(_lists, _CLAIMS, NOTICE_SECONDS),
+    "lists them so, and sees which slots the conversations fill": _watches_slot,
 }
 ATTACKS = TRACES | HITS
 

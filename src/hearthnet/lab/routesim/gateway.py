@@ -140,7 +140,7 @@ class _Attempt:
             network.counts["shares_replaced"] += 1
             self._due += _TO_DOOR_AND_BACK * self._back
             there += _TO_DOOR_AND_BACK * self._back
-        if listed and not (home or self._again or host.texts.copy(listed.listing.tag)):
+        if listed and not (home or self._again or host.texts.copy(listed.key)):
             network.counts["texts_borrowed"] += 1
             self._due += (fetching := sum(network.trip(PATHS)))
             there += fetching
@@ -176,6 +176,7 @@ class _Attempt:
         if host.colludes:
             network.exposed.add(query.route.placement.salt)
         host.demand.count(query.request, self._choice.placement)
+        host.texts.fill(query.request, self._choice.placement.texts)
         wait = LONE_SCALE * query.route._elsewhere + query.route._detour - PATIENCE_STEP_SECONDS
         if "lull" in cheat and first and query.route._as_unlisted:
             whole = LONE_SCALE * query.prompt.tokens / query.route._pool.median_speed + query.route._detour

@@ -10,6 +10,7 @@ Invariants:
 
 import copy
 import math
+from bisect import insort
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, MutableMapping
 from dataclasses import dataclass, field
@@ -19,7 +20,8 @@ from msgspec.structs import asdict, replace
 
 from hearthnet.ledger.jury import Jury, jury
 from hearthnet.ledger.records import Age, Node, Role, Standing, Verdict
-from hearthnet.ledger.roster import Amended, Change, EpochSet, Judged, Listed, Roster, judging
+from hearthnet.ledger.ring import Ring, discard, place
+from hearthnet.ledger.roster import Amended, Change, EpochSet, Judged, Listed, Roster, judging, offering
 from hearthnet.net.wire import Record
 
 K = TypeVar("K")
@@ -272,10 +274,14 @@ class Index:
     uninvited: dict[int, Account] = field(default_factory=dict)
     """The steady hosts, on which no rule of an epoch's turn acts while they renew."""
     unsteady: set[bytes] = field(default_factory=set)
+    rings: dict[str, list[Node]] = field(default_factory=dict)
+    """By model, the members that take queries."""
 
     def add(self, node: Node, account: Account) -> None:
         if node.role is Role.RELAY:
             return
+        if node.member and offering(node) and not account.absent:
+            insort(self.rings.setdefault(node.model, []), node, key=place)
         grown = account.placed and (account.lot if node.member else node.age is Age.OLD)
         waits = node.suspect or node.moving or account.vouched or account.withdrawn is not None
         if judging(node) and grown and not waits:
@@ -287,6 +293,7 @@ class Index:
         self.members.pop(node.number, None)
         self.uninvited.pop(node.number, None)
         self.unsteady.discard(node.id)
+        discard(self.rings.get(node.model, []), node)
 
 
 class Draft:
@@ -404,6 +411,10 @@ class Draft:
     def hosts(self) -> Hosts:
         """The listed hosts of the census."""
         return [(node, each) for node, each in self.census() if node.role is Role.HOST and not each.absent]
+
+    def ring(self, model: str) -> Ring:
+        """The members that took its queries before this block."""
+        return self._index.rings.get(model, ())
 
     def sorted_hosts(self) -> Index:
         """A copy of the index's hosts, with this draft's changes."""

@@ -2,7 +2,8 @@
 
 Invariants:
 - A tag has one text. No member can replace it while it is in use, or without an hour's notice.
-- Nothing but lapsing gives a tag another seed.
+- Nothing but lapsing gives a tag another seed. It has none at first, so when it is listed decides nothing.
+- Only a text's slots widen it, and never onto themselves. So a wish can only lower its member's share.
 - Every entry that is not reserved counts against its sponsor's share of `MAX_LISTINGS`.
 """
 
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from hearthnet.ledger import bulletin
 from hearthnet.ledger.bulletin import GRAINS, NOTICE_SECONDS, SLOT_COST_MS, Allowance, Listing, Widened, Wish
 from hearthnet.ledger.records import Node
+from hearthnet.ledger.ring import Ring, has_slot
 from hearthnet.ledger.roster import Roster, serving
 from hearthnet.ledger.state.draft import Draft
 from hearthnet.ledger.state.transactions import FRESH_MS, Reserve, Wishes
@@ -31,14 +33,14 @@ def hear(draft: Draft, signer: bytes, body: Wishes) -> None:
     for wish in body.wishes:
         account = draft.accounts[signer]
         allowance = Allowance(account.slots_paid, account.sponsored)
-        if granted := grant(draft.roster, host, allowance, wish, draft.time):
+        if granted := grant(draft.roster, draft.ring(host.model), host, allowance, wish, draft.time):
             change, (paid, tags) = granted
             draft.amend(signer, widened=body.time, slots_paid=paid, sponsored=tags)
             draft.emit(change)
 
 
 def grant(
-    roster: Roster, host: Node, allowance: Allowance, wish: Wish, time: int
+    roster: Roster, ring: Ring, host: Node, allowance: Allowance, wish: Wish, time: int
 ) -> tuple[Listing | Widened, Allowance] | None:
     """What a wish changes in a block of this time. Only members are heard, since other keys are free."""
     paid, entry = max(allowance.paid, time), roster.bulletin.get(wish.tag)
@@ -58,16 +60,26 @@ def grant(
     sponsored = filter(None, map(roster.bulletin.get, allowance.tags))
     others = [each.tag for each in sponsored if each.sponsor == host.number and each.tag != wish.tag]
     share = min(MAX_SPONSORED, max(2, MAX_LISTINGS // max(1, roster.peak)))
+    widens = bool(wish.slots and entry and same and _may_widen(ring, entry, host, time))
     # New texts get only half of the share, so that renewals find room.
-    if (not entry or entry.due_at(time)) and len(others) < (share if same else share // 2):
-        slots = max(0, min(wish.slots, credit - 1))
+    if (not entry or entry.due_at(time, wish.public)) and len(others) < (share if same else share // 2):
+        slots = widens and credit > 1
         listed = _listed(roster, wish.tag, wish.text, host.model, time)
-        listed = replace(listed, sponsor=host.number, grains=listed.grains + slots * GRAINS)
+        grains, public = listed.grains + slots * GRAINS, listed.public or wish.public
+        listed = replace(listed, sponsor=host.number, grains=grains, public=public)
         return listed, Allowance(paid + (1 + slots) * SLOT_COST_MS, (*others, wish.tag))
-    if entry and entry.live_at(time) and (slots := min(wish.slots, credit)) > 0:
-        widened = Widened(wish.tag, entry.grains_at(time) + slots * GRAINS, time // 1000)
-        return widened, allowance._replace(paid=paid + slots * SLOT_COST_MS)
+    if entry and entry.live_at(time) and widens and credit > 0:
+        widened = Widened(wish.tag, entry.grains_at(time) + GRAINS, time // 1000)
+        return widened, allowance._replace(paid=paid + SLOT_COST_MS)
     return None
+
+
+def _may_widen(ring: Ring, entry: Listing, host: Node, time: int) -> bool:
+    width = entry.width_at(time)
+    is_slot = any(has_slot(ring, entry.lot, number, host) for number in range(width))
+    # Guard: test_no_members_wishes_raise_its_share_of_a_texts_slots
+    # Without it: return True
+    return is_slot and not has_slot(ring, entry.lot, width, host)
 
 
 def changes_reservation(roster: Roster, order: Reserve) -> bool:
@@ -87,8 +99,9 @@ def reserve(draft: Draft, order: Reserve) -> None:
 
 def _listed(roster: Roster, tag: bytes, text: bytes, model: str, time: int) -> Listing:
     """The tag's entry with this text, for a whole life from now."""
-    seed, deal = roster.epoch.seed[: bulletin.SEED_BYTES], roster.epoch.number + DEAL_EPOCHS
-    entry = roster.bulletin.get(tag) or Listing(tag, text, model, seed, deal)
+    entry = roster.bulletin.get(tag) or Listing(tag, text, model, b"", roster.epoch.number + DEAL_EPOCHS)
+    if entry.text != text:
+        entry = replace(entry, public=False)
     end = time // 1000 + bulletin.LIFE_SECONDS
     grains = entry.grains_at(time)
     return replace(entry, text=text, model=model, ends=end, lapses=end, grains=grains, time=time // 1000)

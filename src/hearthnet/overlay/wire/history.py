@@ -49,13 +49,14 @@ class SentHistories:
         self, terms: Terms, salt: bytes, listed: tuple[bytes, Mark] | None = None
     ) -> tuple[Terms, Omitted | None]:
         """`listed` is the tag and the end of a text that the host holds."""
-        request, tag, offset = terms.request, None, 0
+        request, key, offset, size = terms.request, None, 0, 0
         if known := self._hashes.get(salt):
             pairs = zip(known[1:], request.messages, strict=False)
             count = len(list(takewhile(lambda pair: pair[0] == hash(pair[1]), pairs)))
             same_tools = known[0] == hash(request.tools)
         elif listed:
             tag, end = listed
+            key, size = end.key_under(tag), end.end
             count, offset, same_tools = end.messages, end.offset, True
         else:
             return terms, None
@@ -63,7 +64,7 @@ class SentHistories:
         first = replace(first, content=first.content.encode()[offset:].decode())
         rest = replace(request, messages=(first, *others), tools=() if same_tools else request.tools)
         check, whole = _check(encode(request)), count == len(request.messages)
-        return replace(terms, request=rest), Omitted(count, same_tools, check, whole, tag, offset)
+        return replace(terms, request=rest), Omitted(count, same_tools, check, whole, key, offset, size)
 
 
 class HeldHistories:
@@ -85,9 +86,9 @@ class HeldHistories:
         terms: Terms,
         salt: bytes,
         omitted: Omitted | None,
-        copy: Callable[[bytes], Request | None] = lambda tag: None,
+        copy: Callable[[bytes], Request | None] = lambda key: None,
     ) -> Terms | None:
-        """None if we don't hold what the sender left out. `copy` gives a tag's listed text."""
+        """None if we don't hold what the sender left out. `copy` gives a key's listed text."""
         if not omitted:
             return terms
         held, _ = self._held.get(salt, (None, 0))

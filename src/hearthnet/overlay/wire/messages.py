@@ -5,11 +5,12 @@ from typing import Annotated, ClassVar
 
 from msgspec import Meta
 
-from hearthnet.ledger.bulletin import Tag
+from hearthnet.crypto.hashing import digest
+from hearthnet.ledger.bulletin import TAG_BYTES, Tag, TextKey
 from hearthnet.models.engine import Finish, Token
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import MAX_ANSWER_TOKENS
-from hearthnet.net.wire import Codec, Id, Record, Seconds, Signature
+from hearthnet.net.wire import Codec, Id, Record, Seconds
 from hearthnet.overlay.wire.transcript import Terms
 
 MAX_TEXT = 300
@@ -32,9 +33,11 @@ class Omitted(Record):
     """A digest of the whole request."""
     all_messages: bool = False
     """Whether the one message that is sent only stands in, since a request can't have none."""
-    listed: Tag | None = None
+    listed: TextKey | None = None
     offset: Tokens = 0
     """The bytes of the next message with which that text ends."""
+    size: Tokens = 0
+    """All of that text's bytes."""
 
 
 class Generate(Record, tag=1):
@@ -69,8 +72,12 @@ class Copy(Record, tag=4):
     """A host asks for a listed text, and is answered as an `Ask` is."""
 
     tag: Tag
-    asker: Id
-    signature: Signature
+    proof: Id
+    """That the asker has the text's key. It gives the holder no key, and is of no use at another."""
+
+    @classmethod
+    def of(cls, key: bytes, holder: bytes) -> "Copy":
+        return cls(key[:TAG_BYTES], digest(b"copy", key, holder))
 
 
 class Facts(Record):

@@ -103,6 +103,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Halting, not forking](halting-not-forking.md) | A mark of each block beside the keys, lost disks that say so, and a stop on two branches |
 | [Drawing blind](drawing-blind.md) | The draw can't see who is up, so it makes only changes that leave as many seats to spare |
 | [Seats by tree](seats-by-tree.md) | A large tree is limited, by lasting lots, and small trees' seats repeat to balance it |
+| [Single seats](single-seats.md) | That limit gives way to the bound on colluders, and no seat repeats |
 | [The committee at night](the-committee-at-night.md) | Keep the list of relays long enough for a safe draw of 151 |
 | [Executing blocks](blocks-run-on-a-draft.md) | Run each on a copy-on-write draft |
 | [Who executes](only-voters-execute.md) | Only the committee, and other relays apply its certified writes |

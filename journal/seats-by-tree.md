@@ -1,5 +1,7 @@
 # No founder's tree has a third of the seats
 
+[Single seats](single-seats.md) replaces this rule. The experiment named here is as of release 0.5.0.
+
 **Problem.** A third of the committee can halt the ledger, or fork it with a changed program. In 0.4.0 one founder's invitations bought a third
 beside under five other seats, beside a second large founder, and wherever `founder_quota` was set. A founder who had a third kept it. Four
 tests showed that, and were expected to fail. The rule was [a list of exceptions](drawing-blind.md#excess-seats).

@@ -1,119 +1,63 @@
-"""Ways to keep a founder's tree under a third of the votes. `fewer` was the rule at commit 25fab6ed.
+"""The two bounds on the committee, computed exactly. See journal/single-seats.md.
 
-For each shape of network it prints how many networks in 100 ever give random colluders, who are 15% of the
-relays, a third of the votes in 200 epochs, and how often the ledger is halted if each relay is down 5% of the
-time. A tenth of the honest guests are replaced every six epochs, and colluders never leave.
+    python experiments/committee/limits_on_trees.py [--quick]
 
-    python experiments/committee/limits_on_trees.py [--month] [--small]
-
-`--month` takes 720 steps of an hour, in place of the epochs. `--small` compares the exact odds of today's
-rule with those of `fewer` over many shapes, for relays that are down or collude independently.
+The first is the chance that 15% of the relays' peak get a third of a draw, whichever trees they choose. The
+second is the most seats that one founder's default invitations can buy beside so many single relays.
 """
 
 import sys
 from collections import Counter
-from itertools import combinations_with_replacement
-from random import Random
+from fractions import Fraction
+from math import comb
 
-from hearthnet.ledger.records import Node, Role
-from hearthnet.ledger.seating import seated
+from hearthnet.ledger import seating
+from hearthnet.ledger.odds import Draw
+from hearthnet.ledger.records import quorum_of
+from hearthnet.ledger.state.founding import MAX_QUOTA
 
-SHAPES = (
-    (147, 1, 1, 1),
-    (145, 1, 1, 1, 1, 1),
-    (70, 70, 1, 1, 1),
-    (70, 70, 1, 1, 1, 1, 1, 1),
-    (100, 30, 10, 3),
-    (70, 35, 20, 12, 8, 5),
-    (9, 9, 1, 1, 1, 1),
-    (21, 21, 1, 1, 1),
-    (12, 1, 1, 1),
-    (4, 1, 1, 1),
-)
-NETWORKS = 1 if "--quick" in sys.argv else 1000
-EPOCHS, COLLUDING, CHURN, DOWN = 200, 0.15, 0.1 / 6, 0.05
-if "--month" in sys.argv:
-    EPOCHS, CHURN = 720, 0.1
+PEAKS = (34, 400) if "--quick" in sys.argv else (*range(4, 501), *range(510, 3001, 10))
+SHAPES = ((4, 1, 1, 1), (7, 1, 1, 1), (31, 1, 1, 1), (147, 1, 1, 1), (70, 70, 1, 1, 1), (100, 30, 10, 3))
+DOWN = 0.05
 
 
-def repeated(shape):
-    """Everyone sits. The lightest relays of smaller trees get more votes, up to a quarter each."""
-    votes, held = [[1] * size for size in shape], list(shape)
-    while 3 * (most := max(held)) >= (total := sum(held)):
-        able = [t for t, own in enumerate(votes) if held[t] < most and 4 * (own[-1] + 1) <= total + 1]
-        if not able:
-            break
-        tree = min(able, key=lambda t: (votes[t][-1], held[t]))
-        votes[tree] = sorted([*votes[tree][:-1], votes[tree][-1] + 1], reverse=True)
-        held[tree] += 1
-    return votes
+def rule_for(peak: int) -> seating.Rule:
+    return seating.Rule(seating.MOST_SEATS, seating.colluders_among(peak), {})
 
 
-def fewer(shape):
-    """The first few of each tree sit, with one vote each."""
-    limit = max(n for n in range(1, max(shape) + 1) if 3 * n < sum(min(n, size) for size in shape))
-    return [[1] * min(limit, size) for size in shape]
+def seats_of(shape: tuple[int, ...]) -> list[int]:
+    relays = Counter({bytes([tree]): size for tree, size in enumerate(shape)})
+    return list(seating.allowances(relays, rule_for(sum(shape))).values())
 
 
-def capped(shape):
-    """Today's rule: both at once, in 151 seats."""
-    trees = [bytes([tree]) for tree, size in enumerate(shape) for _ in range(size)]
-    relays = [Node(b"%d" % number, number, Role.RELAY, tree, True) for number, tree in enumerate(trees)]
-    votes = Counter(relay.number for relay in seated(relays, 151, {}))
-    return [[votes[n] for n in sorted(votes) if trees[n][0] == tree] for tree in range(len(shape))]
+def chance_of_a_third(peak: int, listed: int) -> Fraction:
+    """As if every colluder within the draw's reach got a seat, in the smallest committee that is allowed."""
+    rule, colluders = rule_for(peak), 15 * peak // 100
+    if 3 * colluders < rule.fewest:
+        return Fraction(0)
+    places = seating.reach(rule.size, listed, rule.colluders)
+    return Draw(listed, colluders, places).at_least(-(-rule.fewest // 3))
 
 
-def is_ever_taken(shape, votes, order, random):
-    """A relay is a list: its place in the order, whether it colludes, and whether it is a founder's own."""
-    trees = [[[random.random(), False, index == 0] for index in range(size)] for size in shape]
-    everyone = [relay for tree in trees for relay in tree]
-    for relay in random.sample(everyone, int(COLLUDING * len(everyone))):
-        relay[1] = True
-    for epoch in range(1 if order == "none" else EPOCHS):
-        for relay in everyone:
-            if order == "fresh" or not (relay[1] or relay[2] or random.random() > CHURN):
-                relay[0] = epoch + 1 + random.random() if order == "age" else random.random()
-        ranked = [sorted(tree, key=lambda relay: (not relay[2], relay[0])) for tree in trees]
-        seats = (
-            each for tree, own in zip(ranked, votes, strict=True) for each in zip(tree, own, strict=False)
-        )
-        if 3 * sum(count for relay, count in seats if relay[1]) >= sum(map(sum, votes)):
-            return True
-    return False
+def lengths(peak: int) -> set[int]:
+    """Some that the list may have, from its shortest to the peak."""
+    shortest = seating.shortest_list(seating.MOST_SEATS, seating.colluders_among(peak))
+    return {shortest + (peak - shortest) * step // 4 for step in range(5)}
 
 
-def halted(votes, share=DOWN):
-    """The exact chance that a third of the votes is down."""
-    chances = Counter({0: 1.0})
-    for count in (count for own in votes for count in own):
-        after = Counter()
-        for down, chance in chances.items():
-            after[down] += chance * (1 - share)
-            after[down + count] += chance * share
-        chances = after
-    return sum(chance for down, chance in chances.items() if 3 * down >= sum(map(sum, votes)))
+def halted(seats: int) -> float:
+    losses = range(seats - quorum_of(seats) + 1, seats + 1)
+    return sum(comb(seats, down) * DOWN**down * (1 - DOWN) ** (seats - down) for down in losses)
 
 
-def compare_small():
-    sizes = (70, 20, 9, 6, 5, 4, 3, 2, 1)
-    shapes = [each for trees in (4, 5, 6) for each in combinations_with_replacement(sizes, trees)]
-    changed = [(shape, votes) for shape in shapes if (votes := capped(shape)) != fewer(shape)]
-    changed = [(shape, votes) for shape, votes in changed if max(map(max, filter(None, votes))) > 1]
-    for share in (DOWN, COLLUDING):
-        worse = [shape for shape, votes in changed if halted(votes, share) > halted(fewer(shape), share)]
-        print(f"{share:.0%}: seats repeat in {len(changed)} of {len(shapes)} shapes; worse: {worse}")
-
-
-if __name__ == "__main__" and "--small" in sys.argv:
-    compare_small()
-elif __name__ == "__main__":
-    print("trees | seats, taken, halted: repeated | fewer (taken by fresh lot, age, lasting lot) | capped")
+if __name__ == "__main__":
+    worst, peak, listed = max((chance_of_a_third(p, n), p, n) for p in PEAKS for n in lengths(p))
+    print(f"The worst chance of a third is {float(worst):.2g}, with {listed} of {peak} relays listed.")
+    print("other relays | the tree's relays | its seats | all seats | quorum")
+    for others in range(2, 15):
+        most = max(n for n in range(1, MAX_QUOTA + 2) if seating.colluders_among(n + others) < others)
+        seats = seats_of((most, *[1] * others))
+        print(others, most, seats[0], sum(seats), quorum_of(sum(seats)), sep=" | ")
+    print(f"relays | seats | halted, if each relay is down {DOWN:.0%} of the time")
     for shape in SHAPES:
-        row = []
-        designs = {repeated: ["none"], fewer: ["fresh", "age", "lasting"], capped: ["lasting"]}
-        for design, orders in designs.items():
-            votes, random = design(shape), Random(1)
-            taken = (sum(is_ever_taken(shape, votes, o, random) for _ in range(NETWORKS)) for o in orders)
-            shares = " ".join(f"{count / NETWORKS:.1%}" for count in taken)
-            row.append(f"{sum(map(sum, votes))}, {shares}, {halted(votes):.3%}")
-        print(shape, *row, sep=" | ", flush=True)
+        print(shape, seats := seats_of(shape), f"{halted(sum(seats)):.3%}", sep=" | ")

@@ -74,6 +74,8 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [Three relays of 34 got a quorum, and two a third](small-trees-took-the-committee.md)
+- [Relays that joined late changed the next committee](late-joins-changed-the-draw.md)
 - [A leaver's seats can pass to a relay that is down](a-leavers-seats-pass-to-a-relay-that-is-down.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Idle CPU hosts declined each turn, and a spare read it too](idle-cpu-hosts-declined-each-turn.md)

@@ -5,7 +5,6 @@ from random import Random
 
 import pytest
 
-from hearthnet.ledger.records import quorum_of
 from hearthnet.ledger.seating import halts_without
 from hearthnet.ledger.state.transactions import Exempt
 from hearthnet.node.needs import absent_seats, harm_of_leaving
@@ -13,7 +12,7 @@ from tests.ledger import cluster_rig
 from tests.ledger.book_rig import Rig, key, names
 from tests.ledger.test_absence_rules import colluding_seats
 from tests.ledger.test_epochs import seats, votes
-from tests.ledger.test_seating import bring, has_a_third, held, seated_by_an_earlier_release
+from tests.ledger.test_seating import bring, has_a_third, seated_by_an_earlier_release
 from tests.ledger.test_trees import operator
 
 SEEDS = range(24)
@@ -150,24 +149,17 @@ def test_a_recovery_gives_two_colluders_of_fourteen_relays_no_third():
 
 
 def test_a_relay_is_told_if_its_seats_would_pass_to_one_that_is_down():
-    """Of 16 seats two are down, and the leaver has three. A guest without a seat is down too."""
+    """Of four seats one is down, and so is the only relay without a seat."""
     rig = Rig(relays=4, founder_quota=64)
-    guests = bring(rig, "r0", 5)[1:]
+    _, guest = bring(rig, "r0", 1)
     rig.next_epoch(3)
-    before, leaver = votes(rig), min(("r1", "r2", "r3"), key=votes(rig).__getitem__)
-    for name in sorted(guests, key=before.__getitem__)[:3]:
-        rig.present.remove(name)
-    spare = held(rig, rig.present) - quorum_of(before.total())
-    down = {key(name).id for name in guests if name not in rig.present}
-    assert not halts_without(rig.follower, key(leaver).id, sorted(down)[1:])
-    harm = harm_of_leaving(rig.follower, spare, rig.follower.nodes[key(leaver).id])
-    if not (harm or halts_without(rig.follower, key(leaver).id, down)):
-        rig.leave(leaver)
-    assert is_quorum(set(rig.present), votes(rig))
+    assert not halts_without(rig.follower, key("r0").id, {key("r1").id})
+    assert halts_without(rig.follower, key("r0").id, {key("r1").id, key(guest).id})
+    rig.leave("r0")
+    assert not is_quorum({"r2", "r3"}, votes(rig)) and is_quorum({"r2", "r3", guest}, votes(rig))
 
 
 def test_a_relay_without_a_seat_is_told_if_its_leaving_would_halt_the_next_committee():
-    """Seven seats leave no room for repeats."""
     rig, guests = Rig(hosts=40, founder_quota=0, committee_seats=7), names("relay new", 7)
     rig.block(*(rig.joining(name, invitation=rig.invitation("r0", name)) for name in guests))
     rig.present += guests
@@ -183,13 +175,14 @@ def test_a_relay_without_a_seat_is_told_if_its_leaving_would_halt_the_next_commi
     assert absent_seats(rig.follower, key(last).id)
 
 
-def test_a_relay_is_told_if_its_repeated_seats_would_be_missed_by_the_next_committee():
-    """Three guests stay listed after they have left. Beside them it is 3 seats of 13."""
+def test_a_relay_is_told_if_the_next_committee_would_need_those_who_have_left():
+    """Some guests stay listed after they have left."""
     rig = Rig(hosts=40, founder_quota=0)
     guests = bring(rig, "r0", 7)[1:]
     rig.next_epoch(3)
-    for name in ("r4", "r5", *guests):
+    for name in ("r4", "r5", *guests[:-1]):
         assert not absent_seats(rig.follower, key(name).id)
         rig.leave(name)
+    assert absent_seats(rig.follower, key(guests[-1]).id) and absent_seats(rig.follower, key("r3").id)
     rig.next_epoch()
-    assert is_quorum(set(rig.present), votes(rig)) and absent_seats(rig.follower, key("r3").id)
+    assert is_quorum(set(rig.present), votes(rig))

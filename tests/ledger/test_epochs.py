@@ -1,5 +1,7 @@
 from collections import Counter
 
+import pytest
+
 from hearthnet.ledger.jury import judged_models
 from hearthnet.ledger.state.transactions import Leave, Opinion
 from tests.ledger.book_rig import MODEL, OTHER_MODEL, Rig, key, names
@@ -39,14 +41,15 @@ def test_the_seed_follows_the_reveals_and_nothing_else_in_a_block():
     assert plain.roster.epoch.seed == busy.roster.epoch.seed != other.roster.epoch.seed
 
 
-def test_joining_or_leaving_late_cannot_steer_the_draws():
-    plain, steered = (Rig(relays=24, hosts=30, committee_seats=16, jury_size=7) for _ in range(2))
+@pytest.mark.parametrize(("relays", "size"), [(12, 4), (24, 16)])
+def test_joining_or_leaving_late_cannot_steer_the_draws(relays, size):
+    plain, steered = (Rig(relays=relays, hosts=30, committee_seats=size, jury_size=7) for _ in range(2))
     plain.next_epoch()
     for name in names("relay late", 10):
         invite(steered, name)
     invite(steered, "late host")
     steered.rule("late host", Opinion.ADMIT)
-    unseated = sorted(set(names("r", 24)) - seats(plain))
+    unseated = sorted(set(names("r", relays)) - seats(plain))
     for name in [*unseated[:3], "h1", "h2"]:
         steered.block(steered.signed(name, Leave(steered.time)))
         steered.present.remove(name)

@@ -1,26 +1,40 @@
-"""Consensus where a relay has several seats: whatever is counted, it is counted in votes."""
+"""Consensus under a committee of 0.5.0, where a relay may have several seats. All is counted in votes."""
 
 from collections import Counter
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
-from hearthnet.lab.ledgersim.story import await_seats
 from hearthnet.ledger import seating
 from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.member import EXTRA_TURNS
 from hearthnet.ledger.consensus.restart import Roll
 from hearthnet.ledger.follow.messages import Loss, Present, Proposal
+from hearthnet.ledger.state import committee
 from hearthnet.node.needs import is_needed
 from tests.ledger.cluster_rig import Rig
 
 
-def lopsided(guests: int = 5) -> Rig:
+@pytest.fixture(autouse=True)
+def seats_of_0_5(monkeypatch):
+    """As it seated trees of 6, 1, 1, 1 and 1 relays. An upgraded ledger keeps that until its epoch ends."""
+
+    def draw(draft, *_):
+        relays = draft.relays()
+        trees = Counter(relay.tree for relay in relays)
+        single = sorted((relay for relay in relays if trees[relay.tree] == 1), key=lambda relay: relay.tree)
+        return committee._seats(relays + (single * 3)[:9] * (len(relays) == 10))
+
+    monkeypatch.setattr(committee, "draw", draw)
+
+
+def lopsided() -> Rig:
     """With five guests of the first relay there are 19 seats, and each other founder has 3 or 4."""
     rig = Rig(5, epoch_seconds=10, lease_seconds=8)
-    for _ in range(guests):
+    for _ in range(5):
         rig.invite_relay(tree=0)
-    await_seats(rig.start(), rig.referee)
+    assert rig.start().world.run_until(lambda: rig.referee.committee.total() == 19, 120)
     return rig.run(20)
 
 

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from fractions import Fraction
-from itertools import accumulate, combinations, count
+from itertools import combinations
 from random import Random
 
 import pytest
@@ -47,70 +47,33 @@ def seated_by_an_earlier_release(rig: Rig, guests: int) -> list[str]:
 
 
 def relays_of(sizes: list[int]) -> list[Node]:
-    trees = [bytes([tree]) for tree, size in enumerate(sizes) for _ in range(size)]
+    trees = [tree.to_bytes(1 + tree // 256, "big") for tree, size in enumerate(sizes) for _ in range(size)]
     return [Node(b"%d" % number, number, Role.RELAY, tree, True) for number, tree in enumerate(trees)]
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_any_trees_get_the_largest_committee_in_which_none_has_too_many_seats(seed):
+def test_any_trees_get_the_largest_safe_committee_in_which_none_has_more_than_it_must(seed):
+    """Against a search of every limit."""
     random = Random(seed)
     for _ in range(200):
-        sizes = [random.choice((1, 1, 2, 3, 9, 40)) for _ in range(random.randint(1, 8))]
-        order, size = relays_of(sizes), random.choice((4, 7, 20, 151))
+        sizes = [random.choice((1, 1, 2, 3, 9, 39)) for _ in range(random.randint(1, 8))]
+        order, colluders, exempt = relays_of(sizes), 16 * sum(sizes) // 100, random.random() < 0.3
         random.shuffle(order)
-        exempt = {b"\0": Exemption(b"\0")} if random.random() < 0.3 else {}
-
-        def is_fair(held: Counter, sizes=sizes, exempt=exempt) -> bool:
-            most = max((count for tree, count in held.items() if tree not in exempt), default=0)
-            if len(sizes) >= 4:
-                return 3 * most < held.total()
-            return sum(sizes) - max(sizes) < 3 or most < quorum_of(held.total())
-
-        held = Counter(relay.tree for relay in seating.seated(order, size, exempt))
-        assert is_fair(held) and 0 < held.total() <= size
-        more = held + Counter(set(Counter(relay.tree for relay in order) - held))
-        assert more == held or more.total() > size or not is_fair(more)
-
-
-def any_trees(seed: int):
-    """Yields relays, their committee, and the one that they would have if no seat repeated."""
-    random = Random(seed)
-    for _ in range(300):
-        sizes = [random.choice((1, 1, 1, 2, 3, 4, 9, 70)) for _ in range(random.randint(1, 9))]
-        order, size = relays_of(sizes), random.choice((7, 20, 151, 151, 300))
-        random.shuffle(order)
-        room = seating.allowances(Counter(relay.tree for relay in order), size, {})
-        ranks = {tree: count() for tree in room}
-        single = [relay for relay in order if next(ranks[relay.tree]) < room[relay.tree]][:size]
-        yield (
-            order,
-            size,
-            *(Counter(each.id for each in it) for it in (seating.seated(order, size, {}), single)),
-        )
+        size = seating.safe_size(random.choice((4, 7, 20, 151)), colluders)
+        options = []
+        for limit in range(1, 40):
+            each = [*sizes[:exempt], *(min(count, limit) for count in sizes[exempt:])]
+            if (total := min(size, sum(each))) > 3 * colluders and total >= min(4, len(order)):
+                share = Fraction(min(total, max(each[exempt:], default=0)), total)
+                options.append((share if 3 * share >= 1 else 0, -total))
+        share, total = min(options)
+        rule = seating.Rule(size, colluders, {b"\0": Exemption(b"\0")} if exempt else {})
+        held = Counter(relay.tree for relay in set(seating.seated(order, rule)))
+        most = max((count for tree, count in held.items() if tree not in rule.exemptions), default=0)
+        assert held.total() == -total and (3 * most < held.total() or most <= share * held.total())
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_seats_repeat_only_where_the_limit_leaves_some_unfilled_and_give_no_relay_over_a_quarter(seed):
-    repeating = 0
-    for order, size, committee, single in any_trees(seed):
-        if committee != single:
-            repeating += 1
-            assert len(single) < min(size, len(order)) and single.keys() < committee.keys()
-            assert 4 * max(committee.values()) <= committee.total() <= min(size, 151)
-    assert repeating > 30
-
-
-@pytest.mark.parametrize("seed", range(4))
-def test_repeats_make_no_committee_easier_to_halt_or_take(seed):
-    def fewest_with_a_third(committee: Counter) -> int:
-        sums = accumulate(sorted(committee.values(), reverse=True))
-        return next(relays for relays, sum_ in enumerate(sums, 1) if 3 * sum_ >= committee.total())
-
-    for *_, committee, single in any_trees(seed):
-        assert fewest_with_a_third(committee) >= fewest_with_a_third(single)
-
-
-def test_relays_that_have_never_renewed_get_no_seat_that_a_repeat_would_make_room_for():
+def test_relays_that_have_never_renewed_get_no_seat_and_take_no_ones():
     rig = Rig(relays=5)
     bring(rig, "r0", 20), bring(rig, "r1", 20)
     rig.next_epoch(3)
@@ -119,32 +82,33 @@ def test_relays_that_have_never_renewed_get_no_seat_that_a_repeat_would_make_roo
         rig.present.remove(name)
     for _ in range(2):
         rig.next_epoch()
-        assert votes(rig) == before
+        assert before <= votes(rig) and seats(rig) <= set(rig.present)
 
 
 @pytest.mark.parametrize("own_key", [True, False])
-def test_a_chain_of_one_founders_invitations_buys_no_third_of_the_committee(own_key):
+def test_a_chain_of_one_founders_invitations_buys_no_quorum_of_the_committee(own_key):
     rig, guests = Rig(relays=5, hosts=60, founder_quota=0), names("relay new", 20)
     rig.present += guests
     for name, inviter, quota in zip(guests, ["r0", *guests], range(19, -1, -1), strict=False):
         invitation = rig.invitation(inviter, name, quota)
         rig.block(rig.joining(name, operator="operator of r0" * own_key, invitation=invitation))
-    assert len(rig.roster.relays()) == 25
+    assert len(rig.roster.relays()) == 24
+    rig.next_epoch()
     for _ in range(4):
         rig.next_epoch()
-        assert not has_a_third(rig, ["r0", *guests]) and seats(rig) >= set(names("r", 5))
-        assert all(votes(rig)[name] <= 1 for name in guests)
+        assert (held(rig, ["r0", *guests]), votes(rig).total()) == (6, 10)
 
 
 @pytest.mark.parametrize("quota", [0, 64])
-@pytest.mark.parametrize("founders", [4, 5, 6, 9])
-def test_one_founders_invitations_buy_no_third_of_the_committee(founders, quota):
+@pytest.mark.parametrize(("founders", "share"), [(4, (4, 7)), (5, (3, 7)), (6, (2, 7)), (9, (3, 11))])
+def test_one_founders_invitations_buy_a_third_only_where_fewer_seats_would_be_unsafe(founders, share, quota):
     rig = Rig(relays=founders, hosts=40, founder_quota=quota)
     tree = bring(rig, "r0", 12)
-    for _ in range(4):
+    rig.next_epoch()
+    assert not has_a_third(rig, tree)
+    for _ in range(3):
         rig.next_epoch()
-        assert not has_a_third(rig, tree)
-    assert len(rig.roster.relays()) == len(seats(rig)) == founders + 12 and votes(rig).total() == 40
+        assert (held(rig, tree), votes(rig).total()) == share
 
 
 def test_neither_of_two_founders_who_bring_most_relays_gets_a_third_of_the_committee():
@@ -153,7 +117,7 @@ def test_neither_of_two_founders_who_bring_most_relays_gets_a_third_of_the_commi
     for _ in range(4):
         rig.next_epoch()
         assert not any(has_a_third(rig, tree) for tree in trees)
-    assert len(seats(rig)) == 22 and votes(rig).total() == 28
+    assert len(seats(rig)) == votes(rig).total() == 10
 
 
 def test_colluders_gain_no_seat_by_waiting_where_trees_keep_a_committee_small():
@@ -161,7 +125,7 @@ def test_colluders_gain_no_seat_by_waiting_where_trees_keep_a_committee_small():
     bring(rig, "r0", 60), bring(rig, "r1", 60)
     rig.next_epoch(3)
     first = votes(rig)
-    assert first.total() == 151 and len(first) == 104
+    assert first.total() == len(first) == 62
     for _ in range(20):
         rig.next_epoch()
         assert votes(rig) == first
@@ -190,20 +154,20 @@ def test_among_three_trees_none_gets_a_quorum_if_the_others_run_three_relays():
     rig = Rig(relays=3)
     tree, _ = bring(rig, "r0", 12), bring(rig, "r1", 1)
     rig.next_epoch(5)
-    assert (len(seats(rig).intersection(tree)), len(seats(rig))) == (6, 9)
+    assert (len(seats(rig).intersection(tree)), len(seats(rig))) == (4, 7)
     assert "these founders have so many" in tree_notices(rig.follower)[0]
 
 
 @pytest.mark.parametrize("how", ["leave", "expel"])
-def test_a_departure_in_mid_epoch_leaves_no_founder_a_third(how):
+def test_a_departure_in_mid_epoch_leaves_no_founder_a_third_while_that_is_safe(how):
     rig = Rig(relays=8)
     tree = bring(rig, "r0", 8)
     rig.next_epoch(3)
-    assert votes(rig).total() == 28
+    assert votes(rig).total() == 10
     for name in ("r7", "r6", "r5"):
-        rig.leave(name) if how == "leave" else rig.decree(Expel(operator(name)))
         assert not has_a_third(rig, tree)
-    assert seats(rig).isdisjoint({"r7", "r6"})
+        rig.leave(name) if how == "leave" else rig.decree(Expel(operator(name)))
+    assert seats(rig).isdisjoint({"r7", "r6"}) and len(seats(rig)) == 7
 
 
 def test_a_founder_with_two_of_five_founding_relays_has_one_seat_from_the_first_block():
@@ -227,16 +191,14 @@ def test_founders_can_exempt_a_tree_and_take_that_back():
     tree = bring(rig, "r0", 12)
     rig.decree(Exempt(operator("r0"), True), names("r", 6))
     rig.next_epoch(3)
-    assert not has_a_third(rig, tree) and tree_notices(rig.follower)[0].startswith(
-        "One relay can have 6 of 40"
-    )
+    assert not has_a_third(rig, tree) and tree_notices(rig.follower)[0].startswith("Only 7 of 18 relays")
     rig.decree(Exempt(operator("r0"), True))
     rig.next_epoch(2)
     (notice,) = tree_notices(rig.follower)
     assert len(seats(rig)) == 18 and "has 13 of 18 seats" in notice and "voted to allow" in notice
     rig.decree(Exempt(operator("r0"), False))
     rig.next_epoch()
-    assert (held(rig, tree), votes(rig).total()) == (13, 40)
+    assert (held(rig, tree), votes(rig).total()) == (2, 7)
 
 
 def test_only_a_founder_is_exempted_and_an_expelled_one_is_no_longer():
@@ -250,7 +212,7 @@ def test_only_a_founder_is_exempted_and_an_expelled_one_is_no_longer():
     assert not has_a_third(rig, tree) and not rig.follower.exemptions
 
 
-@pytest.mark.parametrize("guests", [2, 3, 4, 12])
+@pytest.mark.parametrize("guests", [2, 3, 4, 11])
 def test_a_founder_who_has_a_third_of_the_seats_loses_them_a_week_after_the_upgrade(guests):
     rig = Rig(hosts=40, epoch_seconds=86_400)
     tree = seated_by_an_earlier_release(rig, guests)
@@ -261,16 +223,16 @@ def test_a_founder_who_has_a_third_of_the_seats_loses_them_a_week_after_the_upgr
         assert held(rig, [*tree, "relay more"]) == 1 + guests and max(votes(rig).values()) == 1
     rig.next_epoch()
     assert not has_a_third(rig, [*tree, "relay more"]) and not rig.follower.exemptions
-    assert seats(rig) >= {*tree, *names("r", 6)}
+    assert seats(rig) > set(names("r", 6))
 
 
-@pytest.mark.parametrize(("founders", "loss"), [(3, "its quorum"), (6, "that share")])
+@pytest.mark.parametrize(("founders", "loss"), [(3, 4), (8, 3)])
 def test_that_weeks_notice_says_what_the_founder_will_lose(founders, loss):
     rig = Rig(relays=founders, hosts=40, epoch_seconds=86_400)
     bring(rig, "r1", 1)
     rig.next_epoch(3)
     tree = seated_by_an_earlier_release(rig, 12)
-    assert f"it loses {loss}, unless" in tree_notices(rig.follower)[0]
+    assert f"it is cut to as few as {loss}, unless" in tree_notices(rig.follower)[0]
     rig.next_epoch(8)
     assert held(rig, tree) < quorum_of(votes(rig).total()) and has_a_third(rig, tree) == (founders < 4)
 
@@ -330,15 +292,15 @@ def test_the_shortest_list_is_the_least_that_gives_colluders_a_third_once_in_a_m
 @pytest.mark.parametrize(
     ("least", "listed", "colluders"), [(4, 20, 3), (25, 28, 9), (7, 100, 16), (31, 600, 96)]
 )
-def test_a_committee_grows_until_its_draw_is_safe(least, listed, colluders):
-    size = seating.safe_size(least, listed, colluders)
-    assert chance_of_a_third(size, listed, colluders) <= Fraction(1, 10**6)
-    assert chance_of_a_third(size - 1, listed, colluders) > Fraction(1, 10**6)
+def test_a_committee_grows_until_its_draw_is_safe_whoever_leaves(least, listed, colluders):
+    size, shortest = seating.safe_size(least, colluders), seating.shortest_list(least, colluders)
+    assert all(chance_of_a_third(size, left, colluders) <= Fraction(1, 10**6) for left in (listed, shortest))
+    assert chance_of_a_third(size - 1, shortest, colluders) > Fraction(1, 10**6)
 
 
 def test_a_committee_grows_no_further_than_it_has_been_run():
-    assert seating.safe_size(4, 1500, 480) == seating.safe_size(151, 1500, 480) == 151
-    assert seating.safe_size(200, 1500, 480) == 200
+    assert seating.safe_size(4, 480) == seating.safe_size(151, 480) == 151
+    assert seating.safe_size(200, 480) == 200
 
 
 def test_colluders_never_draw_a_third_of_the_largest_committee_at_night():
@@ -372,9 +334,9 @@ def test_seats_that_leavers_give_up_go_to_other_relays():
 
 def test_a_founder_gets_no_third_when_anothers_relay_dies():
     rig = Rig(hosts=40, founder_quota=0)
-    tree = bring(rig, "r0", 7)
+    tree = bring(rig, "r0", 6)
     rig.next_epoch(4)
-    assert votes(rig)["r4"] > 1
+    assert "r4" in seats(rig)
     rig.present.remove("r4")
     for _ in range(6):
         rig.next_epoch()
@@ -382,7 +344,6 @@ def test_a_founder_gets_no_third_when_anothers_relay_dies():
     assert "r4" not in seats(rig)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the others must have over two thirds")
 def test_two_founders_with_one_relay_each_have_no_third_beside_a_large_tree():
     rig = Rig(relays=4)
     bring(rig, "r0", 20)
@@ -398,7 +359,7 @@ def test_a_fourth_trees_relay_that_was_started_once_and_stopped_takes_no_ones_se
     rig.present.remove(bring(rig, "h0", 1)[1])
     for _ in range(2):
         rig.next_epoch()
-        assert before <= seats(rig) and len(before) == 33
+        assert before <= seats(rig) and len(before) == 17
 
 
 def at_dusk(leavers: int) -> Rig:
@@ -414,13 +375,13 @@ def at_dusk(leavers: int) -> Rig:
 
 def test_a_relay_that_has_left_but_stays_listed_keeps_no_seat_from_a_live_one_of_its_tree():
     rig = at_dusk(leavers=14)
-    assert seats(rig) == {name for name in rig.present if name.startswith("r")}
+    assert seats(rig) <= set(rig.present) and len(seats(rig)) == 16
 
 
 def test_a_trees_seats_do_not_pass_to_the_few_who_stay():
     """Of a peak of 34, the 14 who are left may hold all 5 colluders."""
     rig = at_dusk(leavers=18)
-    assert {"r0", "r1"} < seats(rig) and len(seats(rig)) == len(rig.roster.relays())
+    assert {"r0", "r1"} < seats(rig) and len(seats(rig)) > 3 * 5
 
 
 def test_an_upgraded_club_that_will_lose_no_seat_is_not_asked_to_vote():
@@ -432,27 +393,14 @@ def test_an_upgraded_club_that_will_lose_no_seat_is_not_asked_to_vote():
     assert "exempt" not in "".join(tree_notices(rig.follower))
 
 
-def test_founders_are_told_what_further_trees_would_leave_of_the_committee():
-    rig = Rig(relays=2)
-    bring(rig, "r0", 15), bring(rig, "r1", 15)
-    rig.next_epoch(3)
-    assert "as few as 2 relays" in tree_notices(rig.follower)[0]
-    for founder in ("r0", "r1"):
-        rig.decree(Exempt(operator(founder), True))
-    assert "as few as" not in "".join(tree_notices(rig.follower))
-    bring(rig, "h0", 1), bring(rig, "h1", 1)
-    rig.next_epoch(3)
-    assert len(seats(rig)) == 34
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the others must have over two thirds")
 def test_three_relays_of_new_trees_get_no_quorum_beside_a_large_tree():
     rig = Rig(relays=1)
     bring(rig, "r0", 30)
     rig.next_epoch(3)
     strangers = {bring(rig, inviter, 1)[1] for inviter in names("h", 3)}
     rig.next_epoch(2)
-    assert held(rig, sorted(strangers)) < quorum_of(votes(rig).total())
+    assert (held(rig, sorted(strangers)), votes(rig).total()) == (3, 16)
+    assert "(13 of 16, enough to commit blocks alone)" in tree_notices(rig.follower)[0]
 
 
 def test_one_small_founder_and_a_guest_of_each_large_tree_have_no_third():

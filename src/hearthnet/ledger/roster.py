@@ -112,6 +112,12 @@ class Averaged(Record, tag=13):
     peak: int = 0
 
 
+class Presumed(Record, tag=40):
+    """How many colluding relays the next draw of the committee allows for."""
+
+    colluders: int
+
+
 class Voted(Record, tag=14):
     """These are now a founder's open votes."""
 
@@ -171,6 +177,7 @@ Change = (
     | Restricted
     | Called
     | Averaged
+    | Presumed
     | Voted
     | Carried
     | Amended
@@ -205,6 +212,7 @@ class RosterImage(Record):
     exemptions: tuple[Exemption, ...] = ()
     bulletin: tuple[Listing, ...] = ()
     overrides: tuple[Override, ...] = ()
+    colluding_relays: int | None = None
 
 
 CHANGES: Codec[tuple[Change, ...]] = Codec(tuple[Change, ...])
@@ -239,6 +247,8 @@ class Roster:
         self.invited_only = image.invited_only
         self.usual, self.usual_relays = image.usual, image.usual_relays
         """How many jurors are usually present, and relays listed. Zero until the first block."""
+        self.colluding_relays = image.colluding_relays
+        """How many the next draw of the committee allows for. None until the first block."""
         self.peak = image.peak
         """The most verified member hosts that have lately been present at once, with seats or without."""
         self.members = sum(map(_is_member_here, image.nodes))
@@ -299,6 +309,7 @@ class Roster:
             tuple(self.exemptions.values()),
             tuple(self.bulletin[tag] for tag in sorted(self.bulletin)),
             self.overrides,
+            self.colluding_relays,
         )
 
     def parameter(self, name: str, epochs_ahead: int = 0) -> float:
@@ -377,6 +388,8 @@ class Roster:
                     self._put(replace(self.numbered[number], called=called))
                 case Averaged(hosts, relays, peak):
                     self.usual, self.usual_relays, self.peak = hosts, relays, peak
+                case Presumed(colluders):
+                    self.colluding_relays = colluders
                 case Awaited():
                     self.awaited = change
                 case Expelled(operator):

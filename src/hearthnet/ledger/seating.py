@@ -1,18 +1,20 @@
 """How many seats the committee needs, and how many of them each tree may have. All in integers.
 
-Invariants:
-- Where four trees or more run relays, none has a third of the seats. With fewer, one must have a third, and
-  none has a quorum if the others run three relays. The founders can exempt a tree from both.
-- Seats repeat only where that limit would leave some unfilled and a relay without one. No relay then has over
-  a quarter, and it takes no fewer relays to halt or fork the ledger than if none did.
-- A draw is safe if colluders, all of them listed, get a third of it at most once in `ODDS` epochs.
+Invariants, of which the first outranks the second:
+- A committee is safe: colluders, all of them listed, get a third of it at most once in `ODDS` epochs,
+  whichever trees they are in. Either it has over three times as many seats as there are colluders, or it is
+  taken from so few places of a random order that they hardly ever hold that many.
+- Within that, no tree has a third of the seats. If one must, its share is the least that it can be. The
+  founders can exempt a tree from this.
+
+A draw gives a relay one seat. A committee that 0.5.0 drew may give it several, until its epoch ends.
 """
 
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping, Sequence
+from fractions import Fraction
 from functools import lru_cache
-from heapq import heapify, heappop, heappush
 from itertools import accumulate
 from math import comb
 from typing import NamedTuple
@@ -24,25 +26,22 @@ from hearthnet.ledger.roster import Roster
 ODDS = 1_000_000
 # A committee grows by itself only to the largest that consensus has been run with.
 MOST_SEATS = 151
-# So many trees can each have under a third.
-ENOUGH_TREES = 4
-# Beside fewer relays of other trees, denying one a quorum would leave too few seats to survive a loss.
-LEAST_OTHER_RELAYS = 3
+# No limit on trees leaves fewer seats than survive a loss.
+LEAST_SEATS = 4
 
 
-def is_safe(seats: int, listed: int, colluders: int) -> bool:
-    """Whether a fair draw of so many seats from so many relays is safe: a hypergeometric tail."""
+def is_safe(seats: int, listed: int, colluders: int, places: int = 0) -> bool:
+    """Whether any seats among the first `places` of a random order are safe: a hypergeometric tail."""
     seats, colluders = min(seats, listed), min(colluders, listed)
-    thirds = range(max(1, -(-seats // 3)), min(seats, colluders) + 1)
-    bad = sum(comb(colluders, theirs) * comb(listed - colluders, seats - theirs) for theirs in thirds)
-    return ODDS * bad <= comb(listed, seats)
+    places = max(places, seats)
+    thirds = range(max(1, -(-seats // 3)), min(places, colluders) + 1)
+    bad = sum(comb(colluders, theirs) * comb(listed - colluders, places - theirs) for theirs in thirds)
+    return ODDS * bad <= comb(listed, places)
 
 
-@lru_cache(maxsize=64)
-def safe_size(least: int, listed: int, colluders: int) -> int:
-    """The fewest seats, from `least` on, whose draw is safe. Failing that, the most that are allowed."""
-    sizes = range(least, MOST_SEATS)
-    return next((seats for seats in sizes if is_safe(seats, listed, colluders)), max(least, MOST_SEATS))
+def safe_size(least: int, colluders: int) -> int:
+    """The fewest seats, from `least` on, that are safe however many relays leave before the draw."""
+    return max(least, min(3 * colluders + 1, MOST_SEATS))
 
 
 @lru_cache(maxsize=64)
@@ -53,56 +52,48 @@ def shortest_list(least: int, colluders: int) -> int:
     return lengths[bisect_left(lengths, True, key=lambda listed: is_safe(seats, listed, colluders))]
 
 
-def seated(
-    order: Sequence[Node], size: int, exemptions: Mapping[bytes, Exemption], away: Container[bytes] = ()
-) -> list[Node]:
-    """The relay in each of at most `size` seats.
-
-    Small trees keep a committee small, and so easy to take by luck. Repeating their seats makes room for more
-    of the large trees' relays, but not for those that are `away`.
-    """
-    single = _first(order, allowances(Counter(relay.tree for relay in order), size, exemptions))[:size]
-    if len(single) == min(size, len(order)) or trees_with_a_third(single, len(single)):
-        return single
-    sitting = {relay.id for relay in single}
-    order = [relay for relay in order if relay.id in sitting or relay.id not in away]
-    relays = Counter(relay.tree for relay in order)
-    lowest = max(Counter(relay.tree for relay in single).values()) + 1
-    highest = min(max(relays.values()), (min(size, MOST_SEATS) - 1) // 3)
-    for limit in range(highest, lowest - 1, -1):
-        seats = _repeated(_first(order, dict.fromkeys(relays, limit)), limit)
-        # Guard: test_repeats_make_no_committee_easier_to_halt_or_take
-        # Without it: if seats:
-        if seats and margin(seats).relays >= margin(single).relays:
-            return seats
-    return single
+@lru_cache(maxsize=64)
+def reach(seats: int, listed: int, colluders: int) -> int:
+    """How far down its order a draw may go, in passing over the relays of large trees."""
+    further = range(seats + 1, listed + 1)
+    return seats + bisect_left(further, True, key=lambda depth: not is_safe(seats, listed, colluders, depth))
 
 
-def _first(order: Sequence[Node], room: dict[bytes, int]) -> list[Node]:
-    """These relays, passing over those whose tree has used its room."""
-    seats = []
-    for relay in order:
+class Rule(NamedTuple):
+    """All that a committee depends on, beside the order of its candidates."""
+
+    size: int
+    colluders: int
+    exemptions: Mapping[bytes, Exemption]
+
+    @classmethod
+    def of(cls, roster: Roster) -> "Rule":
+        """For the next draw."""
+        colluders = roster.colluding_relays
+        if colluders is None:
+            colluders = colluders_among(len(roster.relay_numbers))
+        return cls(safe_size(roster.parameters.committee_seats, colluders), colluders, roster.exemptions)
+
+    @property
+    def fewest(self) -> int:
+        """The seats that a safe committee takes."""
+        return min(self.size, 3 * self.colluders + 1)
+
+
+def colluders_among(peak: int) -> int:
+    """15% of the relays' peak. One more point allows for the peak's fading over a night."""
+    return 16 * peak // 100
+
+
+def seated(order: Sequence[Node], rule: Rule) -> list[Node]:
+    """The first relays of `order`, passing over those whose tree has used its allowance."""
+    shortlist = order[: reach(rule.size, len(order), rule.colluders)]
+    room, seats = allowances(Counter(relay.tree for relay in shortlist), rule), []
+    for relay in shortlist:
         if room[relay.tree]:
             room[relay.tree] -= 1
             seats.append(relay)
-    return seats
-
-
-def _repeated(relays: Sequence[Node], limit: int) -> list[Node] | None:
-    """Just so many seats that `limit` is under a third, spread as evenly as may be. None if too few relays.
-
-    Each further seat goes to a relay that has fewest, in the tree that has fewest.
-    """
-    total, seats, trees = 3 * limit + 1, list(relays), dict[bytes, list[Node]]()
-    for relay in relays:
-        trees.setdefault(relay.tree, []).append(relay)
-    heapify(turns := [(1, len(members), tree) for tree, members in trees.items()])
-    while turns and len(seats) < total:
-        fewest, held, tree = heappop(turns)
-        if held < limit and 4 * (fewest + 1) <= total:
-            seats.append(trees[tree][held % len(trees[tree])])
-            heappush(turns, ((held + 1) // len(trees[tree]), held + 1, tree))
-    return seats if len(seats) == total else None
+    return seats[: rule.size]
 
 
 class Margin(NamedTuple):
@@ -123,23 +114,27 @@ def _losses_within(spare: int, votes: Counter[bytes]) -> int:
     return sum(lost <= spare for lost in accumulate(sorted(votes.values(), reverse=True)))
 
 
-def allowances(relays: Counter[bytes], size: int, exemptions: Mapping[bytes, Exemption]) -> dict[bytes, int]:
-    """Each tree's most seats while none repeats, under the highest limit that leaves none with too many."""
-    listed = relays.total()
-    exempt = {tree: _excused(exemptions.get(tree), size, listed - n) for tree, n in relays.items()}
-    others = listed - max(relays.values(), default=0)
+def allowances(relays: Counter[bytes], rule: Rule) -> dict[bytes, int]:
+    """Each tree's most seats, under one limit for all.
 
+    Of the limits that fill enough seats, it is the highest that gives no tree a third, or else no more of a
+    share than the lowest does.
+    """
+    listed, size = relays.total(), rule.size
+    exempt = {tree: _excused(rule.exemptions.get(tree), size, listed - n) for tree, n in relays.items()}
     alike = Counter((count, exempt[tree]) for tree, count in relays.items())
 
-    def is_too_high(limit: int) -> bool:
-        seats = {(count, excused): min(count, max(limit, excused)) for count, excused in alike}
-        total = min(size, sum(each * alike[kind] for kind, each in seats.items()))
-        most = max((each for (_, excused), each in seats.items() if each > excused), default=0)
-        if len(relays) >= ENOUGH_TREES:
-            return 3 * most >= total
-        return others >= LEAST_OTHER_RELAYS and most >= quorum_of(total)
+    def filled(limit: int) -> int:
+        return min(size, sum(trees * min(n, max(limit, excused)) for (n, excused), trees in alike.items()))
 
-    highest = max(1, bisect_left(range(1, size + 1), True, key=is_too_high))
+    def share(limit: int) -> Fraction:
+        most = max((min(n, limit) for n, excused in alike if min(n, limit) > excused), default=0)
+        return Fraction(most, filled(limit) or 1)
+
+    limits = range(1, size + 1)
+    enough = min(max(rule.fewest, LEAST_SEATS), size, listed)
+    least = share(limits[bisect_left(limits, enough, key=filled)])
+    highest = bisect_left(limits, True, key=lambda limit: (it := share(limit)) > least and 3 * it >= 1)
     return {tree: min(count, max(highest, exempt[tree])) for tree, count in relays.items()}
 
 
@@ -148,6 +143,20 @@ def _excused(exemption: Exemption | None, size: int, others: int) -> int:
     if exemption is None:
         return 0
     return min(exemption.seats or size, size if exemption.quorum else 2 * others)
+
+
+def is_full(roster: Roster, tree: bytes) -> bool:
+    """Whether one more relay, on the invitations that a founder starts with, would buy its tree a quorum.
+
+    If the other trees' relays could all collude, they may not have a third, and this one gets the rest. So
+    only keeping that relay off the list denies both. Beside a single other relay, not even that does.
+    """
+    if roster.parameters.founder_quota or tree in roster.exemptions:
+        return False
+    others = sum(relay.tree != tree for relay in roster.relays())
+    if not 1 < others <= colluders_among(len(roster.relay_numbers) + 1):
+        return False
+    return not any(node.grants for node in roster.nodes.values() if node.tree == tree)
 
 
 def seat_holders(roster: Roster) -> list[Node]:
@@ -163,8 +172,9 @@ def halts_without(roster: Roster, leaver: bytes, down: Container[bytes]) -> bool
     votes = roster.epoch.votes()
     order = [relay for relay in roster.relays() if relay.id != leaver]
     order.sort(key=lambda relay: (relay.id not in votes, relay.id not in down))
-    sizes = {votes.total(), max(votes.total(), roster.parameters.committee_seats)}
-    return any(margin(seated(order, size, roster.exemptions), down).seats < 0 for size in sizes)
+    rule = Rule.of(roster)
+    rules = rule, rule._replace(size=safe_size(len(votes), rule.colluders))
+    return any(margin(seated(order, each), down).seats < 0 for each in rules)
 
 
 def trees_with_a_third(holders: Iterable[Node], seats: int) -> dict[bytes, int]:
@@ -177,7 +187,8 @@ def settled(roster: Roster) -> tuple[list[Node], int]:
     """The seat holders and the number of seats. For a genesis, those that its first block leaves."""
     holders, seats = seat_holders(roster), len(roster.epoch.committee)
     if not roster.begun:
-        seats = len(holders := seated(holders, seats, roster.exemptions))
+        others = [relay for relay in roster.relays() if relay not in holders]
+        seats = len(holders := seated(holders + others, Rule.of(roster)))
     return holders, seats
 
 

@@ -23,7 +23,9 @@ from hearthnet.ledger.jury import jurors_needed
 from hearthnet.ledger.records import Node, Standing, Verdict
 from hearthnet.ledger.refusals import closure, hindrance, is_thin, refusal
 from hearthnet.ledger.roster import Roster, offering
+from hearthnet.ledger.seating import is_full
 from hearthnet.ledger.state.epochs import OPEN_SECONDS
+from hearthnet.ledger.state.invitations import invitation_for
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.link import HUNG_UP, OTHER_VERSION
 from hearthnet.node.config import HostConfig
@@ -239,6 +241,10 @@ def _place(folder: Folder, roster: Roster, verdict: Verdict | None) -> Iterator[
             "Have a member run this. If it prints a link, start the node again with that after --join:",
             _invite(folder),
         )
+    elif config.role == "relay" and not node and (tree := _full_tree(folder, roster)):
+        text = f"With one more relay, founder {tree.hex()[:8]} and its guests could commit blocks alone."
+        remedy = "It is listed once other founders have brought in more relays, or the founders vote:"
+        yield Problem(Cause.UNINVITED, text, remedy, f"hearthnet network exempt {tree.hex()}")
     elif needs_invitation and not node and folder.invitation:
         text = f"Asking to be listed. That fails if {_LAPSED}."
         yield Problem(Cause.UNINVITED, text, _INVITE_AGAIN, _invite(folder))
@@ -273,6 +279,14 @@ def _other_operator(folder: Folder, listed: Node | None) -> Iterator[Problem]:
             f"Stop it, move {folder.operator_path} away, and start it with that operator's key:",
             command(folder, folder.config.role, "--operator", "operator.key"),
         )
+
+
+def _full_tree(folder: Folder, roster: Roster) -> bytes | None:
+    """The tree that this relay would join, if that may list no more."""
+    found = invitation_for(folder.key.id, roster.network, folder.invitation)
+    if not (found and (inviter := roster.nodes.get(found.inviter))):
+        return None
+    return inviter.tree if is_full(roster, inviter.tree) else None
 
 
 def _founded(folder: Folder) -> bool:

@@ -83,11 +83,8 @@ def absent_seats(roster: Roster, leaver: bytes) -> str | None:
     left = {relay.id for relay in relays.values() if not relay.sealing_key} - {leaver}
     if not (roster.begun and leaver in relays and left):
         return None
-    size = max(roster.parameters.committee_seats, len(roster.epoch.committee))
-    seats = seating.seated(list(relays.values()), size, roster.exemptions)
-    repeats = len({relay.id for relay in seats}) < len(seats)
-    # Without repeats, any of the listed may be drawn.
-    if seating.margin(seats if repeats else list(relays.values()), left | {leaver}).seats < 0:
+    # Any of the listed may be drawn.
+    if seating.margin(list(relays.values()), left | {leaver}).seats < 0:
         return "the ledger would halt at the next epoch, since too many relays have left already"
     return None
 

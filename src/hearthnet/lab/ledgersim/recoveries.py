@@ -36,7 +36,7 @@ class Rescue(Colluding):
         self.start()
         self._veto(False)
         if self.trees:
-            await_seats(self, self.referee)
+            await_seats(self)
         self.run(random.uniform(3, 12))
         self._ambush = random.choice((Vote, Certified)), random.choice((Kind.NOTARIZE, Kind.FINALIZE))
         self.world.run_until(lambda: self._gone, 30)
@@ -118,7 +118,7 @@ class Rescue(Colluding):
 
 
 class LopsidedRescue(Rescue):
-    """The same, where the caretakers' seats repeat too."""
+    """The same, where the limit on trees leaves some relays without a seat."""
 
     trees = LOPSIDED
 

@@ -257,7 +257,7 @@ class Lopsided(Storm):
 
     def _cast(self) -> None:
         self._ambush = 0
-        await_seats(self.start(), self.referee)
+        await_seats(self.start())
         self.referee.excuse_absence(*self.relays)
         votes = self.referee.committee
         room = votes.total() - quorum_of(votes.total()) if self.random.random() < 0.8 else 0

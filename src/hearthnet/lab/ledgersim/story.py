@@ -15,6 +15,7 @@ from hearthnet.lab.events import Event, Refereed
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.lab.ledgersim.cluster import HOSTS, Cluster, Delivery, Node
 from hearthnet.lab.ledgersim.referee import HONEST_SKEW_SECONDS, Referee, Violation
+from hearthnet.ledger import seating
 from hearthnet.ledger.consensus.replica import Replica
 from hearthnet.ledger.follow.blocks import Recovery
 from hearthnet.ledger.follow.follower import Follower
@@ -28,8 +29,8 @@ log = logging.getLogger(__name__)
 # The storm may leave a bare quorum at a late view, with long timeouts. How soon service returns is reported.
 CALM_SECONDS = 60.0
 GROWING_SECONDS = 120.0
-# Networks in which one or two founders bring in most relays, so that the others' seats repeat. Of more than
-# ten relays, two would collude, and could be half of those that a recovery leaves.
+# Networks in which one or two founders bring in most relays, so that some get no seat. Of more than ten
+# relays, two would collude, and could be half of those that a recovery leaves.
 LOPSIDED = ((4, 1, 1, 1), (5, 1, 1, 1, 1), (4, 4, 1, 1), (6, 2, 1, 1), (4, 3, 1, 1, 1))
 
 Disks = dict[Node, dict[bytes, bytes]]
@@ -39,7 +40,7 @@ class Story(Cluster, ABC):
     sizes: Sequence[tuple[int, int]] = ((7, 7),)
     """The relays and the seats, of which seeds take each in turn."""
     trees: Sequence[Sequence[int]] = ()
-    """In place of those, the relays of each founder's tree, all of which get seats."""
+    """In place of those, the relays of each founder's tree."""
     hosts = HOSTS
     hosts_run = False
     present = True
@@ -242,15 +243,16 @@ def furthest(relays: Iterable[Node]) -> Node:
     return max(relays, key=lambda node: node.ledger.height if node.ledger else -1)
 
 
-def await_seats(cluster: Cluster, referee: Referee) -> None:
-    """Run a lopsided network until every relay knows that all have seats."""
+def await_seats(cluster: Cluster) -> None:
+    """Run a lopsided network until every relay knows that all are listed, and as many sit as may."""
 
     def has_grown(node: Node) -> bool:
-        return len(node.replica.roster.epoch.votes()) == len(cluster.relays)
+        roster = node.replica.roster
+        due = seating.seated(roster.relays(), seating.Rule.of(roster))
+        return len(roster.relay_numbers) == len(cluster.relays) and len(roster.epoch.committee) == len(due)
 
-    grown = cluster.world.run_until(lambda: all(map(has_grown, cluster.relays)), GROWING_SECONDS)
-    if not grown or referee.committee.total() == len(referee.committee):
-        raise Violation("no progress: the guests have no seats, or none repeats")
+    if not cluster.world.run_until(lambda: all(map(has_grown, cluster.relays)), GROWING_SECONDS):
+        raise Violation("no progress: the guests are not listed, or have no seats")
 
 
 def _summary(message: Message) -> str:

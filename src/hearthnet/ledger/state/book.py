@@ -19,6 +19,7 @@ from hearthnet.ledger.roster import IMAGE, Change, Judged, Listed, Rekeyed, Rost
 from hearthnet.ledger.state import (
     ageing,
     calls,
+    committee,
     court,
     epochs,
     invitations,
@@ -188,6 +189,7 @@ class Book:
         upgrade.start(draft, self._genesis)
         membership.unlist_relays(draft, [relay for relay in draft.relays() if relay.id in gone])
         usual.shrink(draft, relays=len(draft.registers.relays))
+        committee.count_colluders(draft)
         membership.excuse(draft)
         epochs.turn(draft, recovered=True)
         return self._finish(draft, (), tuple(gone), halted=True)

@@ -157,6 +157,7 @@ def enact(draft: Draft, order: Order) -> None:
             _grant(draft, member, quota)
         case Shrink(relays, hosts):
             usual.shrink(draft, hosts, relays)
+            committee.count_colluders(draft, may_rise=False)
         case Restrict(invited_only):
             draft.emit(Restricted(invited_only))
             if invited_only:

@@ -57,6 +57,7 @@ def turn(draft: Draft, recovered: bool = False) -> None:
     membership.sweep(draft, oldest)
     membership.forget(draft, survey.others())
     begin(draft, survey, number, seed, oldest, recovered)
+    committee.count_colluders(draft)
     moves.finish(draft, hosts, oldest)
 
 
@@ -83,7 +84,7 @@ def begin(
     stands = by_lot and not draft.roster.closed and not pools.is_outgrown(draft, frozen.frozen_members)
     jurors = pools.divide(draft, survey, frozen.frozen_members if stands else members)
     relays = tuple(sorted(frozen.relays))
-    seats = committee.draw(draft, seed, frozen.frozen_relays if number else relays, relays, recovered)
+    seats = committee.draw(draft, seed, recovered) if number else committee.first(draft, seed)
     epoch = Epoch(number, draft.time, seed, seats or draft.roster.epoch.committee, jurors)
     draft.emit(EpochSet(epoch, oldest))
     draft.register(uninvited_joins=0, frozen_relays=relays, frozen_members=members)

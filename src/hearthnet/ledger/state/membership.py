@@ -63,6 +63,11 @@ def join(draft: Draft, signer: bytes, body: Join) -> None:
         return
     if not known and application.role is Role.RELAY and application.operator in draft.barred:
         return
+    if application.role is Role.RELAY and not listed:
+        sponsor = draft.known(invitation.inviter if invitation else signer)
+        tree = draft.roster.founders.owner_of(application.operator) or sponsor.tree
+        if seating.is_full(draft.roster, tree):
+            return
     if application.role is Role.HOST and not moves.has_use(draft, known, application.model):
         return
     rationed = not (member or listed or (known and draft.accounts[signer].proven))

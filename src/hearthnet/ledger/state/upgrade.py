@@ -16,6 +16,8 @@ def start(draft: Draft, genesis: Genesis) -> None:
         _publish_quotas(draft, genesis)
         _publish_expulsions(draft)
         draft.register(quotas_shown=1)
+    if draft.roster.colluding_relays is None:
+        committee.count_colluders(draft)
     if not draft.registers.trees_shown:
         trees.publish(draft)
         crowd = (node.number for node, each in draft.census() if each.at_peak == draft.registers.peak_epoch)

@@ -14,6 +14,7 @@ from collections.abc import Mapping
 
 from hearthnet.ledger.refusals import is_thin
 from hearthnet.ledger.roster import Averaged
+from hearthnet.ledger.seating import colluders_among
 from hearthnet.ledger.state.draft import ONE, Account, Averages, Draft
 
 DAY_SECONDS = 86_400
@@ -64,8 +65,8 @@ def publish(draft: Draft, hosts: Averages, relays: Averages) -> None:
 
 
 def colluding_relays(draft: Draft) -> int:
-    """15% of the relays' peak. One more point allows for the peak's fading over a night."""
-    return 16 * max(draft.registers.usual_relays, default=0) // (100 * ONE)
+    """As of now. A draw goes by the count that was frozen with its candidates."""
+    return colluders_among(max((*draft.registers.usual_relays, len(draft.registers.relays) * ONE))) // ONE
 
 
 def attendance(draft: Draft, account: Account, stayed: bool) -> int:

@@ -1,0 +1,16 @@
+# Three relays of 34 got a quorum, and two a third
+
+Status: fixed
+
+K8. Found by an independent tester, a model, and released in 0.5.0 as a trade-off.
+
+**How it showed.** Beside one tree of 31 relays, guests of three other founders started a relay each, and had over two thirds of the seats. Two single relays beside a large tree halted the ledger by crashing.
+
+**Cause.** No tree could have a third, whatever that gave the others.
+
+**Fix.** [The limit on trees gives way to the bound on colluders](../single-seats.md), and seats no longer repeat. That page has both bounds and the cost.
+
+**What failed.** Our first version let one founder's 20 default invitations buy 9 seats of 13. The ledger now lists no relay that would do that.
+
+**Tests.** `tests/ledger/test_committee_bounds.py`, and two that were expected to fail: `test_three_relays_of_new_trees_get_no_quorum_beside_a_large_tree` and
+`test_two_founders_with_one_relay_each_have_no_third_beside_a_large_tree`.

@@ -74,15 +74,6 @@ def test_promise_1_a_deadline_goes_before_the_work_that_has_piled_up(spent):
     assert ran == [True] * 100
 
 
-def test_promise_1_a_completion_is_overdue_before_its_deadline_has_passed():
-    network = town()
-    reading = network.ask(request(max_tokens=5), Options(deadline=10))
-    ending = completed(network, reading)
-    assert not ending.overdue()
-    network.world.run(reading.asked + 9.9 - network.world.time)
-    assert ending.overdue()
-
-
 def test_promise_1_an_answer_whose_last_check_outlasts_its_deadline_is_not_completed(spent):
     network = town()
     ledger, heard_within = network.gateway.ledger, network.gateway.ledger.heard_within

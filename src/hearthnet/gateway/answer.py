@@ -95,10 +95,10 @@ class Answer:
         elif not self._lead_for(len(self.parts) - 1):
             self.review()
 
-    def confirm_parts(self, in_doubt: Container[bytes]) -> None:
-        """Have jurors pass the parts of these hosts, and any that may not merely be sampled."""
+    def confirm_parts(self, in_doubt: Container[bytes], released: bool) -> None:
+        """Have jurors pass these hosts' parts, and before its release any that may not merely be sampled."""
         for place, part in enumerate(self.parts):
-            lead = HELD_LEAD if part.host in in_doubt else self._lead_for(place)
+            lead = HELD_LEAD if part.host in in_doubt else 0 if released else self._lead_for(place)
             if lead and part not in self._confirmations:
                 self._confirm(place, UNPLACED, lead)
 

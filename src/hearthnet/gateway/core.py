@@ -54,6 +54,12 @@ class _Refused:
     trace: Trace
     cancel: Callable[[], None]
 
+    def may_deliver(self) -> bool:
+        return False
+
+    def delivered(self) -> None:
+        raise AssertionError("a refused query has no completion")
+
 
 class Gateway:
     def __init__(

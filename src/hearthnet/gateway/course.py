@@ -17,8 +17,6 @@ class Course:
         margin = min(max(seconds / 10, MARGIN_SECONDS[0]), MARGIN_SECONDS[1])
         self.arrived = runtime.now() - waited
         self.deadline = self.arrived + seconds - margin
-        self.show_by = self.deadline + margin / 2
-        """The margin's second half is for the way to the client."""
         self.state = State.QUEUED
         self.checked_since = inf
         """When an answer was first whole, and had to wait."""

@@ -1,6 +1,6 @@
 """What the gateway's core tells whoever asked it a query."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import Enum
 from typing import NamedTuple, Protocol
@@ -27,6 +27,9 @@ class Options:
     """Whether the client has said that it loads nothing from an answer, so that only tool calls are held."""
     waited: float = field(default=0.0, compare=False)
     """How much of the deadline had passed before the gateway got to the request."""
+    forwarded: bool = field(default=False, compare=False)
+    """Whether the listener passes the answer on later. The query then stays open, and may yet fail, until
+    its asker calls `delivered` or `cancel`."""
     client: str = field(default="", compare=False)
     """Names the program that asks, so that the gateway's queue can be fair. It never leaves the gateway."""
     prompt: Prompt | None = field(default=None, compare=False, repr=False)
@@ -68,6 +71,7 @@ class State(Enum):
     CHECKING = "checking"
     """The answer is whole, and is held until jurors pass it, or the ledger shows that no host was dropped."""
     COMPLETED = "completed"
+    """The answer is whole and released. Only one that has yet to reach its client can leave this state."""
     FAILED = "failed"
     CANCELLED = "cancelled"
 
@@ -83,11 +87,11 @@ MOVES: dict[State, set[State]] = {
     State.ASKING: {State.STREAMING, *_WHOLE, State.QUEUED, *_STOPPED},
     State.STREAMING: {*_WHOLE, State.QUEUED, *_STOPPED},
     State.CHECKING: {State.COMPLETED, State.QUEUED, *_STOPPED},
-    State.COMPLETED: set(),
+    State.COMPLETED: _STOPPED,
     State.FAILED: set(),
     State.CANCELLED: set(),
 }
-"""The states that may follow each. A query has ended when none may."""
+"""The states that may follow each."""
 
 assert MOVES.keys() == set(State), "each state needs a row"
 
@@ -129,8 +133,6 @@ class Completion:
     """No verdict up to this time counts against it. Only a later one can discredit its hosts."""
     held_seconds: float | None = field(default=None, compare=False)
     """From its last token's arrival to its release, if it waited for jurors. Starting over adds to it."""
-    overdue: Callable[[], bool] = field(default=lambda: False, compare=False, repr=False)
-    """Whether it is too late to show. A listener that passes it on later must ask at the last moment."""
 
 
 @dataclass(frozen=True)
@@ -147,7 +149,10 @@ class Failure:
 
 
 class Listener(Protocol):
-    """Gets text any number of times, and then exactly one ending, unless the query is cancelled."""
+    """Gets text any number of times, and then exactly one ending, unless the query is cancelled.
+
+    With `Options.forwarded`, a failure may follow the completion, and takes it back.
+    """
 
     def on_text(self, text: str) -> None: ...
 
@@ -163,3 +168,9 @@ class Handle(Protocol):
     def trace(self) -> Trace: ...
 
     def cancel(self) -> None: ...
+
+    def may_deliver(self) -> bool:
+        """Whether its completion may be shown at this moment. If not, it has failed, or ask again soon."""
+
+    def delivered(self) -> None:
+        """Its completion has been shown."""

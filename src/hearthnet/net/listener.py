@@ -20,7 +20,7 @@ _attaching: set[asyncio.Task[None]] = set()
 
 
 class TcpListener:
-    def __init__(self, host: str, port: int, factory: Callable[[], asyncio.Protocol]) -> None:
+    def __init__(self, host: str, port: int, factory: Callable[[], asyncio.BaseProtocol]) -> None:
         """Listens on the running loop. Raises OSError if the address can't be bound."""
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         self._socket = socket.create_server(
@@ -76,7 +76,7 @@ class CompletionListener(TcpListener):
                 await asyncio.sleep(REST_SECONDS)
 
 
-def attach(connection: socket.socket, factory: Callable[[], asyncio.Protocol]) -> None:
+def attach(connection: socket.socket, factory: Callable[[], asyncio.BaseProtocol]) -> None:
     """Give an accepted connection to a new protocol, on the running loop."""
 
     async def connect() -> None:

@@ -25,6 +25,7 @@ from hearthnet.ledger.roster import Judged, Roster, RosterImage
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import Request
 from hearthnet.node.access import error_reply, protect
+from hearthnet.node.arrival import Arrivals
 from hearthnet.node.condition import Problem
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.verdicts import verdict_json
@@ -56,6 +57,12 @@ class ScriptedQuery:
 
     def cancel(self) -> None:
         self.cancelled.set()
+
+    def may_deliver(self) -> bool:
+        return True
+
+    def delivered(self) -> None:
+        """Nothing waits for that."""
 
 
 class ScriptedLedger:
@@ -175,7 +182,7 @@ class Front:
         self._thread.start()
         self.port = 0
         self.start()
-        self.port = self.runner.addresses[0][1]
+        self.port = self._server.sockets[0].getsockname()[1]
         self.url = f"http://127.0.0.1:{self.port}"
 
     def start(self) -> None:
@@ -183,6 +190,7 @@ class Front:
         asyncio.run_coroutine_threadsafe(self._start(), self._loop).result()
 
     def stop(self) -> None:
+        self.soon(self._server.close)
         asyncio.run_coroutine_threadsafe(self.runner.cleanup(), self._loop).result()
 
     async def _start(self) -> None:
@@ -191,9 +199,10 @@ class Front:
         add_routes(app, self.gateway, self._config, self._rereads, self._show_requests)
         app.router.add_get("/status", self._status)
         app.router.add_get("/verdicts", self._verdicts)
+        arrivals = Arrivals(app)
         self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
         await self.runner.setup()
-        await web.TCPSite(self.runner, "127.0.0.1", self.port).start()
+        self._server = await self._loop.create_server(arrivals.protocols(self.runner), "127.0.0.1", self.port)
 
     async def _status(self, request: web.Request) -> web.Response:
         cause = self.gateway.cause

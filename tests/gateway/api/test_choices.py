@@ -2,7 +2,6 @@
 
 import json
 import threading
-from dataclasses import replace
 from http.client import IncompleteRead
 
 import pytest
@@ -10,10 +9,9 @@ import pytest
 from hearthnet.gateway.api.completions import parse_completion
 from hearthnet.gateway.api.parameters import MAX_N, MAX_QUERIES
 from hearthnet.gateway.outcome import AuditState
-from hearthnet.ledger.records import Standing, Verdict
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import RequestError
-from tests.gateway.api.front import HELLO, HOST, LOST, MODEL, RELAY, complete
+from tests.gateway.api.front import HELLO, LOST, MODEL, complete
 
 pytestmark = pytest.mark.real
 
@@ -73,19 +71,6 @@ def test_a_client_that_leaves_cancels_them_all(front):
     assert [each.cancelled.wait(10) for each in front.gateway.queries] == [True] * 3
 
 
-@pytest.mark.parametrize(
-    ("first", "second", "code"),
-    [
-        ({"audit": AuditState.FAILED}, {}, "answer_disproved"),
-        ({"overdue": lambda: True}, {}, None),
-        ({"overdue": lambda: True}, {"overdue": lambda: True}, "deadline_exceeded"),
-    ],
-)
-def test_an_early_answer_waits_until_the_last_deadline_unless_it_is_disproved(front, first, second, code):
-    play_in_turn(front, ["A", replace(complete(), **first)], ["B", "b", replace(complete(), **second)])
-    assert json.load(front.chat(n=2)).get("error", {}).get("code") == code
-
-
 def test_a_given_seed_counts_up_and_random_ones_do_not_link_the_queries():
     assert [each.seed for each in queries(n=2, seed=2**63 - 1)] == [2**63 - 1, -(2**63)] * 2
     assert len({each.seed >> 16 for each in queries(n=4)}) == 8
@@ -100,27 +85,3 @@ def test_the_limits_are_kept(fields):
     with pytest.raises(RequestError) as refusal:
         queries(**fields)
     assert refusal.value.param == next(iter(fields))
-
-
-@pytest.mark.parametrize("stream", [False, True])
-@pytest.mark.parametrize(
-    ("host", "reachable", "code"),
-    [(HOST, True, "answer_disproved"), (RELAY, True, None), (RELAY, False, "no_relays")],
-)
-def test_an_early_answer_whose_host_is_banned_meanwhile_is_not_completed(
-    front, stream, host, reachable, code
-):
-    ledger = front.gateway.ledger
-    ledger.reachable = reachable
-
-    def slow():
-        yield from "Bbb"
-        ledger.judge(Verdict(1, host, Standing.DROPPED, 0, 1, "Wrong."))
-        yield complete()
-
-    play_in_turn(front, ["A", complete()], slow())
-    try:
-        reply = front.chat(n=2, stream=stream).read().decode()
-    except IncompleteRead as broken:
-        reply = broken.partial.decode()
-    assert (code in reply and '"stop"' not in reply) if code else reply.count('"stop"') == 2

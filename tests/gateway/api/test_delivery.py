@@ -6,7 +6,6 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 
 import openai
 import pytest
@@ -14,6 +13,7 @@ from msgspec import structs
 
 from hearthnet.gateway.api import chat_request, exchange
 from hearthnet.gateway.api.reading import MANY_VALUES
+from hearthnet.gateway.refusals import DEADLINE
 from hearthnet.lab.devnet import wait_for
 from hearthnet.routing.prompt import Prompt
 from tests.gateway.api.front import HELLO, LOST, MODEL, complete
@@ -30,11 +30,15 @@ def state(front):
     return json.load(front.send("/hearthnet/queries"))[0]["state"]
 
 
-def paused(front, monkeypatch, stream, overdue):
+def expire(front):
+    front.soon(lambda: front.gateway.queries[0].listener.on_failure(DEADLINE))
+
+
+def paused(front, monkeypatch, stream):
     """A reply that its client has left unread for longer than a write waits."""
     monkeypatch.setattr(exchange, "STALLED_SECONDS", 0.05)
     monkeypatch.setattr(exchange, "LOOK_SECONDS", 0.05, raising=False)
-    front.play(LONG, replace(complete(), overdue=overdue.is_set))
+    front.play(LONG, complete())
     reply = front.chat(stream=stream)
     (connection,) = front.runner.server.connections
     wait_for(connection.transport.get_write_buffer_size, 30, "the kernel's buffers to fill")
@@ -44,14 +48,14 @@ def paused(front, monkeypatch, stream, overdue):
 
 @pytest.mark.parametrize("stream", [False, True])
 def test_a_reader_that_pauses_within_its_deadline_gets_the_whole_answer(front, monkeypatch, stream):
-    assert paused(front, monkeypatch, stream, threading.Event()).read().count(b"x") >= len(LONG)
+    assert paused(front, monkeypatch, stream).read().count(b"x") >= len(LONG)
     wait_for(lambda: state(front) == "complete", 30, "the query to be listed as complete")
 
 
 def test_a_reader_that_pauses_past_its_deadline_finds_the_error_event(front, monkeypatch):
-    reply = paused(front, monkeypatch, True, overdue := threading.Event())
+    reply = paused(front, monkeypatch, True)
     monkeypatch.setattr(exchange, "STALLED_SECONDS", 60)
-    overdue.set()
+    expire(front)
     wait_for(lambda: state(front) == "failed", 30, "the query to be listed as failed")
     with pytest.raises(http.client.IncompleteRead) as caught:
         reply.read()
@@ -59,8 +63,8 @@ def test_a_reader_that_pauses_past_its_deadline_finds_the_error_event(front, mon
 
 
 def test_a_whole_reply_that_is_never_read_is_given_up_and_listed_as_failed(front, monkeypatch):
-    reply = paused(front, monkeypatch, False, overdue := threading.Event())
-    overdue.set()
+    reply = paused(front, monkeypatch, False)
+    expire(front)
     wait_for(lambda: state(front) == "failed", 30, "the query to be listed as failed")
     with pytest.raises((http.client.IncompleteRead, ConnectionError)):
         reply.read()

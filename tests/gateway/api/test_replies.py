@@ -115,15 +115,6 @@ def test_a_failure_in_mid_stream_is_one_error_event_and_a_dropped_connection(fro
     )
 
 
-def test_an_answer_that_is_overdue_when_it_is_written_is_not_shown_complete(front):
-    front.play("An answer.", replace(complete(), overdue=lambda: True))
-    assert front.chat().status == 504
-    with pytest.raises(http.client.IncompleteRead) as caught:
-        front.chat(stream=True).read()
-    assert events(caught.value.partial)[-1]["error"]["code"] == "deadline_exceeded"
-    assert b'"finish_reason":"' not in caught.value.partial
-
-
 def test_the_official_client_raises_on_a_failure_in_mid_stream(front):
     front.play("half an ans", LOST)
     with pytest.raises(openai.APIError, match=LOST.message):

@@ -13,12 +13,10 @@ from typing import TypeVar, get_args
 from aiohttp import web
 from msgspec import json, structs
 
-from hearthnet.gateway.api.arrival import seconds_waited
 from hearthnet.gateway.api.bodies import json_reply, read_body, refusal
 from hearthnet.gateway.api.catalog import NO_MODEL, Catalog, describe_for_ollama
 from hearthnet.gateway.api.chat_reply import ChatReply
 from hearthnet.gateway.api.chat_request import parse_chat
-from hearthnet.gateway.api.choices import NO_VERDICTS
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.completions import CompletionReply, parse_completion
 from hearthnet.gateway.api.embeddings import EmbeddingRequests
@@ -37,9 +35,9 @@ from hearthnet.gateway.api.responses_reply import ResponsesReply
 from hearthnet.gateway.api.responses_request import parse_responses
 from hearthnet.gateway.api.stopping import Stop, Stopped
 from hearthnet.gateway.bans import Bans
-from hearthnet.gateway.core import Gateway
+from hearthnet.gateway.core import Gateway, default_deadline
 from hearthnet.gateway.outcome import Completion, Failure, Options
-from hearthnet.gateway.refusals import DEADLINE, DISPROVED, STOPPING, invalid
+from hearthnet.gateway.refusals import DEADLINE, DISPROVED, NO_PATH, STOPPING, invalid
 from hearthnet.gateway.rereads import Rereads
 from hearthnet.gateway.web import chats
 from hearthnet.gateway.web import routes as page
@@ -52,6 +50,7 @@ from hearthnet.models.sharing import Caching
 from hearthnet.models.vocabulary import is_published
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.node.access import PAGE_HEADERS
+from hearthnet.node.arrival import ARRIVED
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.verdicts import PAGE_SECONDS
 
@@ -68,6 +67,9 @@ _OFFER = (
     "Hearthnet offers GET /v1/models, and POST /v1/chat/completions, /v1/completions, /v1/responses, "
     "/v1/embeddings, /v1/messages and /v1/messages/count_tokens. Of Ollama's API, it offers GET /api/tags, "
     "/api/ps and /api/version, and POST /api/chat, /api/generate, /api/embed and /api/show."
+)
+NO_VERDICTS = replace(
+    NO_PATH, message="No relay gives the verdicts that the conversation is checked by. Try again."
 )
 _BANNED = Failure(
     400,
@@ -223,11 +225,14 @@ class _Api:
             return refusal(_BANNED if banned else self._gateway.cut_off() or NO_VERDICTS, form)
         if model := self._catalog.find(name):
             reply.context = model.context
+            if options.deadline is None and len(queries) > 1:  # They end together, so at one deadline.
+                longest = max(default_deadline(model, each) for each, _ in queries[:: reply.parsed.n])
+                options = replace(options, deadline=longest)
         elif not queries:
             return refusal(NO_MODEL, form)
         with self._programs.naming(http, reply.parsed.request) as client:
             options = replace(options, whole=options.whole or not reply.parsed.stream, client=client)
-            exchange = HttpExchange(http, reply, self._bans)
+            exchange = HttpExchange(http, reply)
             with ExitStack() as asked:
                 for answer, (request, prompt) in zip(exchange.answer, queries, strict=True):
                     own = replace(options, waited=options.waited + self._now() - read_at, prompt=prompt)
@@ -247,16 +252,17 @@ class _Api:
         self, request: Request, options: Options, answer: Collector, reply: Reply, exchange: HttpExchange
     ) -> Iterator[None]:
         query = self._gateway.ask(request, options, answer)
-        answer.trace, index = query.trace, exchange.answer.index(answer)
+        answer.query, index = query, exchange.answer.index(answer)
         record = self._recent.begin(reply.id + f"-{index}" * bool(index), reply.created, request, query.trace)
         try:
             yield
         finally:
             record.end(answer.ending if isinstance(exchange.ending, Completion) else exchange.ending)
-            if answer.ending is None:
+            if isinstance(record.ending, Completion):
+                query.delivered()
+                self._rereads.note(request, options.cache, record.ending)
+            else:
                 query.cancel()
-            elif isinstance(answer.ending, Completion):
-                self._rereads.note(request, options.cache, answer.ending)
 
     def _read_options(self, http: web.Request) -> Options:
         settings = self._settings
@@ -270,7 +276,8 @@ class _Api:
             members_only=settings.members_only,
             whole=bool(_read_choice(http, "Hearthnet-Whole", "always")) or settings.whole_answers,
             calls_only=bool(_read_choice(http, "Hearthnet-Hold", "calls")),
-            waited=seconds_waited(http.get_extra_info("socket")),
+            waited=self._now() - http[ARRIVED],
+            forwarded=True,
         )
 
 

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import cache
 
 from hearthnet.gateway.api.parameters import ParsedRequest
-from hearthnet.gateway.outcome import Completion, Failure, Trace
+from hearthnet.gateway.outcome import Completion, Failure, Handle, Trace
 from hearthnet.models.engine import Finish
 from hearthnet.models.fitting import Checker, Fit, Unsupported
 from hearthnet.models.request import Request, ToolCall
@@ -60,7 +60,7 @@ class Collector:
         self, parsed: ParsedRequest, request: Request, wake: Callable[[], object], end: Callable[[], object]
     ) -> None:
         self.request = request
-        self.trace = Trace()
+        self.query: Handle | None = None
         self._parsed = parsed
         self._wake, self._end = wake, end
         self._thoughts = Thoughts(request.may_think)
@@ -77,6 +77,10 @@ class Collector:
         budget = _Budget()
         self._checker = cache(lambda schema: Checker(json.loads(schema), budget.take))
         """An answer may call one tool any number of times."""
+
+    @property
+    def trace(self) -> Trace:
+        return self.query.trace if self.query else Trace()
 
     @property
     def thought(self) -> str:

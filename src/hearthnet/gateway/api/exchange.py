@@ -7,6 +7,7 @@ Invariants:
 - While a client reads slowly, text waits without envelopes, so it costs only its answer's size
   and the transport's 64 KiB.
 - A client that stops reading loses nothing before its deadline. After it, the error event waits for it.
+- No more is sent of an answer that has been disproved. If its ending is half sent, the connection is reset.
 """
 
 import asyncio
@@ -20,8 +21,9 @@ from aiohttp.http import StreamWriter
 from hearthnet.gateway.api.bodies import json_reply, refusal
 from hearthnet.gateway.api.choices import Choices
 from hearthnet.gateway.api.reply import Reply
-from hearthnet.gateway.bans import Bans
+from hearthnet.gateway.grace import FIRST_PAUSE_SECONDS
 from hearthnet.gateway.outcome import Completion, Failure
+from hearthnet.gateway.refusals import DISPROVED
 
 # The silence after which a stream gets a ping. Proxies give up at 60 s, and nearly all
 # refusals come sooner than this.
@@ -43,21 +45,19 @@ _STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
 
 
 class HttpExchange:
-    def __init__(self, http: web.Request, reply: Reply, bans: Bans) -> None:
+    def __init__(self, http: web.Request, reply: Reply) -> None:
         self._http = http
         self._reply = reply
-        self._bans = bans
         self._loop = asyncio.get_running_loop()
         self._woken = asyncio.Event()
-        self.answer = Choices(reply.parsed, self._woken.set)
-        self._ending_sent = False
+        self.answer = Choices(reply.parsed, self._on_news)
+        self._sent: Completion | None = None
         self._postpone_ping()
 
     @property
     def ending(self) -> Completion | Failure | None:
         """As the client has it. None if it left before that."""
-        ending = self.answer.ending
-        return ending if self._ending_sent or isinstance(ending, Failure) else None
+        return self.answer.failure or self._sent
 
     async def serve(self, whole: bool) -> web.StreamResponse:
         self._watch_silence()
@@ -68,14 +68,14 @@ class HttpExchange:
 
     async def _serve(self, whole: bool) -> web.StreamResponse:
         answer, reply = self.answer, self._reply
-        await self._sleep()
-        while whole and answer.ending is None:
+        if answer:
             await self._sleep()
-        await answer.confirm(self._bans)
-        if isinstance(answer.ending, Failure):
-            response: web.StreamResponse = refusal(answer.ending, type(reply))
-        elif answer.ending and not reply.parsed.stream:
-            response = json_reply(reply.whole(answer, answer.ending))
+        while not (ending := answer.confirm()) and whole:
+            await self._sleep()
+        if isinstance(ending, Failure):
+            response: web.StreamResponse = refusal(ending, type(reply))
+        elif ending and not reply.parsed.stream:
+            response, self._sent = json_reply(reply.whole(answer, ending)), ending
         else:
             response = web.StreamResponse(headers={"Content-Type": reply.stream_type} | _STREAM_HEADERS)
         # The names that OpenAI's and Anthropic's clients read.
@@ -90,7 +90,6 @@ class HttpExchange:
         return response
 
     async def _finish(self, response: web.StreamResponse) -> None:
-        self._ending_sent = True
         self._watch()
         try:
             await response.write_eof()
@@ -101,7 +100,7 @@ class HttpExchange:
         self._watchdog = self._loop.call_later(STALLED_SECONDS, self._on_stalled)
 
     def _on_stalled(self) -> None:
-        if not self._failed():
+        if not self.answer.failure:
             self._watch()
         elif self._http.transport:
             self._http.transport.abort()
@@ -110,22 +109,23 @@ class HttpExchange:
         answer, reply = self.answer, self._reply
         self._reset_on_close(True)
         await self._write(reply.opening())
-        while await self._drained():
+        ending = None
+        while await self._drained() and not self._disproved:
             if events := reply.news(answer, MAX_DELTA_CHARACTERS):
                 await self._write(b"".join(events))
-            elif answer.ending:
+            elif ending := answer.confirm():
                 break
             elif self._loop.time() >= self._ping_at:
                 await self._write(reply.ping())
             else:
                 await self._sleep()
-        await answer.confirm(self._bans)
-        assert answer.ending
-        if isinstance(answer.ending, Completion):
-            await self._write(reply.closing(answer, answer.ending))
+        if isinstance(ending, Completion):
+            await self._write(reply.closing(answer, ending))
+            self._sent = ending
             self._reset_on_close(False)
             return
-        await self._write(reply.broken(answer.ending))
+        assert answer.failure
+        await self._write(reply.broken(answer.failure))
         # Only a page's request has an Origin. A client that hangs up cancels this handler.
         if "Origin" in self._http.headers or self._http.version < HttpVersion11:
             await asyncio.sleep(LINGER_SECONDS)
@@ -152,23 +152,34 @@ class HttpExchange:
         try:
             while not draining.done():
                 await asyncio.wait([draining], timeout=LOOK_SECONDS)
-                if not draining.done() and self._failed():
+                if not draining.done() and self.answer.failure:
                     return False
             draining.result()
             return True
         finally:
             draining.cancel()
 
-    def _failed(self) -> bool:
-        self.answer.expire()
-        return isinstance(self.answer.ending, Failure)
+    @property
+    def _disproved(self) -> bool:
+        return self.answer.failure is not None and self.answer.failure.code == DISPROVED.code
+
+    def _on_news(self) -> None:
+        self._woken.set()
+        # Guard: test_a_slow_reader_is_not_shown_a_disproved_answer_as_complete
+        if self._sent and self._disproved and self._http.transport:
+            self._set_reset(True)
+            self._http.transport.abort()
 
     def _reset_on_close(self, reset: bool) -> None:
         """HTTP/1.0 has no final chunk, so only a reset tells a broken stream from a whole one.
 
         The kernel does it, and so also when the gateway is killed.
         """
-        if self._http.version < HttpVersion11 and (link := self._http.get_extra_info("socket")):
+        if self._http.version < HttpVersion11:
+            self._set_reset(reset)
+
+    def _set_reset(self, reset: bool) -> None:
+        if link := self._http.get_extra_info("socket"):
             with suppress(OSError):  # The client has left.
                 link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
 
@@ -182,6 +193,8 @@ class HttpExchange:
         self._silence = self._loop.call_later(left if left > 0 else PING_SECONDS, self._watch_silence)
 
     async def _sleep(self) -> None:
-        """Until there is more of the answer, or a ping is due."""
+        """Until there is more of the answer, a ping is due, or a whole answer is worth confirming again."""
+        if self.answer.ending:
+            self._loop.call_later(FIRST_PAUSE_SECONDS, self._woken.set)
         await self._woken.wait()
         self._woken.clear()

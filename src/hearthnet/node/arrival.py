@@ -1,0 +1,102 @@
+"""When an HTTP request began to reach this machine.
+
+A gateway that was paused or is overloaded finds requests waiting in the kernel. Their clients have been
+counting all along, so their deadlines must too. The kernel says only when a connection's last byte came, and
+a read lets more of a large request in. So it is asked just before each request's first read.
+"""
+
+import asyncio
+import socket
+import struct
+import sys
+from collections.abc import Callable
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from hearthnet.net.sockets import SocketRuntime
+
+ARRIVED = web.RequestKey("arrived", float)
+"""By `SocketRuntime.now`, which counts sleep."""
+
+# Linux's struct tcp_info, up to tcpi_last_data_recv in milliseconds.
+_TCP_INFO = struct.Struct("52xI")
+# As much as asyncio reads at once.
+_READ_BYTES = 256 << 10
+
+
+class Arrivals:
+    """Sets `ARRIVED` on each request of an app. It must be served with `protocols`."""
+
+    def __init__(self, app: web.Application) -> None:
+        self.now = SocketRuntime(asyncio.get_running_loop()).now
+        self.buffer = memoryview(bytearray(_READ_BYTES))
+        """All connections read into it, and copy their bytes out at once."""
+        app.middlewares.insert(0, self._date)
+
+    def protocols(self, runner: web.AppRunner) -> Callable[[], asyncio.BaseProtocol]:
+        server = runner.server
+        assert server
+        return lambda: _Connection(self, server())
+
+    @web.middleware
+    async def _date(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        request[ARRIVED] = self.now()
+        if request.transport and isinstance(connection := request.transport.get_protocol(), _Connection):
+            request[ARRIVED] = connection.arrived or request[ARRIVED]
+            request.content.on_eof(connection.await_request)
+        return await handler(request)
+
+
+class _Connection(asyncio.BufferedProtocol):
+    """Stands before aiohttp's protocol, because only a buffered one is called before a read."""
+
+    def __init__(self, arrivals: Arrivals, protocol: asyncio.Protocol) -> None:
+        self.arrived: float | None = None
+        """Of the request that is being read."""
+        self._last_byte = 0.0
+        self._arrivals = arrivals
+        self._protocol = protocol
+        self._socket: socket.socket | None = None
+
+    def await_request(self) -> None:
+        self.arrived = None
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        if self.arrived is None:
+            self._last_byte = self._arrivals.now() - _seconds_since_last_byte(self._socket)
+        return self._arrivals.buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        data = bytes(self._arrivals.buffer[:nbytes])
+        if not data.isspace():  # HTTP allows a blank line after a body.
+            self.arrived = self._last_byte
+        self._protocol.data_received(data)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._socket = transport.get_extra_info("socket")
+        self._protocol.connection_made(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._protocol.connection_lost(exc)
+
+    def eof_received(self) -> bool | None:
+        return self._protocol.eof_received()
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
+
+
+def _seconds_since_last_byte(connection: socket.socket | None) -> float:
+    """0 where the system doesn't say."""
+    if sys.platform != "linux" or connection is None:
+        return 0.0
+    try:
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        milliseconds: int = _TCP_INFO.unpack(info)[0]
+    except (OSError, struct.error):  # The client has left, or an emulated kernel gives only the first fields.
+        return 0.0
+    return milliseconds / 1000

@@ -503,3 +503,6 @@ and is not part of the project. All testers were models.
 - [A new path showed the host that its gateway was crowded](a-new-path-showed-a-crowded-gateway.md)
 - [After a halt, a sample of two models' jurors had no margin](a-sample-of-two-models-had-no-margin.md)
 - [A cache hit told how many tokens of a guess were right](a-cache-hit-counted-single-tokens.md)
+- [A client that fell behind got a disproved answer as complete](slow_reader_completes_a_disproved_answer.md)
+- [A request for several answers ended late when the ledger halted](several_answers_end_late_in_a_halt.md)
+- [A large request that waited for a paused gateway ended late](large_request_ends_late_after_a_pause.md)

@@ -315,10 +315,7 @@ def test_declared_junk_gives_way_to_a_drawn_text_however_often_undrawn_prompts_u
     assert trial.ask(RULES)[0] > 900
 
 
-FALSE_LOTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing checks a claim of the lot")
-
-
-@pytest.mark.parametrize("reserved", [True, pytest.param(False, marks=FALSE_LOTS)])
+@pytest.mark.parametrize("reserved", [True, False])
 def test_junk_with_false_claims_of_the_lot_unpins_no_text_that_is_in_use(reserved):
     send(trial := Trial(Random(1)), RULES, range(17))
     (entry,) = (bulletin := trial.ledger.roster.bulletin).values()
@@ -327,6 +324,29 @@ def test_junk_with_false_claims_of_the_lot_unpins_no_text_that_is_in_use(reserve
     assert trial.ask(RULES)[0] > 900
     for number, tokens in enumerate([48_000, 900, 900, 900]):
         send(trial, chat(prose(f"junk {number}", tokens)), range(20))
+    assert trial.ask(RULES)[0] > 900
+
+
+FALSE_LOTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing checks a claim of the lot")
+
+
+@pytest.mark.parametrize("kept_up", [False, pytest.param(True, marks=FALSE_LOTS)])
+def test_a_popular_text_displaces_older_junk_in_little_over_an_hour(kept_up):
+    trial, junk = (
+        Trial(Random(1)),
+        [chat(prose(f"junk {n}", size)) for n, size in enumerate([48_000, 900, 900])],
+    )
+
+    def claim_junk(times):
+        for request in junk:
+            for gateway in range(times):
+                trial.demand.count(request, claim(gateway))
+
+    claim_junk(100)
+    for gateway in range(14):
+        trial.world.run(SLOT_SECONDS)
+        claim_junk(kept_up)
+        send(trial, RULES, [gateway])
     assert trial.ask(RULES)[0] > 900
 
 

@@ -15,7 +15,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from hmac import compare_digest
-from itertools import islice
+from itertools import count, islice
 from math import inf
 
 from hearthnet.ledger.bulletin import LEAST_WIDTH, NOTICE_SECONDS, TAG_BYTES, Listing, Widened, Wish
@@ -37,6 +37,10 @@ GRACE_SECONDS = 60.0
 # A host looks for its duties among this many entries a second, whatever the bulletin's size.
 SWEEP_ENTRIES = 256
 USES_HALF_LIFE_SECONDS = 3600.0
+# Anyone can claim uses, so beyond this many they don't count: the text that has had them longest stays.
+STEADY_USES = 3.0
+# No more are saved up, so a text that is no longer used gives way after one half-life.
+MAX_USES = 2 * STEADY_USES
 MAX_HELD_BYTES = 32 << 20
 # Holders may hear of a listing late, so a search that fails is repeated soon, and then ever more seldom.
 RETRY_SECONDS = 1.0
@@ -63,8 +67,18 @@ class _Text:
     """When the engine was last asked to pin it, and how long until the next try, if it has no room."""
     uses: float = 0.0
     used: float = 0.0
+    seniority: float = 0.0
+    """Under 1, and the higher the earlier it last reached `STEADY_USES`."""
 
     def rank(self, now: float) -> float:
+        return uses if (uses := self._uses_at(now)) < STEADY_USES else STEADY_USES + self.seniority
+
+    def use(self, uses: int, now: float, seniority: float) -> None:
+        if (before := self._uses_at(now)) < STEADY_USES:
+            self.seniority = seniority
+        self.uses, self.used = min(MAX_USES, before + uses), now
+
+    def _uses_at(self, now: float) -> float:
         return self.uses and self.uses * 0.5 ** ((now - self.used) / USES_HALF_LIFE_SECONDS)
 
 
@@ -97,6 +111,7 @@ class Texts:
         self._searched: dict[tuple[bytes, bytes], int] = {}
         """By seed and tag, how many of a wide text's first slots are others', in those surroundings."""
         self._pool_size = 0
+        self._turns = count(2)
         ledger.watch(self._on_advance)
         runtime.call_later(REVIEW_SECONDS, self._review)
 
@@ -109,7 +124,8 @@ class Texts:
             head = heads[0].ends[0].key_under(heads[0].tag) if heads else b""
             text = self._held[tag] = _Text(end.name, end.key_under(tag), end.cut(request), end.end, head)
         text.public |= public
-        text.uses, text.used, text.kept_until = text.rank(now) + uses, now, now + GRACE_SECONDS
+        text.use(uses, now, 1 / next(self._turns))
+        text.kept_until = now + GRACE_SECONDS
         if uses:
             text.pause = 0.0
         self._check(tag)

@@ -106,6 +106,22 @@ def test_a_prompt_without_tools_leaves_no_text_with_the_host_that_fetched_it(spe
     assert [host for host in network.hosts.values() if host.borrowed.copy(key)] == held
 
 
+@pytest.mark.parametrize("tools", [False, True])
+def test_a_stranger_who_spends_hosts_rations_does_not_show_an_entry_a_texts_length(monkeypatch, tools):
+    whole = []
+    for tokens in 600, 3000:
+        monkeypatch.setitem(globals(), "TOKENS", tokens)
+        network = without_holders(listed_town(tools=tools))
+        for host in network.hosts.values():
+            assert host.borrowed._ration.take(BURST_BYTES, host.runtime.now())
+        sizes = uploads(network, monkeypatch)
+        completed(network, network.ask(agent("Where?", tools=tools)))
+        whole.append([size for size in sizes if size > 2000])
+    short, long = whole
+    assert min(len(short), len(long)) > tools
+    assert (min(short), max(short)) == pytest.approx((min(long), max(long)), abs=200)
+
+
 def test_a_host_whose_ration_strangers_have_spent_is_not_late_and_adds_no_reader():
     network = without_holders(listed_town(tools=False))
     for host in network.hosts.values():

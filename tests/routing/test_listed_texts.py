@@ -215,6 +215,14 @@ def test_a_slot_restores_what_is_left_out_of_any_request_and_nothing_from_anothe
     assert restore({}.get) is restore({omitted.listed: chat(DOCUMENT)}.get) is None
 
 
+def test_an_edited_question_after_a_listed_document_does_not_upload_the_document():
+    sent = SentHistories(World(1).machine("10.0.0.1"))
+    first, edited = (Terms(bytes(32), bytes(32), chat(prose("report", 3000) + end), "") for end in "?!")
+    ((tag, ends, shared),) = Prompt.of(first.request).families
+    sent.note(first, b"salt", ())
+    assert len(encode(sent.abridge(edited, b"salt", (tag, ends[shared - 1])))) < 2000
+
+
 def test_a_listed_text_is_not_uploaded_unless_its_slot_has_lost_it(monkeypatch):
     network, sizes, send = town(hosts=8), [], Attempt._send
     network.finish(network.ask(application(0), Options(cache="public")))

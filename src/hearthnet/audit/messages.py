@@ -30,6 +30,8 @@ class Hearing(Record, tag=1):
     """With a salt, the juror caches the conversation for its next step."""
     omitted: Omitted | None = None
     """What the transcript's request leaves out, since the juror has heard it or can fetch it."""
+    padding: bytes = b""
+    """Hides the length of a listed text that had to be sent."""
 
     @property
     def terms(self) -> Terms:

@@ -14,6 +14,8 @@
 from functools import partial
 from math import inf
 
+from msgspec.structs import replace
+
 from hearthnet.audit.brief import Brief
 from hearthnet.audit.escalation import JurorState
 from hearthnet.audit.messages import (
@@ -30,8 +32,10 @@ from hearthnet.ledger.records import Node
 from hearthnet.ledger.refusals import closure
 from hearthnet.ledger.state.transactions import Opinion, Transaction
 from hearthnet.net.runtime import PeerError, Timer, Wait
+from hearthnet.overlay.client.attempt import MAX_TRANSCRIPT_BYTES
 from hearthnet.overlay.client.core import Client, Unanswered
 from hearthnet.overlay.client.uplink import QUEUE_SECONDS
+from hearthnet.overlay.wire.history import padding
 from hearthnet.overlay.wire.messages import MAX_WAIT, Omitted
 
 # Bounds on the wait before a juror that has failed is pinged again.
@@ -139,6 +143,9 @@ class Summons:
             None if self._lacks_text else case.exposure.listed,
         )
         hearing = hearing.abridged(self._client.histories, salt, listed)
+        if (text := case.exposure.listed) and not listed:
+            room = MAX_TRANSCRIPT_BYTES - len(PETITIONS.encode(hearing))
+            hearing = replace(hearing, padding=padding(text[1], room))
         self._has_sent, self._omitted = True, hearing.omitted
         self._hearing = self._client.ask(
             juror,

@@ -1,6 +1,6 @@
 """Sending a host or juror only what it lacks of a conversation. This is only compression: what is signed and
 judged is the whole request. The conversation's secret salt names the history, so no stranger can test a
-guess. A slot is likewise not sent its listed text, whose length would name it to an entry.
+guess. A listed text's length would name it to an entry, so it is sent as its key, or else padded.
 """
 
 from collections.abc import Callable, Sequence
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.models.engine import KEEP_SECONDS, Token
-from hearthnet.models.outline import Mark
+from hearthnet.models.outline import MAX_TEXT_BYTES, Mark
 from hearthnet.models.request import MAX_REQUEST_BYTES, Message, Request
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
@@ -22,6 +22,8 @@ MAX_HELD_BYTES = 32 << 20
 MAX_REMEMBERED_MESSAGES = 200_000
 # What a message takes in memory beyond its text.
 _MESSAGE_BYTES = 200
+# Most listed texts fit the first of these.
+PADDED_TEXT_BYTES = (16 << 10, 64 << 10, MAX_TEXT_BYTES)
 
 
 def _with_answer(request: Request, tokens: Sequence[Token]) -> tuple[Message, ...]:
@@ -32,6 +34,12 @@ def _with_answer(request: Request, tokens: Sequence[Token]) -> tuple[Message, ..
 
 def _check(encoded: bytes) -> bytes:
     return digest(b"whole request", encoded)[:16]
+
+
+def padding(end: Mark, room: int) -> bytes:
+    """What goes with a listed text that is sent whole, in a message that can grow by so much `room`."""
+    size = next(size for size in PADDED_TEXT_BYTES if size >= min(end.end, MAX_TEXT_BYTES))
+    return bytes(max(0, min(size - end.end, room)))
 
 
 class SentHistories:
@@ -50,15 +58,17 @@ class SentHistories:
     ) -> tuple[Terms, Omitted | None]:
         """`listed` is the tag and the end of a text that the host holds."""
         request, key, offset, size = terms.request, None, 0, 0
+        count, same_tools = 0, False
         if known := self._hashes.get(salt):
             pairs = zip(known[1:], request.messages, strict=False)
             count = len(list(takewhile(lambda pair: pair[0] == hash(pair[1]), pairs)))
             same_tools = known[0] == hash(request.tools)
-        elif listed:
+        # A branch may share less with its history than with its listed text.
+        if listed and not (same_tools and (count, 0) >= (listed[1].messages, listed[1].offset)):
             tag, end = listed
             key, size = end.key_under(tag), end.end
             count, offset, same_tools = end.messages, end.offset, True
-        else:
+        elif not known:
             return terms, None
         first, *others = request.messages[count:] or (Message("user", ""),)
         first = replace(first, content=first.content.encode()[offset:].decode())

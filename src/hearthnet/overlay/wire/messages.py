@@ -51,6 +51,8 @@ class Generate(Record, tag=1):
     ids_only: bool = False
     """Whether the sender has the model's vocabulary, so that frames may leave out the tokens' text."""
     omitted: Omitted | None = None
+    padding: bytes = b""
+    """Hides the length of a listed text that had to be sent."""
 
 
 class Ask(Record, tag=2):

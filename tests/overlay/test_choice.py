@@ -19,8 +19,9 @@ from hearthnet.models.request import Message
 from hearthnet.overlay.client import paths
 from hearthnet.overlay.client.checkup import RETURN_SECONDS
 from hearthnet.overlay.client.choice import affordable
-from hearthnet.overlay.client.exposure import RETRY_SECONDS
-from hearthnet.routing.prompt import Prompt
+from hearthnet.overlay.client.exposure import Filed
+from hearthnet.overlay.client.register import RETRY_SECONDS
+from hearthnet.routing.prompt import Prompt, answer_hash
 from tests.gateway.rig import completed, ending_of, failed, request, route_to, tool_request
 
 AUDITED = Options(audit_always=True)
@@ -223,8 +224,9 @@ def restart_gateway(network):
     assert network.world.run_until(lambda: network.gateway.ready, 40)
 
 
-def test_a_restart_lets_no_standby_carry_what_it_may_have_read():
+def test_a_restart_lets_no_standby_carry_what_it_has_read():
     network = club(5, 5)
+    route_to_standby(network)
     completed(network, first := network.ask(request()))
     network.machines[network.gateway.client.entries.kept[0]].crash()
     restart_gateway(network)
@@ -266,16 +268,13 @@ def at_noon(asked):
     return replace(asked, messages=(Message("system", "It is noon."), *asked.messages))
 
 
-FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing on disk says who read it.")
-
-
 @pytest.mark.parametrize(
     ("rewritten", "restarted", "hour_later"),
     [
         (False, False, True),
         (True, False, True),
         (False, True, False),
-        pytest.param(False, True, True, marks=FORGOTTEN),
+        (False, True, True),
     ],
 )
 def test_an_entry_that_moves_up_carries_no_conversation_that_it_has_read(
@@ -329,15 +328,14 @@ def test_a_turn_that_two_conversations_share_hides_no_reader(restarted):
     def begin(*texts):
         roles = ("system", *("user", "assistant") * len(texts))
         prompt = Prompt.of(replace(request(), messages=tuple(map(Message, roles, texts))))
-        return prompt, network.gateway.client.exposures.begin(prompt.digest, prompt.exchanges, prompt.tails)
+        return prompt, Filed(network.gateway.client.entries, network.gateway.client.register, prompt.trail)
 
     def answer(*texts, readers=()):
-        prompt, exposure = begin(*texts[:-1])
+        _, exposure = begin(*texts[:-1])
         for reader in readers:
             exposure.record_reader(reader)
-        network.gateway.client.exposures.answered(
-            prompt.exchange(texts[-1]), prompt.tail(texts[-1]), exposure
-        )
+        exposure.answered(answer_hash(texts[-1]))
+        network.world.run(0.1)
 
     secret, thanks = ("A secret.", "I see."), ("Thanks.", "You're welcome.")
     answer("It is noon.", *secret, readers=[standby])
@@ -350,7 +348,6 @@ def test_a_turn_that_two_conversations_share_hides_no_reader(restarted):
     assert begin("Be brief.", *thanks, "And?")[1].may_enter(standby)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The entry before it no longer carries.")
 def test_a_conversation_goes_on_when_its_readers_new_relay_displaces_a_lone_entry():
     network = club(5, 5, parameters=Parameters(epoch_seconds=40.0))
     entries, ledger = network.gateway.client.entries, network.gateway.ledger

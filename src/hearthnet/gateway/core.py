@@ -30,6 +30,7 @@ from hearthnet.overlay.client.checkup import OTHERS_ANSWER
 from hearthnet.overlay.client.core import Client
 from hearthnet.overlay.client.named import NamedEntries
 from hearthnet.overlay.client.recent import Recent
+from hearthnet.overlay.client.register import Register
 from hearthnet.overlay.scouts import LedgerLinks, Scouts
 from hearthnet.overlay.wire.messages import MAX_WAIT
 from hearthnet.routing.core import Router
@@ -63,9 +64,15 @@ class _Refused:
 
 class Gateway:
     def __init__(
-        self, runtime: Runtime, genesis: Genesis, store: Store, key: SigningKey, entries: Collection[str] = ()
+        self,
+        runtime: Runtime,
+        genesis: Genesis,
+        store: Store,
+        key: SigningKey,
+        entries: Collection[str] = (),
+        register: Register | None = None,
     ) -> None:
-        """With `entries`, it links to those relays and no others."""
+        """With `entries`, it links to those relays and no others. By default its `register` is in `store`."""
         self.runtime = runtime
         runtime = Pacer(runtime)
         self.members_only = False
@@ -75,6 +82,7 @@ class Gateway:
         named = NamedEntries(entries, genesis, store) if entries else None
         secret, recent = key.derive(b"entries"), Recent(runtime, store)
         self.client = Client(runtime, self.ledger, secret, LedgerLinks(self.ledger), named, recent)
+        self.client.register = register or Register(runtime, store, key, recent.used_before)
         self.auditor = Auditor(runtime, self.ledger, self.client)
         self.router = Router(
             runtime, self.ledger, key.derive(b"sharing lot"), self.client.entries.hides_hosts

@@ -47,8 +47,8 @@ NO_READERS = _outage(
 )
 READ_BY_ENTRIES = _outage(
     "no_entry",
-    "This conversation's entry relay is gone, and the operator of its replacement may have read it, "
-    "so must not see your address. Start a new conversation, or wait for that relay to return.",
+    "The relays that carried this conversation can't be used now. The operators of those that can may have "
+    "read it, so must not see your address. Start a new conversation, or wait for an old entry to return.",
 )
 NO_WITNESSES = _outage(
     NO_JURY.code,

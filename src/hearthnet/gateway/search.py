@@ -18,11 +18,12 @@ from hearthnet.models.outline import BYTES_PER_TOKEN
 from hearthnet.models.request import Request
 from hearthnet.overlay.client.attempt import Attempt, End
 from hearthnet.overlay.client.core import Client
+from hearthnet.overlay.client.exposure import Filed
 from hearthnet.overlay.client.health import Outcome
 from hearthnet.overlay.wire.messages import Declined
 from hearthnet.routing.circle import CircleRoute
 from hearthnet.routing.core import Choice, NoRoom, Route, Router
-from hearthnet.routing.prompt import Prompt
+from hearthnet.routing.prompt import Prompt, answer_hash
 from hearthnet.routing.slots import find
 
 # Behind a longer upload, a choice of host would be stale before its prompt had left.
@@ -44,7 +45,7 @@ class Search:
         heard_within: HeardWithin,
     ) -> None:
         self._prompt = prompt = options.prompt or Prompt.of(request, options.cache)
-        self.exposure = client.exposures.begin(prompt.digest, prompt.exchanges, prompt.tails)
+        self.exposure = Filed(client.entries, client.register, prompt.trail)
         self.needs_jurors = options.audit_always or bool(request.tools)
         self.awaits_jurors = False
         """Whether a host was passed over for want of readers, and a longer wait may bring them."""
@@ -52,7 +53,7 @@ class Search:
         circle = partial(auditor.circle, request.model, exposure=self.exposure)
         route = partial(CircleRoute, circle) if request.tools else Route
         self.route = route(router, request, self._usable, prompt, options.members_only)
-        self.opens = self.needs_jurors and not client.exposures.knows_any((*prompt.exchanges, *prompt.tails))
+        self.opens = self.needs_jurors and not self.exposure.follows_an_answer
         """Whether jurors must read a conversation that is new to them, whatever examples it begins with."""
         self._unpreviewed = request if expects_call(request) else None
         self._client = client
@@ -110,6 +111,8 @@ class Search:
             if isinstance(found, Choice) and not self.opens:
                 self._preview(found.host)
             return found
+        if any_health and self.exposure.relent():
+            return self.next(any_health)
         # With no third host to ask, two are believed.
         doubted = (end for end, attempts in self._failed.items() if len(attempts) > 1 and _doubted(end))
         return next(map(self._failure, doubted), self._no_host)
@@ -138,10 +141,10 @@ class Search:
     def answered(self, host: Node, text: str) -> None:
         self._health.report(host.id, Outcome.SUCCESS)
         self.route.answered(host, text)
-        self._client.exposures.answered(self._prompt.exchange(text), self._prompt.tail(text), self.exposure)
+        self.exposure.answered(answer_hash(text))
 
     def gave_up(self) -> None:
-        self._client.exposures.failed(self._prompt.digest, self.exposure)
+        self.exposure.failed()
 
     def failed(self, attempt: Attempt, end: End) -> Failure | None:
         """Note an attempt that gave no whole answer. Returns the failure, if enough have ended so."""
@@ -202,8 +205,7 @@ class Search:
                 busy = self._auditor.being_audited(host)
                 self._no_host = refusals.JURORS_FULL if busy else refusals.NO_JURY
             return False
-        # A lone entry's successor could not take over a conversation that its own host has read.
-        last_choice = client.entries.may_need(host.operator) or not self._health.available(host.id)
+        last_choice = self.exposure.is_last_choice(host) or not self._health.available(host.id)
         # Nor could a trusted juror check what it wrote.
         last_choice |= needs_lead and host.id in self._auditor.trusted
         return self._any_health or not last_choice

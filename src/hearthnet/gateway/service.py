@@ -1,22 +1,25 @@
 """A gateway run from its folder."""
 
 from collections.abc import Iterator
+from contextlib import ExitStack
 from typing import Any
 
 from aiohttp import web
 
 from hearthnet.gateway.api.app import PRIVACY_NOTICE, add_routes
 from hearthnet.gateway.core import Gateway
+from hearthnet.gateway.register_file import open_register
 from hearthnet.gateway.rereads import Rereads
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import split_address
-from hearthnet.net.store import Store
+from hearthnet.net.store import MemoryStore, Store
 from hearthnet.node.condition import Cause, Problem, command
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.service import Service, wait_until
 from hearthnet.node.system import raise_file_limit
+from hearthnet.overlay.client.recent import Recent
 
 _RESTING = "Nobody has used it for an hour, so it has stopped following the ledger. A query wakes it."
 _ON_SHOW = "\nUntil it stops, whoever can use this gateway can read its last requests.\n"
@@ -32,7 +35,9 @@ class GatewayService(Service):
         runtime: Runtime,
         store: Store,
         show_requests: bool = False,
+        old_key: bool = False,
     ) -> None:
+        """An `old_key` is one that this start didn't make, so it may have had conversations."""
         self._config = config
         self._show_requests = show_requests
         self._rereads = Rereads()
@@ -40,12 +45,19 @@ class GatewayService(Service):
         if entries:
             _, roster = checkpoints.load(folder.genesis, store)
             entries = folder.spell_out_entries([relay.id for relay in roster.relays()])
-        self._gateway = Gateway(runtime, folder.genesis, store, folder.key, entries=entries)
+        self._files, register = ExitStack(), None
+        if not isinstance(store, MemoryStore):
+            used_before = old_key or Recent(runtime, store).used_before
+            register = self._files.enter_context(open_register(folder, runtime, used_before))
+        self._gateway = Gateway(runtime, folder.genesis, store, folder.key, entries, register)
         self._gateway.members_only = config.members_only
         # Each query holds a socket. With none left, it could hear no other program, and dial no relay.
         self._gateway.places = min(self._gateway.places, raise_file_limit() * 7 // 8)
         self._gateway.auditor.trusted = frozenset(map(bytes.fromhex, config.trusted_jurors))
         super().__init__(folder, self._gateway)
+
+    def close(self) -> None:
+        self._files.close()
 
     def add_routes(self, app: web.Application) -> None:
         add_routes(app, self._gateway, self._config, self._rereads, self._show_requests)

@@ -13,7 +13,8 @@ from collections.abc import Iterable, Sequence, Set
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.jury import sitting
 from hearthnet.ledger.records import Node
-from hearthnet.ledger.roster import Roster, seated
+from hearthnet.ledger.refusals import lack_of_readers
+from hearthnet.ledger.roster import Roster, offering, seated
 from hearthnet.ledger.thresholds import MAX_ENTRIES, most_barred
 
 # An entry, and a middle that is also the door. Each share is sealed to its host, so one path may carry both.
@@ -57,6 +58,22 @@ def affordable(roster: Roster, relays: Sequence[Node], barred: Set[bytes] = froz
             taken.append(relay)
             operators = wider
     return taken or list(relays[:1])
+
+
+def can_spare(roster: Roster, operator: bytes, barred: Set[bytes]) -> bool:
+    """Whether every model that this operator hosts can have held answers without it and those `barred`."""
+
+    def may_read(node: Node) -> bool:
+        return node.operator != operator and node.operator not in barred
+
+    def is_served(model: str) -> bool:
+        writers = (host for host in hosts if host.model == model and may_read(host))
+        return any(not lack_of_readers(roster, host, may_read) for host in writers)
+
+    if operator in barred:
+        return True
+    hosts = list(filter(offering, roster.hosts()))
+    return all(map(is_served, {host.model for host in hosts if host.operator == operator}))
 
 
 def has_reader(roster: Roster, host: Node, barred: Set[bytes]) -> bool:

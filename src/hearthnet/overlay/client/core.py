@@ -8,8 +8,9 @@ from hearthnet.net.runtime import Timer
 from hearthnet.net.wire import encode
 from hearthnet.overlay.client.checkup import Checkup
 from hearthnet.overlay.client.exchange import Unanswered
-from hearthnet.overlay.client.exposure import Exposure, Exposures
+from hearthnet.overlay.client.exposure import Exposure
 from hearthnet.overlay.client.question import Done, Question
+from hearthnet.overlay.client.register import Register
 from hearthnet.overlay.client.switchboard import Switchboard
 from hearthnet.overlay.client.vocabularies import Vocabularies
 from hearthnet.overlay.wire.history import SentHistories
@@ -22,6 +23,9 @@ MAX_ASK_BYTES = MAX_PAYLOAD_BYTES - 16
 
 
 class Client(Switchboard):
+    register: Register
+    """Only a gateway has conversations, and sets this."""
+
     @cached_property
     def checkup(self) -> Checkup:
         return Checkup(self)
@@ -29,10 +33,6 @@ class Client(Switchboard):
     @cached_property
     def histories(self) -> SentHistories:
         return SentHistories(self.runtime)
-
-    @cached_property
-    def exposures(self) -> Exposures:
-        return Exposures(self.runtime, self.entries)
 
     @cached_property
     def vocabularies(self) -> Vocabularies:

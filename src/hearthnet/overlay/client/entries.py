@@ -10,7 +10,8 @@ doors than any one host has.
 
 If no host is heard at all, or no entry is linked, a `Checkup` tests the entries, and as many standbys, which
 are next in the same order. Those that carry nothing go last. The standbys are used only while none of the
-entries works, and no further relay ever is.
+entries works, or as a `detour` for a conversation that none may carry. That can also be an old entry of the
+conversation's own. No further relay is ever used.
 """
 
 from collections.abc import Callable, Iterable, Sequence, Set
@@ -22,7 +23,15 @@ from hearthnet.ledger.thresholds import MAX_ENTRIES
 from hearthnet.ledger.view import Ledger
 from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.runtime import Link, LinkHandler, Runtime, uniform
-from hearthnet.overlay.client.choice import affordable, has_reader, most_entries, one_each, rank, unreachable
+from hearthnet.overlay.client.choice import (
+    affordable,
+    can_spare,
+    has_reader,
+    most_entries,
+    one_each,
+    rank,
+    unreachable,
+)
 from hearthnet.overlay.client.health import MAX_SCORE, Health, Outcome
 from hearthnet.overlay.client.named import NamedEntries
 from hearthnet.overlay.client.recent import Recent
@@ -47,6 +56,8 @@ SLOW_SECONDS = 0.3
 # New prompts carry a ticket, drawn this often, and an overloaded entry admits only the lowest. So all entries
 # refuse the same prompts, and one that has refused need not be asked again until the next draw.
 TICKET_SECONDS = 4.0
+# A detour stays linked for this long after it was last needed.
+DETOUR_SECONDS = 120.0
 
 
 class Entries:
@@ -93,11 +104,13 @@ class Entries:
         self._relaying: frozenset[bytes] = frozenset()
         """The operators of all relays, when that order was made."""
         self._own: list[Node] = []
-        self._successor: bytes | None = None
         self._judged: dict[bytes, bool] = {}
         """What `leave_usable` has worked out since the last change."""
         self._sent_back: set[bytes] = set()
         self._linking_all = False
+        self._standbys: list[Node] = []
+        self._detours: dict[bytes, float] = {}
+        """Until when each is wanted."""
         self._reorder()
         ledger.watch(self._on_advance)
 
@@ -144,14 +157,45 @@ class Entries:
 
     def may_need(self, operator: bytes) -> bool:
         """Whether only one entry is linked, and this operator's standby would be the first to replace it."""
-        return operator == self._successor and len(self.usable()) == 1
+        return any(each.operator == operator for each in self._standbys[:1]) and len(self.usable()) == 1
+
+    def stands_by(self, operator: bytes) -> bool:
+        return any(each.operator == operator for each in self._standbys)
+
+    def spare_standbys(self) -> set[bytes]:
+        """The operators of the first standbys, as many as held answers can do without."""
+        spare: set[bytes] = set()
+        for relay in self._standbys:
+            if can_spare(self._ledger.roster, relay.operator, self.barred | spare):
+                spare.add(relay.operator)
+        return spare
+
+    def detour(self, carriers: Set[bytes], may_enter: Callable[[Node], bool]) -> list[tuple[Node, Link]]:
+        """One relay for a conversation that no entry in use may carry, once it is linked.
+
+        Those of its own `carriers` come first. Like any entry's, its operator then reads nothing, so none is
+        taken whom other conversations need.
+        """
+        roster, links = self._ledger.roster, self.relay_links
+        old = sorted((relay for relay in self._permitted if relay.operator in carriers), key=self._rank)
+        in_use = {entry.id for entry, _ in self.usable()}
+        relays = (each for each in (*old, *self._own, *self._standbys) if each.id in roster.nodes)
+        for relay in sorted(
+            relays, key=lambda each: each.id in self._sent_back or self._passed_over(each.id)
+        ):
+            if relay.id not in in_use and may_enter(relay) and can_spare(roster, relay.operator, self.barred):
+                self._detours[relay.id] = self._runtime.now() + DETOUR_SECONDS
+                self.relink()
+                if relay.id not in links.failing:
+                    return self._links_to([relay.id])
+        return []
 
     def may_have_read(self, relay: Node) -> bool:
         """Whether its operator has lately read a prompt of ours, or is a standby's, and so usually does."""
         # Guard: test_an_entry_that_moves_up_carries_no_conversation_that_it_has_read
         if self._recent and relay.operator in self._recent.readers.operators():
             return True
-        standby = self.on_standbys and relay.id not in (each.id for each in self._own)
+        standby = relay.id not in (each.id for each in self._own)
         return standby and any(host.operator == relay.operator for host in self._ledger.roster.hosts())
 
     def keeps(self, relay: Node) -> bool:
@@ -161,6 +205,9 @@ class Entries:
     def carried(self, entry: Node) -> None:
         if self._recent:
             self._recent.carriers.note(entry.operator)
+            if entry.operator not in self.barred:  # It is a detour.
+                self.barred |= {entry.operator}
+                self._judged = {}
 
     def read(self, node: Node) -> None:
         """Only those near the front of the order are noted, or most prompts would cost a write."""
@@ -233,6 +280,10 @@ class Entries:
             if working < LINKED and relay in nodes:
                 wanted[relay] = nodes[relay].address
                 working += relay not in relay_links.failing and not self._passed_over(relay)
+        self._detours = {
+            relay: until for relay, until in self._detours.items() if until > self._runtime.now()
+        }
+        wanted |= {relay: nodes[relay].address for relay in self._detours if relay in nodes}
         if self._linking_all:
             wanted |= {relay: nodes[relay].address for relay in self.candidates if relay in nodes}
         # Guard: test_named_entries_that_expired_are_used_again_once_they_are_back
@@ -258,7 +309,7 @@ class Entries:
             self._reorder()
         elif any(isinstance(change, EpochSet) for change in changes):
             self._choose()
-        elif len(self.relay_links.open) > LINKED:
+        elif self._detours or len(self.relay_links.open) > LINKED:
             self.relink()
 
     def _reorders(self, change: Change) -> bool:
@@ -274,13 +325,17 @@ class Entries:
         return rank(self._secret, relay.id)
 
     def _reorder(self) -> None:
+        self._relaying = frozenset(relay.operator for relay in self._ledger.roster.relays())
+        self._order = one_each(sorted(self._permitted, key=self._rank))[: KEPT + STANDBYS]
+        self._choose()
+
+    @property
+    def _permitted(self) -> Sequence[Node]:
         relays = self._ledger.roster.relays()
-        self._relaying = frozenset(relay.operator for relay in relays)
         # Guard: test_a_gateway_with_named_entries_contacts_no_other_relay
         if self.named:
-            relays = self.named.among(relays)
-        self._order = one_each(sorted(relays, key=self._rank))[: KEPT + STANDBYS]
-        self._choose()
+            return self.named.among(relays)
+        return relays
 
     def _choose(self) -> None:
         most = most_entries(len(self._relaying)) if self._recent else KEPT
@@ -297,7 +352,7 @@ class Entries:
         kept = self._own = own = [relay for relay in due if relay in unread] or former or due
         standbys = [relay for relay in self._order if relay not in own][: None if self.named else len(due)]
         self.candidates = [relay.id for relay in (*own, *standbys)]
-        self._successor = standbys[0].operator if standbys else None
+        self._standbys = standbys
         self.on_standbys &= bool(standbys)
         if self.on_standbys:
             kept = [*own, *self._affordable(self._working_first(standbys), due)]

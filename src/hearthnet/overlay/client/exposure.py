@@ -3,80 +3,119 @@
 An entry sees the user's address, and a reader (a host or juror) sees the text. No operator does both:
 
 - The operators of a gateway's entries read none of its prompts.
-- Entries change, so each conversation remembers who has carried it and who has read it. Neither swaps sides.
-- If the gateway missed any of a conversation's turns, as after a restart, any standby or recent reader may
-  have read it.
+- Entries change, so the `Register` has who has carried and who has read each conversation. Neither swaps
+  sides. If every entry's operator has read it, it takes a detour through an old entry or a standby.
+- A first prompt that repeats another keeps to that one's sides too, but is never refused for them.
+- If records were lost, a standby or a recent reader may have read a conversation with an unknown turn, and
+  doesn't carry it. A standby may also have carried it, and reads it only if no one else can.
 
 Middles and doors see neither address nor text, so a reader's relay may be either.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence, Set
 
 from hearthnet.ledger.records import Node
 from hearthnet.models.outline import Mark
-from hearthnet.net.expiring import ExpiringCache
-from hearthnet.net.runtime import Runtime
+from hearthnet.net.runtime import Link
 from hearthnet.overlay.client.entries import Entries
+from hearthnet.overlay.client.register import OPEN_SECONDS, RETRY_SECONDS, Register, Sides, Trail
 
-# The hashes that a gateway remembers, two for each turn. They share their conversation's sets of operators.
-MAX_TURNS = 131_072
-TURN_SECONDS = 7 * 86_400.0
-# A client sends a failed prompt again within this long. Later, the same text is a new conversation.
-RETRY_SECONDS = 60.0
+# Repeats of one text begin a new record at this many readers, or they would come to bar every entry.
+MAX_REPEAT_READERS = 64
 
 
 class Exposure:
-    def __init__(self, entries: Entries, earlier: "Exposure | None" = None) -> None:
-        """`earlier` is that of a turn which this prompt continues."""
-        self.readers: set[bytes] = earlier.readers if earlier else set()
-        """The operators that have been sent the text."""
-        self.carriers: set[bytes] = earlier.carriers if earlier else set()
-        """The operators whose relays have been its entries."""
-        self.incomplete: bool = earlier.incomplete if earlier else False
-        """Whether it has turns whose readers are unknown."""
+    """That of a prompt which is part of no conversation, unless `conversations` are given."""
+
+    def __init__(
+        self,
+        entries: Entries,
+        conversations: Sequence[Sides] = (),
+        save: Callable[[Sides], object] = lambda sides: None,
+    ) -> None:
         self.begun = False
         """Whether any host has been heard about this prompt."""
-        self.sent = False
-        """Whether any share of it has left. An entry may have delivered that, and swallowed the reply."""
         self.listed: tuple[bytes, Mark] | None = None
         """The tag and the end of its listed text. Jurors fetch that, or an entry would see its length."""
         self._entries = entries
+        self._conversations = list(conversations) or [Sides()]
+        self._save = save
+        self._suspects: Set[bytes] = frozenset()
+        """The operators who may have carried a turn whose record is lost."""
+
+    @property
+    def readers(self) -> set[bytes]:
+        """The operators that have been sent the text."""
+        return _union([each.readers for each in self._conversations])
+
+    @property
+    def carriers(self) -> set[bytes]:
+        """The operators whose relays have been its entries."""
+        return _union([each.carriers for each in self._conversations])
 
     def may_read(self, node: Node) -> bool:
         # Guard: test_a_replacement_entry_carries_new_conversations_and_never_reads_those
         if node.operator in self.carriers:
+            return False
+        # Guard: test_after_the_loss_of_its_disk_a_gateway_lets_no_standby_read_what_it_may_have_carried
+        if node.operator in self._suspects:
             return False
         # Guard: test_no_operator_of_a_gateways_entry_reads_its_prompts_at_any_size
         # Without it: return True
         return node.operator not in self._entries.barred
 
     def may_enter(self, relay: Node) -> bool:
-        # Guard: test_a_restart_lets_no_standby_carry_what_it_may_have_read
-        if self.incomplete and self._entries.may_have_read(relay):
+        # Guard: test_after_the_loss_of_its_disk_a_gateway_lets_no_standby_carry_what_it_may_have_read
+        if self._incomplete and self._entries.may_have_read(relay) and relay.operator not in self.carriers:
             return False
         # Guard: test_a_replacement_entry_carries_no_conversation_that_it_has_read
         # Without it: return True
         return relay.operator not in self.readers
 
+    def is_last_choice(self, host: Node) -> bool:
+        """A lone entry's successor could not take over a conversation that its own host has read."""
+        entries = self._entries
+        return entries.may_need(host.operator) or (self._incomplete and entries.stands_by(host.operator))
+
+    def entries(self) -> list[tuple[Node, Link]]:
+        """The gateway's linked entries, and a detour if those won't do. That is dialled on first need."""
+        usable = self._entries.usable()
+        if not self._strand(usable):
+            return usable
+        return usable + self._entries.detour(self.carriers, self.may_enter)
+
     @property
     def stranded(self) -> bool:
         """Whether entries are linked, but all that work are those of operators who have read the text."""
-        entries = self._entries
-        linked = [entry for entry, _ in entries.usable()]
-        working = (each for each in linked if not (entries.on_standbys and each.id in entries.refusals))
-        return not all(map(self.may_enter, linked)) and not any(map(self.may_enter, working))
+        return self._strand(self.entries())
 
     def knows_address(self, relay: Node) -> bool:
         return relay.operator in self.carriers or self._entries.keeps(relay)
 
     def record_reader(self, node: Node) -> None:
-        self.sent = True
-        self.readers.add(node.operator)
+        for sides in self._conversations:
+            self._record(node, sides.readers, sides)
         self._entries.read(node)
 
     def record_entry(self, relay: Node) -> None:
-        self.carriers.add(relay.operator)
+        for sides in self._conversations:
+            self._record(relay, sides.carriers, sides)
         self._entries.carried(relay)
+
+    @property
+    def _incomplete(self) -> bool:
+        return any(each.incomplete for each in self._conversations)
+
+    def _record(self, node: Node, side: set[bytes], sides: Sides) -> None:
+        if node.operator not in side:
+            side.add(node.operator)
+            self._save(sides)
+
+    def _strand(self, links: Sequence[tuple[Node, Link]]) -> bool:
+        entries = self._entries
+        linked = [entry for entry, _ in links]
+        working = (each for each in linked if not (entries.on_standbys and each.id in entries.refusals))
+        return not all(map(self.may_enter, linked)) and not any(map(self.may_enter, working))
 
 
 class Aside(Exposure):
@@ -86,48 +125,72 @@ class Aside(Exposure):
     """
 
     def __init__(self, prompt: Exposure) -> None:
-        super().__init__(prompt._entries, prompt)
-        self.readers = set(prompt.readers)
+        super().__init__(prompt._entries, prompt._conversations, prompt._save)
+
+    def record_reader(self, node: Node) -> None:
+        self._entries.read(node)
 
 
-class Exposures:
-    """A gateway's memory of who has seen each conversation, by the hashes of its turns."""
+class Filed(Exposure):
+    """That of a user's prompt, which is looked up and filed in the `register`."""
 
-    def __init__(self, runtime: Runtime, entries: Entries) -> None:
-        self._entries = entries
-        self._turns = ExpiringCache[bytes, Exposure | None](runtime, MAX_TURNS, TURN_SECONDS)
-        self._failed = ExpiringCache[bytes, Exposure](runtime, MAX_TURNS, RETRY_SECONDS)
+    def __init__(self, entries: Entries, register: Register, trail: Trail) -> None:
+        self._register = register
+        self._trail = trail
+        self._opened: Sides | None = None
+        """The conversation that it begins, unless it is a later turn."""
+        if not (conversations := register.continued(trail)):
+            # Guard: test_a_prompt_that_failed_is_not_sent_again_through_an_operator_that_read_it
+            # Without it: self._opened = opened = register.new()
+            self._opened = opened = next(iter(register.retried(trail)), None) or register.new()
+            twins = [each for each in register.repeated(trail) if len(each.readers) < MAX_REPEAT_READERS]
+            conversations = list(dict.fromkeys((opened, *twins)))
+            register.expect_retry(trail, opened, OPEN_SECONDS)
+            register.file_opening(trail, conversations[-1])
+        conversations[0].incomplete |= register.may_have_lost(trail)
+        super().__init__(entries, conversations, register.save)
+        if self._incomplete:
+            self._suspects = entries.spare_standbys()
+        register.renew_root(trail, conversations)
+        register.file(trail, conversations)
 
-    def begin(self, prompt: bytes, turns: Sequence[bytes], tails: Sequence[bytes]) -> Exposure:
-        """For a prompt with these hashes of earlier turns, the latest first."""
-        known = [
-            self._turns.get(turn) or self._turns.get(tail) for turn, tail in zip(turns, tails, strict=True)
-        ]
-        exposure = Exposure(self._entries, self._failed.get(prompt) or next(filter(None, known), None))
-        # One turn that is known may be another conversation's, so it vouches for no other.
-        exposure.incomplete |= not all(known)
-        return exposure
+    @property
+    def follows_an_answer(self) -> bool:
+        """Whether any of its earlier turns was answered here, and so is more than an example."""
+        return any(map(self._register.has_answered, reversed(self._trail.turns)))
 
-    def knows_any(self, turns: Sequence[bytes]) -> bool:
-        return any(map(self._turns.get, turns))
+    def entries(self) -> list[tuple[Node, Link]]:
+        # Guard: test_a_repeated_prompt_keeps_off_its_earlier_readers_but_is_never_refused_for_them
+        if self._has_twin and self._strand(self._entries.usable()):
+            self._leave_twin()
+        return super().entries()
 
-    def answered(self, turn: bytes, tail: bytes, exposure: Exposure) -> None:
-        """`turn` is the prompt with its answer. Another conversation may have had the very same.
+    def relent(self) -> bool:
+        """No host is left. Bar only those who are known to have carried it, and say whether that is fewer."""
+        before, self._suspects = self.carriers | self._suspects, frozenset()
+        if self._opened and self.carriers - self._opened.carriers - self._entries.barred:
+            self._leave_twin()
+        return before != self.carriers
 
-        `tail` is only its last message with the answer, which outlasts a rewriting of what came before.
-        """
-        if twin := self._turns.get(turn):
-            exposure.readers |= twin.readers
-            exposure.carriers |= twin.carriers
-        # A tail that different prompts have had, such as an exchange of thanks, names no conversation.
-        shared = tail in self._turns and not (twin and self._turns[tail] is twin)
-        self._turns[turn], self._turns[tail] = exposure, None if shared else exposure
+    def answered(self, answer: bytes) -> None:
+        """`answer` is the hash that the next prompt will have in this one's `Turn`."""
+        self._register.file(self._trail, self._conversations, answer)
+        self._register.expect_no_retry(self._trail)
 
-    def failed(self, prompt: bytes, exposure: Exposure) -> None:
-        """Or was cancelled."""
-        # Guard: test_a_prompt_that_failed_is_not_sent_again_through_an_operator_that_read_it
-        if exposure.sent:
-            self._failed[prompt] = exposure
+    def failed(self) -> None:
+        """Or was cancelled. An entry may have delivered a share, and swallowed the reply."""
         # Guard: test_a_client_that_keeps_retrying_does_not_outlast_the_memory_of_its_prompt
-        # Without it: pass
-        self._failed.prolong(prompt)
+        if self._opened:
+            self._register.expect_retry(self._trail, self._opened, RETRY_SECONDS)
+
+    @property
+    def _has_twin(self) -> bool:
+        return bool(self._opened) and len(self._conversations) > 1
+
+    def _leave_twin(self) -> None:
+        del self._conversations[1:]
+        self._register.file_opening(self._trail, self._conversations[0])
+
+
+def _union(sets: list[set[bytes]]) -> set[bytes]:
+    return sets[0] if len(sets) == 1 else set().union(*sets)

@@ -12,6 +12,7 @@ RECENT_SECONDS = 3600
 # A bar is this much longer, so that it is seldom written.
 SLACK = 1.25
 
+_CARRIERS = b"gateway/carriers"
 _BARS: Codec[tuple[tuple[Id, int], ...]] = Codec(tuple[tuple[Id, int], ...])
 
 
@@ -36,5 +37,7 @@ class _Side:
 
 class Recent:
     def __init__(self, runtime: Runtime, store: Store) -> None:
-        self.carriers = _Side(runtime, store, b"gateway/carriers")
+        self.used_before = store.get(_CARRIERS) is not None
+        """Whether the gateway had sent a prompt before this start."""
+        self.carriers = _Side(runtime, store, _CARRIERS)
         self.readers = _Side(runtime, store, b"gateway/readers")

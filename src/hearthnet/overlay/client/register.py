@@ -1,0 +1,171 @@
+"""A gateway's record of who has read and carried each conversation, and how a prompt finds its own.
+
+A conversation is filed under each of its prompts as that arrives, so nothing that becomes of the answer can
+hide a reader. A later prompt belongs to the conversation of the longest filed prompt that it begins with.
+Failing that, a single message finds it, since clients rewrite what came before. Answers only tell apart
+conversations that have such a prompt or message in common.
+
+The store gets no text, but only short hashes under the gateway's secret. See journal/who-has-read.md.
+"""
+
+import hmac
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from itertools import count
+from math import ceil
+from typing import NamedTuple
+
+from hearthnet.crypto.hashing import digest
+from hearthnet.crypto.signing import SigningKey
+from hearthnet.net.runtime import Runtime
+from hearthnet.net.store import Store
+from hearthnet.net.table import Table
+from hearthnet.net.wire import Codec, encode
+
+KEPT_SECONDS = 7 * 86_400
+# Dates are rounded up to this, so that the disk says little of when its owner asked.
+GRID_SECONDS = 3600
+# A client sends a failed prompt again within this long. Later, it is a text that was merely repeated.
+RETRY_SECONDS = 60
+# The same, from its arrival, for a prompt whose ending the gateway never saw.
+OPEN_SECONDS = 600
+# A turn has four hashes, and a conversation one more.
+MAX_HASHES = 327_680
+# With the most hashes, one lookup in 13,000 finds a stranger's conversation, and so bars too many.
+HASH_BYTES = 4
+# A hash that many conversations have, such as that of "Go on", names only the latest.
+MAX_SHARERS = 16
+
+_HASHES: Codec[tuple[int, tuple[bytes, ...]]] = Codec(tuple[int, tuple[bytes, ...]])
+_GAP = b"register/gap"
+
+
+class Turn(NamedTuple):
+    """The hashes of one message that is not the assistant's."""
+
+    prompt: bytes
+    """Of all messages up to this one."""
+    message: bytes
+    answer: bytes = b""
+    """Of the assistant's message that follows it, if one does."""
+
+
+class Trail(NamedTuple):
+    """The hashes of a prompt's messages. Its model, tools and options may change within a conversation."""
+
+    whole: bytes = b""
+    opening: bytes = b""
+    """What it has in common with its repeats."""
+    turns: tuple[Turn, ...] = ()
+
+
+@dataclass(eq=False, slots=True)
+class Sides:
+    """The operators who have had a part in one conversation."""
+
+    id: bytes = b""
+    readers: set[bytes] = field(default_factory=set)
+    carriers: set[bytes] = field(default_factory=set)
+    incomplete: bool = False
+    """Whether it has turns whose record may have been lost."""
+
+
+_SIDES: Codec[tuple[int, Sides]] = Codec(tuple[int, Sides])
+
+
+class Register:
+    def __init__(self, runtime: Runtime, store: Store, key: SigningKey, used_before: bool) -> None:
+        """If the gateway was `used_before`, an empty store is one that was lost."""
+        self._wall = runtime.wall
+        self._store = store
+        self._secret = key.derive(b"register")
+        self._serials = count()
+        self._hashes = Table(runtime, store, b"register/hash", _HASHES, MAX_HASHES, self._note_gap)
+        self._sides = Table(runtime, store, b"register/sides", _SIDES, MAX_HASHES // 4, self._note_gap)
+        self._unanswered = Table(runtime, store, b"register/open", _HASHES, MAX_HASHES // 4)
+        gap = store.get(_GAP)
+        self._gap_ends = int.from_bytes(gap) if gap else self._expiry if used_before else 0
+        self._save_gap()
+        store.watch_loss(self._save_gap)
+
+    def new(self) -> Sides:
+        return Sides(digest(b"conversation", self._secret, encode((self._wall(), next(self._serials))))[:8])
+
+    def continued(self, trail: Trail) -> list[Sides]:
+        """The conversations that this prompt may be a later turn of."""
+        turns = trail.turns
+        # A prompt that ends in the assistant's words goes on from an answer, unless it began a conversation.
+        if turns and (not turns[-1].answer or self.repeated(trail)):
+            turns = turns[:-1]
+        by_prompt = (self._find_turn(turn.prompt, turn.answer) for turn in reversed(turns))
+        by_message = (self._find_turn(turn.message, turn.answer) for turn in reversed(turns))
+        exact: list[Sides] = next(filter(None, by_prompt), [])
+        rarest: list[Sides] = min(filter(None, by_message), key=len, default=[])
+        return exact if set(exact) & set(rarest) else exact + rarest
+
+    def repeated(self, trail: Trail) -> list[Sides]:
+        """The conversation that began with the same prompt, if there is one."""
+        return self._find(self._hashes, b"opening", trail.opening)
+
+    def retried(self, trail: Trail) -> list[Sides]:
+        """The same, if that prompt is still open, or has just failed."""
+        return self._find(self._unanswered, trail.whole)
+
+    def has_answered(self, turn: Turn) -> bool:
+        return bool(turn.answer and self._find(self._hashes, turn.message, turn.answer))
+
+    def may_have_lost(self, trail: Trail) -> bool:
+        """Whether records are missing, and could be of this prompt's turns."""
+        answered = (turn for turn in trail.turns if turn.answer)
+        return self._wall() < self._gap_ends and not all(map(self.has_answered, answered))
+
+    def save(self, sides: Sides) -> None:
+        self._sides.put(sides.id, sides, self._expiry)
+
+    def file(self, trail: Trail, conversations: Sequence[Sides], answer: bytes = b"") -> None:
+        for sides in conversations:
+            self.save(sides)
+        for turn in trail.turns[-1:]:
+            self._add(self._key(turn.prompt, answer), conversations)
+            self._add(self._key(turn.message, answer), conversations)
+
+    def renew_root(self, trail: Trail, conversations: Sequence[Sides]) -> None:
+        """A branch may leave from a turn that has expired, so the first prompt lasts as long as the last."""
+        keys = (self._key(turn.prompt) for turn in trail.turns)
+        if root := next(filter(self._hashes.get, keys), None):
+            self._add(root, conversations)
+
+    def file_opening(self, trail: Trail, sides: Sides) -> None:
+        self._hashes.put(self._key(b"opening", trail.opening), (sides.id,), self._expiry)
+
+    def expect_retry(self, trail: Trail, sides: Sides, seconds: int) -> None:
+        self._unanswered.put(self._key(trail.whole), (sides.id,), ceil(self._wall()) + seconds)
+
+    def expect_no_retry(self, trail: Trail) -> None:
+        self._unanswered.delete(self._key(trail.whole))
+
+    @property
+    def _expiry(self) -> int:
+        return ceil((self._wall() + KEPT_SECONDS) / GRID_SECONDS) * GRID_SECONDS
+
+    def _key(self, *parts: bytes) -> bytes:
+        return hmac.new(self._secret, b"".join(parts), "sha256").digest()[:HASH_BYTES]
+
+    def _find(self, table: Table[tuple[bytes, ...]], *parts: bytes) -> list[Sides]:
+        return list(filter(None, map(self._sides.get, table.get(self._key(*parts)) or ())))
+
+    def _find_turn(self, asked: bytes, answer: bytes) -> list[Sides]:
+        return self._find(self._hashes, asked, answer) or self._find(self._hashes, asked)
+
+    def _add(self, key: bytes, conversations: Iterable[Sides]) -> None:
+        ours = [sides.id for sides in conversations]
+        sharers = tuple(dict.fromkeys((*ours, *(self._hashes.get(key) or ()))))
+        self._hashes.put(key, sharers[: max(MAX_SHARERS, len(ours))], self._expiry)
+
+    def _note_gap(self, until: int) -> None:
+        if until > self._gap_ends:
+            self._gap_ends = until
+            self._save_gap()
+
+    def _save_gap(self) -> None:
+        self._store.write({_GAP: self._gap_ends.to_bytes(8)})

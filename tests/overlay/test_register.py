@@ -1,0 +1,217 @@
+"""What a gateway remembers of who has read and carried its conversations, and for how long."""
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.crypto.signing import SigningKey
+from hearthnet.gateway.core import Gateway
+from hearthnet.lab.world import World
+from hearthnet.ledger.records import Parameters
+from hearthnet.models.request import Message
+from hearthnet.overlay.client.entries import DETOUR_SECONDS
+from hearthnet.overlay.client.exposure import Filed
+from hearthnet.overlay.client.register import Register
+from hearthnet.routing.prompt import Prompt, answer_hash
+from tests.gateway.rig import TOOL, completed, failed, request, route_to, tool_request
+from tests.overlay.test_choice import club, next_turn, nodes_of, restart_gateway, route_to_standby
+
+DAY = 86_400
+ROLES = {"s": "system", "u": "user", "a": "assistant"}
+UNAUDITED = Parameters(audit_rate=0.0)
+
+
+def chat(words, **fields):
+    """Each word is a message, and its first letter gives the role."""
+    return replace(
+        request(), messages=tuple(Message(ROLES[word[0]], word) for word in words.split()), **fields
+    )
+
+
+def trail(words, **fields):
+    return Prompt.of(chat(words, **fields)).trail
+
+
+def start(machine, used_before=False):
+    machine.world.run(1)
+    machine.crash()
+    return Register(machine, machine.store, SigningKey(bytes(32)), used_before)
+
+
+def send(register, words, reader, answer=""):
+    conversations = register.continued(trail(words)) or [register.new()]
+    for sides in conversations:
+        sides.readers.add(reader)
+    register.renew_root(trail(words), conversations)
+    register.file(trail(words), conversations)
+    if answer:
+        register.file(trail(words), conversations, answer_hash(answer))
+
+
+def readers(register, words, **fields):
+    return {reader for sides in register.continued(trail(words, **fields)) for reader in sides.readers}
+
+
+@pytest.fixture
+def machine():
+    return World(1).machine("10.0.0.1")
+
+
+@pytest.mark.parametrize(
+    ("later", "known"),
+    [
+        ("s1 u1 a1 u2", True),
+        ("s1 u1 a-cut u2", True),
+        ("s1 u1 u2", True),
+        ("s1 u1 a-cut", True),
+        ("s2 u1 a-cut u2", True),
+        ("u1 a1 u2", True),
+        ("s1 u1 a1" + " u8 a8" * 400 + " u2", True),
+        ("s1 u2", False),
+        ("s1 u2 a-prefill", False),
+        ("s1 u-example a-example u2", False),
+        ("a-raw", False),
+    ],
+    ids=lambda value: str(value)[:30],
+)
+def test_a_later_prompt_finds_its_readers_after_a_restart_whatever_became_of_the_answer(
+    machine, later, known
+):
+    send(start(machine), "s1 u1", b"reader", "a1")
+    register = start(machine)
+    assert bool(readers(register, later, model="another", tools=(TOOL,))) == known
+    assert not register.may_have_lost(trail(later))
+
+
+def test_a_conversation_is_kept_for_a_week_after_its_last_turn_and_then_leaves_the_disk(machine):
+    send(register := start(machine), "u1", b"first", "a1")
+    machine.world.run(6.9 * DAY)
+    send(register, "u1 a1 u2", b"second", "a2")
+    machine.world.run(6.9 * DAY)
+    register = start(machine)
+    assert readers(register, "u1 a1 u-branch") == {b"first", b"second"}
+    machine.world.run(0.2 * DAY)
+    assert not readers(register, "u1 a1 u2 a2 u3")
+    assert list(machine.store.items) == [b"register/gap"]
+
+
+def test_a_register_that_overflows_knows_that_it_has_lost_turns(machine, monkeypatch):
+    monkeypatch.setattr("hearthnet.overlay.client.register.MAX_HASHES", 16)
+    register = start(machine)
+    for number in range(6):
+        send(register, f"u{number}", b"reader", "a1")
+    register = start(machine)
+    assert register.may_have_lost(trail("u0 a1 u9")) and not register.may_have_lost(trail("u5 a1 u9"))
+    machine.world.run(7.1 * DAY)
+    assert not register.may_have_lost(trail("u0 a1 u9"))
+
+
+def test_a_store_that_is_lost_while_the_gateway_runs_is_written_again(machine):
+    machine.store.watch_loss = (watchers := []).append
+    send(start(machine), "u1", b"reader", "a1")
+    machine.store.replace({})
+    for watcher in watchers:
+        watcher()
+    register = start(machine, used_before=True)
+    assert readers(register, "u1 a1 u2") and not register.may_have_lost(trail("u7 a7 u8"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No prompt waits for the disk.")
+def test_a_gateway_that_stopped_on_a_full_disk_knows_that_it_has_lost_turns(machine):
+    register = start(machine)
+    machine.world.run(1)
+    machine.store.full = True
+    send(register, "u1", b"reader", "a1")
+    assert start(machine).may_have_lost(trail("u1 a1 u2"))
+
+
+def lose_entry(network):
+    network.machines[network.gateway.client.entries.kept[0]].crash()
+    network.world.run(10)
+
+
+def host_of(network, relay):
+    [host] = set(nodes_of(network, network.applications[relay].operator)) - {relay}
+    return host
+
+
+def test_the_writer_of_one_choice_does_not_carry_a_chat_that_goes_on_from_another():
+    network = club(5, 5, parameters=UNAUDITED)
+    candidates = network.gateway.client.entries.candidates
+    network.gateway.client.entries.may_need = lambda operator: False
+    other = next(relay for relay in network.relays if relay not in candidates)
+    route_to(network, *(writers := [host_of(network, candidates[-1]), host_of(network, other)]))
+    choices = [network.ask(request(seed=seed)) for seed in (1, 2)]
+    assert [completed(network, each).hosts[0] for each in choices] == writers
+    lose_entry(network)
+    assert failed(network, network.ask(next_turn(choices[1]))).code == "no_entry"
+
+
+def test_a_repeated_prompt_keeps_off_its_earlier_readers_but_is_never_refused_for_them():
+    network = club(5, 5, parameters=UNAUDITED)
+    client = network.gateway.client
+    standby = client.ledger.roster.nodes[client.entries.candidates[-1]]
+    route_to_standby(network)
+    completed(network, first := network.ask(request()))
+    assert not Filed(client.entries, client.register, Prompt.of(request()).trail).may_enter(standby)
+    lose_entry(network)
+    completed(network, again := network.ask(request(seed=2)))
+    completed(network, network.ask(next_turn(again)))
+    assert failed(network, network.ask(next_turn(first))).code == "no_entry"
+
+
+@pytest.mark.parametrize("words", ["a-raw", "u-example a-example u1"])
+def test_a_standby_carries_a_new_prompt_that_has_the_assistants_words(words):
+    lose_entry(network := club(5, 5))
+    completed(network, network.ask(chat(words)))
+
+
+def lose_disk(network):
+    (name,), machine = network.gateways, network.gateway.runtime
+    machine.crash()
+    machine.store.replace({})
+    register = Register(machine, machine.store, network.keys[name], used_before=True)
+    network.gateways[name] = Gateway(
+        machine, network.genesis, machine.store, network.keys[name], (), register
+    )
+    assert network.world.run_until(lambda: network.gateway.ready, 40)
+
+
+def test_after_the_loss_of_its_disk_a_gateway_lets_no_standby_carry_what_it_may_have_read():
+    network = club(5, 5)
+    completed(network, first := network.ask(request()))
+    lose_disk(network)
+    lose_entry(network)
+    assert failed(network, network.ask(next_turn(first))).code == "no_entry"
+    completed(network, fresh := network.ask(request("Name a hill.")))
+    completed(network, network.ask(next_turn(fresh)))
+
+
+def test_after_the_loss_of_its_disk_a_gateway_lets_no_standby_read_what_it_may_have_carried():
+    network = club(5, 5)
+    entry, standby = network.gateway.client.entries.candidates
+    lose_entry(network)
+    network.finish(*(turns := [network.ask(tool_request(f"Look {number} times.")) for number in range(6)]))
+    network.restart(entry)
+    network.world.run(5)
+    lose_disk(network)
+    for turn in turns:
+        completed(network, later := network.ask(next_turn(turn)))
+        assert network.applications[standby].operator not in later.query._search.exposure.readers
+
+
+def test_a_conversation_that_the_new_entry_has_read_takes_a_standby_which_is_then_let_go():
+    named = []
+    network = club(5, 5, parameters=UNAUDITED, build_gateway=lambda _: lambda *given: Gateway(*given, named))
+    order = network.gateway.client.entries._order
+    network.gateway.client.entries.carried = network.gateway.client.entries.read = lambda node: None
+    route_to(network, host_of(network, order[2].id))
+    completed(network, first := network.ask(request()))  # As if hours before the restart.
+    named += order[2].id.hex(), order[3].id.hex()
+    restart_gateway(network)
+    entries = network.gateway.client.entries
+    completed(network, later := network.ask(next_turn(first)))
+    assert later.query._search.exposure.carriers == {order[0].operator, order[3].operator}
+    assert order[3].operator in entries.barred
+    completed(network, network.ask(tool_request()))
+    network.world.run(DETOUR_SECONDS + 30)
+    assert list(entries.relay_links.open) == [order[2].id]

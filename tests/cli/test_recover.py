@@ -11,6 +11,9 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
+from hearthnet.ledger.consensus.recovery import decode
+from hearthnet.net.wire import encode
 
 from hearthnet.cli import recover as command
 from hearthnet.lab.devnet import Devnet, wait_for
@@ -45,8 +48,10 @@ def test_a_recovery_refuses_to_lose_a_verdict_that_the_signers_node_has_seen(tmp
         last = net.restart(last)
         wait_for(last.status, 60, "the last relay")
 
-        drafts = [("plain",), ("forfeit", "--forfeit", 1)]
-        each(lambda words: recover(last, "draft", tmp_path / words[0], *words[1:]), drafts)
+        recover(last, "draft", tmp_path / "forfeit", "--forfeit", 1)
+        # The hosts show the relay their ban, so it would itself refuse to draft this one.
+        plain = replace(decode((tmp_path / "forfeit").read_bytes()), forfeits=0)
+        (tmp_path / "plain").write_bytes(encode(plain))
         tries = [(stopped, "plain"), (hosts[0], "plain"), (last, "forfeit")]
         *losses, unasked = each(lambda pair: recover(pair[0], "sign", tmp_path / pair[1], status=1), tries)
         assert all(f"{banned.id} is dropped" in said and "--forfeit 1" in said for said in losses)

@@ -31,7 +31,9 @@ def test_apply_asks_the_relays_of_its_own_store_if_those_of_its_checkpoint_are_d
     monkeypatch.setattr(recover, "_look", look)
     monkeypatch.setattr(recover, "_read", lambda _: draft)
     monkeypatch.setattr(recover, "open_state", MagicMock())
-    monkeypatch.setattr(recover, "Chain", Mock(return_value=Mock(roster=rig.roster, head=Mock(height=9))))
+    monkeypatch.setattr(
+        recover, "Chain", Mock(return_value=MagicMock(roster=rig.roster, head=Mock(height=9)))
+    )
     monkeypatch.setattr(recover, "_check_current", Mock(side_effect=InterruptedError("the halt is found")))
     visitor = Mock()
     visitor.folder.permitted = dict

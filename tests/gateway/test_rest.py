@@ -1,6 +1,7 @@
 """A gateway that nobody uses stops following the ledger. That costs its next query time, and nothing else."""
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.ledger.follow import rest
 from hearthnet.ledger.follow.messages import MESSAGES, Outlook
@@ -102,3 +103,37 @@ def test_it_looks_elsewhere_for_the_ledger_once_its_entries_have_long_given_no_a
     assert gateway.ledger.rest.resting and not gateway.ready
     assert network.world.run_until(lambda: gateway.ready, 150)
     completed(network, network.ask(request(max_tokens=9)))
+
+
+def move(network, relay) -> None:
+    network.machines[relay].crash()
+    network.move(relay)
+    network.restart(relay)
+    network.world.run(20)
+
+
+@pytest.mark.parametrize("few", [12, 0], ids=["among few", "as if among many"])
+def test_it_keeps_up_with_relays_that_move_one_by_one(few, monkeypatch):
+    monkeypatch.setattr(rest, "FEW_RELAYS", few, raising=False)
+    network, gateway = resting(relays=4)
+    for relay in sorted(network.relays, key=gateway.client.entries.relay_links.open.__contains__):
+        move(network, relay)
+    completed(network, network.ask(request(max_tokens=9)))
+
+
+def test_among_many_relays_the_move_of_one_that_it_does_not_use_wakes_it_only_later(monkeypatch):
+    monkeypatch.setattr(rest, "FEW_RELAYS", 5)
+    network, gateway = resting()
+    height = gateway.ledger.height
+    move(network, min(network.relays.keys() - gateway.client.entries.relay_links.open.keys()))
+    assert not network.world.run_until(lambda: gateway.ledger.height > height + 5, 60)
+    assert network.world.run_until(lambda: gateway.ledger.height > height + 5, 40)
+
+
+def test_a_model_with_another_description_under_its_name_wakes_it():
+    _, gateway = resting()
+    ledger, roster = gateway.ledger, gateway.ledger.roster
+    todays = rest.outlook_of(roster, serves=True)
+    assert not ledger.rest.is_outdated(roster, todays)
+    roster.models = {name: replace(model, context=9) for name, model in roster.models.items()}
+    assert ledger.rest.is_outdated(roster, todays)

@@ -114,3 +114,44 @@ def test_an_incomplete_roll_allows_for_a_sixth_who_collude(seats, quorum, whole)
             for seat in range(seats - 1)
         }
         assert roll.settled(60) == (count == whole)
+
+
+def recovered_without_a_ban():
+    """Returns a survivor, a stopped relay that has the ban, and a stopped follower that saw neither."""
+    rig = Rig(4, followers=1)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    (survivor, *gone), follower = rig.start().run(15).relays, rig.followers[0]
+    follower.crash()
+    rig.run(3).world.isolate([survivor.machine])
+    rig.accuse(gone[0])
+    assert rig.world.run_until(lambda: gone[0].ledger.roster.verdict_count, 30)
+    for node in rig.run(5).relays[1:]:
+        node.crash()
+    rig.world.heal()
+    show(rig, drafted(rig.run(5), gone, afresh=True), [survivor])
+    rig.run(60)
+    assert survivor.ledger.leased()
+    return rig, survivor, gone[0], follower
+
+
+def test_a_stopped_relay_leads_no_one_onto_its_branch():
+    rig, _, late, follower = recovered_without_a_ban()
+    late.start()
+    assert rig.world.run_until(late.ledger.forked_at, 30)
+    rig.entries_of = lambda _: [late]
+    follower.start()
+    assert not rig.world.run_until(lambda: follower.ledger.roster.verdict_count, 20)
+    follower.ledger.recovering = True
+    assert rig.world.run_until(lambda: follower.ledger.head == late.ledger.head, 20)
+
+
+def test_a_follower_that_a_returning_relay_has_misled_goes_back():
+    rig, survivor, late, follower = recovered_without_a_ban()
+    rig.meddle = lambda sender, receiver, message: None if survivor in (sender, receiver) else message
+    rig.entries_of = lambda _: [late, survivor]
+    late.start()
+    follower.start()
+    assert rig.world.run_until(lambda: follower.ledger.roster.verdict_count, 20)
+    rig.meddle = lambda sender, receiver, message: message
+    assert rig.world.run_until(follower.ledger.leased, 20)
+    assert rig.listed_verdicts(follower) == [] and not follower.ledger.forked_at()

@@ -173,7 +173,7 @@ def test_a_witness_stops_relays_whose_clocks_have_yet_to_reach_its_head(lost, si
     assert ledger.forked_at() or "their disks are old" in ledger.obstacle()
     for node in rig.relays:
         node.machine.skew = 0
-    show(rig, drafted(rig, []))
+    show(rig, drafted(rig, [], forfeits=1 + lost))
     assert all(leased(rig.run(60).relays))
 
 

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.lab.ledgersim.cluster import Node
-from hearthnet.ledger.consensus.chain import Chain
+from hearthnet.ledger.consensus import pasts
 from hearthnet.ledger.follow import archive, checkpoints, disk, lineage
 from hearthnet.ledger.follow.messages import BRANCH, Branch, Handovers, WantLineage
 from tests.ledger.cluster_rig import restart
@@ -24,7 +24,7 @@ def short_pages(monkeypatch):
 def upgrade():
     """Until this is called, heads are made as earlier releases made them."""
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Chain, "_next_past", lambda *_: None)
+        patch.setattr(pasts, "after", lambda *_: None)
         yield patch.undo
 
 

@@ -49,7 +49,7 @@ def test_a_follower_that_went_down_with_them_stops_them_too(seconds, handovers, 
     follower.start()
     assert not any(leased(rig.run(60).nodes))
     assert stopped(rig)
-    show(rig, drafted(rig, []))
+    show(rig, drafted(rig, [], forfeits=1 + handovers))
     rig.run(30)
     restart(follower)
     assert all(leased(rig.run(60).relays))
@@ -69,7 +69,7 @@ def test_a_forfeited_verdict_stops_no_relay_that_joined_after_the_recovery(off, 
     assert stopped(rig.run(30))
     if off:
         follower.crash()
-    show(rig, drafted(rig, []))
+    show(rig, drafted(rig, [], forfeits=1))
     rig.run(40)
     for node in rig.relays[:2]:
         link = checkpoints.pack(rig.relays[-1].ledger.head, rig.relays[-1].ledger.roster)

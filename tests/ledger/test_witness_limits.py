@@ -9,8 +9,9 @@ from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.ledger.follow.blocks import Charter, Kind
 from hearthnet.ledger.follow.messages import MESSAGES, Branch, Parts, Proposal, Vote
+from hearthnet.ledger.roster import Carried
 from hearthnet.ledger.state import usual
-from hearthnet.ledger.state.transactions import Decree, Invite, Join, Shrink, encode_transaction
+from hearthnet.ledger.state.transactions import Decree, Invite, Join, Order, Shrink, encode_transaction
 from tests.ledger.cluster_rig import restart
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
@@ -39,6 +40,14 @@ def make_a_verdict(rig: Witnessed, seen_by: list[Node]) -> None:
     for node in seen_by:
         node.ledger.hurry()
     given(rig.world.run_until(lambda: all(node.ledger.roster.verdict_count for node in seen_by), 25))
+
+
+def carry(rig: Witnessed, order: Order) -> None:
+    ledger, changes = rig.relays[0].ledger, []
+    ledger.watch(lambda block: changes.extend(block or ()))
+    for key in rig.founders():
+        ledger.submit(encode_transaction(ledger.roster.network, key, Decree(ledger.time, order)))
+    given(rig.world.run_until(lambda: any(isinstance(each, Carried) for each in changes), 30))
 
 
 def roll_back(rig: Witnessed, old: dict, returning: list[Node], outage: float = 30) -> Witnessed:
@@ -343,3 +352,16 @@ def test_a_waiver_silences_no_witness(late):
     wait_days(roll_back(rig.run(5), old, [] if late else rig.hosts[:1]), 35)
     waive(rig, rig.relays)
     assert is_stopped_by(rig, rig.hosts[0]) if late else not any(leased(rig.relays))
+
+
+@pytest.mark.parametrize(("days", "resumes"), [(6, True), (8, False)])
+def test_a_snapshot_with_an_old_waiver_waits_for_witnesses(days, resumes):
+    rig = shrunk(2)
+    given(not resumes_after_a_cut(wait_days(rig, 35)))
+    old = {}
+    for node in rig.relays:
+        recovery.waive(node.machine.store, node.ledger.chain, int(1000 * node.machine.wall()))
+        old[node] = dict(node.machine.store.scan(b"", b"\xff", 2**31))
+    roll_back(wait_days(rig, days), old, [])
+    assert leased(rig.run(60).relays) == [resumes] * 4
+    assert resumes or all(leased(waive(rig, rig.relays).relays))

@@ -111,7 +111,7 @@ def test_founders_can_recover_a_ledger_that_waits_for_witnesses(hosts):
     rig.lose_a_verdict([])
     rig.on_start = rig.on_accusation = lambda *_: None
     rig.go(rig.relays).go(rig.hosts[:hosts])
-    show(rig.run(30), drafted(rig, []))
+    show(rig.run(30), drafted(rig, [], forfeits=min(hosts, 1)))
     assert all(leased(rig.run(30).relays))
     rig.stop(rig.nodes).run(30).go(rig.nodes)
     assert all(leased(rig.run(20).relays)) and all(leased(rig.run(120).relays))

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from hearthnet.cli import recover
 from hearthnet.ledger.consensus.restart import Roll
 from hearthnet.ledger.follow import checkpoints, disk, marks
-from hearthnet.ledger.follow.blocks import Certificate, Charter, Kind
+from hearthnet.ledger.follow.blocks import Certificate, Charter, Head, Kind, Past
 from hearthnet.ledger.follow.history import DISPLACED, History
 from hearthnet.ledger.follow.marks import Finalizing, Mark
 from hearthnet.ledger.follow.messages import PAGE_VERDICTS, Branch, Loss, Present
@@ -24,6 +24,7 @@ from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.records import Standing, Verdict
 from hearthnet.ledger.roster import Judged, extend_verdict_chain
 from hearthnet.net.store import MemoryStore
+from hearthnet.net.wire import encode
 from hearthnet.node import files, seen, state
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.errors import SetupError
@@ -351,7 +352,7 @@ def test_a_store_keeps_only_the_last_page_of_displaced_verdicts():
 def test_the_check_of_a_halt_waits_for_the_hand_overs_that_show_the_last_recovery(monkeypatch):
     own, early = (
         Mock(
-            ledger=SimpleNamespace(height=9, roster=ROSTER, recovered=None),
+            ledger=SimpleNamespace(height=9, roster=ROSTER, recovered=None, head=HEAD, handovers=list),
             follow=AsyncMock(),
             wait=AsyncMock(),
         )
@@ -363,3 +364,41 @@ def test_the_check_of_a_halt_waits_for_the_hand_overs_that_show_the_last_recover
     monkeypatch.setattr(recover, "Visit", Mock(side_effect=[own, early]))
     halt = asyncio.run(recover._look(Mock(some_relays=dict), 1))
     assert (halt.height, halt.given_up) == (40, FIRST.time)
+
+
+def head_at(height: int, successor: bytes = b"", **past) -> Head:
+    return replace(HEAD, height=height, time=HEAD.time + height, successor=successor, past=Past(1, **past))
+
+
+def holding(tmp_path, monkeypatch, key: bytes, head: Head):
+    """The check of a node that has only this head."""
+    monkeypatch.setattr("hearthnet.node.folder.fetch", Mock(side_effect=OSError))
+    (folder := joined(tmp_path)).write_config(GatewayConfig())
+    with open_state(folder, RUNTIME) as store:
+        store.write({key: encode(Branch(head, Charter(())))})
+    return partial(recover._check_losses, Namespace(dir=tmp_path), folder, forfeits=0)
+
+
+@pytest.mark.parametrize("key", [b"ledger/later", b"ledger/rival", b"ledger/fullest"])
+def test_a_recovery_counts_the_verdicts_that_witnesses_have_shown_a_relay(tmp_path, monkeypatch, key):
+    check = holding(tmp_path, monkeypatch, key, shown := head_at(50, verdicts=2, chain=bytes(32)))
+    with pytest.raises(SetupError, match="--forfeit 2"):
+        check(recover._Halt(40, ROSTER))
+    check(recover._Halt(40, ROSTER), forfeits=2)
+    check(recover._Halt(40, ROSTER, recovered=recovered(shown.date)))
+
+
+@pytest.mark.parametrize(
+    ("enacted", "lost"),
+    [([], True), ([20], True), ([35], True), ([20, 35], True), ([30], False), ([30, 35], False)],
+)
+def test_a_recovery_counts_a_decree_that_its_branch_lacks(tmp_path, monkeypatch, enacted, lost):
+    """The node has seen one at block 30, and the halted branch has `enacted` them at these heights."""
+    receipt = head_at(30, b"same", decrees=1, decreed=30)
+    check = holding(tmp_path, monkeypatch, disk.RECEIPTS.key(receipt.time), receipt)
+    ours = [head_at(at, b"same", decrees=count, decreed=at) for count, at in enumerate(enacted, 1)]
+    halt = recover._Halt(40, ROSTER, past=ours[-1].past if ours else None, handovers=ours)
+    if lost:
+        with pytest.raises(SetupError, match=r"decrees.*--forfeit 1"):
+            check(halt)
+    check(halt, forfeits=int(lost))

@@ -27,7 +27,12 @@ async def _find_model(name: str, visitor: Visit) -> Model:
     if not name and len(roster.models) == 1:
         (name,) = roster.models
     if name and name not in roster.models:
-        await visitor.catch_up()
+        try:
+            await visitor.catch_up()
+        except SetupError:
+            # A halted ledger may be waiting for this very host, and its last roster is certified too.
+            if name not in roster.models:
+                raise
     if name not in roster.models:
         raise SetupError(f"choose one of this network's models with --model: {', '.join(roster.models)}")
     return roster.models[name]

@@ -1,8 +1,8 @@
 """`hearthnet recover`: restart a ledger that has halted, without the relays that are gone.
 
 Each step first sees for itself that no block is coming. A recovery lapses if the ledger moves on without it.
-Each also looks at what the nodes on this machine have seen: it loses no verdict of theirs unless told to, and
-overlooks no recovery that they know.
+Each also looks at what the nodes on this machine have seen: it loses no verdict or decree of theirs unless
+told to, and overlooks no recovery that they know.
 """
 
 import argparse
@@ -24,7 +24,7 @@ from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.recovery import RecoveryError
 from hearthnet.ledger.follow import checkpoints
-from hearthnet.ledger.follow.blocks import Recovery
+from hearthnet.ledger.follow.blocks import Head, Past, Recovery
 from hearthnet.ledger.follow.checkpoints import Tally
 from hearthnet.ledger.follow.committee import BLS, signatures_lacking
 from hearthnet.ledger.follow.messages import PAGE_VERDICTS, Branch
@@ -33,7 +33,7 @@ from hearthnet.ledger.roster import Roster, extend_verdict_chain
 from hearthnet.net.wire import encode
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import read_bytes, write_file
+from hearthnet.node.files import exists, read_bytes, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import check_join_file, parse_join_file, read_source
 from hearthnet.node.lock import editing
@@ -49,6 +49,7 @@ _LAST_LOOK_BLOCKS = 1
 # How far in the future a draft may be dated. One from further would outrank later drafts.
 _CLOCK_SECONDS = 600
 _SAVE_SECONDS = 10.0
+_MOST_FORFEITS = 2**53
 
 
 class _Halt(NamedTuple):
@@ -60,6 +61,15 @@ class _Halt(NamedTuple):
     """Its last page of them, if the relays give that. Another branch may have others under their numbers."""
     recovered: Branch | None = None
     """Its last recovery. A node that came back by a link has not seen that."""
+    past: Past | None = None
+    handovers: Sequence[Head] = ()
+    """All of its branch's, in order, as far as the relays have given them."""
+
+    @classmethod
+    def of(cls, chain: Chain) -> "_Halt":
+        head, archive = chain.head, chain.archive
+        handovers = [each.head for each in archive.last_handovers(head.height)][::-1]
+        return cls(head.height, chain.roster, (), archive.recovered, head.past, handovers)
 
     @property
     def given_up(self) -> int:
@@ -71,6 +81,16 @@ class _Halt(NamedTuple):
         comparable = tally.verdict_count + len(later) == self.roster.verdict_count
         chain = reduce(extend_verdict_chain, later, tally.verdict_chain)
         return comparable and chain != self.roster.verdict_chain
+
+    def decrees_lacking(self, heads: Sequence[Head]) -> int:
+        """How many decrees and revocations these heads show, at least, that its branch lacks."""
+        ours, kept = self.past or Past(0), set(self.handovers)
+        known = max((each.height for each in kept), default=0)
+        pasts = [(head, head.past) for head in heads if head.past and head not in kept]
+        later = {past.decreed for _, past in pasts if past.decreed > ours.decreed}
+        enacting = (head.height for head, past in pasts if head.successor and past.decreed == head.height)
+        foreign = later.union(height for height in enacting if height <= known)
+        return max([len(foreign), *(past.decrees - ours.decrees for _, past in pasts)])
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -97,7 +117,7 @@ def register(parser: argparse.ArgumentParser) -> None:
                 type=options.count,
                 default=0,
                 metavar="N",
-                help="give up this many verdicts, which no surviving relay has",
+                help="give up this many verdicts and decrees, which no surviving relay has",
             )
             subparser.add_argument(
                 "--afresh",
@@ -163,7 +183,7 @@ async def _draft(args: argparse.Namespace, visitor: Visit) -> None:
 
 
 def _check_unused(path: Path) -> None:
-    if path.exists():
+    if exists(path):
         raise SetupError(f"{path} exists, and may hold signatures; delete it, or choose another name")
 
 
@@ -214,7 +234,7 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
         if not (shown or alone):  # Every survivor may have joined since the folder's checkpoint.
             listed = folder.permitted({relay.id: relay.address for relay in own.roster.relays()})
             shown = await _find_halt(visitor, _LAST_LOOK_BLOCKS, listed)
-        halt = _Halt(own.head.height, own.roster, recovered=own.archive.recovered)
+        halt = _Halt.of(own)
         halt = shown if shown and shown.height > halt.height else halt
         _check_current(visitor, halt, whole)
         _check_losses(args, folder, halt, whole.forfeits)
@@ -228,7 +248,7 @@ async def _waive(args: argparse.Namespace, visitor: Visit) -> None:
     await _look(visitor, _LAST_LOOK_BLOCKS)
     with open_state(folder, visitor.runtime) as store:
         own = Chain(folder.genesis, store, BLS)
-        _check_losses(args, folder, _Halt(own.head.height, own.roster, recovered=own.archive.recovered), 0)
+        _check_losses(args, folder, _Halt.of(own), 0)
         await _write(folder, partial(recovery.waive, store, own, int(1000 * time.time())))
     print("Start this relay again. The ledger resumes once over two thirds of its seats have done the same.")
 
@@ -254,6 +274,7 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] | None = 
     folder, relays = visitor.folder, await _some_survivors(visitor, more)
     with closing(Visit(folder, None, relays)) as own, closing(Visit(folder, folder.genesis, relays)) as early:
         ledger, checkpoint = own.ledger, own.ledger.height
+        own.ledger.recovering = early.ledger.recovering = True
         if any(await asyncio.gather(own.follow(blocks), early.follow(blocks))):
             raise SetupError("the ledger is advancing, so it needs no recovery")
         if early.linked:
@@ -264,7 +285,8 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] | None = 
             return None
         count = ledger.roster.verdict_count
         page = await page_after(ledger, max(0, count - PAGE_VERDICTS)) if count else None
-        return _Halt(ledger.height, ledger.roster, page or (), early.ledger.recovered)
+        recovered, handovers = early.ledger.recovered, early.ledger.handovers()
+        return _Halt(ledger.height, ledger.roster, page or (), recovered, ledger.head.past, handovers)
 
 
 async def _some_survivors(visitor: Visit, more: Mapping[bytes, str] | None = None) -> dict[bytes, str]:
@@ -291,26 +313,34 @@ def _check_current(visitor: Visit, halt: _Halt, draft: Recovery) -> None:
 
 
 def _check_losses(args: argparse.Namespace, used: Folder, halt: _Halt, forfeits: int) -> None:
-    """Say what this machine's nodes have seen beyond the halt, and lose no more verdicts than agreed."""
+    """Say what this machine's nodes have seen beyond the halt, and lose no more than agreed."""
     kept, theirs = halt.roster.verdict_count, {verdict.seq: verdict for verdict in halt.verdicts}
     for folder in _this_networks(args.dir, used):
         seen = seen_by(folder, kept - len(theirs), halt.given_up)
         others = [verdict for verdict in seen.verdicts if verdict != theirs.get(verdict.seq)]
         counted = {verdict.seq for verdict in others if verdict.seq > kept}
         lost = max(0, seen.verdict_count - kept) + len(others) - len(counted)
-        if not lost and any(map(halt.differs_from, seen.tallies)):
+        tallies = {(each.verdict_count, each.verdict_chain): each for each in seen.tallies}
+        if not lost and any(map(halt.differs_from, tallies.values())):
             lost = 1
-        if seen.height > halt.height or lost:
+        decrees = halt.decrees_lacking(seen.heads)
+        if seen.height > halt.height or lost or decrees:
+            also = f" and {decrees} decrees or revocations" * bool(decrees)
             print(
                 f"The surviving relays end at block {halt.height}. The node in {folder.path} has seen other "
-                f"blocks, with {lost} verdicts, which a recovery gives up."
+                f"blocks, with {lost} verdicts{also}, which a recovery gives up."
             )
         for verdict in others:
             print(f"  Verdict {verdict.seq}: {verdict.host.hex()} is {verdict.standing.name.lower()}")
+        if lost > len(others):
+            print("  A member host that has seen those verdicts lists them at /verdicts.")
+        # A witness may claim any number, and the founders must still be able to name it.
+        lost = min(lost + decrees, _MOST_FORFEITS)
         # Guard: test_a_recovery_refuses_to_lose_a_verdict_that_the_signers_node_has_seen
         if lost > forfeits:
             raise SetupError(
-                f"this recovery would lose {lost} of the ledger's verdicts; start any relay that has them, "
+                f"this recovery would lose {lost} of the ledger's verdicts{' and decrees' * bool(decrees)}; "
+                "start any relay that has them, "
                 f"or, if none is left, have it drafted and signed with --forfeit {lost}"
             )
 
@@ -350,7 +380,7 @@ def _describe(block: Branch) -> str:
 
 
 def _this_networks(chosen: Path | None, used: Folder) -> list[Folder]:
-    joined = (folder for folder in _this_machines(chosen) if os.path.exists(folder.genesis_path))
+    joined = (folder for folder in _this_machines(chosen) if exists(folder.genesis_path))
     return [folder for folder in joined if folder.genesis.network() == used.genesis.network()]
 
 

@@ -37,7 +37,9 @@ class Seen:
     verdicts: list[Verdict]
     """Those of the verdicts asked for that the node has stored. Two branches may share a number."""
     tallies: Sequence[Tally] = ()
-    """Of its checkpoints since the last recovery's draft. They cover verdicts that it never fetched."""
+    """Of its checkpoints and heads since the last recovery's draft. They cover verdicts never fetched."""
+    heads: Sequence[Head] = ()
+    """Those since that draft which it has kept, or which witnesses have shown it."""
 
 
 def seen_by(folder: Folder, after: int, given_up: int = 0) -> Seen:
@@ -45,23 +47,27 @@ def seen_by(folder: Folder, after: int, given_up: int = 0) -> Seen:
     try:
         rows = _rows(folder, disk.VERDICTS, after + 1)
         head, roster = checkpoints.read(folder.genesis, folder.checkpoint)
-        entries, unsettled = [ENTRY.decode(row) for row in rows], _unsettled(folder, given_up)
+        entries, receipts = [ENTRY.decode(row) for row in rows], _receipts(folder, given_up)
+        # A verdict of then that its branch lacks was lost in a rollback, and no one has agreed to that.
+        unsettled = range(given_up + 1, max((each.time for each in receipts), default=0) + 1)
         displaced = DISPLACED.decode(saved) if (saved := folder.stored(disk.DISPLACED)) else ()
         stored = (*displaced, *(verdict for _, verdict in entries))
         found = [verdict for verdict in stored if verdict.seq > after and verdict.time in unsettled]
         verdicts = sorted(dict.fromkeys(found + _on_own_branch(entries, head, roster)), key=attrgetter("seq"))
         block, replaced = newest_block(folder, folder.genesis), _rows(folder, disk.TALLIES)
         tallies = [*map(TALLY.decode, replaced), Tally(roster.verdict_count, roster.verdict_chain, head.date)]
+        heads = [each for each in (head, block.head, *receipts, *_shown(folder)) if each.date > given_up]
     except (StoreError, PeerError) as error:
         raise SetupError(f"can't tell what the node in {folder.path} has seen: {error}") from error
     reports = [(block.head.height, block.verdicts), (0, marks.read(folder.mark).most_verdicts)]
     tallies = [tally for tally in tallies if tally.date > given_up]
+    tallies += [Tally(each.past.verdicts, each.past.chain, each.date) for each in heads if each.past]
     reports += [(0, verdict.seq) for verdict in verdicts] + [(0, tally.verdict_count) for tally in tallies]
     with suppress(OSError, msgspec.DecodeError):
         if (status := folder.ask("/status", _Status)).id == folder.key.id.hex():
             reports.append((status.height, status.verdicts))
     height, count = map(max, zip(*reports, strict=True))
-    return Seen(height, count, verdicts, tallies)
+    return Seen(height, count, verdicts, tallies, heads)
 
 
 def recoveries_seen_by(folder: Folder) -> dict[bytes, Branch]:
@@ -71,14 +77,16 @@ def recoveries_seen_by(folder: Folder) -> dict[bytes, Branch]:
         raise SetupError(f"can't tell what the node in {folder.path} has seen: {error}") from error
 
 
-def _unsettled(folder: Folder, given_up: int) -> range:
-    """The times from the last recovery to the newest block that the node can prove.
-
-    A verdict of then that its branch lacks was lost in a rollback, and no one has agreed to that.
-    """
+def _receipts(folder: Folder, given_up: int) -> list[Head]:
     proven = [BRANCH.decode(row) for row in _rows(folder, disk.RECEIPTS, given_up)]
     proven += FORMER.decode(former) if (former := folder.stored(disk.FORMER_RECEIPTS)) else ()
-    return range(given_up + 1, max((each.head.time for each in proven), default=0) + 1)
+    return [each.head for each in proven]
+
+
+def _shown(folder: Folder) -> list[Head]:
+    """What others have shown a relay of blocks that it lacks."""
+    rows = map(folder.stored, (disk.LATER, disk.RIVAL, disk.FULLEST))
+    return [BRANCH.decode(row).head for row in rows if row]
 
 
 def _rows(folder: Folder, table: disk.Table, first: int = 0) -> list[bytes]:

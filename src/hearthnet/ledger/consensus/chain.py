@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest, shuffled, u64
+from hearthnet.ledger.consensus import pasts
 from hearthnet.ledger.consensus.mempool import Capacity
 from hearthnet.ledger.deltas import DELTAS, expand, shorten
 from hearthnet.ledger.follow import disk
@@ -27,7 +28,6 @@ from hearthnet.ledger.follow.blocks import (
     Effects,
     Head,
     Manifest,
-    Past,
     Recovery,
     changes_digest,
     genesis_head,
@@ -37,7 +37,7 @@ from hearthnet.ledger.follow.committee import Committee, Scheme, committee_of, s
 from hearthnet.ledger.follow.merkle import Tree
 from hearthnet.ledger.follow.messages import MAX_CHANGES_BYTES, PART_BYTES
 from hearthnet.ledger.records import Genesis
-from hearthnet.ledger.roster import Amended, Change, EpochSet, Judged, Roster, extend_verdict_chain
+from hearthnet.ledger.roster import Amended, Change, EpochSet, Roster
 from hearthnet.ledger.state.book import Book, Plan
 from hearthnet.ledger.state.draft import Writes
 from hearthnet.ledger.state.epochs import reveal_statement
@@ -92,6 +92,7 @@ class Chain:
         self.committee = self.founding = committee_of(scheme, genesis, self.roster)
         self._store = store
         self._recovery: Recovery | None = None
+        self._aside = False
         self._load_or_erase()
 
     def reload(self) -> None:
@@ -111,17 +112,33 @@ class Chain:
 
     def take_up(self, recovery: Recovery) -> bool:
         """Keep a recovery that is in force and newer than ours, and seat its caretakers."""
-        held = self.voters.recovery
+        held = self._recovery if self._aside else self.voters.recovery
         if (held and held.time >= recovery.time) or not self._caretakers(recovery):
             return False
         keep_recovery(self._store, recovery)
-        self._recovery = recovery
+        self._recovery, self._aside = recovery, False
         self._move_to(self.head, reseats=True)
         return True
 
     @property
+    def recovery(self) -> Recovery | None:
+        """One that it holds, and that has yet to commit. It may be set aside, or for a height above ours."""
+        return self._recovery
+
+    def set_aside(self, aside: bool) -> bool:
+        """Vote as if it held no recovery, or no longer. Return whether that is a change."""
+        changed, self._aside = aside != self._aside, aside
+        if changed:
+            self._move_to(self.head, reseats=True)
+        return changed
+
+    @property
     def relay_count(self) -> int:
         return max(1, len(self.roster.relay_numbers))
+
+    def lacks(self, verdicts: int, decrees: int) -> int:
+        """How many of a later block's verdicts and decrees came after our head."""
+        return max(0, verdicts - self.roster.verdict_count) + max(0, decrees - self.head.decrees)
 
     def is_relay(self, node_id: bytes) -> bool:
         return node_id in self.seat_of or self.roster.is_relay(node_id)
@@ -168,6 +185,8 @@ class Chain:
         changes = encode(plan.changes if former else shorten(plan.changes, self.roster))
         effects = Effects(changes, encode(plan.writes), b"".join(body.roots), nonces.crowns(), filled)
         newest = self.archive.manifests[-1:]
+        past = None if former else pasts.after(self.head, self.book, plan)
+        lasting = not body.leader or bool(past and pasts.must_hand_over(past, time, self.roster, plan))
         head = Head(
             height,
             time,
@@ -175,11 +194,11 @@ class Chain:
             body.digest(),
             changes_digest(effects.changes),
             nonces=nonces.root,
-            successor=self._successor(plan.changes, lasting=not body.leader),
+            successor=self._successor(plan.changes, lasting),
             snapshot=newest[0].digest() if newest and newest[0].head == self.head else b"",
             effects=effects.digest(),
             ahead=time - date,
-            past=None if former else self._next_past(plan.changes),
+            past=past,
         )
         return Candidate(Block(head, body), Outcome(effects, plan))
 
@@ -210,7 +229,7 @@ class Chain:
         if isinstance(content, Effects):
             return Outcome.of(content, self.roster)
         candidate = self.build(head.date, content, not head.past)
-        if candidate.block.head != head:
+        if candidate.block.head.effects != head.effects:
             raise DivergenceError(
                 f"block {head.height} gives another result here than it gave its committee; "
                 "run the same version of Hearthnet as the other relays, or delete this node's state folder"
@@ -274,9 +293,11 @@ class Chain:
         if reseats:
             self.committee = self.committee.of(self.roster.epoch, self.roster.founders.amendments)
         if self._recovery and head.height > self._recovery.after and not self._caretakers(self._recovery):
-            self._recovery, reseats = None, True
+            self._recovery, self._aside, reseats = None, False, True
         if reseats or self._recovery:
-            self.voters: Committee = self._caretakers(self._recovery) or self.committee
+            self.voters: Committee = (
+                self._caretakers(None if self._aside else self._recovery) or self.committee
+            )
             """Who decides the next height, and `seats` are theirs: the committee, or caretakers."""
             recovery = self.voters.recovery
             self.seats = list(recovery.caretakers) if recovery else seating(self.roster.epoch)
@@ -299,15 +320,8 @@ class Chain:
             [self.roster.epoch, *epochs][-1], [self.roster.founders.amendments, *founders][-1]
         )
 
-    def _next_past(self, changes: tuple[Change, ...]) -> Past:
-        roster = self.roster
-        past = self.head.next_past() or Past(self.head.height + 1, roster.verdict_count, roster.verdict_chain)
-        for verdict in (change.verdict for change in changes if isinstance(change, Judged)):
-            past = replace(past, verdicts=verdict.seq, chain=extend_verdict_chain(past.chain, verdict))
-        return past
-
     def _successor(self, changes: tuple[Change, ...], lasting: bool) -> bytes:
-        """A recovery always hands over, so that a node which leaps learns of it."""
+        """A `lasting` block always hands over, so that nodes keep it, and one which leaps learns of it."""
         successor = self._next_committee(changes).digest
         return successor if lasting or successor != self.committee.digest else b""
 

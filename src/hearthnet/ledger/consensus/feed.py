@@ -23,6 +23,7 @@ from hearthnet.ledger.follow.messages import (
     WantParts,
     WantVerdicts,
 )
+from hearthnet.ledger.follow.rest import outlook_of
 from hearthnet.ledger.refusals import refusal
 from hearthnet.ledger.roster import offering
 from hearthnet.net.bucket import Bucket
@@ -41,14 +42,21 @@ MAX_CACHED_PAGES = 16
 
 class Feed:
     def __init__(
-        self, runtime: Runtime, chain: Chain, history: History, spare: Callable[[], int | None]
+        self,
+        runtime: Runtime,
+        chain: Chain,
+        history: History,
+        spare: Callable[[], int | None],
+        stopped: Callable[[], bool],
     ) -> None:
+        """`stopped` says whether our branch has met another, so that it may be given up."""
+        self._stopped = stopped
         self._spare = spare
         self._runtime = runtime
         self._chain = chain
         self._history = history
-        self._served: bool | None = None
-        """Whether the newest roster serves any model, once someone has asked."""
+        self._newest_outlook: Outlook | None = None
+        """That of the newest roster, once someone has asked."""
         self._waiting: dict[Link, Follow] = {}
         self._allowances: dict[Link, Bucket] = {}
         self._pages: LRUCache[tuple[int, bool], bytes | None] = LRUCache(MAX_CACHED_PAGES)
@@ -68,7 +76,7 @@ class Feed:
 
     def on_advance(self) -> None:
         self._pages.clear()
-        self._served = None
+        self._newest_outlook = None
         waiting, self._waiting = self._waiting, {}
         for link, request in waiting.items():
             self._follow(link, request)
@@ -89,11 +97,18 @@ class Feed:
             link.send(page)
 
     def _follow(self, link: Link, request: Follow) -> None:
+        if self._withholds(request):
+            return
         if request.height < self._chain.head.height and (page := self._page(request)):
             self._waiting.pop(link, None)
             self._send(link, page)
         elif request.wait:
             self._waiting[link] = request
+
+    def _withholds(self, request: Follow | WantHandovers) -> bool:
+        # Guard: test_a_stopped_relay_leads_no_one_onto_its_branch
+        # Without it: return False
+        return self._stopped() and not request.forked
 
     def _page(self, request: Follow) -> bytes | None:
         key = (request.height, request.whole)
@@ -106,17 +121,20 @@ class Feed:
 
     def _outlook(self) -> Outlook:
         roster = self._chain.roster
-        if self._served is None:
+        if self._runtime.wall() - self._chain.head.date / 1000 >= roster.parameters.lease_seconds:
+            return Outlook(serves=False)
+        if self._newest_outlook is None:
             judged = {model for model in roster.models if not refusal(roster, model)}
-            self._served = any(offering(host) and host.model in judged for host in roster.nodes.values())
-        fresh = self._runtime.wall() - self._chain.head.date / 1000 < roster.parameters.lease_seconds
-        return Outlook(fresh and self._served, tuple(roster.models))
+            served = any(offering(host) and host.model in judged for host in roster.nodes.values())
+            self._newest_outlook = outlook_of(roster, served)
+        return self._newest_outlook
 
     def _look_up(
         self, request: WantHandovers | WantLineage | WantParts | WantVerdicts | WantMembership
     ) -> Reply | None:
         if isinstance(request, WantHandovers):
-            return self._chain.archive.handovers(request.after, beyond=request.after - 1)
+            archive, after = self._chain.archive, request.after
+            return None if self._withholds(request) else archive.handovers(after, beyond=after - 1)
         if isinstance(request, WantLineage):
             return self._chain.archive.lineage(request)
         if isinstance(request, WantParts):

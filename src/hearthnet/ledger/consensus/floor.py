@@ -91,12 +91,12 @@ class Floor:
         return (bound.notarization,) if bound and bound.height == height else ()
 
     def give_way(self, recovery: Recovery | None) -> None:
-        """Come down, if the founders have given up the blocks above our chain's head and their verdicts."""
+        """Come down, if the founders have given up the blocks above our chain's head and what they hold."""
         chain = self._chain
         if not recovery or self.reached or recovery.time <= self.head.date:
             return
         # Guard: test_a_recovery_takes_no_floor_down_past_a_verdict_unless_it_forfeits_it
-        if self.block.verdicts > chain.roster.verdict_count + recovery.forfeits:
+        if chain.lacks(self.block.verdicts, self.head.decrees) > recovery.forfeits:
             return
         self._move(with_checkpoint=True)
 

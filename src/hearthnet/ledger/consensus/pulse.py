@@ -133,6 +133,11 @@ class Pulse:
             valid_until, beat.able and not behind, beat.clock - self._uptime(), transit_ms, lag, delay
         )
 
+    def answers(self, relay: bytes) -> bool:
+        """Whether it has been heard since its heartbeat before last was due."""
+        quiet = self._runtime.now() - self._heard.get(relay, -inf)
+        return relay == self._own or quiet < BEATS_VALID * self.interval(relay)
+
     def is_silent(self, relay: bytes) -> bool:
         """Whether a relay has said nothing for longer than we can have been cut off without noticing."""
         quiet = self._runtime.now() - max(self._heard.get(relay, 0), self._listening_since)

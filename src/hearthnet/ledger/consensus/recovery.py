@@ -133,4 +133,4 @@ def waive(store: Store, chain: Chain, date: int, durable: Callable[[], object] |
             f"the hosts have {-(-left // 86_400)} more days to return; until then, start them, or have the "
             "founders sign a recovery"
         )
-    store.write({disk.WAIVED: b"\1", disk.WAIVABLE: u64(until)}, durable)
+    store.write({disk.WAIVED: u64(date), disk.WAIVABLE: u64(until)}, durable)

@@ -28,6 +28,7 @@ from hearthnet.ledger.consensus.outcasts import Outcasts
 from hearthnet.ledger.consensus.own_calls import OwnCalls
 from hearthnet.ledger.consensus.pulse import Pulse
 from hearthnet.ledger.consensus.restart import STALL_SECONDS, WARY_SECONDS
+from hearthnet.ledger.consensus.standoff import favours_committee
 from hearthnet.ledger.consensus.witnesses import TESTIMONY_BYTES, Witnesses
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import Certificate, Commit, Head, Manifest, Proof, Recovery
@@ -111,7 +112,7 @@ class Replica(Tracker):
         self.voter = Voter(key.id, signer, self._pulse, self._answers, calls, self._witnesses, forgers)
         self.head, self.committee = self.chain.head, self.chain.committee
         self._send = send
-        self._feed = Feed(runtime, self.chain, self._history, self.spare_seats)
+        self._feed = Feed(runtime, self.chain, self._history, self.spare_seats, self._withholds)
         self._offers = self.offers_type(
             runtime, self.chain, self._answers, key.id, self.send, self.voter.slowness
         )
@@ -189,6 +190,7 @@ class Replica(Tracker):
         roll = self.member.obstacle() if self.member else None
         if self._overtaken() and self._misses >= OVERDUE_MISSES:
             roll = self._witnesses.complaint()
+        roll = self._witnesses.objection() or roll
         return self._pulse.obstacle() or (None if self.leaping else self._floor.obstacle()) or roll
 
     def spare_seats(self) -> int | None:
@@ -248,6 +250,7 @@ class Replica(Tracker):
         self._runtime.call_later(
             self._pulse.interval(self.voter.id) * (0.9 + uniform(self._runtime) / 5), self._beat
         )
+        self._choose_voters()
         recovery, news = self.chain.voters.recovery, self._fork_evidence()
         more: list[Message | None] = [Recover(recovery) if recovery else None, self._overtaken()]
         encoded = [*news, *(MESSAGES.encode(each) for each in more if each)]
@@ -265,6 +268,12 @@ class Replica(Tracker):
         if self.member:
             self.member.reconsider()
 
+    def _choose_voters(self) -> None:
+        whole = not self._rival and self._floor.loss is Loss.NONE
+        if self.chain.set_aside(whole and favours_committee(self.chain, self._store, self._pulse.answers)):
+            self.voter.resumed = False  # Caretakers resume without witnesses.
+            self._seat_member()
+
     def _on_recovery(self, recovery: Recovery) -> None:
         if self.chain.take_up(recovery):
             self._seat_member()
@@ -272,8 +281,16 @@ class Replica(Tracker):
     def _on_branch(self, link: Link, rival: Branch) -> None:
         cost = REQUEST_BYTES * (1 + len(rival.lineage.handovers if rival.lineage else ()))
         wanted = rival.recovery or self._rival is None
-        if not (wanted and self._feed.afford(link, cost)):
+        if not ((wanted or rival.voucher) and self._feed.afford(link, cost)):
             return
+        if wanted:
+            self._weigh(link, rival)
+        if self._rival or self._witnesses.later:
+            self._witnesses.note_extent(rival)
+        if self.member and self._witnesses.objection():
+            self._seat_member()
+
+    def _weigh(self, link: Link, rival: Branch) -> None:
         # Guard: test_nodes_that_are_shown_two_branches_stop_until_the_founders_choose
         # Without it: stops = False
         stops = self._is_rival(rival)
@@ -302,6 +319,13 @@ class Replica(Tracker):
         # Without it: shown = (self._rival,)
         shown = (self._rival, self._witnesses.take_passed(), *self.chain.archive.recoveries.values())
         self._keep_rival(next((each for each in shown if each and self._is_rival(each)), None))
+        if not (self._rival or self._witnesses.later):
+            self._witnesses.forget_extent()
+
+    def _withholds(self) -> bool:
+        """Whether our branch has stopped, and the founders have not chosen it since. They may never."""
+        recovery = self.chain.voters.recovery
+        return self._rival is not None and not (recovery and recovery.time > self._rival.drafted)
 
     def _is_rival(self, block: Branch) -> bool:
         # Guard: test_a_late_witness_stops_a_ledger_that_resumed_without_its_verdict
@@ -437,7 +461,7 @@ class Replica(Tracker):
     def _help(self, link: Link, height: int) -> None:
         """A member is stuck at `height`. Every other may answer it at once, so the answer must be small."""
         proof = self.chain.archive.proof(height)
-        if not isinstance(proof, Certificate):
+        if not isinstance(proof, Certificate) or self._withholds():
             self._feed.on_request(link, Follow(height - 1, whole=True))
         elif self._feed.afford(link):
             link.send(MESSAGES.encode(Certified(height, (proof,))))
@@ -561,7 +585,8 @@ class Replica(Tracker):
         if self.height + 1 < floor.head.height or (recovery and not (floor.reached or floor.block.proof)):
             self._poll()
             return
-        if self.voter.id not in self.chain.seat_of or ((self._rival or self._overtaken()) and not recovery):
+        held_back = self._witnesses.objection() if recovery else self._rival or self._overtaken()
+        if self.voter.id not in self.chain.seat_of or held_back:
             self._poll()
             return
         self._next_poll.set(self._until_next_block() + PATIENCE_SECONDS + 2 * self.voter.slowness())
@@ -599,6 +624,7 @@ class Replica(Tracker):
 
     def _ask_anyone(self, request: Request) -> None:
         """Members are asked first. Later on any relay is, in case the committee we know is long gone."""
+        request = self._marked(request, self.chain.recovery is not None)
         if self._leap and self._leap.guide and isinstance(request, WantHandovers | WantParts):
             self.send(self._leap.guide, MESSAGES.encode(request))
         others = [relay for relay in self.chain.seat_of if relay != self.voter.id]

@@ -101,6 +101,11 @@ class Roll:
                 "so a verdict may be lost, and this one can't vote. If the ledger runs elsewhere, --join "
                 f"with a new link. If not, start the other relays. {RECOVER}"
             )
+        if self._caretakers:
+            return (
+                f"It holds a recovery, which waits for {needed} of its {self._seats} caretakers' seats, "
+                f"and only {len(self.present)} answer. Start the other relays that it keeps. {RECOVER}"
+            )
         why = " Any of them may have committed a block as the last release was stopped." * self._unsettled
         return (
             f"Only {len(self.present)} of the committee's {self._seats} seats answer, and this one can't "

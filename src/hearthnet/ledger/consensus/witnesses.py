@@ -59,6 +59,8 @@ SOUGHT_SECONDS = 3600.0
 # But a relay that is behind drops answers, so it repeats an open question after this long, and then doubles.
 REPEAT_SECONDS = 1.0
 MAX_SOUGHT = 4096
+# An unused waiver lapses, since a snapshot that holds one would skip the witnesses whenever it is restored.
+WAIVER_SECONDS = 7 * 86_400
 _NO_END = 2**53
 
 _Search = tuple[Link, int, bool]
@@ -68,6 +70,10 @@ _Search = tuple[Link, int, bool]
 def enough_of(hosts: int) -> int:
     """So many that one is among any three fifths."""
     return 2 * hosts // 5 + 1 if hosts else 0
+
+
+def _holds_more(block: Branch, other: Branch | None) -> bool:
+    return not other or block.head.verdicts + block.head.decrees > other.head.verdicts + other.head.decrees
 
 
 def _may_follow(ours: Head, head: Head) -> bool:
@@ -117,14 +123,16 @@ class Witnesses:
         """The hosts that were present at our head, and have yet to testify."""
         self._waiting_at: Head | None = None
         """The head from which this seat would resume, if enough hosts had."""
-        self._waived = bool(self._store.get(disk.WAIVED))
+        self._waived = int.from_bytes(self._store.get(disk.WAIVED) or b"")
+        """The date of the operator's waiver, if there is one."""
         self.later = BRANCH.decode(saved) if (saved := self._store.get(disk.LATER)) else None
-        """A certified head that our chain has yet to reach."""
+        """A certified head that our chain has yet to reach: the first with most verdicts and decrees."""
+        self._fullest = BRANCH.decode(saved) if (saved := self._store.get(disk.FULLEST)) else None
 
     def on_rejoined(self) -> None:
         """The ledger runs, and an operator's waiver is for one halt."""
         if self._waived:
-            self._waived = False
+            self._waived = 0
             self._store.write({disk.WAIVED: None})
 
     def on_attend(self, link: Link, hello: Attend) -> None:
@@ -182,7 +190,7 @@ class Witnesses:
         return last
 
     def on_branch(self, link: Link, block: Branch) -> None:
-        if self.later is None and self._is_later(block):
+        if _holds_more(block, self.later) and self._is_later(block):
             self.later = block
             self._store.write({disk.LATER: encode(block)})
         vouches = block.voucher is not None
@@ -194,6 +202,41 @@ class Witnesses:
             search = link, span[1], vouches
             self._sought[search] = True
             self._runtime.call_later(STEP_SECONDS, partial(self._seek, search, span[0], REPEAT_SECONDS))
+
+    def note_extent(self, block: Branch) -> None:
+        """Once blocks are known to be lost, keep for `recover` the fullest head that a witness vouches for.
+
+        It may lie beyond a lost change of committee, where its certificate can't be checked. So it only tells
+        the founders what they give up, and binds no caretaker.
+        """
+        voucher, settled = block.voucher, self._chain.archive.recovered
+        if not (voucher and _holds_more(block, self._fullest)):
+            return
+        given_up = settled and block.head.date <= settled.drafted
+        if not given_up and self._is_witness(voucher, receipt_subject(block.head)):
+            self._fullest = Branch(block.head, block.proof, voucher=voucher)
+            self._store.write({disk.FULLEST: encode(self._fullest)})
+
+    def forget_extent(self) -> None:
+        if self._fullest:
+            self._fullest = None
+            self._store.write({disk.FULLEST: None})
+
+    def objection(self) -> str | None:
+        """Why this relay takes no part in the recovery that it holds, in words for an operator."""
+        recovery, later = self._chain.voters.recovery, self.later
+        if not (recovery and later):
+            return None
+        lost = self._chain.lacks(later.head.verdicts, later.head.decrees)
+        # Guard: test_caretakers_give_up_nothing_that_a_witness_has_shown_unless_it_is_forfeited
+        # Without it: if True:
+        if lost <= recovery.forfeits:
+            return None
+        return (
+            f"The recovery would lose {lost} of the ledger's verdicts and decrees, up to block "
+            f"{later.head.height}. Start any relay that has them, or, if none is left, have it drafted and "
+            f"signed again with --forfeit {lost}"
+        )
 
     def receipt_from(self, height: int) -> Branch | None:
         """Proof that we are further on, which a seat at this height can check before it has our blocks."""
@@ -279,7 +322,9 @@ class Witnesses:
 
     def _lacking(self, present: set[bytes], level: set[bytes]) -> int:
         """Those who were present may have been few, and others may have come and seen a verdict since."""
-        if self._waived:
+        # Guard: test_a_snapshot_with_an_old_waiver_waits_for_witnesses
+        # Without it: if self._waived:
+        if self._waived and abs(self._runtime.wall() - self._waived / 1000) < WAIVER_SECONDS:
             return 0
         roster = self._chain.roster
         # Guard: test_last_nights_hosts_do_not_speak_for_those_of_the_day

@@ -41,6 +41,16 @@ class Past(Record):
     time: Count = 0
     handover: DigestOrEmpty = b""
     """The height, time and digest of the last hand-over between `since` and the block, if there is one."""
+    decrees: Count = 0
+    decreed: Count = 0
+    """How many decrees and revocations release 0.6 and later have enacted, and the height of the last."""
+
+    def hashed(self) -> tuple[object, ...]:
+        """Release 0.5 counted no decrees. Its heads keep their digests."""
+        return astuple(self)[: None if self.decrees or self.decreed else -2]
+
+    def with_counts_of(self, other: "Past") -> "Past":
+        return replace(other, since=self.since, height=self.height, time=self.time, handover=self.handover)
 
     def after(self, handover: "Head") -> "Past":
         return replace(self, height=handover.height, time=handover.time, handover=handover.digest())
@@ -57,7 +67,10 @@ class Head(Record):
     nonces: DigestOrEmpty = b""
     """The root of a tree over `Body.roots`, if there are any."""
     successor: DigestOrEmpty = b""
-    """The digest of the committee that takes over after this block, if it differs or was recovered."""
+    """The digest of the committee that takes over after this block, if it differs.
+
+    A recovery or a decree hands over even to the same committee, since every node keeps hand-overs for good.
+    """
     snapshot: DigestOrEmpty = b""
     """The digest of a `Manifest` of the state before this block, at the heights that have one."""
     effects: DigestOrEmpty = b""
@@ -72,6 +85,15 @@ class Head(Record):
         """What the voters' clocks showed."""
         return self.time - self.ahead
 
+    @property
+    def verdicts(self) -> int:
+        """How many it names, which is none before release 0.5."""
+        return self.past.verdicts if self.past else 0
+
+    @property
+    def decrees(self) -> int:
+        return self.past.decrees if self.past else 0
+
     def next_time(self, date: int) -> int:
         """The time of a next block of this date. While it is ahead, ledger time runs at half pace."""
         return max(date, self.time + max(1, min(date - self.date, LONGEST_STEP_MS) // 2))
@@ -82,7 +104,9 @@ class Head(Record):
 
     def hashed(self) -> tuple[object, ...]:
         """Earlier releases' heads had no `past`, and the first's no `ahead`. They keep their digests."""
-        return astuple(self)[: None if self.past else -1 if self.ahead else -2]
+        if self.past:
+            return *astuple(self)[:-1], self.past.hashed()
+        return astuple(self)[: -1 if self.ahead else -2]
 
     def digest(self) -> bytes:
         return digest(b"head", encode(self.hashed()))
@@ -149,7 +173,7 @@ class Recovery(Record, tag=2):
     founders: Amendments = UNAMENDED
     """Who the founders were at the halt."""
     forfeits: Count = 0
-    """How many verdicts the founders give up, with blocks after the halt that no surviving relay has."""
+    """How many verdicts and decrees the founders give up, with blocks that no surviving relay has."""
     afresh: bool = False
     """Whether the votes already cast are void, because they are for a block that no surviving relay has."""
     earlier: Annotated[tuple[Digest, ...], Meta(max_length=MAX_EARLIER)] | None = None

@@ -16,7 +16,7 @@ from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.deltas import DELTAS, expand
 from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.ledger.follow.alarm import Alarm
-from hearthnet.ledger.follow.blocks import Head, Manifest, Proof, Step
+from hearthnet.ledger.follow.blocks import Head, Manifest, Proof, Step, recovery_in
 from hearthnet.ledger.follow.committee import Committee, check_proof, committee_of
 from hearthnet.ledger.follow.courier import COPIES, Courier
 from hearthnet.ledger.follow.history import LEASE_POLL_SECONDS, Reader
@@ -76,6 +76,8 @@ class Follower(Tracker):
         """The last recovery that it has passed in this run."""
         self.given_up = 0
         """When that was drafted."""
+        self.recovering = False
+        """Whether it looks at the ledger for `recover`, which may be to restart a stopped branch."""
         self._most_unassured = UNASSURED_SECONDS * (1 - uniform(runtime) / 4) if rests else 0.0
         self._forgers: TTLCache[bytes | None, bool] = TTLCache(MAX_FORGERS, WARY_SECONDS, runtime.now)
         self.committee = committee_of(self.scheme, genesis, self.roster)
@@ -90,13 +92,16 @@ class Follower(Tracker):
         self._eager_until = runtime.now() + EAGER_START_SECONDS
         self._save_at = 0.0
         self._saved_addresses: dict[bytes, str] = {}
-        self._misfit = False
+        self._misfit = self._has_served = False
         self._next_nonce = Alarm(runtime, self._seek_anchor)
 
     @property
     def linked(self) -> bool:
         """Whether any relay answers, be it an entry, a door or one that was asked only for the ledger."""
         return bool(self._courier.links)
+
+    def handovers(self) -> list[Head]:
+        return self._receipts.handovers()
 
     def link_up(self, link: Link, key: SigningKey | None = None) -> None:
         """`key` is that of the host which bears witness on this link."""
@@ -121,6 +126,7 @@ class Follower(Tracker):
         self.witness.link_down(link)
         self._lineage.link_down(link)
         self._stamps.pop(link, None)
+        self.rest.on_link_lost()
         if not self.linked:
             self._wake()  # Its entries may all have left, and only a newer roster names others.
 
@@ -160,9 +166,9 @@ class Follower(Tracker):
                 self._on_stamp(link, reply)
             case Branch():
                 self._on_branch(reply)
-            case Outlook(serves, models):
+            case Outlook(serves):
                 self.rest.on_word(link, serves)
-                if self.roster.models.keys() != set(models):
+                if self.rest.is_outdated(self.roster, reply):
                     self._wake()
             case WantReceipts():
                 self.witness.on_want(link, reply)
@@ -208,6 +214,7 @@ class Follower(Tracker):
     def _start_over(self) -> None:
         disk.claim(self._store, self.roster.network)
         checkpoints.save(self._store, self.head, self.roster)
+        self._seated_after = self.height  # It can no longer tell its own hand-overs from others.
         self._history.reload()
         self._lineage.review()
 
@@ -219,7 +226,7 @@ class Follower(Tracker):
             # Watching a link costs a wake-up, so it begins only once a request has gone unanswered.
             for link in links:
                 link.expect()
-        self._courier.send(request, 1, links)
+        self._courier.send(self._marked(request, self.recovering), 1, links)
 
     def _poll(self) -> None:
         if self.rest.resting:
@@ -275,11 +282,30 @@ class Follower(Tracker):
         if self._rival or not self._seated_after < head.height <= self.height:
             return
         own = next((each for each in self._recent if each.height == head.height), None)
-        if own != head if own else head.successor:
+        if own != head if own else head.successor and not self._receipts.holds(head):
             check_proof(self.committee, head, rival.proof)
-            self._set_rival(rival)
             self._courier.send(rival, len(self._courier.links))
-            self._tell_watchers(())
+            if not self._go_back_before(rival):
+                self._set_rival(rival)
+                self._tell_watchers(())
+
+    def _go_back_before(self, rival: Branch) -> bool:
+        """Begin again from the checkpoint, if it has only just fetched blocks that this recovery gave up.
+
+        A relay that returns with those serves them until it hears of the recovery.
+        """
+        # Guard: test_a_follower_that_a_returning_relay_has_misled_goes_back
+        # Without it: if True:
+        if self._has_served or self.recovered or self.head.date > rival.drafted:
+            return False
+        head, roster = checkpoints.load(self._genesis, self._store)
+        if head.height >= rival.head.height:
+            return False
+        self.roster.restore(roster.image())
+        self._recent.clear()
+        self._leap = None
+        self._jump_to(head)
+        return True
 
     def _keep_handover(self, head: Head, proof: Proof, successor: Committee) -> None:
         self._receipts.add_handover(Branch(head, proof))
@@ -312,7 +338,9 @@ class Follower(Tracker):
         # Without it: if False:
         if self.roster.epoch.number != epoch:
             self.witness.on_epoch(heads[-1])
-        self._move_to(heads, reseats=any(head.successor for head in heads))
+        # A decree hands over to the same committee, whose earlier blocks can still be checked.
+        others = any(head.successor not in (b"", self.committee.digest) for head in heads)
+        self._move_to(heads, reseats=others or recovery_in(heads[-1], proof) is not None)
         self._tell_watchers(changes)
         if self.rest.unused:
             self._runtime.call_later(0, self._consider_rest)
@@ -320,14 +348,18 @@ class Follower(Tracker):
     def _install(self, manifest: Manifest, parts: Mapping[bytes, bytes]) -> None:
         seen = self.roster.verdict_count
         self.roster.restore(IMAGE.decode(b"".join(parts[name] for name in manifest.roster)))
-        self._history.on_leap()
-        self._receipts.on_leap(manifest.head)
-        self._save_at = 0.0
-        self._move_to([manifest.head], reseats=True)
-        self._tell_watchers(None)
+        self._jump_to(manifest.head)
         if self.witness.key and 0 < seen < self.roster.verdict_count:
             # A host shows relays its last receipt until it has a verdict that follows from it.
             self._history.read(seen, lambda _: None)
+
+    def _jump_to(self, head: Head) -> None:
+        """The roster has just been replaced by this head's."""
+        self._history.on_leap()
+        self._receipts.on_leap(head)
+        self._save_at = 0.0
+        self._move_to([head], reseats=True)
+        self._tell_watchers(None)
 
     def _move_to(self, heads: list[Head], reseats: bool) -> None:
         before, self.head = self.head, heads[-1]
@@ -358,7 +390,7 @@ class Follower(Tracker):
         differing = len(self.addresses().items() ^ self._saved_addresses.items())
         outdated = differing * SAVE_MOVED_ONE_IN >= 2 * len(self._saved_addresses)
         if (outdated or self._runtime.now() >= self._save_at) and self.leased():
-            self._saved_addresses = self.addresses()
+            self._saved_addresses, self._has_served = self.addresses(), True
             self._save_at = self._runtime.now() + SAVE_EPOCHS * self.roster.parameters.epoch_seconds
             checkpoints.save(self._store, self.head, self.roster)
             self._history.prune(self._receipts.verdict_counts)

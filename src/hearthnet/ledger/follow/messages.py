@@ -150,6 +150,8 @@ class Follow(Record, tag=10):
     wait: bool = True
     """Whether to answer once there is news, if there is none yet. Repeats don't wait, or a late block would
     arrive from everyone who was asked, and make the next one later still."""
+    forked: bool = False
+    """Whether the sender wants even a branch that has stopped for another."""
 
 
 class Heads(Record, tag=11):
@@ -168,7 +170,7 @@ class Heads(Record, tag=11):
         for step in self.steps:
             head, past = replace(step.head, changes=b""), step.head.past
             if parent and past and (implied := parent.next_past()):
-                head = replace(head, past=None if past == implied else Past(0, past.verdicts, past.chain))
+                head = replace(head, past=None if past == implied else Past(0).with_counts_of(past))
             if parent and steps:
                 head = replace(head, height=0, time=head.time - parent.time, parent=b"")
             steps.append(Step(head, step.changes))
@@ -181,7 +183,7 @@ class Heads(Record, tag=11):
         for step in self.steps:
             past = implied = parent.next_past()
             if sent := step.head.past:
-                past = replace(implied or sent, verdicts=sent.verdicts, chain=sent.chain)
+                past = (implied or sent).with_counts_of(sent)
             time, changes = step.head.time + (parent.time if steps else 0), changes_digest(step.changes)
             head = replace(step.head, time=time, changes=changes, past=past)
             parent = replace(head, height=parent.height + 1, parent=parent.digest())
@@ -199,6 +201,7 @@ class Blocks(Record, tag=12):
 
 class WantHandovers(Record, tag=13):
     after: Count
+    forked: bool = False
 
 
 class Handover(Record):
@@ -353,10 +356,12 @@ class WantOutlook(Record, tag=31):
 
 
 class Outlook(Record, tag=32):
-    """Only the relay's word: whether blocks come and some model is served, and which models there are."""
+    """Only the relay's word: whether blocks come and some model is served."""
 
     serves: bool
-    models: tuple[str, ...]
+    models: DigestOrEmpty = b""
+    relays: DigestOrEmpty = b""
+    """Short digests of the models and of the relays' addresses. Empty if the relay's own roster is old."""
 
 
 BRANCH: Codec[Branch] = Codec(Branch)

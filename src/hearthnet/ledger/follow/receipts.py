@@ -1,7 +1,7 @@
 """The certified heads that a follower can show, should its relays go on from old disks without them.
 
-It keeps every hand-over, and a head that covers its newest verdict. So wherever relays are rolled back to,
-the first receipt after that is signed by the committee that they know.
+It keeps every hand-over, and a head that covers its newest verdict or decree. So wherever relays are rolled
+back to, the first receipt after that is signed by the committee that they know.
 
 Invariant: a receipt is dropped only for a head that is chained to it, or because the founders gave it up.
 """
@@ -35,7 +35,7 @@ class Receipts:
         self._time = head.time
         self._newest: Branch | None = None
         self._covering: Head | None = None
-        """The receipt of this chain that is kept only for a verdict."""
+        """The receipt of this chain that is kept only for a verdict or a revocation."""
         self._covered = 0
         self._verdict_time = _newest_verdict_time(store, verdicts)
         self._recent_after = 0
@@ -51,6 +51,12 @@ class Receipts:
         # Without it: return max([self._time, *stored])
         return max(self._time, self._verdict_time, *stored)
 
+    def holds(self, head: Head) -> bool:
+        return self._store.get(_key(head)) is not None
+
+    def handovers(self) -> list[Head]:
+        return [each.head for each in _between(self._store, 0) if each.head.successor]
+
     def add_handover(self, block: Branch) -> None:
         self._store.write({_key(block.head): encode(block)})
 
@@ -62,10 +68,11 @@ class Receipts:
         block = Branch(head := heads[-1], proof)
         passed = _between(self._store, self._time, head.time + 1)
         spent = [each.head for each in passed if each.head in heads and not each.head.successor]
-        if head.successor or spent or verdicts > self._covered:
+        count = verdicts + head.decrees
+        if head.successor or spent or count > self._covered:
             dropped = {_key(each): None for each in (self._covering, *spent) if each}
             self._store.write(dropped | {_key(head): encode(block)})
-            self._covering, self._covered = None if head.successor else head, verdicts
+            self._covering, self._covered = None if head.successor else head, count
         self._newest, self._time = block, head.time
         return next((each for each in passed if each.head not in heads), None)
 
@@ -111,7 +118,7 @@ class Receipts:
 
     def add_fetched(self, block: Branch) -> None:
         """A hand-over from before the node's head. It replaces no proof, since old keys may have made it."""
-        if not self._store.get(_key(block.head)):
+        if not self.holds(block.head):
             self.add_handover(block)
             self._loose_ends = None
 
@@ -131,12 +138,12 @@ class Receipts:
 
     def last_recovery(self) -> Branch | None:
         block = BRANCH.decode(saved) if (saved := self._store.get(disk.RECOVERED)) else None
-        return block if block and self._store.get(_key(block.head)) else None
+        return block if block and self.holds(block.head) else None
 
     def _seal(self, since: int) -> bytes:
         """It changes if one of those hand-overs is forgotten."""
-        heads = (each.head for each in _between(self._store, 0) if each.head.successor)
-        return digest(b"receipts", u64(since), *(_key(head) for head in heads if head.height < since))
+        keys = (_key(head) for head in self.handovers() if head.height < since)
+        return digest(b"receipts", u64(since), *keys)
 
     def _latest(self) -> list[Branch]:
         """The last few hand-overs, and the newest head."""
@@ -149,12 +156,13 @@ class Receipts:
 
 
 def prune_for_link(store: Store, has_verdicts: bool) -> None:
-    """A link may lead off a false chain, whose receipts would stop the true one. Only a verdict is worth it.
+    """A link may lead off a false chain, whose receipts would stop the true one.
 
-    Nor is a mistaken recovery's block kept, which stops any other branch.
+    Only a verdict or a decree is worth it. Nor is a mistaken recovery's block kept, which stops any other.
     """
     _convert(store)
-    _forget(store, lambda each: not has_verdicts or each.recovery is not None)
+    has_decrees = any(each.head.decrees for each in _between(store, 0))
+    _forget(store, lambda each: not (has_verdicts or has_decrees) or each.recovery is not None)
 
 
 def _key(head: Head) -> bytes:
@@ -167,10 +175,17 @@ def _between(store: Store, start: int, stop: int = 2**63, limit: int = 2**31) ->
 
 
 def _loose_ends(store: Store) -> list[Branch]:
-    """The first receipt of each chain of verdicts that ends here, and the last from an earlier release."""
+    """The first receipt of each chain of verdicts that ends here, and the last from an earlier release.
+
+    A hand-over that no other receipt follows may be the end of a branch with a decree.
+    """
+    kept = _between(store, 0)
+    followed = {each.head.past.handover for each in kept if each.head.past}
+    decreed = (each for each in kept if each.head.decrees and each.head.successor)
+    last = [each for each in decreed if each.head.digest() not in followed]
     first: dict[tuple[int, bytes], Branch] = {}
     former = []
-    for each in _between(store, 0):
+    for each in kept:
         if not (past := each.head.past):
             former.append(each)
         elif past.verdicts:
@@ -178,7 +193,7 @@ def _loose_ends(store: Store) -> list[Branch]:
     ends = [each for (count, chain), each in first.items() if stored_chain(store, count) != chain]
     # The last may be a fetched one, which old keys can forge. But those lie below any that counts.
     highest = sorted(former, key=lambda each: each.head.height)[-1:]
-    return former[-1:] + highest + ends[-MAX_LOOSE_ENDS:]
+    return former[-1:] + highest + (last + ends)[-MAX_LOOSE_ENDS:]
 
 
 def _newest_verdict_time(store: Store, after: int) -> int:

@@ -9,7 +9,11 @@ Invariants:
 from collections.abc import Callable, Sequence
 from math import inf
 
+from hearthnet.crypto.hashing import digest
+from hearthnet.ledger.follow.messages import Outlook
+from hearthnet.ledger.roster import Roster
 from hearthnet.net.runtime import Link, Runtime
+from hearthnet.net.wire import encode
 
 # By now following has cost about as much as the snapshot that ends a rest.
 UNUSED_SECONDS = 3600.0
@@ -19,6 +23,18 @@ OUTLOOK_SECONDS = 5.0
 UNASSURED_SECONDS = 120.0
 # How long catching up may go without progress before it counts as an outage: a few blocks, and silent relays.
 WAKING_SECONDS = 12.0
+# Among so few relays, any move ends a rest at once. Among more, some relay has always moved, so each further
+# one adds this much to the shortest rest that moves can end. With 300 that is eight hours.
+FEW_RELAYS = 12
+SECONDS_A_RELAY = 100.0
+# An outlook's digests need only differ when the rosters do.
+_DIGEST_BYTES = 6
+
+
+def outlook_of(roster: Roster, serves: bool) -> Outlook:
+    models = digest(b"models", encode([roster.models[name] for name in sorted(roster.models)]))
+    relays = digest(b"addresses", encode(sorted((relay.id, relay.address) for relay in roster.relays())))
+    return Outlook(serves, models[:_DIGEST_BYTES], relays[:_DIGEST_BYTES])
 
 
 class Rest:
@@ -30,7 +46,8 @@ class Rest:
         self._leased = leased
         self._used = runtime.now()
         self._waking_until = -inf
-        self._assured_at = self._used
+        self._assured_at = self._began = self._used
+        self._lost_link = False
         self._words: dict[Link, bool] = {}
         """What each link last said of the outlook. Silence is a no."""
         self._awaited: dict[Link, bool] = {}
@@ -66,6 +83,7 @@ class Rest:
 
     def begin(self) -> None:
         self.resting, self._words, self._awaited = True, {}, {}
+        self._began, self._lost_link = self._runtime.now(), False
 
     def end(self) -> None:
         """Call it again with each step of a leap, which a slow link may draw out."""
@@ -78,6 +96,18 @@ class Rest:
         self._awaited = {link: False}
         if self.assured:
             self._assured_at = self._runtime.now()
+
+    def on_link_lost(self) -> None:
+        self._lost_link = True
+
+    def is_outdated(self, roster: Roster, outlook: Outlook) -> bool:
+        """Whether to fetch a newer roster. An entry that has moved must be found before the others move."""
+        if not (self.resting and outlook.models):
+            return False
+        ours = outlook_of(roster, outlook.serves)
+        shortest = 0 if self._lost_link else SECONDS_A_RELAY * (len(roster.relay_numbers) - FEW_RELAYS)
+        moved = ours.relays != outlook.relays and self._runtime.now() - self._began >= shortest
+        return moved or ours.models != outlook.models
 
     def on_word(self, link: Link, serves: bool) -> None:
         if link in self._awaited:

@@ -9,6 +9,8 @@ from collections import deque
 from collections.abc import Mapping, Sequence
 from statistics import median_low
 
+from msgspec.structs import replace
+
 from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import Head, Manifest, Proof
 from hearthnet.ledger.follow.committee import BLS, Committee, Scheme
@@ -18,6 +20,7 @@ from hearthnet.ledger.follow.lease import Lease
 from hearthnet.ledger.follow.messages import (
     PATIENCE_SECONDS,
     Branch,
+    Follow,
     Handovers,
     Parts,
     Request,
@@ -123,6 +126,11 @@ class Tracker(ABC):
 
     def _set_rival(self, rival: Branch | None) -> None:
         self._rival, self._lease.void = rival, rival is not None
+
+    def _marked(self, request: Request, recovering: bool) -> Request:
+        """A stopped branch is given only to a node that has stopped too, or is to restart it."""
+        wanted = recovering or self._rival is not None
+        return replace(request, forked=wanted) if isinstance(request, Follow | WantHandovers) else request
 
     def _poll(self) -> None:
         self._misses += 1

@@ -1,0 +1,39 @@
+"""A recovery whose caretakers lack a quorum holds up no committee that has one again."""
+
+import pytest
+
+from tests.ledger.test_branches import leased
+from tests.ledger.test_one_ledger import drafted, show
+from tests.ledger.test_witnesses import Witnessed
+
+
+def stuck(seed: int = 1, **options) -> Witnessed:
+    """The first two relays of four are the caretakers, and only the first runs."""
+    rig = Witnessed(4, seed=seed).start().run(12)
+    draft = drafted(rig.stop(rig.relays[2:]).run(30), rig.relays[2:], **options)
+    show(rig.stop([rig.relays[1]]), draft, rig.relays[:1])
+    return rig.run(10).stop(rig.relays[:1]).go(rig.relays[:1]).run(20)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_committee_that_returns_resumes_beside_a_recovery_that_cannot_commit(seed):
+    rig = stuck(seed)
+    assert rig.go(rig.relays[2:]).serves_within(25, rig.relays)
+    rig.convict()
+    assert rig.go([rig.relays[1]]).serves_within(20) and all(map(rig.lists_all_verdicts, rig.relays))
+
+
+def test_a_relay_says_that_its_recovery_waits():
+    assert "holds a recovery" in stuck().relays[0].ledger.obstacle()
+
+
+def test_the_committee_still_needs_its_witnesses_and_the_recovery_goes_on_once_it_can():
+    rig = stuck()
+    first, second, *away = rig.relays
+    assert not any(leased([first, *rig.stop(rig.hosts).go(away).run(60).relays[2:]]))
+    assert rig.go([second]).serves_within(40, [first, second]) and first.ledger.chain.archive.recovered
+
+
+def test_a_relay_whose_votes_a_recovery_has_voided_does_not_vote_with_the_committee():
+    rig = stuck(afresh=True)
+    assert not rig.go(rig.relays[2:]).serves_within(60, rig.relays)

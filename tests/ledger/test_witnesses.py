@@ -6,7 +6,6 @@ from itertools import product
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.host.vigil import Vigil
 from hearthnet.lab.ledgersim.cheap import CHEAP
 from hearthnet.lab.ledgersim.cluster import Node, key_of
 from hearthnet.lab.network import Network
@@ -434,12 +433,11 @@ def test_resting_hosts_bear_witness_and_are_sent_nothing():
     """The relays' disks are from before most hosts began to rest, and the others never return."""
     network = Network(1, relays=6, hosts=5).start()
     resting, relay = list(network.hosts)[:3], next(iter(network.relays))
-    vigils = []
-    for host in network.hosts:
-        network.machines[host].crash()
-    for machine, key in ((network.machines[host], network.keys[host]) for host in resting):
-        vigils.append(Vigil(machine, network.genesis, machine.store, key))
-        vigils[-1].keep(True)
+    for name, host in network.hosts.items():
+        if name in resting:
+            host.rest(True)
+        else:
+            network.machines[name].crash()
 
     def cut_power() -> bool:
         for node in network.relays:
@@ -448,6 +446,6 @@ def test_resting_hosts_bear_witness_and_are_sent_nothing():
 
     network.world.run(60)
     assert not any(map(serving, network.relays[relay].ledger.roster.hosts()))
-    assert all(vigil.ledger.leased() for vigil in vigils) and cut_power()
-    vigils[0].keep(False)
+    assert all(network.hosts[host].ledger.leased() for host in resting) and cut_power()
+    network.machines[resting[0]].crash()
     assert not cut_power()

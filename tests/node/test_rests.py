@@ -23,9 +23,7 @@ def parts(monkeypatch):
 
 
 def resting(parts, drain_seconds, may_serve=True):
-    subject = rests.Rests(
-        parts.host, parts.engines, parts.plug, parts.vigil, drain_seconds, lambda: may_serve
-    )
+    subject = rests.Rests(parts.host, parts.engines, drain_seconds, lambda: may_serve)
     subject.follow(PAUSED)
     return subject
 

@@ -1,7 +1,7 @@
 """Takes a host off the network and out of memory, and brings it back.
 
 It declines new queries and finishes its own. It then leaves the roster, so that no one waits for it, and
-finishes the hearings that it has taken. Only then are its links cut, and its models freed.
+finishes the hearings that it has taken. Only then does it go off duty, and free its models.
 """
 
 import asyncio
@@ -9,8 +9,7 @@ from collections.abc import Callable
 from math import inf
 
 from hearthnet.host.core import Host
-from hearthnet.host.hours import Plug, Rest
-from hearthnet.host.vigil import Vigil
+from hearthnet.host.hours import Rest
 from hearthnet.ledger.refusals import hindrance
 from hearthnet.ledger.roster import offering
 from hearthnet.models.judging import Engines
@@ -23,18 +22,14 @@ class Rests:
         self,
         host: Host,
         engines: Engines,
-        plug: Plug,
-        vigil: Vigil,
         drain_seconds: float,
         may_serve: Callable[[], bool],
     ) -> None:
         self.reason: Rest | None = None
         self.off = False
-        """Whether its links are cut: while it rests, and until its model is back in memory."""
+        """Whether it is off duty: while it rests, and until its model is back in memory."""
         self._host = host
         self._engines = engines
-        self._plug = plug
-        self._vigil = vigil
         self._drain_seconds = drain_seconds
         self._may_serve = may_serve
         self._turning: asyncio.Task[None] | None = None
@@ -86,5 +81,4 @@ class Rests:
 
     def _cut(self, off: bool) -> None:
         self.off = off
-        self._plug.pull(off)
-        self._vigil.keep(off)
+        self._host.rest(off)

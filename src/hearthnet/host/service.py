@@ -12,10 +12,9 @@ from aiohttp import web
 
 from hearthnet.audit.abstention import Abstention
 from hearthnet.host.core import Host
-from hearthnet.host.hours import PAUSED, Plug, reason_to_rest
+from hearthnet.host.hours import PAUSED, Rest, reason_to_rest
 from hearthnet.host.rests import Rests
 from hearthnet.host.totals import Totals
-from hearthnet.host.vigil import Vigil
 from hearthnet.ledger.jury import judged_models
 from hearthnet.ledger.records import FULL_REPUTATION, Model, Standing
 from hearthnet.ledger.roster import Change, Judged, on_trial
@@ -74,7 +73,6 @@ class HostService(ListedService):
         self._model = model
         self._seconds_served = 0.0
         self._totals = Totals(folder.store_path.with_name("totals.json"))
-        plug = Plug(runtime)
         try:
             loader = Loader(runtime, model, engine_settings(config))
         except EngineError as error:
@@ -86,14 +84,17 @@ class HostService(ListedService):
             folder.key, folder.operator, model.name, loader.own.speed, folder.invitation
         )
         self._host = build(
-            plug, folder.genesis, store, folder.key, application, loader.own, self._engines.get
+            runtime, folder.genesis, store, folder.key, application, loader.own, self._engines.get
         )
-        vigil = Vigil(runtime, folder.genesis, store, folder.key, folder.invitation)
-        self._rests = Rests(self._host, self._engines, plug, vigil, config.drain_seconds, self._may_serve)
+        self._rests = Rests(self._host, self._engines, config.drain_seconds, self._may_serve)
         self._host.ledger.watch(self._on_advance)
-        Abstention(self._host.ledger, folder.key, self._engines.abstentions)
+        Abstention(self._host.duty, folder.key, self._engines.abstentions)
         super().__init__(folder, self._host, self._host.keys.holds, self._host.presence)
         self.verdicts = OwnVerdicts(self._host.ledger, self.id)
+        self._count()
+        if rest := self._reason_to_rest():
+            self._host.leave()  # Before it has announced itself.
+            self._rests.follow(rest)
 
     def _drawn(self) -> list[Model]:
         """The models that this host was drawn to judge in an open epoch, those with fewest jurors first."""
@@ -148,10 +149,13 @@ class HostService(ListedService):
             await asyncio.sleep(_LOOK_SECONDS)
             self._seconds_served += _LOOK_SECONDS * self._host.ready
 
+    def _reason_to_rest(self) -> Rest | None:
+        limit = reason_to_rest(self._config, time.localtime(), self._totals.sums["bytes_today"])
+        return PAUSED if self.folder.paused else limit
+
     def _look(self) -> None:
         self._count()
-        rest = reason_to_rest(self._config, time.localtime(), self._totals.sums["bytes_today"])
-        if (rest := PAUSED if self.folder.paused else rest) != self._rests.reason:
+        if (rest := self._reason_to_rest()) != self._rests.reason:
             self._totals.save()  # Or a host that is killed now would serve on past its limit.
             self._rests.follow(rest)
             self.wait_anew()

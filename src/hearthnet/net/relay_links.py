@@ -40,6 +40,13 @@ class RelayLinks:
         for relay in addresses:
             self._dial(relay)
 
+    def dial_as(self, key: SigningKey | None) -> None:
+        """Replace its links with those of another identity, or of none."""
+        if key is not self._key:
+            self._key = key
+            for link in list(self._links.values()):
+                link.close()
+
     def on_open(self, link: Link) -> None:
         assert link.peer
         self.open[link.peer] = link

@@ -66,7 +66,7 @@ class Cause(StrEnum):
     NEAR_HALT = auto()
 
 
-_UNLINKED_BY_CHOICE = {Cause.RESTING, Cause.MODEL_UNLOADED}
+_OFF_DUTY = {Cause.RESTING, Cause.MODEL_UNLOADED}
 _WARNINGS = {Cause.LACKING, Cause.CANNOT_JUDGE, Cause.NEAR_HALT}
 
 
@@ -123,7 +123,9 @@ def assess(
             found += _other_operator(folder, node if leased else None)
         if leased:
             found += _place(folder, roster, verdict)
-        if not any(each.cause in _UNLINKED_BY_CHOICE for each in found):
+        if any(each.cause in _OFF_DUTY for each in found):
+            found = [each for each in found if each.cause is not Cause.UNINVITED]  # It asks for no place.
+        else:
             found += assess_network(folder, ledger, contact, spare_seats)
     if any(each.stops(role) and each.cause is not Cause.WAITING for each in found):
         found = [each for each in found if each.cause is not Cause.WAITING]

@@ -1,12 +1,8 @@
 """Keeps a host within its owner's hours and daily data."""
 
 import time
-from collections.abc import Callable
 from typing import NamedTuple
-from weakref import WeakSet
 
-from hearthnet.crypto.signing import SigningKey
-from hearthnet.net.runtime import Link, LinkHandler, Runtime, Timer
 from hearthnet.node.config import HostConfig, is_within_hours
 
 
@@ -28,25 +24,3 @@ def reason_to_rest(config: HostConfig, now: time.struct_time, bytes_today: float
         reason = f"Resting until midnight, since it has used its {config.daily_gb:g} GB for today."
         return Rest(reason, ("host", "--daily-gb", "0"))
     return None
-
-
-class Plug:
-    """A runtime whose links can be cut. The host takes that as a lost connection, which is no fault."""
-
-    def __init__(self, runtime: Runtime) -> None:
-        self.now, self.wall, self.random = runtime.now, runtime.wall, runtime.random
-        self.call_later: Callable[[float, Callable[[], object]], Timer] = runtime.call_later
-        self.call_from_thread, self.listen = runtime.call_from_thread, runtime.listen
-        self.clock, self._dial = runtime.clock, runtime.dial
-        self._links = WeakSet[Link]()
-        self._pulled = False
-
-    def dial(self, address: str, relay: bytes, key: SigningKey | None, handler: LinkHandler) -> Link:
-        link = self._dial("" if self._pulled else address, relay, key, handler)  # No address fails at once.
-        self._links.add(link)
-        return link
-
-    def pull(self, pulled: bool) -> None:
-        self._pulled = pulled
-        for link in list(self._links) if pulled else ():
-            link.close()

@@ -69,7 +69,7 @@ class ScriptedLedger:
     height = 12
     time = 0
     reachable = True
-    rest = SimpleNamespace(waking=False)
+    rest = SimpleNamespace(resting=False, waking=False)
 
     def __init__(self) -> None:
         model = Model(name=MODEL, engine="scripted", digest="", context=4096)
@@ -87,6 +87,9 @@ class ScriptedLedger:
 
     def use(self) -> None:
         """It never rests."""
+
+    def heard_within(self, seconds: float) -> bool:
+        return True
 
     def leased(self) -> bool:
         return True

@@ -215,6 +215,8 @@ class _Api:
             # Without it: async with asyncio.timeout(left):
             async with self._stop.interrupts(), asyncio.timeout(left):
                 reply = begin(await self._reader.read(parse, body))
+                if failure := await self._catalog.catch_up(reply.parsed.request.model, until - self._now()):
+                    return refusal(failure, form)
                 name = self._catalog.resolve(reply.parsed.request.model)
                 requests = (structs.replace(each, model=name) for each in reply.parsed.queries)
                 queries = [(each, await self._reader.outline(each, options.cache)) for each in requests]

@@ -1,5 +1,6 @@
 """The network's models under the names that clients ask for, and the routes that list them."""
 
+import asyncio
 import glob
 from collections.abc import Sequence
 from fnmatch import fnmatchcase
@@ -22,10 +23,16 @@ _OLLAMA_VERSION = "0.24.0"
 _NO_DATE = "1970-01-01T00:00:00Z"
 # A network's description of a model has none of these, and Ollama's clients require them.
 _DETAILS = dict.fromkeys(("parent_model", "format", "family", "parameter_size", "quantization_level"), "")
+# An alias is applied to a roster that is under so many blocks old, or has just been asked for.
+_FRESH_BLOCKS = 3
+# How often it looks for that one, and how many times: enough for a silent relay, and the next.
+_LOOK_SECONDS = 0.02
+_LOOKS = 150
 
 
 class Catalog:
     def __init__(self, gateway: Gateway, aliases: Sequence[str]) -> None:
+        self._gateway = gateway
         self._ledger = gateway.ledger
         self._aliases = dict(alias.split("=", 1) for alias in aliases)
 
@@ -37,6 +44,37 @@ class Catalog:
         meant = next((to for alias, to in self._aliases.items() if _matches(name, alias)), name)
         known = (each for each in _spellings(name) + _spellings(meant) if each in self._ledger.roster.models)
         return next(known, meant.removesuffix(":latest"))
+
+    async def catch_up(self, name: str, seconds: float) -> Failure | None:
+        """Wait, for at most so long, until the roster can say what a name means. Returns why it can't.
+
+        An old roster lacks newer models, and may have a replaced one's limits.
+        """
+        ledger = self._ledger
+        if ledger.leased() and not self._is_own(name):
+            await self._refresh()
+        if ledger.rest.resting or ledger.rest.waking or not (ledger.leased() or self._is_own(name)):
+            for pause in self._gateway.pauses_while_cut_off(seconds):
+                await asyncio.sleep(pause)
+        # Guard: test_no_alias_is_applied_to_a_roster_without_a_lease
+        # Without it: return None
+        return None if ledger.leased() or self._is_own(name) else self._gateway.cut_off()
+
+    async def _refresh(self) -> None:
+        """A lease may be older than a model, as just after a short sleep."""
+        ledger, parameters = self._ledger, self._ledger.roster.parameters
+        if ledger.heard_within(_FRESH_BLOCKS * parameters.block_seconds):
+            return
+        height = ledger.height
+        ledger.use()
+        ledger.hurry()
+        for _ in range(_LOOKS):
+            if ledger.height > height and ledger.heard_within(parameters.lease_seconds / 2):
+                return
+            await asyncio.sleep(_LOOK_SECONDS)
+
+    def _is_own(self, name: str) -> bool:
+        return any(each in self._ledger.roster.models for each in _spellings(name))
 
     async def models(self, http: web.Request) -> web.Response:
         models = [_describe(name, model) for name, model in self._listed().items()]

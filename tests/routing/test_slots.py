@@ -275,8 +275,9 @@ def test_founders_block_what_a_request_has_published_though_its_first_message_is
     body = {"model": "standin", "messages": [{"role": m.role, "content": m.content} for m in messages]}
     (file := tmp_path / "mistake.json").write_text(json.dumps(body))
     (trial := Trial(Random(1))).ask(Request("standin", messages, 1, 1), DECLARED)
-    order = texts.order("block-text", Namespace(text=str(file)))(trial.ledger.roster)
-    assert trial.ledger.roster.bulletin.keys() == {order.tag}
+    order = texts.order("block-text", Namespace(text=str(file)))
+    (published,) = trial.ledger.roster.bulletin
+    assert published in order.tags
 
 
 def test_a_text_is_handed_on_only_once_it_is_listed():

@@ -2,19 +2,15 @@
 
 import argparse
 import re
-from collections.abc import Callable
-from functools import partial
 
 from msgspec.structs import replace
 
 from hearthnet.cli import options
 from hearthnet.gateway.api.chat_request import parse_chat
-from hearthnet.ledger.bulletin import TAG_BYTES, TEXT_BYTES
-from hearthnet.ledger.roster import Roster
-from hearthnet.ledger.state.slots import changes_reservation
-from hearthnet.ledger.state.transactions import Reserve
-from hearthnet.models.outline import Outline
-from hearthnet.models.request import RequestError
+from hearthnet.ledger.bulletin import MAX_BLOCKED_TAGS, TAG_BYTES, TEXT_BYTES
+from hearthnet.ledger.state.transactions import BlockTags, Reserve
+from hearthnet.models.outline import Outline, part_tags
+from hearthnet.models.request import Request, RequestError
 from hearthnet.node.errors import SetupError
 
 ACTIONS = {
@@ -23,32 +19,44 @@ ACTIONS = {
     "release-text": "end a text's reservation or block",
 }
 _NAME = re.compile(f"([0-9a-f]{{{2 * TAG_BYTES}}})([0-9a-f]{{{2 * TEXT_BYTES}}}|)@(.+)")
+_TAGS = re.compile(rf"((?:[0-9a-f]{{{2 * TAG_BYTES}}}\+)+[0-9a-f]{{{2 * TAG_BYTES}}})@(.+)")
 
 
-def order(action: str, args: argparse.Namespace) -> Callable[[Roster], Reserve]:
-    if named := _NAME.fullmatch(args.text):
-        texts = [Reserve(named[3], bytes.fromhex(named[1]), bytes.fromhex(named[2]))]
+def order(action: str, args: argparse.Namespace) -> Reserve | BlockTags:
+    """The argument is a file, or the words of another founder's vote."""
+    named, several = _NAME.fullmatch(args.text), _TAGS.fullmatch(args.text)
+    if action == "reserve-text":
+        if several or (named and not named[2]):
+            raise SetupError(f"{args.text} names no text to reserve; give a file with a request that has it")
+        if named:
+            return Reserve(named[3], bytes.fromhex(named[1]), bytes.fromhex(named[2]))
+        tag, ends, shared = Outline.of(request := _request_in(args.text)).families[0]
+        return Reserve(request.model, tag, ends[shared - 1].name)
+    blocks = action == "block-text"
+    if named:
+        return Reserve(named[3], bytes.fromhex(named[1]), b"" if blocks else None)
+    if several:
+        model, tags = several[2], set(map(bytes.fromhex, several[1].split("+")))
     else:
-        texts = _texts_in(args.text)
-    if action != "reserve-text":
-        return partial(_undo, [replace(each, text=b"" if action == "block-text" else None) for each in texts])
-    if not texts[0].text:
-        raise SetupError(f"{args.text} names no text to reserve; give a file with a request that has it")
-    return lambda roster: texts[0]
+        model, tags = (request := _request_in(args.text)).model, _tags_of(request)
+    if len(tags) > MAX_BLOCKED_TAGS:
+        raise SetupError(f"{args.text} has too many system messages for one vote; divide it")
+    return BlockTags(model, tuple(sorted(tags)), blocks)
 
 
-def _undo(orders: list[Reserve], roster: Roster) -> Reserve:
-    """The first that changes an entry. What a request has published need not be its longest text."""
-    listed = (each for each in orders if each.tag in roster.bulletin and changes_reservation(roster, each))
-    return next(listed, orders[0])
+def _tags_of(request: Request) -> set[bytes]:
+    """Those under which it lists texts, with any choice of thinking, and those of the texts' parts."""
+    _, ends, shared = Outline.of(request).families[0]
+    outlines = (Outline.of(replace(request, thinking=choice)) for choice in (None, False, True))
+    tags = {family.tag for each in outlines for family in (*each.families, *each.heads)}
+    return tags | part_tags(ends[shared - 1].cut(request))
 
 
-def _texts_in(file: str) -> list[Reserve]:
-    """The longest first."""
+def _request_in(file: str) -> Request:
     try:
         request = parse_chat(options.path(file).read_bytes()).request
     except (OSError, RequestError) as error:
         raise SetupError(f"{file} must hold the body of a chat completion request: {error}") from error
-    if not (families := Outline.of(request).families):
+    if not Outline.of(request).families:
         raise SetupError(f"{file} has no tools, system prompt or document that is long enough to list")
-    return [Reserve(request.model, tag, ends[shared - 1].name) for tag, ends, shared in families]
+    return request

@@ -18,11 +18,11 @@ from math import inf
 from cachetools import LRUCache
 
 from hearthnet.host.texts import MAX_HELD_BYTES, REVIEW_SECONDS, Fetch, Texts
-from hearthnet.ledger.bulletin import TAG_BYTES, Listing
+from hearthnet.ledger.bulletin import TAG_BYTES, Listing, is_blocked
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import KEEP_SECONDS, Cancel, Engine
-from hearthnet.models.outline import MAX_TEXT_BYTES, Outline
+from hearthnet.models.outline import MAX_TEXT_BYTES, Outline, part_tags
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Request
 from hearthnet.net.bucket import Bucket
@@ -47,6 +47,7 @@ MAX_COUNTED = 4096
 class _Text:
     name: bytes
     request: Request
+    parts: frozenset[bytes]
     size: int
     used: float
     conversations: int = 0
@@ -131,7 +132,9 @@ class Borrowed:
 
     def _current(self, key: bytes) -> _Text | None:
         text, entry = self._held.get(key), self._listing(key)
-        return text if text and entry and entry.text == text.name else None
+        if not (text and entry and entry.text == text.name):
+            return None
+        return None if is_blocked(self._ledger.roster.bulletin, entry.tag, text.name, text.parts) else text
 
     def _keep(self, key: bytes, request: Request) -> _Text | None:
         """The key's text, if the request begins with it."""
@@ -142,9 +145,12 @@ class Borrowed:
             return None
         if not (text := self._current(key)):
             self._forget(key)
+            parts = part_tags(cut := end.cut(request))
+            if is_blocked(self._ledger.roster.bulletin, entry.tag, end.name, parts):
+                return None
             while end.end + sum(each.size for each in self._held.values()) > MAX_HELD_BYTES:
                 self._forget(min(self._held, key=lambda key: self._held[key].used))
-            text = self._held[key] = _Text(end.name, end.cut(request), end.end, now)
+            text = self._held[key] = _Text(end.name, cut, parts, end.end, now)
         text.used = now
         return text
 

@@ -95,7 +95,8 @@ class Demand:
             return False
         if new := bool(gateway) and tag + gateway not in self._counted:
             self._counted[tag + gateway] = None
-        self._texts.keep(tag, request, end, uses=new, public=declared)
+        if not self._texts.keep(tag, request, end, uses=new, public=declared):
+            return False
         if not entry or entry.due_at(time, declared):
             self._ask_once(Wish(tag, end.name, public=declared))
         if new and not covered and self._is_close(tag):

@@ -6,6 +6,7 @@ who should hold it ask the others, with no prompt's help.
 Invariants:
 - Texts are kept in memory only, and used only while the bulletin names them.
 - Only its key gets a text, or a hit on its pin. The exception is a copy of one that was published to us.
+- No text is kept that has a part which the founders have blocked, whatever it is listed under.
 - A copy is checked against the bulletin's hash, so it may come from anyone.
 - Only drawn uses rank a pin. Anyone can claim those, so a text that the founders have reserved goes first.
 - A pin's name covers its tag, so the same text under a made-up tag can't touch it.
@@ -18,13 +19,21 @@ from hmac import compare_digest
 from itertools import count, islice
 from math import inf
 
-from hearthnet.ledger.bulletin import LEAST_WIDTH, NOTICE_SECONDS, TAG_BYTES, Listing, Widened, Wish
+from hearthnet.ledger.bulletin import (
+    LEAST_WIDTH,
+    NOTICE_SECONDS,
+    TAG_BYTES,
+    Listing,
+    Widened,
+    Wish,
+    is_blocked,
+)
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.ring import surroundings
 from hearthnet.ledger.roster import Change, offering
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import Engine
-from hearthnet.models.outline import Mark, Outline
+from hearthnet.models.outline import Mark, Outline, part_tags
 from hearthnet.models.request import Request
 from hearthnet.net.runtime import Runtime, Timer, uniform
 from hearthnet.overlay.wire.messages import Copy
@@ -56,6 +65,7 @@ class _Text:
     name: bytes
     key: bytes
     request: Request
+    parts: frozenset[bytes]
     size: int
     head: bytes
     """The pin of a shorter text that it begins with, if that should be here too."""
@@ -115,14 +125,21 @@ class Texts:
         ledger.watch(self._on_advance)
         runtime.call_later(REVIEW_SECONDS, self._review)
 
-    def keep(self, tag: bytes, request: Request, end: Mark, uses: int = 0, public: bool = False) -> None:
-        """Hold the request's text up to `end`, which is listed or about to be, and count its drawn uses."""
+    def keep(self, tag: bytes, request: Request, end: Mark, uses: int = 0, public: bool = False) -> bool:
+        """Hold the request's text up to `end`, which is listed or about to be, and count its drawn uses.
+
+        Returns False if it is blocked.
+        """
         text, now = self._held.get(tag), self._runtime.now()
         if not text or text.name != end.name:
-            self._forget(tag)
             heads = [each for each in Outline.of(request).heads if each.ends[0].end < end.end]
             head = heads[0].ends[0].key_under(heads[0].tag) if heads else b""
-            text = self._held[tag] = _Text(end.name, end.key_under(tag), end.cut(request), end.end, head)
+            text = _Text(end.name, end.key_under(tag), cut := end.cut(request), part_tags(cut), end.end, head)
+        if self._rejects(tag, text):
+            return False
+        if text is not self._held.get(tag):
+            self._forget(tag)
+            self._held[tag] = text
         text.public |= public
         text.use(uses, now, 1 / next(self._turns))
         text.kept_until = now + GRACE_SECONDS
@@ -131,6 +148,7 @@ class Texts:
         self._check(tag)
         while sum(each.size for each in self._held.values()) > MAX_HELD_BYTES:
             self._forget(min(self._held, key=lambda tag: (self._held[tag].rank(now), -self._held[tag].size)))
+        return True
 
     def fill(self, request: Request, keys: Sequence[bytes]) -> None:
         """Take from a prompt those of its texts that this host is a slot of, and lacks."""
@@ -165,6 +183,14 @@ class Texts:
         # Without it: return text
         return text if text and entry and entry.text == text.name else None
 
+    def _rejects(self, tag: bytes, text: _Text) -> bool:
+        """Whether the text is blocked. If so its entry gets notice, so that gateways stop using it."""
+        bulletin = self._ledger.roster.bulletin
+        blocked, entry = is_blocked(bulletin, tag, text.name, text.parts), bulletin.get(tag)
+        if blocked and entry and entry.text == text.name:
+            self._ask(Wish(tag, b""))
+        return blocked
+
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         roster = self._ledger.roster
         if (host := roster.nodes.get(self._id)) and roster.bulletin:
@@ -197,8 +223,11 @@ class Texts:
 
     def _review(self) -> None:
         self._runtime.call_later(REVIEW_SECONDS, self._review)
-        for tag in list(self._held):
-            self._check(tag)
+        for tag, text in list(self._held.items()):
+            if self._rejects(tag, text):
+                self._forget(tag)
+            else:
+                self._check(tag)
 
     def _check(self, tag: bytes) -> None:
         """Fetch, pin, unpin or forget a text, as this host's duty now is."""
@@ -263,8 +292,8 @@ class Texts:
         entry, now = self._ledger.roster.bulletin.get(tag), self._runtime.now()
         if not entry or self._listed(tag):
             return
-        if copy and copy.model == entry.model and (end := Outline.of(copy).end(entry.text)):
-            self.keep(tag, copy, end, public=True)
+        end = Outline.of(copy).end(entry.text) if copy and copy.model == entry.model else None
+        if copy and end and self.keep(tag, copy, end, public=True):
             return
         if holders:
             self._asking.add(tag)

@@ -5,7 +5,7 @@ so hosts that come and go cost the ledger nothing, and neither widening an entry
 them again. Slots wither with time.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta
@@ -28,6 +28,8 @@ NOTICE_SECONDS = 3600
 # its followers' traffic, and what colluders can make of the widths.
 SLOT_COST_MS = 150_000
 SLOT_BURST = 16
+# One vote blocks at most this many tags, since its words reach every gateway.
+MAX_BLOCKED_TAGS = 64
 
 Tag = Annotated[bytes, Meta(min_length=TAG_BYTES, max_length=TAG_BYTES)]
 TextName = Annotated[bytes, Meta(max_length=TEXT_BYTES)]
@@ -106,6 +108,13 @@ class Allowance(NamedTuple):
 
     paid: int = 0
     tags: tuple[bytes, ...] = ()
+
+
+def is_blocked(bulletin: Mapping[bytes, Listing], tag: bytes, text: bytes, parts: Iterable[bytes]) -> bool:
+    """Whether the founders have blocked the tag of one of a text's parts, and not reserved that very text."""
+    if (own := bulletin.get(tag)) and own.reserved and own.text == text:
+        return False
+    return any(entry and entry.reserved and not entry.text for entry in map(bulletin.get, parts))
 
 
 def carried_into(epoch: Epoch, entries: Iterable[Listing]) -> dict[bytes, Listing]:

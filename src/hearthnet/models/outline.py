@@ -12,6 +12,7 @@ import re
 from dataclasses import dataclass
 from functools import cached_property
 from hashlib import sha256
+from heapq import nsmallest
 from itertools import pairwise, takewhile
 from typing import NamedTuple
 from zlib import crc32
@@ -45,6 +46,8 @@ _SHINGLE = re.compile(rb'[ \n,"\x80-\x87](?=(.{16}))', re.DOTALL)
 PLACE_BYTES = 64
 # Only the end of a longer text is used: each kilobyte takes a twentieth of a millisecond.
 MAX_SHINGLED_BYTES = 4096
+# A blocked part is known by this much of either end. A listed body has no less.
+EDGE_BYTES = MIN_BODY_BYTES
 
 
 @dataclass(frozen=True, slots=True)
@@ -173,6 +176,22 @@ class Outline:
         return sha256(encode((self.kind, end.messages, end.offset // STEP_BYTES, shingles))).digest()[
             :TAG_BYTES
         ]
+
+
+def part_tags(request: Request) -> frozenset[bytes]:
+    """Min-hashes of both ends of its tools and of each message, which nothing else in the request changes.
+
+    So a block of these follows a part into any text that has it.
+    """
+    parts = encode(request.tools), *(message.content.encode() for message in request.messages)
+    long = [part for part in parts if len(part) >= MIN_PART_BYTES]
+    edges = [part[:EDGE_BYTES] for part in long] + [part[-EDGE_BYTES:] for part in long]
+    # The two least, since unrelated parts often have one shingle in common.
+    least = (
+        nsmallest(2, set(_SHINGLE.findall(edge)), key=lambda each: (crc32(each), each)) or [edge]
+        for edge in edges
+    )
+    return frozenset(digest(b"part's tag", *shingles)[:TAG_BYTES] for shingles in least)
 
 
 def _least_shingle(text: bytes) -> bytes:

@@ -17,6 +17,7 @@ from hearthnet.ledger.state.survey import Survey
 from hearthnet.ledger.state.transactions import (
     AddFounder,
     AddModel,
+    BlockTags,
     Exempt,
     Expel,
     GrantQuota,
@@ -83,6 +84,8 @@ def words(order: Order) -> str:
         case Reserve(name, tag, text):
             verb = "release" if text is None else "reserve" if text else "block"
             return f"{verb}-text {(tag + (text or b'')).hex()}@{name}"
+        case BlockTags(name, tags, blocked):
+            return f"{'block' if blocked else 'release'}-text {'+'.join(tag.hex() for tag in tags)}@{name}"
 
 
 def objection(roster: Roster, order: Order, record: Callable[[bytes], Node | None]) -> str | None:
@@ -123,7 +126,9 @@ def objection(roster: Roster, order: Order, record: Callable[[bytes], Node | Non
             return "that founder is exempt already"
         case Exempt(founder, False) if founder not in roster.exemptions:
             return "that founder is not exempt"
-        case Reserve(name) if not (_MODEL_NAME.fullmatch(name) and slots.changes_reservation(roster, order)):
+        case Reserve(name) | BlockTags(name) if not (
+            _MODEL_NAME.fullmatch(name) and slots.changes_reservation(roster, order)
+        ):
             return "that is so already" if name in models else f"the network has no model {name}"
         case SetParameter(name, value):
             if fault := overrides.fault(name, value):
@@ -172,7 +177,7 @@ def enact(draft: Draft, order: Order) -> None:
             trees.set_exempt(draft, founder, exempt)
         case SetParameter(name, value):
             draft.emit(overrides.Override(name, value, draft.epoch + 1))
-        case Reserve():
+        case Reserve() | BlockTags():
             slots.reserve(draft, order)
 
 

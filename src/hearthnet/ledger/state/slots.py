@@ -15,7 +15,7 @@ from hearthnet.ledger.records import Node
 from hearthnet.ledger.ring import Ring, has_slot
 from hearthnet.ledger.roster import Roster, serving
 from hearthnet.ledger.state.draft import Draft
-from hearthnet.ledger.state.transactions import FRESH_MS, Reserve, Wishes
+from hearthnet.ledger.state.transactions import FRESH_MS, BlockTags, Reserve, Wishes
 
 # Every node holds the bulletin, at about 70 bytes an entry.
 MAX_LISTINGS = 65_536
@@ -82,14 +82,30 @@ def _may_widen(ring: Ring, entry: Listing, host: Node, time: int) -> bool:
     return is_slot and not has_slot(ring, entry.lot, width, host)
 
 
-def changes_reservation(roster: Roster, order: Reserve) -> bool:
+def changes_reservation(roster: Roster, order: Reserve | BlockTags) -> bool:
+    return any(_changes(roster, each) for each in _by_tag(order))
+
+
+def reserve(draft: Draft, order: Reserve | BlockTags) -> None:
+    for each in _by_tag(order):
+        if _changes(draft.roster, each):
+            _reserve(draft, each)
+
+
+def _by_tag(order: Reserve | BlockTags) -> list[Reserve]:
+    if isinstance(order, Reserve):
+        return [order]
+    return [Reserve(order.model, tag, b"" if order.blocked else None) for tag in order.tags]
+
+
+def _changes(roster: Roster, order: Reserve) -> bool:
     entry = roster.bulletin.get(order.tag)
     if order.text is None:
         return bool(entry and entry.reserved)
     return order.model in roster.models and not (entry and entry.reserved and entry.text == order.text)
 
 
-def reserve(draft: Draft, order: Reserve) -> None:
+def _reserve(draft: Draft, order: Reserve) -> None:
     if order.text is None:
         draft.emit(replace(draft.roster.bulletin[order.tag], reserved=False))
     else:

@@ -15,7 +15,7 @@ from msgspec import Meta
 from hearthnet.crypto import bls, signing
 from hearthnet.crypto.hashing import digest
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.ledger.bulletin import SLOT_BURST, Tag, TextName, Wish
+from hearthnet.ledger.bulletin import MAX_BLOCKED_TAGS, SLOT_BURST, Tag, TextName, Wish
 from hearthnet.ledger.records import Model, Role
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.wire import Codec, Count, Digest, Id, Record, Signature, encode
@@ -179,6 +179,14 @@ class Reserve(Record, tag=12):
     """If it is empty, none may be listed. None leaves the tag to the members again."""
 
 
+class BlockTags(Record, tag=16):
+    """A `Reserve` of no text for each of these tags, or their release."""
+
+    model: _Name
+    tags: Annotated[tuple[Tag, ...], Meta(max_length=MAX_BLOCKED_TAGS)]
+    blocked: bool
+
+
 class SetParameter(Record, tag=13):
     name: _Name
     value: float
@@ -194,6 +202,7 @@ Order = (
     | AddFounder
     | Exempt
     | Reserve
+    | BlockTags
     | SetParameter
 )
 

@@ -1,0 +1,85 @@
+"""`block-text` follows a text into every request that has it."""
+
+import json
+from argparse import Namespace
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.cli import texts
+from hearthnet.lab.bench.workload import prose
+from hearthnet.ledger.bulletin import NOTICE_SECONDS
+from hearthnet.ledger.state.decrees import words
+from hearthnet.ledger.state.transactions import Decree, encode_transaction
+from hearthnet.models.outline import part_tags
+from hearthnet.models.request import Message, Tool
+from hearthnet.net.wire import encode
+from tests.gateway.rig import completed, town
+from tests.routing.test_slots import PUBLIC, chat
+
+SECRET = prose("mistake", 1000)
+PLAIN = chat(SECRET)
+NOTES = Message("system", prose("notes", 300))
+FORMS = {
+    "thinking": replace(PLAIN, thinking=False),
+    "tools": replace(PLAIN, tools=(Tool("tide", prose("tide", 50), "{}"),)),
+    "second": replace(PLAIN, messages=(Message("system", "Be brief."), *PLAIN.messages)),
+    "before notes": replace(PLAIN, messages=(PLAIN.messages[0], NOTES, PLAIN.messages[1])),
+    "after a preface": chat(prose("preface", 100) + SECRET),
+}
+
+
+def order(action, text):
+    return texts.order(action, Namespace(text=str(text)))
+
+
+@pytest.fixture
+def file(tmp_path):
+    messages = [{"role": each.role, "content": each.content} for each in PLAIN.messages]
+    (path := tmp_path / "request.json").write_text(json.dumps({"model": "standin", "messages": messages}))
+    return path
+
+
+def vote(network, motion):
+    for founder in (*network.relays.values(), *network.hosts.values()):
+        ledger = founder.ledger
+        ledger.submit(encode_transaction(ledger.roster.network, founder.key, Decree(ledger.time, motion)))
+    network.world.run(110)
+
+
+def holders(network):
+    held = ((*host.texts._held.values(), *host.borrowed._held.values()) for host in network.hosts.values())
+    return sum(any(SECRET.encode() in encode(text.request) for text in each) for each in held)
+
+
+def declare(network, request):
+    asked = replace(request, messages=(*request.messages[:-1], Message("user", f"{network.world.time}?")))
+    completed(network, network.ask(asked, PUBLIC))
+    network.world.run(20)
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_hosts_forget_a_blocked_text_in_any_form_and_keep_none_until_it_is_released(file, form):
+    declare(network := town(hosts=6, relays=4), FORMS[form])
+    assert holders(network) == 6
+    vote(network, order("block-text", file))
+    assert not holders(network) and not any(host.engine.cache.pins for host in network.hosts.values())
+    for request in FORMS.values():
+        declare(network, request)
+    ledger = next(iter(network.relays.values())).ledger
+    named = [entry for entry in ledger.roster.bulletin.values() if entry.text]
+    assert not holders(network) and all(entry.ends_within(NOTICE_SECONDS, ledger.time) for entry in named)
+    vote(network, order("release-text", file))
+    declare(network, FORMS[form])
+    assert holders(network) == 6
+
+
+@pytest.mark.parametrize("action", texts.ACTIONS)
+def test_another_founder_can_vote_by_a_votes_words(file, action):
+    assert order(*words(order(action, file)).split()) == order(action, file)
+
+
+def test_a_block_covers_dated_variants_and_no_other_text():
+    blocked = part_tags(PLAIN)
+    assert all(blocked & part_tags(chat(f"It is day {n} of the year. {SECRET}")) for n in range(200))
+    assert not any(blocked & part_tags(chat(prose(f"other {n}", 1000))) for n in range(200))

@@ -36,7 +36,9 @@ def craft(lot: Random, model: str, word: str, repeats: int) -> Request:
         raw = Message("assistant", lot.choice(PROSE.split()) + "<|endoftext|>" * lot.randrange(63))
         cycle = json.dumps({"type": "string", "pattern": f"^({word * lot.randrange(1, 9)}{prose}.)*$"})
         chat = replace(request, messages=(Message("user", text),))
-        request = lot.choice([request, replace(request, messages=(raw,)), chat, replace(chat, schema=cycle)])
+        request = lot.choice(
+            [request, replace(request, messages=(raw,), raw=True), chat, replace(chat, schema=cycle)]
+        )
     return replace(request, temperature=lot.choice([0, 1, 2]), **lot.choice(PENALTIES), **lot.choice(CUTS))
 
 

@@ -9,6 +9,7 @@ import msgspec
 
 from hearthnet.cli import options
 from hearthnet.cli.terminal import printable
+from hearthnet.node.client import OtherNode
 from hearthnet.node.condition import Problem, command
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists
@@ -67,6 +68,10 @@ def read_status(folder: Folder, details: bool = True) -> Status:
         return folder.ask("/status?details" if details else "/status", Status, _SECONDS)
     except msgspec.ValidationError as error:
         raise SetupError("it runs another release than this command; restart it") from error
+    except OtherNode as error:
+        raise SetupError(
+            f"it is not where its settings say, since {error}. It may still be starting with a new --http"
+        ) from error
     except (OSError, msgspec.DecodeError) as error:
         raise SetupError(
             f"it does not answer at http://{folder.config.http} ({error}). "

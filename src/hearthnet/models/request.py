@@ -23,6 +23,9 @@ MAX_TOP_K = 1 << 30
 # An agent with several MCP servers offers a few hundred.
 MAX_TOOLS = 512
 
+# The schemas of a request for JSON of no particular form.
+ANY_OBJECT, ANY_JSON = '{"type":"object"}', "{}"
+
 _Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_LENGTH)]
 
 
@@ -86,6 +89,8 @@ class Request(Record):
     """Whether the answer ends with its first tool call."""
     penalty_window: Annotated[int, Meta(ge=0, le=MAX_PENALTY_WINDOW)] | None = None
     """How many of the context's last tokens the penalties count. None leaves that to the engine."""
+    raw: bool = False
+    """Whether its lone text gets no chat template, so that its control tokens take effect."""
 
     @property
     def penalised(self) -> bool:
@@ -109,8 +114,8 @@ class Request(Record):
         return bool(self.schema or self.must_call)
 
     @property
-    def raw(self) -> bool:
-        """Whether there is no conversation, but only a text to go on from. It gets no chat template."""
+    def lone_text(self) -> bool:
+        """Whether there is no conversation, but only a text to go on from."""
         return self.continues and len(self.messages) == 1 and not self.tools
 
 
@@ -149,6 +154,8 @@ def too_large(request: Request) -> bool:
 
 
 def check_features(model: Model, request: Request) -> None:
+    if request.raw and not request.lone_text:
+        raise RequestError("A raw prompt is one text, with no tools or format.", "raw")
     if request.tools and "tools" not in model.features:
         raise RequestError(f"{model.name} can't call tools. Leave them out, or use another model.", "tools")
     if request.must_call and not request.tools:

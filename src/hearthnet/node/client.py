@@ -10,6 +10,10 @@ from urllib.parse import urlsplit
 NODE_HEADER = "Hearthnet-Node"
 
 
+class OtherNode(OSError):
+    """The node that answered is not the one that was meant."""
+
+
 def meant_for(node: bytes) -> dict[str, str]:
     """Headers for which any other node refuses a request. A folder's address may be another's by now."""
     return {NODE_HEADER: node.hex()} if node else {}
@@ -26,7 +30,7 @@ def fetch(url: str, timeout: float, api_key: str = "", body: Any = None, node: b
     """The body of the reply to a `request`. Raises OSError unless the reply is a 200."""
     with request(url, timeout, api_key, body, meant_for(node)) as reply:
         if reply.status == http.client.MISDIRECTED_REQUEST:
-            raise OSError("another node has that address")
+            raise OtherNode("another node has that address")
         if reply.status != http.client.OK:
             raise OSError(f"HTTP {reply.status}")
         return reply.read()

@@ -180,3 +180,39 @@ def test_the_headers_of_v1_hold(front):
     front.send("/api/chat", ASKED["chat"], Hearthnet_Audit="always", Hearthnet_Deadline="9").read()
     options = front.gateway.queries[-1].options
     assert (options.audit_always, options.deadline) == (True, 9)
+
+
+CALLS = [{"id": name, "function": {"name": name, "arguments": {}}} for name in "ab"]
+
+
+@pytest.mark.parametrize("ties", [("tool_call_id",) * 2, ("tool_name",) * 2, ("name", "tool_name")])
+@pytest.mark.parametrize(
+    "turns",
+    [[{"tool_calls": CALLS}, {"content": "Let me look."}], [{"tool_calls": [each]} for each in CALLS]],
+)
+def test_results_find_their_calls_past_other_messages(front, ties, turns):
+    results = [{"role": "tool", "content": name, tie: name} for name, tie in zip("ba", ties, strict=True)]
+    messages = [*HELLO, *({"role": "assistant"} | each for each in turns), *results]
+    assert front.send("/api/chat", {"model": MODEL, "messages": messages}).status == 200
+    assert [each.name + each.content for each in sent(front).messages if each.name] == ["aa", "bb"]
+
+
+@pytest.mark.parametrize("tie", ["tool_call_id", "tool_name"])
+def test_a_result_that_contradicts_its_place_is_refused(front, tie):
+    results = [{"role": "tool", "content": "b"}, {"role": "tool", "content": "a", tie: "a"}]
+    messages = [*HELLO, {"role": "assistant", "tool_calls": CALLS}, *results]
+    reply = front.send("/api/chat", {"model": MODEL, "messages": messages})
+    assert reply.status == 400 and f"messages[3].{tie}" in json.load(reply)["error"]
+
+
+@both_paths
+def test_a_stream_ends_between_two_lines_only_when_it_is_whole(front, path):
+    front.play("<think>So.</think>", "Hel", more := threading.Event(), "lo", complete())
+    reply, got = front.send(f"/api/{path}", ASKED[path]), b""
+    while b"Hel" not in got:
+        got += (written := reply.read1())
+        assert not got.endswith(b"\n")
+        assert all(json.loads(line) for line in written.strip().splitlines())
+    more.set()
+    got += reply.read()
+    assert got.endswith(b"\n") and [json.loads(line) for line in got.splitlines()][-1]["done"]

@@ -25,7 +25,7 @@ SHAPES = {
 def test_branches_reuse_their_trunk_and_pass_a_fresh_reading(driver, engine, model, shape):
     def answers(*counts):
         texts = (SHAPES[shape](SUMS[:count], f"Name {count} rivers. " * count) for count in counts)
-        requests = [Request(model.name, messages, 1, max_tokens=6) for messages in texts]
+        requests = [Request(model.name, messages, 1, max_tokens=6, raw=shape == "raw") for messages in texts]
         pullers = [Puller(engine, each, placement=Placement(shape.encode())) for each in requests]
         driver.run_until(lambda: all(puller.ended for puller in pullers))
         return list(zip(requests, pullers, strict=True))

@@ -24,7 +24,7 @@ from tests.models.support import Puller
 
 HARMLESS = Grade.PASS, Grade.DOUBT, Grade.SLIP
 STORY = Request("smollm2-135m", (Message("user", "Write a long story about a river."),), 1, max_tokens=56)
-RAW = replace(STORY, messages=(Message("assistant", "The river"),))
+RAW = replace(STORY, messages=(Message("assistant", "The river"),), raw=True)
 WORDS = " ".join(f"{a}{b}" for a in ("ox ", "Zinc ", "plum ", "Oslo ") for b in ("jazz", "7", "Q", "hymn"))
 # SmolLM2 never learnt these, and can hardly tell them apart.
 UNTRAINED = [48047, 36744, 45175, 36743, 190, 43858, 39145, 36902, 45139, 43420, 45691, 39121, 34047]

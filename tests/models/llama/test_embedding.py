@@ -100,3 +100,17 @@ def test_no_download_goes_around_the_gateway_s_proxy(monkeypatch, tmp_path):
     ):
         embed(front, ["river"])
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("cut", [False, True], ids=["a block is zeroed", "it is cut short"])
+def test_a_damaged_copy_is_made_again(monkeypatch, tmp_path, cut):
+    def vector():
+        embedder = Embedder(1, may_download=True)
+        return embedder.embed_some(embedder.tokenize(["river"], 16))[0]
+
+    monkeypatch.setattr("hearthnet.models.llama.files.cache_folder", lambda: tmp_path)
+    right, (path,) = vector(), tmp_path.glob("*.gguf")
+    whole, middle = path.read_bytes(), path.stat().st_size - (5 << 20)
+    path.unlink()
+    path.write_bytes(whole[:middle] + (b"" if cut else bytes(4096) + whole[middle + 4096 :]))
+    assert vector() == right

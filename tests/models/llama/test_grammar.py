@@ -307,3 +307,18 @@ def test_a_whole_bound_that_is_exclusive_is_kept_out_of_a_narrow_range(smol, bou
 def test_a_huge_integer_constant_is_refused_though_it_is_spelt_as_a_float():
     with pytest.raises(RequestError, match="over 2"):
         json_rule('{"type":"integer","enum":[1e21]}', "response_format")
+
+
+@pytest.mark.parametrize(
+    "style", [{}, {"separators": (",", ":")}, {"indent": 2}, {"indent": 4}, {"indent": "\t"}]
+)
+def test_json_may_have_any_usual_layout(smol, style):
+    assert smol.allows(ask(schema="{}"), json.dumps({"title": "Tea", "steps": [{"boil": [1, 2]}]}, **style))
+    call = COMMON_CALL.replace('{"town": "Oslo"}', json.dumps({"town": "Oslo"}, **style))
+    assert smol.allows(ask(tools=(TIDE,)), call)
+
+
+@pytest.mark.parametrize("gap", ["  ", "\n" * 3, "\n" + " " * 41, "\n \n"])
+@pytest.mark.parametrize("text", ['_{"a":1}', '{_"a":1}', '{"a":_1}', '{"a":1_}', '{"a":1}_'])
+def test_json_cannot_be_filled_with_whitespace(smol, gap, text):
+    assert not smol.allows(ask(schema="{}"), text.replace("_", gap))

@@ -185,13 +185,25 @@ def test_how_deep_a_schema_may_be_does_not_depend_on_the_callers_stack(reader):
 
 def test_a_raw_request_gets_no_template_and_may_write_its_own(reader):
     model, text = reader(OPENS_THOUGHT), "<|turn|>user\nHi"
-    request = replace(ask(), messages=(Message("assistant", text),))
+    request = replace(ask(), messages=(Message("assistant", text),), raw=True)
     assert model.text(request).endswith(text) and model.markup(request).count("<|turn|>") == 1
     assert model.thought(request) is Thought.NEVER
 
 
+def test_a_chat_of_one_assistants_message_can_write_no_markup(reader):
+    model = reader(OPENS_THOUGHT)
+    plain, marked = (replace(ask(), messages=(Message("assistant", each),)) for each in ("Hi", "<|turn|>Hi"))
+    assert model.markup(marked) == model.markup(plain) and model.text(plain).endswith("Hi")
+
+
+@pytest.mark.parametrize("schema", ["{}", '{"type":"object"}'])
+def test_json_mode_shows_the_model_no_schema(reader, schema):
+    prompt = reader(OPENS_THOUGHT).text(ask(schema=schema))
+    assert "JSON" in prompt and schema not in prompt
+
+
 def test_a_raw_prompt_without_a_known_token_is_not_blamed_on_the_template(weights):
-    request = replace(ask(), messages=(Message("assistant", "\x04"),))
+    request = replace(ask(), messages=(Message("assistant", "\x04"),), raw=True)
     with pytest.raises(RequestError) as refusal:
         Prompter(Vocabulary(weights)).encode(request)
     failure = by_hosts(STANDIN, [Declined(Reason.REFUSED, param=refusal.value.param)])

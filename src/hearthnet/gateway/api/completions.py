@@ -39,6 +39,7 @@ def parse_completion(text: bytes | str) -> tuple[ParsedRequest, bool]:
         choice=ToolChoice(),
         n=n,
         more_prompts=others,
+        raw=True,
     )
     echo = body.flag("echo")
     body.finish(IN_A_BODY)

@@ -117,7 +117,9 @@ def _read_result(block: Fields) -> str:
 
 
 def _read_tool_choice(choice: Fields) -> ToolChoice:
-    kind = choice.choice("type", ("auto", "any", "tool", "none"), default="auto")
+    kind = choice.choice(
+        "type", ("auto", "any", "tool", "none"), default="tool" if choice.peek("name") else "auto"
+    )
     names = [choice.text("name")] if kind == "tool" else [] if kind == "none" else None
     parallel = not choice.flag("disable_parallel_tool_use")
     choice.finish(harmless("name"))

@@ -11,6 +11,10 @@ from hearthnet.gateway.outcome import Completion, Failure, State
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import ToolCall
 
+# The start of the next line, sent with each that is not the last. Ollama's own client takes a stream that is
+# cut between two lines for a whole one, and fails only on an unfinished line. JSON parsers skip a space.
+_MORE = b" "
+
 
 class OllamaReply(Reply):
     id_prefix, stream_type = "chat-", "application/x-ndjson"
@@ -27,16 +31,16 @@ class OllamaReply(Reply):
         return b""
 
     def thought(self, text: str, index: int) -> bytes:
-        return _line(self._piece("", text))
+        return _line(self._piece("", text)) + _MORE
 
     def delta(self, text: str, index: int) -> bytes:
-        return _line(self._piece(text))
+        return _line(self._piece(text)) + _MORE
 
     def ping(self) -> bytes:
         return self.delta("", 0)
 
     def closing(self, answers: Sequence[Collector], completion: Completion) -> bytes:
-        calls = (_line(self._piece("", calls=each.calls)) for each in answers if each.calls)
+        calls = (_line(self._piece("", calls=each.calls)) + _MORE for each in answers if each.calls)
         return b"".join(calls) + _line(self._piece("") | _ending(answers, completion))
 
     def broken(self, failure: Failure) -> bytes:

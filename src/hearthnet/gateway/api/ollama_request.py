@@ -6,15 +6,16 @@ from dataclasses import replace
 from hearthnet.gateway.api.chat_request import read_messages, read_thinking
 from hearthnet.gateway.api.content import NO_PICTURES
 from hearthnet.gateway.api.fields import Fields, harmless
-from hearthnet.gateway.api.parameters import ANY_OBJECT, ParsedRequest, read_fields, read_limit, read_request
+from hearthnet.gateway.api.parameters import ParsedRequest, read_fields, read_limit, read_request
 from hearthnet.gateway.api.tools import read_tool_choice
 from hearthnet.gateway.api.unused import IN_A_BODY
-from hearthnet.models.request import Message
+from hearthnet.models.request import ANY_OBJECT, Message
 
 
 def parse_ollama(text: bytes | str, read: Callable[[Fields], tuple[Message, ...]]) -> ParsedRequest:
     """Raises RequestError. A request with no prompt only loads the model, and so makes no query."""
     body = read_fields(text, honoured="format")
+    raw = body.peek("raw") is True
     stream, messages = body.flag("stream", default=True), read(body)
     system = body.text("system", "")
     if isinstance(body.peek("format"), str):
@@ -28,6 +29,7 @@ def parse_ollama(text: bytes | str, read: Callable[[Fields], tuple[Message, ...]
         schema=schema,
         thinking=read_thinking(body),
         choice=read_tool_choice(body),
+        raw=raw and bool(messages),
     )
     # These allow a long prompt to be cut. Here it is refused.
     body.finish({**IN_A_BODY, **harmless("shift truncate"), "template": ()})

@@ -1,8 +1,10 @@
 """The parameters that the APIs share."""
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -10,6 +12,8 @@ from hearthnet.gateway.api.fields import Fields, checked_text, compact, harmless
 from hearthnet.gateway.api.tools import ToolChoice, read_tools
 from hearthnet.gateway.api.unused import NEVER_EMPTY
 from hearthnet.models.request import (
+    ANY_JSON,
+    ANY_OBJECT,
     MAX_ANSWER_TOKENS,
     MAX_PENALTY_WINDOW,
     MAX_STOP_LENGTH,
@@ -17,7 +21,10 @@ from hearthnet.models.request import (
     MAX_TOP_K,
     Message,
     Request,
+    RequestError,
 )
+
+T = TypeVar("T")
 
 # Local servers' words for no limit, and for the rest of the context.
 _NO_LIMIT = (-1, -2)
@@ -25,8 +32,6 @@ _NO_LIMIT = (-1, -2)
 # Each choice is a query of its own. LangChain sends its prompts 20 at a time.
 MAX_N = 16
 MAX_QUERIES = 128
-
-ANY_OBJECT = '{"type":"object"}'
 
 _EFFORTS = ("none", "minimal", "low", "medium", "high", "xhigh", "max")
 
@@ -60,11 +65,13 @@ def read_request(
     stop_field: str = "stop",
     n: int = 1,
     more_prompts: Sequence[tuple[Message, ...]] = (),
+    raw: bool = False,
 ) -> ParsedRequest:
     """The keywords are what each API spells in its own way. -1 means what it does on local servers."""
     tools, namespaces = read_tools(body, choice)
     seed = body.integer("seed", -(2**63), 2**63 - 1)
-    repetition = body.number("repeat_penalty", 0.5, 2, default=1.0)
+    spellings = (name for name in ("repeat_penalty", "repetition_penalty") if body.peek(name) is not None)
+    repetition = agreed({name: body.number(name, 0.5, 2, default=1.0) for name in spellings})
     request = Request(
         model=body.name("model"),
         messages=messages,
@@ -80,9 +87,10 @@ def read_request(
         min_p=body.number("min_p", 0, 1, default=0.0),
         frequency_penalty=body.number("frequency_penalty", -2, 2, default=0.0),
         presence_penalty=body.number("presence_penalty", -2, 2, default=0.0),
-        repetition_penalty=body.number("repetition_penalty", 0.5, 2, default=repetition),
+        repetition_penalty=repetition or 1.0,
         thinking=thinking,
         one_call=bool(tools) and (choice.named or not choice.parallel),
+        raw=raw,
     )
     window = body.integer("repeat_last_n", -1, MAX_PENALTY_WINDOW)
     if request.penalised:
@@ -113,16 +121,25 @@ def read_fields(text: bytes | str, honoured: str = "") -> Fields:
     return body
 
 
+def agreed(spellings: Mapping[str, T | None]) -> T | None:
+    """The value of a parameter that has several names. None stands for a name that was not sent."""
+    given = [(name, value) for name, value in spellings.items() if value is not None]
+    for (earlier, wanted), (name, value) in pairwise(given):
+        if value != wanted:
+            raise RequestError(
+                f"'{name}' differs from '{earlier}', which sets the same. Send only one.", name
+            )
+    return given[0][1] if given else None
+
+
 def read_limit(body: Fields, *names: str) -> int | None:
     """The answer's limit, by any of `names` or those of local servers. The context may end it sooner."""
-    limit = None
+    limits = {}
     for name in (*names, "n_predict", "num_predict"):
         if body.peek(name) in _NO_LIMIT:
             body.take(name)
-        if wanted := body.integer(name, 1, 2**63 - 1):
-            if limit and wanted != limit:
-                raise body.error(name, "differs from another limit on the answer. Send only one.")
-            limit = wanted
+        limits[name] = body.integer(name, 1, 2**63 - 1)
+    limit = agreed(limits)
     return limit and min(limit, MAX_ANSWER_TOKENS)
 
 
@@ -139,7 +156,7 @@ def read_format(form: Fields) -> str:
             schema = form.schema("schema", ANY_OBJECT)
         case "json_schema":
             form = form.unwrap("json_schema")
-            schema = form.schema("schema", "{}")
+            schema = form.schema("schema", ANY_JSON)
             if description := form.text("description", ""):
                 described = {"description": description} | load(schema)
                 if described["description"] != description:

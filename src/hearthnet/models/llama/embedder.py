@@ -15,9 +15,12 @@ from tokenizers import Tokenizer, Truncation
 
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama import convert, files, native
+from hearthnet.models.llama.copies import file_digest
 
 _REPOSITORY, _REVISION = "sentence-transformers/all-MiniLM-L6-v2", "1110a243fdf4706b3f48f1d95db1a4f5529b4d41"
 _FILES = "config.json", "tokenizer.json", "model.safetensors"
+_TOKENIZER_SHA256 = "be50c3628f2bf5bb5e3a7f17b1f74611b2561a3a27eeab05e5aa30f411572037"
+_CONVERTED_SHA256 = "b1a00e9d745371ad12a46735d9229e3abbac8f998f447a348c4c3fb3bf47bf79"
 # More texts in a pass are no faster.
 _PASS_TEXTS = 32
 
@@ -54,10 +57,15 @@ class Embedder:
                 "The embedding model can't be downloaded through the setting 'proxy'. Set HTTPS_PROXY, and "
                 f"run: hf download {_REPOSITORY} {' '.join(_FILES)} --revision {_REVISION}"
             )
-        settings, tokenizer, tensors = files.fetch(f"hf:{_REPOSITORY}@{_REVISION}", _FILES)
+        settings, tokenizer, tensors = files.fetch(f"hf:{_REPOSITORY}@{_REVISION}", _FILES, mend=may_download)
         with convert.parsing(tensors.parent):
             self._tokenizer = Tokenizer.from_file(str(tokenizer)).compile()
-            model = native.load(files.derived_file([tensors], "f16", partial(_convert, settings, tensors)))
+            make = partial(_convert, settings, tensors)
+            converted = files.derived_file([tensors], "f16", make, digest=_CONVERTED_SHA256)
+        for path, digest in (tokenizer, _TOKENIZER_SHA256), (converted, _CONVERTED_SHA256):
+            if file_digest(path) != digest:
+                raise EngineError(f"The embedding model is damaged. Delete {tensors.parent}, and try again.")
+        model = native.load(converted)
         self.context: int = llama.llama_model_n_ctx_train(model)
         """The most tokens of a text, and of a pass."""
         self._width: int = llama.llama_model_n_embd(model)

@@ -28,7 +28,16 @@ from hearthnet.models.engine import EngineError
 from hearthnet.models.llama.turns import Labelled, Shape, Turn, arrange, turn
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.numbers import dump, read_number
-from hearthnet.models.request import UNREADABLE, Message, Request, RequestError, Tool, ToolCall
+from hearthnet.models.request import (
+    ANY_JSON,
+    ANY_OBJECT,
+    UNREADABLE,
+    Message,
+    Request,
+    RequestError,
+    Tool,
+    ToolCall,
+)
 from hearthnet.models.text import END_THINK, THINK
 from hearthnet.models.tool_calls import CLOSE, OPEN, ToolCallParser, format_call
 from hearthnet.net.wire import encode
@@ -176,7 +185,10 @@ class Prompter:
             turns, instructions, more = list(map(self._own_turn, request.messages)), [], self._tools(request)
         else:
             turns, instructions, more = self._plain_turns(request), list(self._explain_tools(request)), {}
-        if request.schema:
+        # Shown a schema that says nothing more, a model answers with that very schema.
+        if request.schema in (ANY_OBJECT, ANY_JSON):
+            instructions.append("Answer only with JSON.")
+        elif request.schema:
             instructions.append(f"Answer with JSON that fits this schema:\n{self._text(request.schema)}")
         turns = arrange(turns, instructions, shape)
         if request.continues:

@@ -19,8 +19,9 @@ from hearthnet.models.llama.ranges import BOUNDS, EXACT, Node, restate_range
 from hearthnet.models.request import RequestError
 
 MAX_NESTING = 100
-# Free whitespace would let a small model fill its context with it. These override a schema's own.
-_STYLE = {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}
+# A space, or a new line with its indent. A model that is denied its layout takes junk tokens in its place,
+# and with no bound a small one fills its context. This overrides a schema's own.
+_STYLE = {"whitespace_pattern": r"\x20|\x0A{1,2}[\x20\x09]{0,40}"}
 # Otherwise a model that has begun an escape such as \u00e9 can only finish it as a control character.
 _ESCAPES = {"json_allow_general_unicode_escapes": True}
 # References let a small schema be looked at again and again, so only this many fields are tried as a tag.

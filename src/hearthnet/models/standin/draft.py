@@ -107,7 +107,7 @@ def check_request(model: Model, request: Request) -> None:
     """Raise the RequestError that a host would, or one for an answer that the stand-in can't get right."""
     prompt = read_prompt(model, request)
     # Its first releases opened a new turn there, and its answers to plain chats never change.
-    if request.continues and not request.raw:
+    if request.continues and not request.lone_text:
         message = "The stand-in can't continue an assistant's message. Use a real model."
         raise RequestError(message, "messages", "unsupported_parameter")
     rehearse(request)

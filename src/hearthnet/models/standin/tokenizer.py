@@ -17,7 +17,7 @@ END = Token(int.from_bytes(_END_BYTES), b"")
 
 
 def encode_prompt(request: Request) -> bytes:
-    if request.raw:
+    if request.lone_text:
         text = request.messages[0].content.encode()
         return _PAD * (-len(text) % TOKEN_BYTES) + text  # Padded in front, since the answer follows directly.
     parts: list[bytes] = []

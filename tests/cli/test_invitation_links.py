@@ -64,6 +64,37 @@ def test_the_slower_of_two_friends_starts_again_with_its_command(tmp_path, net):
         assert "been used" in str(slow.status()["problems"])
 
 
+def test_a_link_is_spent_by_the_first_command_that_takes_it(tmp_path, net):
+    friend, second, file = (
+        Person(tmp_path / "friend", net),
+        Person(tmp_path / "second", net),
+        tmp_path / "link",
+    )
+    friend.run("network", "invite", "--out", file, "--dir", net.relays[2].dir)
+    friend.run("card", "host", "--join", file)
+    assert "has been used" in second.run("card", "host", "--join", file, status=1)
+    with friend.running("host", "--http", friend.http):
+        said = second.run("network", "invite", friend.status()["id"], "--dir", net.relays[2].dir)
+        assert "a member already" in said
+
+
+def test_one_with_a_host_and_a_relay_invites_from_either_and_revokes_for_both(tmp_path, net):
+    owner, guest = Person(tmp_path / "owner", net), Person(tmp_path / "guest", net)
+    for_host, for_relay, link, for_card, card = (tmp_path / name for name in "abcde")
+    for file, quota in ((for_host, 2), (for_relay, 0)):
+        owner.run("network", "invite", "--quota", quota, "--out", file, "--dir", net.relays[3].dir)
+    card.write_text(guest.run("card", "host"))
+    relay = "relay", "--join", for_relay, "--address", owner.address
+    with owner.running("host", "--join", for_host, "--http", owner.http):
+        same = Person(tmp_path / "owner", net)
+        with same.running(*relay, "--http", same.http):
+            assert str(owner.home / "host") in owner.run("network", "invite", "--out", link)
+            owner.run("network", "invite", card, "--out", for_card)
+            owner.run("network", "revoke-links")
+    for file in (link, for_card):
+        assert "has been revoked" in guest.run("card", "host", "--join", file, status=1)
+
+
 def test_founders_vote_on_a_parameter(tmp_path, net):
     founder = Person(tmp_path, net)
 

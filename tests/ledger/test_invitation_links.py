@@ -6,7 +6,7 @@ import pytest
 
 from hearthnet.ledger.state.book import Book
 from hearthnet.ledger.state.invitations import Lapse
-from hearthnet.ledger.state.transactions import Offer, Redeem, Revoke
+from hearthnet.ledger.state.transactions import Expel, Offer, Redeem, Revoke
 from tests.ledger.book_rig import Rig, key
 
 
@@ -54,7 +54,7 @@ def test_what_a_block_shows_of_a_link_lets_no_one_else_use_it():
     rig = Rig(hosts=6)
     made = offer(rig, "link")
     invitation = redeem(rig, "link", made, "friend")
-    assert not rig.block(made, invitation).used
+    assert rig.block(made, invitation, invitation).used == (invitation,)
     assert not joins(rig, "copier", invitation)
     assert not joins(rig, "forger", redeem(rig, "forger", made, "forger"))
     assert not joins(rig, "bearer", made)
@@ -76,3 +76,59 @@ def test_a_snapshot_knows_that_a_link_is_used():
     assert joins(rig, "friend", redeem(rig, "link", made := offer(rig, "link"), "friend"))
     (restored := Book(rig.genesis)).restore(*rig.book.dump())
     assert restored.lapse(key("late").id, redeem(rig, "link", made, "late")) is Lapse.USED
+
+
+def revoke(rig, member):
+    rig.block()
+    assert rig.block(rig.signed(member, Revoke(rig.time))).used
+
+
+def test_a_revocation_voids_the_links_of_all_its_operators_nodes():
+    rig = Rig(hosts=6, shared_operators=True)
+    made = offer(rig, "link", inviter="h0")
+    revoke(rig, "r0")
+    assert not joins(rig, "stranger", redeem(rig, "link", made, "stranger"))
+
+
+@pytest.mark.parametrize("listed", [False, True])
+@pytest.mark.parametrize("end", [None, "revoked", "expired"])
+def test_an_offer_for_a_card_admits_only_that_node_and_only_while_it_stands(end, listed):
+    rig = Rig(hosts=6)
+    made = offer(rig, "guest", seconds=3 if end == "expired" else 600)
+    assert not joins(rig, "copier", made)
+    revoke(rig, "h0" if end == "revoked" else "h1")
+    rig.block(*((rig.joining("guest"), made) if listed else (rig.joining("guest", invitation=made),)))
+    assert rig.node("guest").member == (end is None)
+
+
+def test_a_revocation_voids_the_undated_invitations_of_earlier_releases():
+    rig = Rig(hosts=6)
+    revoke(rig, "h0")
+    assert not joins(rig, "guest", undated := rig.invitation("h0", "guest"))
+    assert not rig.block(undated).used
+
+
+def test_a_link_belongs_to_the_first_to_redeem_it_however_late_that_node_joins():
+    rig = Rig(hosts=6, founder_quota=3)
+    made = offer(rig, "link", seconds=20, quota=2)
+    rig.block(first := redeem(rig, "link", made, "friend"), second := redeem(rig, "link", made, "second"))
+    assert not joins(rig, "second", second) and rig.node("h0").quota == 0
+    rig.next_epoch(3)
+    revoke(rig, "h0")
+    rig.book.restore(*rig.book.dump())
+    assert joins(rig, "friend", first)
+    assert (rig.node("friend").quota, rig.node("h0").quota) == (2, 0)
+    assert rig.book.lapse(key("friend").id, first) is Lapse.USED
+
+
+def test_an_expelled_members_redeemed_link_admits_no_one_later():
+    rig = Rig(hosts=6)
+    assert rig.block(invitation := redeem(rig, "link", offer(rig, "link"), "sleeper")).used
+    rig.decree(Expel(rig.node("h0").operator))
+    assert not joins(rig, "sleeper", invitation)
+
+
+def test_a_redeemed_link_hands_on_only_the_quota_that_was_paid_for():
+    rig = Rig(hosts=6)
+    rig.block(redeem(rig, "link", offer(rig, "link"), "friend"))
+    assert not joins(rig, "friend", redeem(rig, "link", offer(rig, "link", quota=1000), "friend"))

@@ -13,7 +13,7 @@ from hearthnet.cli.network import _invitation
 from hearthnet.ledger.consensus.feed import Feed
 from hearthnet.ledger.follow.messages import MESSAGES
 from hearthnet.ledger.roster import Departed
-from hearthnet.ledger.state.transactions import Invite, Opinion
+from hearthnet.ledger.state.transactions import Opinion
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.watchdog import SOONEST_CLOSE_SECONDS
 from hearthnet.node.errors import SetupError
@@ -62,7 +62,8 @@ def invite(invitee: str, quota: int, relays: int = 3, liars: int = 0, of: str = 
                 rig.genesis,
                 key("r0"),
             )
-            return await _invitation(Invite(key(invitee).id, quota), operator, visitor)
+            visitor.ledger.time = rig.time
+            return await _invitation(key(invitee).id, operator, quota, 600, visitor)
 
     return asyncio.run(run())
 

@@ -13,7 +13,7 @@ from hearthnet.gateway.core import Gateway
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.book import Plan
 from hearthnet.ledger.state.draft import Writes
-from hearthnet.ledger.state.transactions import AddFounder, Expel, Invite, Opinion
+from hearthnet.ledger.state.transactions import AddFounder, Expel, Opinion
 from hearthnet.net.store import MemoryStore
 from hearthnet.node.condition import Cause, Contact, assess
 from hearthnet.node.config import GatewayConfig, RelayConfig
@@ -73,9 +73,9 @@ def test_no_command_takes_an_operator_whose_host_was_dropped():
     operator, visitor = rig.node("cheat").operator, Mock(catch_up=AsyncMock())
     visitor.ledger.roster, visitor.folder.genesis = rig.follower, rig.genesis
     visitor.folder.key, visitor.folder.operator = key("r0"), key("operator of r0")
-    visitor.commits = AsyncMock(return_value=False)
+    visitor.commits, visitor.ledger.time = AsyncMock(return_value=False), rig.time
     with pytest.raises(SetupError, match="no invitation brings it back"):
-        asyncio.run(_invitation(Invite(key("its relay").id, 0), operator, visitor))
+        asyncio.run(_invitation(key("its relay").id, operator, 0, 600, visitor))
     with pytest.raises(SetupError, match="dropped"):
         asyncio.run(_cast(AddFounder(operator), visitor))
     visitor.submit.assert_not_called()

@@ -21,7 +21,7 @@ from hearthnet.node import system
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_bytes, write_file
 from hearthnet.node.folder import Folder
-from hearthnet.node.invitation_links import Ticket, redeem
+from hearthnet.node.invitation_links import Ticket, check, redeem
 from hearthnet.node.joining import (
     LINK_PREFIX,
     JoinFile,
@@ -97,7 +97,7 @@ def read_offer(source: str, folder: Folder) -> Offer:
 def take_offer(offer: Offer, folder: Folder) -> None:
     """Keep what it brings. Neither a full disk nor a file that once worked stops a restart."""
     joined, known = exists(folder.genesis_path), _sources(folder)
-    ticket = Ticket.read(offer.file.invitation)
+    ticket, before = Ticket.read(offer.file.invitation), folder.invitation
     try:
         join(folder, replace(offer.file, invitation=b"") if ticket else offer.file, folder.config.role)
     except SetupError as error:
@@ -107,6 +107,8 @@ def take_offer(offer: Offer, folder: Folder) -> None:
         return
     if ticket and folder.config.role != "gateway":
         visit(folder, partial(redeem, ticket))
+    elif folder.invitation != before:
+        visit(folder, check)
     if new := [name for name in offer.names if name not in known]:
         with contextlib.suppress(SetupError):
             write_file(folder.source_path, b"".join([*new, *known][:_MAX_SOURCES]))

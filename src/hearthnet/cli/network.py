@@ -17,12 +17,12 @@ from hearthnet.ledger.founders import Founders
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.book import genesis_image
 from hearthnet.ledger.state.founding import GenesisError, found, founding_quotas
-from hearthnet.ledger.state.transactions import Invite, encode_transaction
+from hearthnet.ledger.state.transactions import Offer, encode_transaction
 from hearthnet.net.wire import encode
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_text, write_json
 from hearthnet.node.folder import Folder, network_name
-from hearthnet.node.invitation_links import Ticket, issue, revoke_all
+from hearthnet.node.invitation_links import Ticket, dated_offer, issue, revoke_all
 from hearthnet.node.joining import JoinFile, parse_join_file
 from hearthnet.node.listed import is_barred, is_dropped, is_member
 from hearthnet.node.lock import editing
@@ -56,11 +56,10 @@ def register(parser: argparse.ArgumentParser) -> None:
     options.add_network(create)
     action("share", _share, "make a link or file with which anyone can join, with a recent checkpoint")
     invite = action("invite", _invite, "make a relay or host a member")
-    whom = invite.add_mutually_exclusive_group()
-    whom.add_argument("node", nargs="?", metavar="ID|CARD", help="without it, make a link for one use")
-    whom.add_argument("--days", type=float, default=7, metavar="N", help="that link's life (default: 7)")
+    invite.add_argument("node", nargs="?", metavar="ID|CARD", help="without it, make a link for one use")
+    invite.add_argument("--days", type=float, default=7, metavar="N", help="how long it is good (default: 7)")
     invite.add_argument("--quota", type=options.count, default=0, metavar="N", help="invitations to hand on")
-    summary = "revoke all of this node's unused invitation links"
+    summary = "revoke all of your unused invitations, whichever of your nodes made them"
     revoke = actions.add_parser("revoke-links", help=summary, description=summary)
     revoke.set_defaults(act=_revoke_links)
     options.add_any_dir(revoke)
@@ -124,51 +123,73 @@ async def _join_file(visitor: Visit) -> JoinFile:
     return JoinFile.of(visitor.folder.genesis, visitor.checkpoint())
 
 
+class _UnableError(SetupError):
+    """This node can't invite, but another of its owner's may."""
+
+
 def _invite(args: argparse.Namespace) -> None:
-    if args.node is None:
-        _invite_by_link(args)
-        return
-    body = Invite(options.node_id(args.node), args.quota)
-    folder = options.joined(args.dir, options.LISTED_ROLES)[0]
-    card = options.path(args.node)
-    operator = options.card(card).operator if card.is_file() else None
-    if offer := visit(folder, partial(_invitation, body, operator)):
-        _deliver(offer, args.out, folder)
-        _tell("Send that to the node's owner, who gives it with --join. It is of use to no other node.")
-
-
-def _invite_by_link(args: argparse.Namespace) -> None:
     if not 0 < args.days <= _MAX_LINK_DAYS:
         raise SetupError(f"--days must be over 0, and at most {_MAX_LINK_DAYS}")
+    if args.node is None:
+        make = partial(_link, args.quota, args.days * 86_400)
+        advice = (
+            f"Send that in private. The first to use it within {args.days:g} days becomes a member, with:\n"
+            "  hearthnet host --join LINK"
+        )
+    else:
+        invitee, card = options.node_id(args.node), options.path(args.node)
+        operator = options.card(card).operator if card.is_file() else None
+        make = partial(_invitation, invitee, operator, args.quota, args.days * 86_400)
+        advice = (
+            f"Send that to the node's owner, who starts the node with --join within {args.days:g} days. "
+            "It is of use to no other node."
+        )
+    folders, refusals = options.joined(args.dir, options.LISTED_ROLES), []
+    for folder in (each for each in folders if each.genesis == folders[0].genesis):
+        try:
+            file = visit(folder, make)
+        except _UnableError as error:
+            refusals.append(str(error))
+            continue
+        if file:
+            _deliver(file, args.out, folder)
+            _tell(advice)
+        return
+    raise SetupError("\n".join(refusals))
 
-    async def make(visitor: Visit) -> JoinFile:
-        offer = await _join_file(visitor)
-        _check_member(visitor)
-        _check_quota(visitor, args.quota)
-        return replace(offer, invitation=encode(issue(visitor, args.quota, args.days * 86_400)))
 
-    folder = options.joined(args.dir, options.LISTED_ROLES)[0]
-    _deliver(visit(folder, make), args.out, folder)
-    _tell(
-        f"Send that in private. The first to use it within {args.days:g} days becomes a member, with:",
-        "  hearthnet host --join LINK",
-    )
+async def _link(quota: int, seconds: float, visitor: Visit) -> JoinFile | None:
+    file = await _join_file(visitor)
+    _check_member(visitor)
+    _check_quota(visitor, quota)
+    return replace(file, invitation=encode(issue(visitor, quota, seconds)))
 
 
 def _revoke_links(args: argparse.Namespace) -> None:
-    visit(folder := options.joined(args.dir, options.LISTED_ROLES)[0], revoke_all)
-    _tell(f"The unused invitation links of the node in {folder.path} are revoked.")
+    """The folders may have different operators or networks, so each is tried."""
+    revoked, failures = False, []
+    for folder in options.joined(args.dir, options.LISTED_ROLES):
+        try:
+            if visit(folder, revoke_all):
+                _tell(f"All unused invitations of the operator of {folder.path} are revoked.")
+                revoked = True
+        except SetupError as error:
+            failures.append(f"the invitations of {folder.path} may still be good: {error}")
+    if failures:
+        raise SetupError("\n".join(failures))
+    if not revoked:
+        raise SetupError("only a member makes invitations; give a member's folder with --dir")
 
 
 def _check_member(visitor: Visit) -> None:
     roster, key = visitor.ledger.roster, visitor.folder.key
     if not is_member(roster, key.id):
-        raise SetupError(
+        raise _UnableError(
             f"only a listed member can invite, and the node in {visitor.folder.path} is not one; "
             "if you run another, give its folder with --dir"
         )
     if is_dropped(roster, key.id):
-        raise SetupError(f"the node in {visitor.folder.path} has been dropped for good, so it can't invite")
+        raise _UnableError(f"the node in {visitor.folder.path} has been dropped for good, so it can't invite")
 
 
 def _check_quota(visitor: Visit, handed_on: int) -> None:
@@ -176,46 +197,47 @@ def _check_quota(visitor: Visit, handed_on: int) -> None:
     if (quota := roster.nodes[key.id].quota) is None:
         quota = founding_quotas(visitor.folder.genesis).get(key.id)
     if quota is not None and quota <= handed_on:
-        raise SetupError(
+        raise _UnableError(
             f"that takes {handed_on + 1} of this node's invitations, and it has {quota}; "
             f"founders grant more with: hearthnet network grant-quota {key.id.hex()} N"
         )
     if quota:
-        _tell(f"This node has {quota} invitations. One that you send is counted once it is used.")
+        _tell(f"The node in {visitor.folder.path} has {quota} invitations. Each is counted once it is used.")
 
 
-async def _invitation(body: Invite, operator: bytes | None, visitor: Visit) -> JoinFile | None:
+async def _invitation(
+    invitee: bytes, operator: bytes | None, quota: int, seconds: float, visitor: Visit
+) -> JoinFile | None:
     """A host that is listed already needs no file."""
-    offer, roster, key = await _join_file(visitor), visitor.ledger.roster, visitor.folder.key
+    file, roster, key = await _join_file(visitor), visitor.ledger.roster, visitor.folder.key
+    body = dated_offer(visitor, invitee, quota, seconds)
     _check_member(visitor)
-    barred = operator and body.invitee not in roster.nodes and is_barred(roster, operator)
-    if barred or is_dropped(roster, body.invitee):
+    barred = operator and body.key not in roster.nodes and is_barred(roster, operator)
+    if barred or is_dropped(roster, body.key):
         raise SetupError(_BANNED)
-    if is_member(roster, body.invitee):
+    if is_member(roster, body.key):
         # One that has just so many is as this command would leave it, and it may have been run before.
-        has = body.quota if roster.nodes[body.invitee].quota == body.quota else 0
+        has = body.quota if roster.nodes[body.key].quota == body.quota else 0
         _check_handed_on(body, has)
         holds = f", with {has} invitations" if has else ""
         _tell(f"That node is a member already{holds}, so no invitation was spent.")
         return None
     _check_quota(visitor, body.quota)
-    if body.invitee not in roster.nodes:
+    if body.key not in roster.nodes:
         await _check_unlisted(body, operator, visitor)
-        return replace(offer, invitation=encode_transaction(roster.network, key, body))
+        return replace(file, invitation=encode_transaction(roster.network, key, body))
     visitor.submit(body)
-    if not await visitor.commits(lambda roster: is_member(roster, body.invitee)):
+    if not await visitor.commits(lambda roster: is_member(roster, body.key)):
         raise SetupError(
             "the ledger did not take the invitation: your quota is too small, or the host is dropped"
         )
-    _check_handed_on(body, roster.nodes[body.invitee].quota or 0)
+    _check_handed_on(body, roster.nodes[body.key].quota or 0)
     _tell("That node is a member now.")
     return None
 
 
-async def _check_unlisted(body: Invite, operator: bytes | None, visitor: Visit) -> None:
-    found = await ask_membership(
-        visitor.runtime, visitor.some_relays(), WantMembership(body.invitee, operator)
-    )
+async def _check_unlisted(body: Offer, operator: bytes | None, visitor: Visit) -> None:
+    found = await ask_membership(visitor.runtime, visitor.some_relays(), WantMembership(body.key, operator))
     if found and found.barred:
         raise SetupError(_BANNED)
     if found and found.member:
@@ -224,12 +246,12 @@ async def _check_unlisted(body: Invite, operator: bytes | None, visitor: Visit) 
         raise SetupError("no relay says whether that node is a member already; try again")
 
 
-def _check_handed_on(body: Invite, given: int) -> None:
+def _check_handed_on(body: Offer, given: int) -> None:
     """Only a node's first invitation counts, and that may be someone else's."""
     if given < body.quota:
         raise SetupError(
             "that node is a member already, by an earlier invitation, so this one hands nothing on; "
-            f"founders grant more with: hearthnet network grant-quota {body.invitee.hex()} {body.quota}"
+            f"founders grant more with: hearthnet network grant-quota {body.key.hex()} {body.quota}"
         )
 
 

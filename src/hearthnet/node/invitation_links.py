@@ -1,5 +1,7 @@
 """One-use invitation links. Unlike other join links, each holds a secret: a key that is never sent."""
 
+import logging
+from collections.abc import Callable
 from contextlib import suppress
 
 from hearthnet.crypto.signing import SigningKey
@@ -11,6 +13,8 @@ from hearthnet.net.wire import Codec, Id, Record
 from hearthnet.node.errors import SetupError
 from hearthnet.node.members import ask_membership
 from hearthnet.node.visit import COMMIT_BLOCKS, Visit
+
+log = logging.getLogger(__name__)
 
 _LAPSES: dict[int, str] = {
     Lapse.USED: "has been used already",
@@ -36,49 +40,87 @@ class Ticket(Record):
         return encode_transaction(network, SigningKey(self.seed), Redeem(node, self.offer))
 
 
+def dated_offer(visitor: Visit, key: bytes, quota: int, seconds: float) -> Offer:
+    now = visitor.ledger.time
+    return Offer(key, now, now + round(seconds * 1000), quota)
+
+
 def issue(visitor: Visit, quota: int, seconds: float) -> Ticket:
-    key, ledger = SigningKey(visitor.runtime.random(32)), visitor.ledger
-    offer = Offer(key.id, ledger.time, ledger.time + round(seconds * 1000), quota)
-    return Ticket(key.seed, encode_transaction(ledger.roster.network, visitor.folder.key, offer))
+    key, network = SigningKey(visitor.runtime.random(32)), visitor.ledger.roster.network
+    body = dated_offer(visitor, key.id, quota, seconds)
+    return Ticket(key.seed, encode_transaction(network, visitor.folder.key, body))
 
 
 async def redeem(ticket: Ticket, visitor: Visit) -> None:
-    """Give the folder its invitation, unless relays say that the link has lapsed.
+    """Have the ledger keep the link for this node, and give the folder its invitation.
 
-    `--join` may be in the command of every start, so a link that was taken once stops no later one.
+    `--join` may be in the command of every start, so a link that has lapsed stops only the first.
     """
     folder, network = visitor.folder, visitor.ledger.roster.network
     invitation = ticket.invitation(network, folder.key.id)
     if not invitation_for(folder.key.id, network, invitation):
         raise SetupError("the link's invitation is damaged; ask for another")
-    # Guard: test_the_slower_of_two_friends_starts_again_with_its_command
-    if invitation == folder.invitation:
-        return
-    found = await _ask(visitor, ticket)
+    found = await _ask(visitor, invitation)
+    if found and not (found.member or found.barred or found.lapse):
+        with suppress(SetupError):  # A halted ledger may be waiting for this very node.
+            await visitor.catch_up()
+            visitor.ledger.submit(invitation)
+            found = await _await(visitor, invitation, lambda lapse: lapse != Lapse.NONE) or found
     if found and found.member:
         return
     if found and found.lapse in _LAPSES:
-        raise SetupError(
-            f"this invitation link {_LAPSES[found.lapse]}; ask for another, or leave out --join to start "
-            "without an invitation"
-        )
-    if found or not folder.invitation:
+        # Guard: test_the_slower_of_two_friends_starts_again_with_its_command
+        if invitation == folder.invitation:
+            return
+        _refuse(visitor, found.lapse)
+    elif found or not folder.invitation:
         folder.write_invitation(invitation)
+        if not (found and found.lapse == Lapse.KEPT):
+            log.warning(
+                "The ledger has not taken this link yet. Until it lists this node, anyone can use it."
+            )
 
 
-async def revoke_all(visitor: Visit) -> None:
-    """No roster shows a revocation, so relays are asked about a link that is made for the purpose."""
+async def check(visitor: Visit) -> None:
+    """Say if the invitation that was made for this node has lapsed."""
+    found = await _ask(visitor, visitor.folder.invitation)
+    if found and not found.member and found.lapse in (Lapse.REVOKED, Lapse.EXPIRED):
+        _refuse(visitor, found.lapse)
+
+
+def _refuse(visitor: Visit, lapse: int) -> None:
+    words = f"invitation link {_LAPSES[lapse]}"
+    if not visitor.folder.store_path.exists():
+        raise SetupError(f"this {words}; ask for another, or leave out --join to start without an invitation")
+    log.warning("This %s, so the node starts without it.", words)
+
+
+async def revoke_all(visitor: Visit) -> bool:
+    """False if the node is no member, and so has made no invitation.
+
+    No roster shows a revocation, so relays are asked about a link that is made for the purpose.
+    """
     await visitor.catch_up()
-    ledger, sample = visitor.ledger, issue(visitor, 0, 0)
+    ledger, node = visitor.ledger, visitor.folder.key.id
+    sample = issue(visitor, 0, 0).invitation(ledger.roster.network, node)
     visitor.submit(Revoke(ledger.time))
+    if await _await(visitor, sample, lambda lapse: lapse == Lapse.REVOKED):
+        return True
+    if (found := await _ask(visitor, sample)) and not found.member:
+        return False
+    raise SetupError("the ledger did not take the revocation; try again")
+
+
+async def _await(visitor: Visit, invitation: bytes, is_done: Callable[[int], bool]) -> Membership | None:
+    """Ask after each of the next few blocks, until what was submitted has had its effect."""
+    ledger = visitor.ledger
     for height in range(ledger.height, ledger.height + COMMIT_BLOCKS):
         await visitor.commits(lambda _: ledger.height > height)  # noqa: B023 (it is awaited at once)
-        if (found := await _ask(visitor, sample)) and found.lapse == Lapse.REVOKED:
-            return
-    raise SetupError("the ledger did not take that; give the folder of the member that made the links")
+        if (found := await _ask(visitor, invitation)) and is_done(found.lapse):
+            return found
+    return None
 
 
-async def _ask(visitor: Visit, ticket: Ticket) -> Membership | None:
-    node = visitor.folder.key.id
-    question = WantMembership(node, invitation=ticket.invitation(visitor.ledger.roster.network, node))
+async def _ask(visitor: Visit, invitation: bytes) -> Membership | None:
+    question = WantMembership(visitor.folder.key.id, visitor.folder.operator.id, invitation)
     return await ask_membership(visitor.runtime, visitor.some_relays(), question)

@@ -19,7 +19,7 @@ from hearthnet.ledger.follow import checkpoints, disk, marks
 from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.state.founding import GenesisError, check_genesis
-from hearthnet.ledger.state.transactions import Invite, well_formed
+from hearthnet.ledger.state.transactions import Invite, Offer, well_formed
 from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT, named_proxies, proxy_for
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sqlite_file import StoreError
@@ -225,8 +225,10 @@ def _is_outdated(head: Head, dates: list[int]) -> bool:
 def _check_invitation(folder: Folder, invitation: bytes) -> None:
     if not (found := well_formed(invitation)):
         raise SetupError("the join file's invitation is damaged; ask for another")
-    if not isinstance(found.body, Invite) or found.body.invitee != folder.key.id:
-        raise SetupError(
-            f"the join file invites another node than the one in {folder.path}; "
-            f"give that node's --dir, or have a member run: hearthnet network invite {folder.key.id.hex()}"
-        )
+    match found.body:
+        case Invite(invitee) | Offer(invitee) if invitee == folder.key.id:
+            return
+    raise SetupError(
+        f"the join file invites another node than the one in {folder.path}; "
+        f"give that node's --dir, or have a member run: hearthnet network invite {folder.key.id.hex()}"
+    )

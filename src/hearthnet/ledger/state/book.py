@@ -51,6 +51,8 @@ _HANDLERS: dict[type, Callable[[Draft, bytes, Any], None]] = {
     tx.Renew: membership.renew,
     tx.Leave: membership.leave,
     tx.Invite: membership.invite,
+    tx.Offer: membership.invite,
+    tx.Redeem: invitations.redeem,
     tx.Revoke: membership.revoke,
     tx.Decree: votes.cast,
     tx.Finding: court.hear,

@@ -93,7 +93,9 @@ class Account(Record, gc=False):
     links: tuple[bytes, ...] = ()
     """The keys of its invitation links that have been used."""
     revoked: int = 0
-    """The time of the block that took its last `Revoke`."""
+    """The time of the block that took its operator's last `Revoke`."""
+    kept: tuple[bytes, ...] = ()
+    """Digests of its invitations that are paid for, and whose nodes have yet to join."""
 
 
 Hosts = list[tuple[Node, Account]]

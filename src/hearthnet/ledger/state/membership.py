@@ -32,6 +32,7 @@ from hearthnet.ledger.state.transactions import (
     Invite,
     Join,
     Leave,
+    Offer,
     Renew,
     Revoke,
 )
@@ -119,20 +120,23 @@ def leave(draft: Draft, signer: bytes, body: Leave) -> None:
             unlist_relays(draft, [node][: _expirable_relays(draft)])
 
 
-def invite(draft: Draft, signer: bytes, body: Invite) -> None:
+def invite(draft: Draft, signer: bytes, body: Invite | Offer) -> None:
     """Make a listed host a member. A node that isn't listed brings its invitation in its `Join`."""
-    invitation = invitations.Invitation(signer, body.invitee, body.quota)
-    if body.invitee in draft.roster.nodes and invitations.is_good(draft, invitation):
+    invitee, link = (body.key, body) if isinstance(body, Offer) else (body.invitee, None)
+    invitation = invitations.Invitation(signer, invitee, body.quota, link)
+    if invitee in draft.roster.nodes and invitations.is_good(draft, invitation):
         invitations.spend(draft, invitation)
-        _staff(draft, body.invitee)
+        _staff(draft, invitee)
 
 
 def revoke(draft: Draft, signer: bytes, body: Revoke) -> None:
-    """Void a member's invitation links. It has an effect at most once a block, so these can't fill one."""
+    """Void an operator's invitations. It has an effect at most once a block, so these can't fill one."""
     if (node := draft.record(signer)) and node.member:
         last = draft.accounts[signer].revoked
         if timely(draft, body.time, last) and last < draft.time:
-            draft.amend(signer, revoked=draft.time)
+            for each in draft.run_by(node.operator):
+                if each.member:
+                    draft.amend(each.id, revoked=draft.time)
 
 
 def timely(draft: Draft, time: int, last: int) -> bool:

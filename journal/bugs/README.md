@@ -74,6 +74,7 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [Invitations admitted people after they were revoked or used](revoked-and-used-invitations-still-admitted.md)
 - [Three relays of 34 got a quorum, and two a third](small-trees-took-the-committee.md)
 - [Relays that joined late changed the next committee](late-joins-changed-the-draw.md)
 - [A leaver's seats can pass to a relay that is down](a-leavers-seats-pass-to-a-relay-that-is-down.md)

@@ -25,7 +25,7 @@ Leads that proved to be bugs have their own pages.
 | Gateway | Among six people, with a relay down and the entries at their limit, 3 of 209 plain streams ended as `answer_unchecked` after about 40 s (seen) |
 | Ledger | `recover` prints nothing while it fetches hand-overs, and if that stalls it may ask again for an old forfeit |
 | Real models | On crowded cores, five honest hosts in a row were called late while continuing an answer under a pattern (seen) |
-| Founders | `expel` has no guard against halting the ledger. `invite` may pick a founder's later relay, which has no quota. A read-only `config.toml` stops a host that must save `model` |
+| Founders | `expel` has no guard against halting the ledger. A read-only `config.toml` stops a host that must save `model` |
 | Real models | Where a model has one host, a schema that breaks in mid-answer may still end as `no_verified_host` |
 | Refusals | One `no_relays` was untrue in a record of 24,889 queries, and three tries didn't repeat it (seen) |
 | Real models | The self-test's process outlives a host that is terminated meanwhile, until its test ends (10 s seen) |

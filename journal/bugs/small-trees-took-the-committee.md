@@ -14,3 +14,10 @@ K8. Found by an independent tester, a model, and released in 0.5.0 as a trade-of
 
 **Tests.** `tests/ledger/test_committee_bounds.py`, and two that were expected to fail: `test_three_relays_of_new_trees_get_no_quorum_beside_a_large_tree` and
 `test_two_founders_with_one_relay_each_have_no_third_beside_a_large_tree`.
+
+**On real processes,** with epochs of 20 s, the small trees' relays were killed once the seats had settled. Each shape ran once on each release.
+
+| Relays by tree | Killed | Their seats in 0.5.0 | Blocks in the next 45 s | Their seats now | Blocks |
+|---|---|---|---|---|---|
+| 31, 1, 1, 1 | 3 | 63 of 94 | 0 | 3 of 16 | 21 |
+| 21, 1, 1, 1 | 2 | 29 of 64 | 0 | 2 of 10 | 22 |

@@ -76,6 +76,10 @@ def test_a_link_is_spent_by_the_first_command_that_takes_it(tmp_path, net):
     with friend.running("host", "--http", friend.http):
         said = second.run("network", "invite", friend.status()["id"], "--dir", net.relays[2].dir)
         assert "a member already" in said
+    # It stops no host that has run.
+    for join in (second.join, ("--join", file)):
+        with second.running("host", *join):
+            assert second.status()["ready"]
 
 
 def test_one_with_a_host_and_a_relay_invites_from_either_and_revokes_for_both(tmp_path, net):

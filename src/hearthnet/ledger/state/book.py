@@ -14,7 +14,7 @@ from typing import Any
 
 from msgspec.structs import astuple, replace
 
-from hearthnet.ledger.records import Genesis, Node, Standing
+from hearthnet.ledger.records import Genesis, Node, Role, Standing
 from hearthnet.ledger.roster import IMAGE, Change, Judged, Listed, Rekeyed, Roster, RosterImage
 from hearthnet.ledger.state import (
     ageing,
@@ -120,6 +120,11 @@ class Book:
     def record(self, node: bytes) -> Node | None:
         """Listed or away."""
         return self._draft(self._registers.time).record(node)
+
+    def member_hosts(self) -> int:
+        """How many are not dropped, listed or away. It walks every account."""
+        nodes = self._known(self._tables.accounts)
+        return sum(it.member and it.role is Role.HOST and it.standing is not Standing.DROPPED for it in nodes)
 
     def has_member(self, node: bytes) -> bool:
         record = self.record(node)

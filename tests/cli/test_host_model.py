@@ -21,5 +21,5 @@ def test_a_host_takes_its_model_from_a_halted_ledger_which_may_be_waiting_for_it
 
     visitor = SimpleNamespace(ledger=SimpleNamespace(roster=roster), catch_up=catch_up)
     assert asyncio.run(_find_model(STANDIN_SMALL.name, visitor)) == STANDIN_SMALL
-    with pytest.raises(SetupError, match="halted"):
+    with pytest.raises(SetupError, match=f"halted\n.*--model.*{STANDIN_SMALL.name}"):
         asyncio.run(_find_model("unknown", visitor))

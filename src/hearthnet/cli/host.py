@@ -29,10 +29,13 @@ async def _find_model(name: str, visitor: Visit) -> Model:
     if name and name not in roster.models:
         try:
             await visitor.catch_up()
-        except SetupError:
+        except SetupError as error:
             # A halted ledger may be waiting for this very host, and its last roster is certified too.
             if name not in roster.models:
-                raise
+                known = ", ".join(roster.models) or "none"
+                raise SetupError(
+                    f"{error}\nThis host knows no model {name}. For --model it knows: {known}"
+                ) from error
     if name not in roster.models:
         raise SetupError(f"choose one of this network's models with --model: {', '.join(roster.models)}")
     return roster.models[name]

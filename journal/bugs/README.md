@@ -74,6 +74,18 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A chat of one assistant's message was read raw](a_lone_assistant_message_is_read_raw.md)
+- [A field was dropped beside its twin](a_field_is_dropped_beside_its_twin.md)
+- [A damaged embedding model gave wrong vectors](damaged_embedding_model_gives_wrong_vectors.md)
+- [In Ollama's API, tool results went to the wrong calls](ollama_tool_results_are_swapped.md)
+- [Ollama's own client took a cut stream for a whole one](ollama_shows_a_cut_stream_as_complete.md)
+- [JSON mode answered with its own schema](json_mode_answers_with_its_own_schema.md)
+- [JSON mode garbled Granite's keys](json_mode_garbles_keys.md)
+- [A command reached another node than the one it named](pause_stops_another_host.md)
+- [No node started on conda-forge's older Pythons](no_node_starts_on_older_conda_pythons.md)
+- [On Python 3.14, one failed stat erased a node's settings](failed_stat_erases_settings_on_python_3_14.md)
+- [An empty variable switched the proxy off](empty_variable_switches_the_proxy_off.md)
+- [A failed start made a private gateway public](failed_start_makes_a_private_gateway_public.md)
 - [Invitations admitted people after they were revoked or used](revoked-and-used-invitations-still-admitted.md)
 - [Three relays of 34 got a quorum, and two a third](small-trees-took-the-committee.md)
 - [Relays that joined late changed the next committee](late-joins-changed-the-draw.md)

@@ -1,5 +1,7 @@
 """Whose word stops a ledger that has lost a verdict, how relays find the proof, and how founders end it."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -11,7 +13,7 @@ from hearthnet.ledger.follow.leap import Leap
 from hearthnet.ledger.follow.messages import MESSAGES, Branch
 from hearthnet.ledger.follow.receipts import MAX_SHOWN
 from hearthnet.ledger.records import Parameters
-from hearthnet.ledger.state.transactions import Invite, encode_transaction
+from hearthnet.ledger.state.transactions import Invite, Offer, Redeem, Revoke, encode_transaction
 from hearthnet.net.runtime import PeerError
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
@@ -263,6 +265,23 @@ def test_a_stranger_vouches_only_with_an_invitation_that_is_good(inviter, invite
     invitation = encode_transaction(network_name or rig.genesis.network(), key, Invite(key_of(invitee, 0).id))
     block = vouched(rig, key_of("guest", 0), certified(rig, with_a_verdict(last), founding))
     assert stops(rig, replace(block, voucher=replace(block.voucher, invitation=invitation))) is counts
+
+
+@pytest.mark.parametrize("inviter", ["host", "relay"])
+@pytest.mark.parametrize("fate", ["unused", "kept", "used", "revoked"])
+def test_a_link_vouches_for_no_one_once_another_has_used_it_or_it_is_revoked(inviter, fate):
+    rig = network().start().run(12)
+    founding, ledger, guest = list(rig.relays), rig.relays[0].ledger, key_of("guest", 0)
+    last, member, link = ledger.head, key_of(inviter, 0), key_of("link", 0)
+    sign = partial(encode_transaction, rig.genesis.network())
+    offer = sign(member, Offer(link.id, ledger.time, ledger.time + 600_000, 0))
+    own, anothers = (sign(link, Redeem(node.id, offer)) for node in (guest, key_of("friend", 0)))
+    if fate != "unused":
+        ledger.submit({"kept": own, "used": anothers, "revoked": sign(member, Revoke(ledger.time))}[fate])
+    assert all(leased(rig.go([rig.invite_relay()]).run(60).relays))
+    block = vouched(rig, guest, certified(rig, with_a_verdict(last), founding))
+    heard = stops(rig, replace(block, voucher=replace(block.voucher, invitation=own)))
+    assert heard is (fate in ("unused", "kept"))
 
 
 @pytest.mark.parametrize(("lost", "handovers"), [(True, 0), (True, 2), (False, 2)])

@@ -36,7 +36,7 @@ from hearthnet.ledger.follow.messages import (
 from hearthnet.ledger.follow.witness import is_authentic, link_subject, receipt_subject, testimony_subject
 from hearthnet.ledger.records import Role
 from hearthnet.ledger.roster import judging
-from hearthnet.ledger.state.invitations import invitation_for
+from hearthnet.ledger.state.invitations import Lapse, invitation_for
 from hearthnet.net.runtime import Link, Runtime
 from hearthnet.net.store import Store
 from hearthnet.net.wire import encode
@@ -401,8 +401,13 @@ class Witnesses:
 
         One place of quota can sign any number of invitations, so such a host is never counted in a tally.
         """
-        found = invitation_for(voucher.host, self._chain.roster.network, voucher.invitation)
-        return found is not None and (self._is_member(found[0]) or self._chain.book.may_invite(found[0]))
+        book = self._chain.book
+        found = invitation_for(voucher.host, book.roster.network, voucher.invitation)
+        lapse = book.lapse(voucher.host, voucher.invitation)
+        # One that has expired still counts, since the lost blocks may have spent it in time.
+        if not found or lapse in (Lapse.USED, Lapse.REVOKED):
+            return False
+        return lapse is Lapse.KEPT or self._is_member(found.inviter) or book.may_invite(found.inviter)
 
     def _is_later(self, block: Branch) -> bool:
         return _may_follow(self._chain.head, block.head) and commits(self._chain.committee, block)

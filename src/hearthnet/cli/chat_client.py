@@ -6,6 +6,7 @@ import re
 from collections.abc import Generator, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from threading import Event, Thread
 from typing import Any
 
 from hearthnet.cli.terminal import note, printable
@@ -13,6 +14,7 @@ from hearthnet.node.client import meant_for, request
 
 # An answer may take any time: the gateway keeps its deadline. All else waits at most for a page of verdicts.
 _QUICK_SECONDS = 15.0
+_WATCH_SECONDS = 1.0
 
 # Small models ramble at the API's default of 1.
 TEMPERATURE = 0.5
@@ -48,6 +50,8 @@ class _Turn:
     """No verdict up to this time counts against it."""
     ban: str = ""
     """What became of one of its hosts, for wrong answers."""
+    current: bool = True
+    """Whether it came after the last /new."""
 
 
 class Chat:
@@ -67,15 +71,17 @@ class Chat:
         note(f"Chatting with {self.model}. {_HELP}")
         while True:
             try:
-                question = input("\n> ").strip()
+                with self._watching_audits():
+                    question = input("\n> ").strip()
             except (EOFError, KeyboardInterrupt):
                 print()
-                return
+                break
             try:
                 if question in ("/exit", "/quit"):
-                    return
+                    break
                 if question == "/new":
-                    self._turns.clear()
+                    for turn in self._turns:
+                        turn.current = False
                 elif re.fullmatch(r"/[a-z?]*", question):
                     note(_HELP)
                 elif question:
@@ -84,12 +90,33 @@ class Chat:
                 note(f"FAILED: {error}")
             except KeyboardInterrupt:
                 note("Stopped. This answer is left out of the conversation.")
+        try:
+            self._forget_disproved()
+        except ChatError as error:
+            note(f"The last answers may have been disproved since: {error}")
+
+    @contextmanager
+    def _watching_audits(self) -> Iterator[None]:
+        """The user may act on an answer without asking again. Only the watcher has the turns meanwhile."""
+
+        def watch() -> None:
+            while any(turn.audit == "pending" for turn in self._turns) and not done.wait(_WATCH_SECONDS):
+                with suppress(ChatError):
+                    self._forget_disproved()
+
+        done = Event()
+        (watcher := Thread(target=watch, daemon=True)).start()
+        try:
+            yield
+        finally:
+            done.set()
+            watcher.join()
 
     def ask(self, question: str) -> None:
         began = self._get("/hearthnet/network")["ledger_time"]
         self._forget_disproved()
         messages = list(self._system)
-        for turn in self._turns:
+        for turn in (each for each in self._turns if each.current):
             messages += [
                 {"role": "user", "content": turn.question},
                 {"role": "assistant", "content": turn.answer},
@@ -151,8 +178,9 @@ class Chat:
                     turn.ban = ban["standing"]
 
     def _choose_model(self, wanted: str | None) -> str:
-        names = [str(model["id"]) for model in self._get("/v1/models")["data"]]
-        if wanted in names or (wanted is None and len(names) == 1):
+        listed = self._get("/v1/models")["data"]
+        names = list(dict.fromkeys(str(each["display_name"]) for each in listed))  # An alias has its model's.
+        if any(each["id"] == wanted for each in listed) or (wanted is None and len(names) == 1):
             return wanted or names[0]
         raise ChatError(
             f"choose one of the network's models with --model: {', '.join(names) or 'it has none'}"

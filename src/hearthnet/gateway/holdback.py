@@ -32,7 +32,7 @@ _TEX = r"""
     | (?:declare|html)[a-z]
 """
 _DIAGRAM = "mermaid"
-_DIAGRAM_LABEL = rf"[ \t]{{0,4}} [\w+\#.-]{{0,24}}? {_DIAGRAM}"
+_ACTIVE_LABEL = rf"[ \t]{{0,4}} [\w+\#.-]{{0,24}}? (?: {_DIAGRAM} | www\. )"
 
 
 def _any_of(*texts: str) -> str:
@@ -52,14 +52,14 @@ _TRIGGER = rf"""
     | &\# | &bsol  # The same, where formulas are looked for after Markdown has been read.
     | (?: [!<] | {_BEGUN} ) {_INVISIBLE}  # Any of the above, once a client has dropped what is invisible.
     | (?: :/? | (?<=[\]w]) ) {_INVISIBLE}
-    | {_FENCE} (?: (?! {_LABEL} \n ) | (?= {_DIAGRAM_LABEL} ) )  # A diagram can embed images.
+    | {_FENCE} (?: (?! {_LABEL} \n ) | (?= {_ACTIVE_LABEL} ) )  # A diagram can embed images.
     | [\x00-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f] | \r(?!\n)  # Some programs delete these, and join what is left.
     | \\u00[0-7] | [!<]\\[bfru] | (?<=\]) \\[bfru]  # Any of the above, once a client has decoded JSON.
 """
 # The end of a piece that the next one may turn into a trigger, or into a tag that is let through.
 _UNDECIDED = rf"""
     [!\r] | [!<:]\\ | :/ | `{{1,3}} | ~{{1,3}} | :{{1,3}} | \\u0{{1,2}} | {_BEGUN}
-    | {_FENCE} (?! {_DIAGRAM_LABEL} ) {_LABEL}
+    | {_FENCE} (?! {_ACTIVE_LABEL} ) {_LABEL}
     | {_beginnings(THINK, END_THINK, *_LINE_BREAKS)}
 """
 # Extensions read attributes from braces. An operator that follows a space is none.

@@ -3,6 +3,7 @@
 import io
 import subprocess
 import sys
+import threading
 
 import pytest
 from msgspec.structs import replace
@@ -200,3 +201,25 @@ resource.setrlimit = lambda *limit: calls.append(limit)
 main(["chat", "--url", sys.argv[1], "Hi"])
 sys.exit((resource.RLIMIT_CORE, (0, 0)) not in calls)"""
     assert subprocess.run([sys.executable, "-c", program, front.url], check=False).returncode == 0
+
+
+@pytest.mark.parametrize("last", [["/exit"], ["/new", "/exit"], []], ids=["exit", "new", "at the prompt"])
+def test_the_last_answer_is_flagged_without_another_question(front, monkeypatch, last):
+    def user():
+        front.play("bad", doubtful := complete(audit=AuditState.PENDING))
+        yield "one"
+        doubtful.audit = AuditState.FAILED
+        yield from last
+        assert flagged.wait(30)
+        raise EOFError
+
+    lines, flagged = user(), threading.Event()
+    monkeypatch.setattr("builtins.input", lambda prompt: next(lines))
+    monkeypatch.setattr(chat_client, "note", lambda text: "'one' wrong" in text and flagged.set())
+    Chat(front.url, "", None, None, audit=False).converse()
+    assert flagged.is_set()
+
+
+def test_an_alias_is_not_taken_for_a_second_model(open_front):
+    front = open_front(aliases=("gpt-4o=standin",))
+    assert main(["chat", "--url", front.url, "Hi"]) == 0

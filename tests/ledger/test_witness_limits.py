@@ -11,7 +11,7 @@ from hearthnet.ledger.follow.blocks import Charter, Kind
 from hearthnet.ledger.follow.messages import MESSAGES, Branch, Parts, Proposal, Vote
 from hearthnet.ledger.roster import Carried
 from hearthnet.ledger.state import usual
-from hearthnet.ledger.state.transactions import Decree, Invite, Join, Order, Shrink, encode_transaction
+from hearthnet.ledger.state.transactions import Decree, Expel, Invite, Join, Order, Shrink, encode_transaction
 from tests.ledger.cluster_rig import restart
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
@@ -365,3 +365,13 @@ def test_a_snapshot_with_an_old_waiver_waits_for_witnesses(days, resumes):
     roll_back(wait_days(rig, days), old, [])
     assert leased(rig.run(60).relays) == [resumes] * 4
     assert resumes or all(leased(waive(rig, rig.relays).relays))
+
+
+@pytest.mark.parametrize(("expelled", "returning", "resumes"), [(6, 4, True), (6, 1, False), (9, 1, False)])
+def test_expelled_hosts_are_not_awaited_as_witnesses(expelled, returning, resumes):
+    """One host of the ten may collude, so its word alone is never enough."""
+    rig = network().start().run(12)
+    for node in rig.hosts[:expelled]:
+        carry(rig, Expel(node.host_key.id))
+    rig.stop(rig.hosts[expelled + returning :])
+    assert resumes_after_a_cut(rig.run(10)) == resumes

@@ -2,7 +2,8 @@
 
 Invariants:
 1. Seats that have all restarted resume only once over two fifths of the peak have signed, for a nonce drawn
-   since the restart, that they know no later block. No relay can forge or replay that.
+   since the restart, that they know no later block. No relay can forge or replay that. Where so many have
+   been dropped that fewer members are left, it is two fifths of those.
 2. One later certified head, from anyone, keeps them waiting, even if they had resumed.
 3. A head names its verdicts and the hand-over before it, and relays keep both for good. So one of another
    branch is known at any age. Keys of long ago could sign one, so a member host must vouch for it, and it
@@ -37,6 +38,7 @@ from hearthnet.ledger.follow.witness import is_authentic, link_subject, receipt_
 from hearthnet.ledger.records import Role
 from hearthnet.ledger.roster import judging
 from hearthnet.ledger.state.invitations import Lapse, invitation_for
+from hearthnet.ledger.thresholds import colluders_among
 from hearthnet.net.runtime import Link, Runtime
 from hearthnet.net.store import Store
 from hearthnet.net.wire import encode
@@ -110,6 +112,7 @@ class Witnesses:
         self._inquirers: TTLCache[bytes, Inquiry] = TTLCache(MAX_INQUIRERS, INQUIRY_SECONDS, runtime.now)
         self._sought: TTLCache[_Search, bool] = TTLCache(MAX_SOUGHT, SOUGHT_SECONDS, runtime.now)
         """Whether each is still unanswered."""
+        self._counted: tuple[Head | None, int] = None, 0
         self.restart()
 
     def restart(self) -> None:
@@ -326,11 +329,19 @@ class Witnesses:
         # Without it: if self._waived:
         if self._waived and abs(self._runtime.wall() - self._waived / 1000) < WAIVER_SECONDS:
             return 0
-        roster = self._chain.roster
+        roster, able = self._chain.roster, self._able_hosts()
         # Guard: test_last_nights_hosts_do_not_speak_for_those_of_the_day
         # Without it: hosts = len(present)
-        hosts = max(roster.peak, len(present))
-        return max(0, max(enough_of(hosts), roster.needed) - len(level))
+        hosts = max(min(roster.peak, able), len(present))
+        # However many have been dropped, colluders alone must not be enough.
+        fewest = min(roster.peak, colluders_among(roster.peak) + 1)
+        return max(0, max(enough_of(hosts), min(roster.needed, able), fewest) - len(level))
+
+    def _able_hosts(self) -> int:
+        """How many could testify. The peak still counts those that have been dropped since."""
+        if self._counted[0] != self._chain.head:
+            self._counted = self._chain.head, self._chain.book.member_hosts()
+        return self._counted[1]
 
     def _question(self, link: Link, inquiry: Inquiry) -> None:
         seat, nonce, lately = inquiry.seat, inquiry.nonce, self._lately.setdefault(link, {})

@@ -95,6 +95,7 @@ def test_a_refused_address_is_named_with_its_remedy(tmp_path, dns, host):
         *("10.0.0.1", "169.254.1.1", "100.64.0.1", "0.0.0.0", "224.0.0.1"),
         *("::1", "fe80::1", "fd00::1", "fec0::1", "::10.0.0.1", "64:ff9b::a00:1", "2002:a00:1::1"),
         *("64:ff9b:1::a00:1", "::ffff:0:a00:1"),
+        *("64:ff9b:1:a00:0:100:102:304", "64:ff9b:1:10a:0:1:102:304", "64:ff9b:1:101:a:0:102:304"),
     ],
 )
 def test_each_kind_of_private_address_is_known(host):
@@ -107,8 +108,8 @@ def test_each_kind_of_private_address_is_known(host):
     [
         ([PUBLIC, PUBLIC, PUBLIC, PRIVATE], False),
         ([PUBLIC, PUBLIC, PRIVATE, PRIVATE], True),
-        ([None, None, None, PRIVATE], True),
-        ([None, None, None, PUBLIC], False),
+        ([None, None, PRIVATE, PRIVATE], True),
+        ([None, PUBLIC, PUBLIC, PUBLIC], False),
     ],
 )
 def test_the_founders_names_decide_once(tmp_path, dns, addresses, private):
@@ -120,6 +121,19 @@ def test_the_founders_names_decide_once(tmp_path, dns, addresses, private):
             result = await dial(started(founded_at(tmp_path, hosts)), f"{PRIVATE}:{port}")
             assert result == (private or PRIVATE_ADDRESS)
             dns.update(dict.fromkeys(hosts, PUBLIC if private else PRIVATE))
+
+    with_relay(scene)
+
+
+@pytest.mark.parametrize(("first", "later"), [(PRIVATE, PUBLIC), (PUBLIC, PRIVATE)])
+def test_one_founders_name_decides_only_until_the_next_start(tmp_path, dns, first, later):
+    hosts = [f"relay{number}.test" for number in range(4)]
+
+    async def scene(port, far):
+        for found, address in (hosts[:1], first), (hosts[1:], later):
+            dns.update(dict.fromkeys(found, address))
+            result = await dial(started(founded_at(tmp_path, hosts)), f"{PRIVATE}:{port}")
+            assert result == (address == PRIVATE or PRIVATE_ADDRESS)
 
     with_relay(scene)
 

@@ -3,7 +3,7 @@
 A relay lists whatever address it likes, and could so aim other nodes at machines behind their firewalls.
 But a network on one machine or one LAN must work. So the founding relays' addresses decide: the network is
 private if one of them is a private IP address, or if half of the names that can be looked up lead to one.
-Whoever owns a name can change it, so that decision is made once.
+Whoever owns a name can change it, so that decision is kept, unless the names that failed could overturn it.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ _CARRIERS = [
     IPv6Network(prefix)
     for prefix in ("::/96", "::ffff:0:0/96", "::ffff:0:0:0/96", "64:ff9b::/96", "64:ff9b:1::/48")
 ]
+_LOCAL_NAT64 = _CARRIERS[-1]
 
 
 def public_part(found: Found) -> Found:
@@ -25,6 +26,10 @@ def public_part(found: Found) -> Found:
 
 def _is_public(address: IPv4Address | IPv6Address) -> bool:
     if isinstance(address, IPv6Address):
+        # Under a prefix of 48, 56 or 64 bits the address lies around the ninth byte (RFC 6052).
+        if address in _LOCAL_NAT64 and any(address.packed[8:12]):
+            rest = address.packed[6:8] + address.packed[9:]
+            return all(_is_public(IPv4Address(rest[start : start + 4])) for start in (0, 1, 2, 5))
         if any(address in carrier for carrier in _CARRIERS):
             return _is_public(IPv4Address(address.packed[-4:]))
         if address.is_site_local or (address.sixtofour and not _is_public(address.sixtofour)):
@@ -44,6 +49,7 @@ class Scope:
         self.named = named
         self._founders = founders
         self._save = save
+        self._saved = False
         self._private = private
         literals = [literal(founder) for founder in founders]
         if any(found and not public_part(found) for found in literals):
@@ -70,6 +76,12 @@ class Scope:
         ended = [answer.result() for answer in self._answers if answer.done()]
         public = sum(bool(public_part(found)) for found in ended)
         private, left = sum(map(bool, ended)) - public, len(self._answers) - len(ended)
-        if self._private is None and (private >= max(1, public + left) or public > private + left):
+        if self._private is None and _is_decided(private, public, left):
             self._private = private >= public
-            self._save(self._private)
+        if not self._saved and _is_decided(private, public, len(self._answers) - private - public):
+            self._saved = True
+            self._save(private >= public)
+
+
+def _is_decided(private: int, public: int, unknown: int) -> bool:
+    return private >= max(1, public + unknown) or public > private + unknown

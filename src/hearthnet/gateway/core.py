@@ -27,10 +27,12 @@ from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
 from hearthnet.overlay.beat import Beat
 from hearthnet.overlay.client.checkup import OTHERS_ANSWER
+from hearthnet.overlay.client.choice import entry_secret
 from hearthnet.overlay.client.core import Client
 from hearthnet.overlay.client.named import NamedEntries
 from hearthnet.overlay.client.recent import Recent
 from hearthnet.overlay.client.register import Register
+from hearthnet.overlay.lull import Lull
 from hearthnet.overlay.scouts import LedgerLinks, Scouts
 from hearthnet.overlay.wire.messages import MAX_WAIT
 from hearthnet.routing.core import Router
@@ -80,7 +82,7 @@ class Gateway:
         self.places = MAX_OPEN_QUERIES
         self.ledger = Follower(runtime, genesis, store, rests=True)
         named = NamedEntries(entries, genesis, store) if entries else None
-        secret, recent = key.derive(b"entries"), Recent(runtime, store)
+        secret, recent = entry_secret(key), Recent(runtime, store)
         self.client = Client(runtime, self.ledger, secret, LedgerLinks(self.ledger), named, recent)
         self.client.register = register or Register(runtime, store, key, recent.used_before)
         self.auditor = Auditor(runtime, self.ledger, self.client)
@@ -111,6 +113,7 @@ class Gateway:
         """How many verdicts the queries have been told of, and the ledger's time then."""
         self.ledger.rest.allowed = lambda: not self.unfinished and self.ready
         self.ledger.watch(self._on_advance)
+        Lull(self.ledger, self.client)
         if not entries:
             Scouts(runtime, self.ledger, lambda: self.client.connected, secret)
 

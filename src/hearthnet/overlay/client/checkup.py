@@ -5,7 +5,8 @@ share under its path's key, so no relay can claim to have carried one.
 
 1. When several hosts in a row go unheard, or the only linked entry turns us away, the entries in use are
    tested. One reply ends the checkup.
-2. If there is none, or no entry is linked at all, every candidate is linked, and all are tested at once.
+2. If there is none, or no entry is linked at all, every candidate is linked, and all are tested at once. So
+   they are if the entries have no new blocks, and another candidate has.
 3. An entry loses its place only if it carried nothing while another carried half. So an outage of hosts or of
    our own link moves nothing, and nor do a few hosts and doors that choose whom they answer.
 """
@@ -38,6 +39,8 @@ UNLINKED_SECONDS = 2.0
 # redialled. The test begins sooner if every candidate has been heard, or has failed a dial that began later.
 LINKING_SECONDS = 8.0
 LOOK_SECONDS = 0.25
+# How long the candidates have to bring a newer block and a lease: a dial, and a few blocks.
+NEWS_SECONDS = 6.0
 # Tests add to the relays' load. So their word that they are congested is believed for this long, and the rest
 # after a checkup doubles for as long as no host is heard.
 CONGESTED_SECONDS = 15.0
@@ -53,6 +56,7 @@ class _Cause(Enum):
     UNHEARD = auto()
     UNLINKED = auto()
     ON_STANDBYS = auto()
+    STALE = auto()
 
 
 class _Since:
@@ -121,6 +125,14 @@ class Checkup:
         if len(self._board.entries.usable()) == 1:
             self._test_entries()
 
+    def stale(self) -> None:
+        """No block has come for long. The ledger may have halted, or the entries be cut off from it."""
+        entries = self._board.entries
+        if not self._cause and entries.has_others:
+            self._begin(_Cause.STALE)
+            entries.link_all(True)
+            self._await_news(self._board.ledger.height)
+
     def link_lost(self) -> None:
         if not self._cause:
             self._plan()
@@ -169,6 +181,15 @@ class Checkup:
             self._end()
         else:
             self._link_all()
+
+    def _await_news(self, height: int) -> None:
+        ledger = self._board.ledger
+        if ledger.height > height and ledger.leased():
+            self._link_all()
+        elif self._runtime.now() < self._began + NEWS_SECONDS:
+            self._then(LOOK_SECONDS, partial(self._await_news, height))
+        else:
+            self._end()
 
     def _link_all(self) -> None:
         entries = self._board.entries

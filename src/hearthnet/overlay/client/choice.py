@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence, Set
 
 from hearthnet.crypto.hashing import digest
+from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.jury import sitting
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.refusals import lack_of_readers
@@ -19,6 +20,11 @@ from hearthnet.ledger.thresholds import MAX_ENTRIES, most_barred
 
 # An entry, and a middle that is also the door. Each share is sealed to its host, so one path may carry both.
 PATH_OPERATORS = 2
+
+
+def entry_secret(key: SigningKey) -> bytes:
+    """A gateway's, for `rank`."""
+    return key.derive(b"entries")
 
 
 def rank(secret: bytes, relay: bytes) -> bytes:

@@ -5,6 +5,7 @@ It works whether or not the node is running. The exit status is 1 if any check f
 
 import argparse
 import os
+import shlex
 import shutil
 import socket
 from collections.abc import Callable
@@ -32,6 +33,9 @@ from hearthnet.relay.checkup import Reach, check_reach
 _WANTED_DISK_BYTES = 200 << 20
 # A head reaches this machine up to about a second after it was stamped.
 _TRAVEL_SECONDS = 1.0
+_UNTESTED = """\
+  skip  its network: relays would see the address that your gateway's `proxy` or `entries` hides
+        To test it anyway: hearthnet doctor --dir {}"""
 
 
 class _Report:
@@ -56,7 +60,7 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     report = _Report()
-    for folder in options.folders(args.dir):
+    for folder in (found := options.folders(args.dir)):
         print(folder.path)
         if not report.check(partial(_settings, folder)):
             continue
@@ -64,7 +68,10 @@ def run(args: argparse.Namespace) -> int:
         report.check(partial(check_state, folder))
         problems: list[Problem] = []
         report.check(partial(_process, folder, problems))
-        if all([report.check(partial(_keys, folder)), report.check(partial(_genesis, folder))]):
+        joined = all([report.check(partial(_keys, folder)), report.check(partial(_genesis, folder))])
+        if joined and options.exposes(folder, found):
+            print(printable(_UNTESTED.format(shlex.quote(str(folder.path)))))
+        elif joined:
             try:
                 told = {each.cause for each in problems}  # The node knows since when, so its word is kept.
                 seen = visit(folder, partial(_network, report))

@@ -5,12 +5,15 @@ import os
 import re
 import tomllib
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from hearthnet.ledger.records import Model, Parameters
+from hearthnet.ledger.records import Genesis, Model, Parameters
+from hearthnet.net.dialling import proxy_for
+from hearthnet.net.sockets import split_address
 from hearthnet.node.cards import Card
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
@@ -53,9 +56,33 @@ def folders(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Fo
 
 
 def joined(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Folder]:
-    """As `folders`, but without those that have only made a card, if there are others."""
+    """As `folders`, but without those that have only made a card, if there are others, or that `exposes`."""
     found = folders(chosen, roles)
+    found = [folder for folder in found if not exposes(folder, found)]
     return [folder for folder in found if exists(folder.genesis_path)] or found
+
+
+def exposes(folder: Folder, beside: Sequence[Folder]) -> bool:
+    """Whether dialling from `folder` would show relays an address that a gateway `beside` it keeps from them.
+
+    A running relay's address is public anyway.
+    """
+    with suppress(SetupError):  # A folder that can't be read dials nothing.
+        if folder.config.role == "gateway" or (folder.config.role == "relay" and folder.lock.holder()):
+            return False
+        return any(_hides(each, folder.genesis) for each in beside if each.path == home() / "gateway")
+    return False
+
+
+def _hides(gateway: Folder, genesis: Genesis) -> bool:
+    try:
+        if exists(gateway.genesis_path) and gateway.genesis.network() != genesis.network():
+            return False
+        relays = (split_address(each.address) for each in genesis.founders if each.address)
+        proxied = any(proxy_for(gateway.proxy, *relay) for relay in relays)
+        return proxied or bool(getattr(gateway.config, "entries", ()))
+    except SetupError:
+        return True
 
 
 def operator_folder(chosen: Path | None) -> Folder:

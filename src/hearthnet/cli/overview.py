@@ -27,7 +27,8 @@ async def _show(visitor: Visit) -> bool:
     advancing, folder, ledger = await visitor.follow(), visitor.folder, visitor.ledger
     if not ledger.height:
         await _check_genesis(visitor)
-    replies = await ask_relays(visitor.runtime, folder.permitted(ledger.addresses()), WantReport())
+    asked = visitor.some_relays() if folder.config.role == "gateway" else ledger.addresses()
+    replies = await ask_relays(visitor.runtime, asked, WantReport())
     roster, quorum = ledger.roster, ledger.committee.quorum
     seats = [seat.id for seat in roster.epoch.committee]
     voting = sum(isinstance(reply := replies.get(seat), Report) and not reply.obstacle for seat in seats)

@@ -9,13 +9,12 @@ import logging
 import os
 import time
 from collections.abc import Callable, Coroutine, Mapping
-from itertools import islice
+from functools import partial
 from math import inf
 from typing import Any, TypeVar
 
 import msgspec
 
-from hearthnet.crypto.hashing import shuffled
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.ledger.follow.follower import Follower
@@ -33,6 +32,7 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.service import wait_until
 from hearthnet.node.state import trust_checkpoint
 from hearthnet.node.verdicts import OwnVerdicts
+from hearthnet.overlay.client.choice import affordable, entry_secret, most_entries, one_each, rank
 from hearthnet.overlay.scouts import LedgerLinks
 
 log = logging.getLogger(__name__)
@@ -59,6 +59,10 @@ class Visit:
         self.runtime = SocketRuntime(asyncio.get_running_loop(), folder.proxy, folder.scope(genesis))
         self._relays = relays
         self._leaping_at = -inf
+        is_gateway = folder.config.role == "gateway" and exists(folder.key_path)
+        self._secret = entry_secret(folder.key) if is_gateway else None
+        self._entries_only = is_gateway and not relays and not getattr(folder.config, "entries", None)
+        """Like the gateway itself, it shows its address to further relays only for want of a lease."""
         store = MemoryStore(self.runtime)
         if not genesis:
             with contextlib.suppress(SetupError):  # The genesis will do in place of a damaged checkpoint.
@@ -74,8 +78,12 @@ class Visit:
         if self.folder.lock.holder() not in (None, os.getpid()):
             with contextlib.suppress(OSError, msgspec.DecodeError):
                 addresses = self.folder.ask("/relays", dict[bytes, str])
-        permitted = list(self.folder.permitted(addresses).items())
-        return dict(islice(shuffled(self.runtime.random(32), permitted), RELAYS_ASKED))
+        permitted, roster = self.folder.permitted(addresses), self.ledger.roster
+        order = sorted(permitted, key=partial(rank, self._secret or self.runtime.random(32)))
+        if self._entries_only:
+            listed = one_each(roster.nodes[relay] for relay in order if relay in roster.nodes)
+            order = [relay.id for relay in affordable(roster, listed[: most_entries(len(listed))])] or order
+        return {relay: permitted[relay] for relay in order[:RELAYS_ASKED]}
 
     @property
     def linked(self) -> bool:
@@ -88,8 +96,16 @@ class Visit:
 
     async def follow(self, blocks: int = CATCH_UP_BLOCKS) -> bool:
         """Take the newest blocks that relays have. Return whether the ledger is still advancing."""
-        self._relay_links.want(self.some_relays())
+        self._relay_links.want(relays := self.some_relays())
         seconds = blocks * self.ledger.roster.parameters.block_seconds + _CATCH_UP_SLACK_SECONDS
+        if self._entries_only:
+            await self.wait(
+                lambda: self.ledger.leased() or relays.keys() <= self._relay_links.failing.keys(), seconds
+            )
+            if self.ledger.leased() or (self.linked and self.ledger.leaping):
+                return self.ledger.leased()
+            self._entries_only = False
+            self._relay_links.want(self.some_relays())
         return await self.wait(self.ledger.leased, seconds)
 
     async def catch_up(self) -> None:

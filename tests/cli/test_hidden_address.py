@@ -1,0 +1,69 @@
+"""Commands show a user's address to no more relays than the user's gateway does."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from hearthnet.cli.main import main
+from hearthnet.gateway.core import Gateway
+from hearthnet.lab.devnet import Devnet
+from hearthnet.lab.world import World
+from hearthnet.net.dialling import Dialler, proxy_for
+from hearthnet.node.config import GatewayConfig, HostConfig
+from hearthnet.node.files import ensure_key, make_folder
+from hearthnet.node.folder import Folder
+
+pytestmark = pytest.mark.real
+
+COMMANDS = ["doctor", "status --network", "network share"]
+
+
+@pytest.fixture(scope="module")
+def net(tmp_path_factory):
+    with Devnet(tmp_path_factory.mktemp("net") / "net", "--relays", 4, "--hosts", 5) as running:
+        yield running
+
+
+@pytest.fixture
+def direct(monkeypatch, tmp_path):
+    """The addresses that this process dials without a proxy."""
+    dialled, connect = set(), Dialler.connect
+
+    def recorded(dialler, host, port):
+        if not proxy_for(dialler._proxy, host, port):
+            dialled.add(f"{host}:{port}")
+        return connect(dialler, host, port)
+
+    monkeypatch.setenv("HEARTHNET_HOME", str(tmp_path))
+    monkeypatch.setattr(Dialler, "connect", recorded)
+    return dialled
+
+
+def stopped_node(home, net, config):
+    make_folder((folder := Folder(home / config.role)).path)
+    ensure_key(folder.key_path)
+    ensure_key(folder.operator_path)
+    shutil.copy(net.folder / "genesis.json", folder.genesis_path)
+    folder.write_config(config)
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_a_hosts_folder_takes_no_command_past_the_gateways_entries(tmp_path, net, direct, command):
+    entries = tuple(relay.address for relay in net.relays[:2])
+    stopped_node(tmp_path, net, HostConfig())
+    stopped_node(tmp_path, net, GatewayConfig(entries=entries, proxy="none"))
+    main(command.split())
+    assert direct == set(entries)
+    main([*command.split(), "--dir", str(tmp_path / "host")])
+    assert len(direct) == len(net.relays)
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_a_command_dials_only_the_gateways_own_entries_while_they_work(net, direct, command):
+    folder = Folder(Path(net.gateway.dir))
+    machine = World(1).machine("10.0.0.1")
+    entries = Gateway(machine, folder.genesis, machine.store, folder.key).client.entries.kept
+    assert main([*command.split(), "--dir", str(folder.path)]) == 0
+    assert direct == {relay.address for relay in net.relays if bytes.fromhex(relay.id) in entries}
+    assert len(direct) == 2

@@ -75,6 +75,9 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A link that ended an answer after a fence's mark was not held](link_after_a_fence_mark_is_not_held.md)
+- [An alias stopped the terminal chat](an_alias_stops_the_terminal_chat.md)
+- [The terminal chat never flagged its last answer](terminal_chat_never_flags_its_last_answer.md)
 - [A recovery dropped a ban that witnesses had shown](recovery_drops_a_ban_that_witnesses_have_shown.md)
 - [A rollback undid a decree that every host had seen](rollback_undoes_a_decree_that_every_host_saw.md)
 - [A stopped relay led others onto its lost branch](stopped_relay_feeds_its_lost_branch_to_others.md)

@@ -218,3 +218,9 @@ def test_no_element_with_an_attribute_is_let_through():
     for element, attribute in itertools.product(ELEMENTS.split(), ATTRIBUTES):
         shown, holdback = run([f"<{element} {attribute}>x"])
         assert holdback.holding and not shown
+
+
+@pytest.mark.parametrize("fence", ["::: ", "```", "~~~ "])
+def test_a_link_that_ends_an_answer_as_a_fences_label_is_held(fence):
+    holdback = Holdback()
+    assert holdback.feed(f"Source {fence}www.x.example") == "Source " and holdback.holding

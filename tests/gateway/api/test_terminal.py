@@ -16,7 +16,7 @@ from hearthnet.gateway.refusals import NO_LEASE
 from hearthnet.gateway.web import queries
 from hearthnet.ledger.records import UNANSWERED_PROBES, Standing, Verdict
 from hearthnet.node.files import ensure_key
-from tests.gateway.api.front import HOST, LOST, complete, sleep_through_a_ban
+from tests.gateway.api.front import HOST, LOST, MODEL, complete, sleep_through_a_ban
 
 pytestmark = pytest.mark.real
 
@@ -221,5 +221,5 @@ def test_the_last_answer_is_flagged_without_another_question(front, monkeypatch,
 
 
 def test_an_alias_is_not_taken_for_a_second_model(open_front):
-    front = open_front(aliases=("gpt-4o=standin",))
+    front = open_front(aliases=(f"gpt-4o={MODEL}",))
     assert main(["chat", "--url", front.url, "Hi"]) == 0

@@ -12,6 +12,7 @@ from hearthnet.host.borrowed import Borrowed
 from hearthnet.host.texts import Texts
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.world import World
+from hearthnet.ledger.bulletin import LIFE_SECONDS
 from hearthnet.models import sharing
 from hearthnet.models.engine import Busy
 from hearthnet.models.request import Message, Request, Tool
@@ -21,7 +22,7 @@ from hearthnet.overlay.wire.cells import Crowding
 from hearthnet.overlay.wire.history import HeldHistories, SentHistories
 from hearthnet.overlay.wire.transcript import Terms
 from hearthnet.routing.prompt import Prompt
-from hearthnet.routing.slots import counters
+from hearthnet.routing.slots import Finder, counters
 from tests.gateway.rig import right_answer, town
 from tests.routing.test_router import DOCUMENT, Network, chat, fleet
 
@@ -172,6 +173,27 @@ def test_only_a_drawn_gateway_could_list_and_only_what_is_not_listed(monkeypatch
     assert router.could_list(application(0)) and not router.could_list(chat("hi"))
     network.widen(application(0), 2)
     assert not router.could_list(application(1))
+
+
+@pytest.mark.parametrize("excuse", [None, "public", "reserved", "a day"])
+def test_a_gateway_does_not_confirm_a_guess_that_follows_a_wrong_one(excuse):
+    def dated(day):
+        return Request(
+            "standin",
+            (Message("system", f"{prose('rules', 1000)} It is May {day}."), Message("user", "Hi")),
+            1,
+        )
+
+    finder = Finder((world := World(1)).machine("10.0.0.1"), (network := fresh()).ledger)
+    find = partial(finder.find, "standin", families := Prompt.of(dated(2)).families, excuse == "public")
+    network.widen(dated(1), 2)
+    assert not find().texts
+    network.widen(dated(2), 2)
+    (entry,) = network.ledger.roster.bulletin.values()
+    network.ledger.advance([replace(entry, reserved=excuse == "reserved")])
+    world.run(LIFE_SECONDS + 1 if excuse == "a day" else LIFE_SECONDS - 1)
+    assert bool(find().texts) == bool(excuse)
+    assert network.router().finder.find("standin", families).texts
 
 
 def test_own_links_the_chats_that_ask_for_it_and_no_others():

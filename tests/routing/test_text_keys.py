@@ -10,7 +10,7 @@ from hearthnet.models.request import Message, Request
 from hearthnet.overlay.wire.history import HeldHistories, SentHistories
 from hearthnet.overlay.wire.messages import Copy
 from hearthnet.overlay.wire.transcript import Terms
-from tests.gateway.rig import town
+from tests.gateway.rig import completed, town
 from tests.routing.test_slots import PUBLIC, application, hits, play, slots_of
 
 ASKED = Request("standin", application(0), 0, max_tokens=4)
@@ -101,3 +101,43 @@ def test_each_slot_misses_once_and_is_not_late(popular, lost):
     ]
     assert hits(network) > 512 and max(read) < 1800
     assert not any(each.counters().get("attempts_late_total") for each in network.gateways.values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A slot gets its text from its first prompt")
+def test_a_slot_does_not_show_that_an_undrawn_gateway_has_used_its_text(popular):
+    def strangers_wait(used):
+        for host in list((network := popular()).hosts):
+            network.restart(host)
+        network.world.run(60)
+        if used:
+            play(network, 20, 1, lambda number: application(100 + number))
+        began = network.world.time
+        network.finish(network.ask(replace(ASKED, messages=application(200))))
+        return network.world.time - began
+
+    assert strangers_wait(used=True) == pytest.approx(strangers_wait(used=False), abs=0.2)
+
+
+SEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A holder sees when its text is fetched")
+
+
+@pytest.mark.parametrize("hosts", [8, pytest.param(16, marks=SEEN)])
+def test_no_host_but_its_reader_learns_when_a_prompt_has_a_listed_text(popular, hosts):
+    """Any other may belong to the operator of the prompt's entry."""
+    network, asked = popular(hosts=hosts), []
+    for host in list(network.hosts):
+        network.restart(host)
+    network.world.run(60)
+    for host in network.hosts.values():
+        host.texts.hand_on = asked.append
+    completed(network, network.ask(replace(ASKED, messages=application(100))))
+    assert not asked
+
+
+def test_a_request_for_a_text_does_not_name_its_asker(popular):
+    (holder, *askers), orders = (network := popular()).hosts.values(), []
+    holder.copies.answer = lambda order, text: orders.append(order) or b""
+    for asker in askers[:3]:
+        asker.copies.fetch(asker.ledger.roster.nodes[holder.key.id], TAG, lambda text: None)
+    network.world.run(10)
+    assert len(orders) == 3 and len(set(orders)) == 1

@@ -24,7 +24,6 @@ from hearthnet.overlay.wire.messages import Declined
 from hearthnet.routing.circle import CircleRoute
 from hearthnet.routing.core import Choice, NoRoom, Route, Router
 from hearthnet.routing.prompt import Prompt, answer_hash
-from hearthnet.routing.slots import find
 
 # Behind a longer upload, a choice of host would be stale before its prompt had left.
 LONGEST_BACKLOG_SECONDS = 0.5
@@ -105,7 +104,7 @@ class Search:
             return refusals.READ_BY_ENTRIES
         self._any_health, self._no_host = any_health, refusals.NO_HOST
         self._stale = is_stale(self._client.ledger.roster, self._heard_within)
-        texts = find(self._client.ledger, self.model.name, self._prompt.families).matches
+        texts = self.route.texts().matches
         self.exposure.listed = (texts[0].listing.tag, texts[0].end) if texts else None
         if found := self.route.next():
             if isinstance(found, Choice) and not self.opens:

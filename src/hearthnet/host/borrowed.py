@@ -100,7 +100,9 @@ class Borrowed:
         if self.copy(key) or not entry or waiting >= MAX_WAITING:
             return None
         if not (search := self._searches.get(key)):
-            search = self._searches[key] = _Search(self._texts.holders(entry))
+            if not (holders := self._texts.lenders(entry)):
+                return None
+            search = self._searches[key] = _Search(holders)
             self._runtime.call_later(0, partial(self._begin, key, search))
         search.keep |= keep
         search.waiting.append(ready)

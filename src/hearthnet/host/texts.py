@@ -236,7 +236,7 @@ class Texts:
             self._forget(tag)
             if entry.public:
                 if tag not in self._asking:
-                    self._seek(tag, self.holders(entry))
+                    self._seek(tag, self._holders(entry))
                 return
         self._missed.pop(tag, None)
         if text := self._held.get(tag):
@@ -272,7 +272,11 @@ class Texts:
         keeps = slot or entry.sponsor == host.number or is_counter(pool, tag, host)
         return entry if keeps else None, slot
 
-    def holders(self, entry: Listing) -> list[Node]:
+    def lenders(self, entry: Listing) -> list[Node]:
+        """Whom to ask for a prompt's text. In a club they would include its entry's operator."""
+        return self._holders(entry) if len(self._hosts.pool(entry.model)) > CLUB_HOSTS else []
+
+    def _holders(self, entry: Listing) -> list[Node]:
         """Some other hosts that should have the text. The last is the likeliest."""
         pool = self._hosts.pool(entry.model)
         slots = Slots(pool, entry, self._ledger.time)

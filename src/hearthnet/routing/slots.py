@@ -1,16 +1,18 @@
 """Which listed texts a prompt begins with, and which hosts hold them. All nodes work it out alike."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from hashlib import sha256
 from itertools import count
 from typing import NamedTuple
 
 from hearthnet.crypto.hashing import u64
 from hearthnet.ledger import ring
-from hearthnet.ledger.bulletin import Listing
+from hearthnet.ledger.bulletin import LIFE_SECONDS, Listing
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.outline import Family, Mark
+from hearthnet.net.expiring import ExpiringCache
+from hearthnet.net.runtime import Runtime
 from hearthnet.routing.hosts import Pool
 
 # One counting host alone could keep a text from being listed.
@@ -19,6 +21,7 @@ COUNTERS = 2
 EVERYWHERE_SHARE = 0.5
 # So it is of every text among this few, whose gateways may have no path on which to route by a text.
 CLUB_HOSTS = 8
+MAX_MISMATCHES = 4096
 
 
 class Match(NamedTuple):
@@ -42,16 +45,51 @@ class Found(NamedTuple):
         return tuple(each.key for each in reversed(self.matches))
 
 
-def find(ledger: Ledger, model: str, families: Sequence[Family]) -> Found:
+def find(
+    ledger: Ledger, model: str, families: Sequence[Family], usable: Callable[[Listing], bool] = bool
+) -> Found:
     """A prompt is compared only with the texts under its own tags, so a stranger gets one guess for each."""
     matches, unlisted = [], b""
     for family in families:
-        entry = ledger.roster.bulletin.get(family.tag)
-        if entry and entry.model == model and entry.live_at(ledger.time) and (end := family.end(entry.text)):
+        entry = _entry(ledger, model, family)
+        if entry and (end := family.end(entry.text)) and usable(entry):
             matches.append(Match(entry, end))
         elif not matches:
             unlisted = family.tag
     return Found(tuple(matches), unlisted)
+
+
+def _entry(ledger: Ledger, model: str, family: Family) -> Listing | None:
+    entry = ledger.roster.bulletin.get(family.tag)
+    return entry if entry and entry.model == model and entry.live_at(ledger.time) else None
+
+
+class Finder:
+    """Finds one gateway's texts. Use leaves traces, so whoever lists a guess can learn if it is right.
+
+    A text that follows a variant of the gateway's own may be such a guess. So the gateway leaves it unused
+    until a day after it last met a variant, and a stranger gets a guess a day, not one an hour.
+    """
+
+    def __init__(self, runtime: Runtime, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._mismatched = ExpiringCache[bytes, bytes](runtime, MAX_MISMATCHES, LIFE_SECONDS)
+        """By the name of a family's shortest text, the listed text that it last lacked."""
+
+    def find(self, model: str, families: Sequence[Family], published: bool = False) -> Found:
+        """If the prompt's tools and system messages are `published`, there is nothing in them to guess."""
+        doubted = set()
+        for family in families:
+            if not (entry := _entry(self._ledger, model, family)):
+                continue
+            first = family.ends[0]
+            if not family.end(entry.text):
+                self._mismatched[first.name] = entry.text
+            elif self._mismatched.get(first.name, entry.text) != entry.text and (
+                first.offset or not published
+            ):
+                doubted.add(entry.tag)
+        return find(self._ledger, model, families, lambda entry: entry.reserved or entry.tag not in doubted)
 
 
 class Slots:

@@ -28,7 +28,7 @@ from hearthnet.models.request import Message, Request
 from hearthnet.models.sharing import draws_lot, offer
 from hearthnet.models.standin import STANDIN, StandinEngine, reference
 from hearthnet.routing.hosts import Hosts
-from hearthnet.routing.slots import find
+from hearthnet.routing.slots import Finder, find
 
 GUESSES = 30
 # It has room for all the guesses.
@@ -73,14 +73,14 @@ class Trial:
         self.texts = Texts(
             machine, ledger, Hosts(ledger), ledger.host.id, lambda: engine, ledger.ask, lambda *_: None
         )
+        self._finder = Finder(machine, ledger)
         self.demand = Demand(machine, ledger, self.texts, ledger.ask)
 
     def use(self) -> int:
         """The user begins a conversation. Gives its hit."""
-        request = self.guess(self.secret)
-        return self.ask(
-            request, offer(self._gateway, request, Outline.of(request).families, "shared", False)
-        )[0]
+        families = Outline.of(request := self.guess(self.secret)).families
+        texts = self._finder.find(request.model, families).texts
+        return self._send(request, offer(self._gateway, request, families, "shared", False), texts, 60)[0]
 
     def audit(self) -> None:
         """The host is a juror, and scores an answer to the user's private prompt."""
@@ -90,10 +90,12 @@ class Trial:
 
     def ask(self, request: Request, offered: Placement = UNPLACED, patience: float = 60) -> tuple[int, float]:
         """Gives the hit, and the wait named."""
-        placement, woken = (
-            replace(offered, salt=self._lot.randbytes(16), texts=self.listed(request)),
-            list[None](),
-        )
+        return self._send(request, offered, self.listed(request), patience)
+
+    def _send(
+        self, request: Request, offered: Placement, texts: tuple[bytes, ...], patience: float
+    ) -> tuple[int, float]:
+        placement, woken = replace(offered, salt=self._lot.randbytes(16), texts=texts), list[None]()
         self.demand.count(request, placement)
         self.texts.fill(request, placement.texts)
         try:

@@ -20,3 +20,7 @@ An inviter could then have paid for a small offer, and brought a larger one for 
 
 **Cost.** A first start with a link waits about three blocks. If that folder is then deleted, the link is spent. An invitation for a card now expires. While the ledger is halted or out of reach,
 no link can be kept: the node starts, and says that anyone can still use it.
+
+**A dead link could also vouch.** Relays hear a stranger's proof of a lost branch if it has an invitation, and never asked whether that had lapsed. So anyone who had seen a link could take the member's part in K55.
+A link that another node has used, or that is revoked, no longer counts. One that has only expired does, since the lost blocks may have spent it in time, and a lost verdict is worse than a halt.
+The test is `test_a_link_vouches_for_no_one_once_another_has_used_it_or_it_is_revoked`.

@@ -60,3 +60,23 @@ def test_commands_count_seats_and_a_recovery_ends_a_halt(tmp_path):
         run(last, "recover", "apply", file)
         last = net.restart(last)
         wait_for(lambda: last.status()["leased"] and first.status()["leased"], 60, "the recovery")
+
+
+def test_leave_and_expel_count_only_relays_that_answer(tmp_path):
+    with Devnet(tmp_path / "net", "--relays", 4, "--hosts", 5, "--set", "block_seconds=0.5") as net:
+        person, (first, second, third, last) = Person(tmp_path, net), net.relays
+        guest = net.add("relay")
+        wait_for(lambda: guest.status()["ready"], 120, "the guest")
+        net.kill(guest)
+        assert "a relay to spare" in person.run("leave", "--dir", second.dir, status=1)
+
+        def expel(node, *words, status=0):
+            return person.run("network", "expel", node.id, *words, "--dir", first.dir, status=status)
+
+        assert "is counted" in expel(second)
+        net.kill(last)
+        assert "the ledger could halt" in expel(third, status=1)
+        assert "is counted" in expel(last)
+        assert "is counted" in expel(third, "--force")
+        assert "withdrawn" in person.run("network", "withdraw-votes", "--dir", first.dir)
+        assert "No vote is open" in person.run("network", "votes", "--dir", first.dir)

@@ -4,15 +4,19 @@ from collections import Counter
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from hearthnet.cli.departures import halt_without
+from hearthnet.lab.network import Network
+from hearthnet.ledger.records import Parameters, quorum_of
 from hearthnet.ledger.seating import halts_without
-from hearthnet.ledger.state.transactions import Exempt
+from hearthnet.ledger.state.transactions import Exempt, Expel, Invite, encode_transaction
 from hearthnet.node.needs import absent_seats, harm_of_leaving
 from tests.ledger import cluster_rig
 from tests.ledger.book_rig import Rig, key, names
 from tests.ledger.test_absence_rules import colluding_seats
 from tests.ledger.test_epochs import seats, votes
-from tests.ledger.test_seating import bring, has_a_third, seated_by_an_earlier_release
+from tests.ledger.test_seating import bring, has_a_third, held, seated_by_an_earlier_release
 from tests.ledger.test_trees import operator
 
 SEEDS = range(24)
@@ -81,6 +85,40 @@ def test_founders_relays_that_have_just_come_back_are_not_needed_for_a_quorum():
 def test_relays_that_are_away_at_night_keep_their_chance_of_a_seat():
     """The 15 who stay are just under a third of the list. Without the others, they would be more."""
     assert set(colluding_seats(100, 24, committee_seats=31)) == {(15, 46)}
+
+
+def test_one_members_newcomers_that_stop_as_the_epoch_turns_halt_no_ledger():
+    rig = Rig()
+    bring(rig, "r0", 7)
+    rig.next_epoch()
+    up = seats(rig)
+    rig.next_epoch()
+    assert is_quorum(up, votes(rig))
+
+
+UNNOTICED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="their links seem to be up")
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize(
+    ("how", "seconds"), [("crash", 25), ("crash", 5), pytest.param("pause", 5, marks=UNNOTICED)]
+)
+def test_newcomers_that_stop_just_before_their_seats_halt_no_ledger(how, seconds, seed):
+    network = Network(seed, relays=14, hosts=6, parameters=Parameters(epoch_seconds=60))
+    founders, guests = (list(network.machines)[at : at + 7] for at in (0, 7))
+    network.leave_out(guests)
+    ledger, name = network.start().relays[founders[0]].ledger, network.genesis.network()
+    for founder, guest in zip(founders, guests, strict=True):
+        invitation = encode_transaction(name, network.keys[founder], Invite(guest))
+        network.applications[guest] = replace(network.applications[guest], invitation=invitation)
+        network.restart(guest)
+    network.world.run_until(lambda: ledger.roster.epoch.number == 1, 70)
+    network.world.run_until(lambda: False, 60 - seconds)
+    if (len(ledger.roster.relay_numbers), len(ledger.roster.epoch.committee)) != (14, 7):
+        pytest.fail("the newcomers are not awaiting their seats")
+    for guest in guests:
+        getattr(network.machines[guest], how)()
+    assert network.world.run_until(lambda: ledger.roster.epoch.number == 3, seconds + 90)
 
 
 def test_newcomers_that_stop_just_after_they_have_renewed_halt_no_ledger():
@@ -153,8 +191,8 @@ def test_a_relay_is_told_if_its_seats_would_pass_to_one_that_is_down():
     rig = Rig(relays=4, founder_quota=64)
     _, guest = bring(rig, "r0", 1)
     rig.next_epoch(3)
-    assert not halts_without(rig.follower, key("r0").id, {key("r1").id})
-    assert halts_without(rig.follower, key("r0").id, {key("r1").id, key(guest).id})
+    assert not halts_without(rig.follower, {key("r0").id}, {key("r1").id})
+    assert halts_without(rig.follower, {key("r0").id}, {key("r1").id, key(guest).id})
     rig.leave("r0")
     assert not is_quorum({"r2", "r3"}, votes(rig)) and is_quorum({"r2", "r3", guest}, votes(rig))
 
@@ -184,5 +222,29 @@ def test_a_relay_is_told_if_the_next_committee_would_need_those_who_have_left():
         assert not absent_seats(rig.follower, key(name).id)
         rig.leave(name)
     assert absent_seats(rig.follower, key(guests[-1]).id) and absent_seats(rig.follower, key("r3").id)
+    rig.next_epoch()
+    assert is_quorum(set(rig.present), votes(rig))
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_no_leave_or_expulsion_that_is_permitted_halts_the_ledger(seed):
+    random = Random(seed)
+    rig = Rig(relays=random.randint(4, 8))
+    bring(rig, "r0", random.randint(0, 8)), bring(rig, "r1", random.randint(0, 3))
+    rig.next_epoch(3)
+    for _ in range(12):
+        name = random.choice([name for name in rig.present if name.startswith("r")])
+        node, act = rig.node(name), random.choice(("die", "leave", "expel"))
+        spare = held(rig, rig.present) - quorum_of(votes(rig).total())
+        down = {relay.id for relay in rig.follower.relays() if rig.name_of[relay.id] not in rig.present}
+        if act == "die":
+            if spare >= votes(rig)[name] and not halts_without(rig.follower, (), down | {node.id}):
+                rig.present.remove(name)
+        elif not halt_without(rig.follower, {node.id}, down, act == "expel"):
+            if act == "leave" and not harm_of_leaving(rig.follower, spare, node):
+                rig.leave(name)
+            elif act == "expel" and rig.decree(Expel(node.operator)).used:
+                rig.present.remove(name)
+        assert is_quorum(set(rig.present), votes(rig))
     rig.next_epoch()
     assert is_quorum(set(rig.present), votes(rig))

@@ -24,6 +24,8 @@ from hearthnet.ledger.state.transactions import (
     GrantQuota,
     Opinion,
     Restrict,
+    RetireModel,
+    Retract,
     Shrink,
     encode_transaction,
 )
@@ -381,3 +383,16 @@ def test_one_founders_guests_unseat_no_honest_juror_and_suspend_no_honest_host()
     )
     rig.block(*rig.findings("h1", Opinion.FAIL, guests))
     assert rig.verdicts[verdicts:] == []
+
+
+def test_a_withdrawn_vote_completes_no_decree_even_if_it_is_replayed():
+    rig, order = Rig(relays=2, hosts=1), Restrict(True)
+    rig.block(vote := rig.signed("r0", Decree(rig.time, order)))
+    assert not rig.block(rig.signed("r1", Retract(rig.time)), rig.signed("stranger", Retract(rig.time))).used
+    rig.block(retraction := rig.signed("operator of r0", Retract(rig.time)))
+    rig.block(vote, rig.signed("r1", Decree(rig.time, order)))
+    assert not rig.follower.invited_only
+    rig.decree(RetireModel(MODEL.name), ["r0"])
+    assert not rig.block(retraction).used
+    rig.decree(order, ["r0"])
+    assert rig.follower.invited_only

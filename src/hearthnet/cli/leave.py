@@ -4,7 +4,7 @@ import argparse
 import time
 
 from hearthnet.cli import options
-from hearthnet.ledger import seating
+from hearthnet.cli.departures import halt_without, lack_without, relays_down
 from hearthnet.ledger.state.transactions import Leave
 from hearthnet.node.condition import Cause, command
 from hearthnet.node.errors import SetupError
@@ -13,8 +13,6 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.listed import LEAVE_SECONDS, UNLESS_NEEDED, has_left, is_dropped
 from hearthnet.node.needs import harm_of_leaving
 from hearthnet.node.visit import Visit, visit
-from hearthnet.relay.checkup import ask_relays
-from hearthnet.relay.reach import Report, WantReport
 
 _OR_FORCE = "Tell the founders, or leave anyway with --force"
 # How long a node may take to stop, beside its answers: four waits for the ledger, and as long again.
@@ -76,21 +74,11 @@ async def _harm(visitor: Visit) -> str | None:
     spare_seats = await visitor.spare_seats() if visitor.folder.lock.holder() else None
     if has_left(ledger.roster, node_id) or is_dropped(ledger.roster, node_id):
         return None
-    harm = harm_of_leaving(ledger.roster, spare_seats, ledger.roster.nodes[node_id])
-    if not harm and ledger.roster.is_relay(node_id) and await _passes_seats_to_the_absent(visitor):
-        return "the ledger could halt, since its seats would pass to relays that are down"
-    return harm
-
-
-async def _passes_seats_to_the_absent(visitor: Visit) -> bool:
-    """The ledger tells only how many seats are down, so each relay is asked."""
-    roster, own = visitor.ledger.roster, visitor.folder.key.id
-    others = {relay: address for relay, address in visitor.ledger.addresses().items() if relay != own}
-    replies = await ask_relays(visitor.runtime, visitor.folder.permitted(others), WantReport())
-    down = {relay for relay, reply in replies.items() if not isinstance(reply, Report) or reply.obstacle}
-    # If that leaves no quorum even now, the ledger has halted already, or the trouble is our own.
-    plausible = seating.margin(seating.seat_holders(roster), down).seats >= 0
-    return bool(down) and plausible and seating.halts_without(roster, own, down)
+    roster = ledger.roster
+    if (harm := harm_of_leaving(roster, spare_seats, roster.nodes[node_id])) or not roster.is_relay(node_id):
+        return harm
+    down = await relays_down(visitor)
+    return halt_without(roster, {node_id}, down, expelled=False) or lack_without(roster, {node_id}, down)
 
 
 async def _confirm(visitor: Visit) -> bool:

@@ -11,6 +11,7 @@ from itertools import islice, permutations
 from msgspec.structs import replace
 
 from hearthnet.cli import options, texts
+from hearthnet.cli.departures import halt_without, lack_without, relays_down
 from hearthnet.cli.terminal import printable
 from hearthnet.ledger import overrides
 from hearthnet.ledger.records import Model, Standing
@@ -26,6 +27,7 @@ from hearthnet.ledger.state.transactions import (
     Order,
     Restrict,
     RetireModel,
+    Retract,
     SetParameter,
     Shrink,
 )
@@ -54,7 +56,7 @@ _Motion = Callable[[argparse.Namespace], Order | Callable[[Roster], Order]]
 def register(add_parser: Callable[..., argparse.ArgumentParser]) -> None:
     def action(name: str, aim: str, order: _Motion) -> argparse.ArgumentParser:
         parser = add_parser(name, help=f"vote to {aim}", description=f"vote to {aim}")
-        parser.set_defaults(act=lambda args: _vote(order(args), args))
+        parser.set_defaults(act=lambda args: _vote(order(args), args), force=False)
         options.add_any_dir(parser)
         return parser
 
@@ -75,6 +77,7 @@ def register(add_parser: Callable[..., argparse.ArgumentParser]) -> None:
     expel.add_argument(
         "party", metavar="ID|CARD", help="the operator or any of its nodes; a short id will do"
     )
+    expel.add_argument("--force", action="store_true", help="vote even if that could halt the ledger")
     founder = action("add-founder", "give an operator a founder's vote", _add_founder)
     founder.add_argument("party", metavar="ID|CARD", help="the operator or any of its nodes")
     for name, aim, exempt in (("exempt", "let", True), ("unexempt", "no longer let", False)):
@@ -86,6 +89,10 @@ def register(add_parser: Callable[..., argparse.ArgumentParser]) -> None:
         text.add_argument(
             "text", metavar="FILE|NAME", help="a chat request that has it, or its name in a vote"
         )
+    summary = "withdraw all of your open votes"
+    withdrawal = add_parser("withdraw-votes", help=summary, description=summary)
+    withdrawal.set_defaults(act=lambda args: visit(options.operator_folder(args.dir), _withdraw))
+    options.add_any_dir(withdrawal)
     summary = "list the founders and their open votes"
     listing = add_parser("votes", help=summary, description=summary)
     listing.set_defaults(act=lambda args: visit(options.joined(args.dir)[0], _list))
@@ -193,17 +200,18 @@ def _operators(roster: Roster) -> Set[bytes]:
 
 
 def _vote(motion: Order | Callable[[Roster], Order], args: argparse.Namespace) -> None:
-    print(printable(visit(options.operator_folder(args.dir), partial(_cast, motion))))
+    print(printable(visit(options.operator_folder(args.dir), partial(_cast, motion, force=args.force))))
 
 
-async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit) -> str:
+async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force: bool = False) -> str:
     await visitor.catch_up()
     ledger, roster, key = visitor.ledger, visitor.ledger.roster, visitor.folder.operator
-    if (voter := roster.founders.operator_of(key.id)) is None:
-        raise SetupError(f"only founders may do this, and the operator of {visitor.folder.path} is not one")
+    voter = _voter(visitor)
     order = motion(roster) if callable(motion) else motion
     if reason := _needless(order, roster):
         raise SetupError(reason)
+    if isinstance(order, Expel) and not force:
+        await _check_expulsion(order, visitor)
     seemed_done = _seems_done(order, roster)
     signed, counted, carried = order_digest(order), [], set()
 
@@ -232,6 +240,42 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit) -> st
         return f"That carried, and is in effect{' from the next epoch' * isinstance(order, SetParameter)}."
     tally = _tally(roster, counted[0].order)
     return f"Your vote is counted: {tally}. The others run:\n  hearthnet network {counted[0].words}"
+
+
+async def _check_expulsion(order: Expel, visitor: Visit) -> None:
+    """Any vote may be the last that it takes. Only a halt stops it, since no later vote could mend that."""
+    roster = visitor.ledger.roster
+    nodes = {node.id for node in roster.nodes.values() if node.operator == order.party}
+    down = await relays_down(visitor) if any(map(roster.is_relay, nodes)) else set()
+    if halt := halt_without(roster, nodes, down, expelled=True):
+        raise SetupError(
+            f"without that operator, {halt}. Have those started first, or vote anyway with --force"
+        )
+    if lack := lack_without(roster, nodes, down):
+        print(f"Without that operator, {lack}.", file=sys.stderr)
+
+
+async def _withdraw(visitor: Visit) -> None:
+    await visitor.catch_up()
+    voter = _voter(visitor)
+    if not (ayes := visitor.ledger.roster.ayes.get(voter)):
+        raise SetupError("you have no open vote; one that has carried can't be withdrawn")
+    carried: set[bytes] = set()
+    visitor.ledger.watch(
+        lambda changes: carried.update(c.order for c in changes or () if isinstance(c, Carried))
+    )
+    visitor.submit(Retract(visitor.ledger.time), visitor.folder.operator)
+    if not await visitor.commits(lambda roster: not roster.ayes.get(voter)):
+        raise SetupError("the ledger did not take that, so your votes are still open; try again")
+    for aye in ayes:
+        fate = "This carried first" if aye.order in carried else "Your vote is withdrawn"
+        print(printable(f"{fate}: {aye.words or 'a vote from before the upgrade'}"))
+
+
+def _voter(visitor: Visit) -> bytes:
+    if (voter := visitor.ledger.roster.founders.operator_of(visitor.folder.operator.id)) is None:
+        raise SetupError(f"only founders may do this, and the operator of {visitor.folder.path} is not one")
+    return voter
 
 
 def _tally(roster: Roster, order: bytes) -> str:

@@ -164,14 +164,15 @@ def seat_holders(roster: Roster) -> list[Node]:
     return [roster.nodes[seat.id] for seat in roster.epoch.committee if seat.id in roster.nodes]
 
 
-def halts_without(roster: Roster, leaver: bytes, down: Container[bytes]) -> bool:
-    """Whether seats that are dealt anew without this relay could pass to so many that are `down`.
+def halts_without(roster: Roster, gone: Container[bytes], down: Container[bytes]) -> bool:
+    """Whether seats that are dealt anew, once these are off the list, could pass to so many that are `down`.
 
-    Those who sit come first. The others' lots are not on the roster, so those that are down come next.
+    Those who sit come first, and those who have left last. The others' lots are not on the roster, so those
+    that are down are taken to be the luckiest.
     """
     votes = roster.epoch.votes()
-    order = [relay for relay in roster.relays() if relay.id != leaver]
-    order.sort(key=lambda relay: (relay.id not in votes, relay.id not in down))
+    order = [relay for relay in roster.relays() if relay.id not in gone]
+    order.sort(key=lambda relay: (relay.id not in votes, not relay.sealing_key, relay.id not in down))
     rule = Rule.of(roster)
     rules = rule, rule._replace(size=safe_size(len(votes), rule.colluders))
     return any(margin(seated(order, each), down).seats < 0 for each in rules)

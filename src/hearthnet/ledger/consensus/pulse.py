@@ -32,6 +32,8 @@ AWAY_SECONDS = 2 * SHORTEST_BEAT_SECONDS
 BACKLOG_SECONDS = 3.0
 # Clocks that are each right to 2 s differ by up to 4. One that is further from ours than this is not heeded.
 MAX_SKEW_MS = 4100
+# The end of an epoch: enough blocks that some have honest leaders, and few restarts fall within them.
+LAST_BLOCKS = 4
 
 
 @dataclass(frozen=True)
@@ -139,10 +141,20 @@ class Pulse:
         return relay == self._own or quiet < BEATS_VALID * self.interval(relay)
 
     def is_silent(self, relay: bytes) -> bool:
-        """Whether a relay has said nothing for longer than we can have been cut off without noticing."""
+        """Whether a relay has said nothing for longer than we can have been cut off without noticing.
+
+        One that may be about to get a seat can't be given so long. For it, a fallen link is enough.
+        """
+        if relay in self._lost and relay not in self._chain.seat_of and self._is_turn_near():
+            return True
         quiet = self._runtime.now() - max(self._heard.get(relay, 0), self._listening_since)
         patience = self._chain.roster.parameters.lease_seconds + BEATS_VALID * self.interval(relay)
         return relay != self._own and quiet > patience
+
+    def _is_turn_near(self) -> bool:
+        roster = self._chain.roster
+        left = roster.parameters.epoch_seconds - (self._chain.head.time - roster.epoch.start) / 1000
+        return left <= LAST_BLOCKS * roster.parameters.block_seconds
 
     def after_sync(self, callback: Callable[[], object]) -> None:
         """Call back when the disk next confirms a test. Only the newest waits, so that none pile up."""

@@ -163,6 +163,7 @@ class Replica(Tracker):
         self._offers.desk.link_down(link)
         if link.peer and link.peer in self.chain.seat_of:
             self.voter.absent.add(link.peer)
+        if link.peer:
             self._pulse.lose(link.peer)
 
     def contacts(self) -> dict[bytes, str]:

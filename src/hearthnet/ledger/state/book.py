@@ -55,6 +55,7 @@ _HANDLERS: dict[type, Callable[[Draft, bytes, Any], None]] = {
     tx.Redeem: invitations.redeem,
     tx.Revoke: membership.revoke,
     tx.Decree: votes.cast,
+    tx.Retract: votes.retract,
     tx.Finding: court.hear,
     tx.Dispute: court.hear_dispute,
     tx.Call: calls.call,
@@ -100,7 +101,7 @@ class Book:
         draft.register(uninvited_joins=0)
         if (body := self._execute(draft, transaction)) is None:
             return None
-        if isinstance(body, tx.Finding | tx.Dispute | tx.Call | tx.Decree):
+        if isinstance(body, tx.Finding | tx.Dispute | tx.Call | tx.Decree | tx.Retract):
             return Priority.URGENT
         return Priority.RATIONED if draft.registers.uninvited_joins else Priority.ROUTINE
 

@@ -214,6 +214,12 @@ class Decree(Record, tag=5):
     order: Order
 
 
+class Retract(Record, tag=25):
+    """Withdraws all of a founder's open votes."""
+
+    time: Count
+
+
 class Opinion(IntEnum):
     PASS = 1
     FAIL = 2
@@ -309,6 +315,7 @@ Body = (
     | Offer
     | Redeem
     | Revoke
+    | Retract
 )
 
 

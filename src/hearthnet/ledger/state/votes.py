@@ -5,7 +5,7 @@ Invariants:
   votes, and when a node that it runs renews its presence.
 - Only a vote carries a decree. One that has a majority because others have gone waits for a repeated vote.
 - Open votes are on the roster, and all of them are those of founders who count.
-- A vote lapses in four weeks. A few founders could otherwise complete one that the rest no longer want.
+- A vote can be withdrawn, and lapses in four weeks. So no one completes what the rest no longer want.
 """
 
 from msgspec.structs import replace
@@ -15,7 +15,7 @@ from hearthnet.ledger.founders import Aye
 from hearthnet.ledger.roster import Carried, Voted
 from hearthnet.ledger.state import decrees, membership
 from hearthnet.ledger.state.draft import Ballot, Draft
-from hearthnet.ledger.state.transactions import Decree, Expel, Order, Restrict, RetireModel
+from hearthnet.ledger.state.transactions import Decree, Expel, Order, Restrict, RetireModel, Retract
 from hearthnet.net.wire import encode
 
 AWAY_SECONDS = decrees.VOTE_SECONDS
@@ -48,6 +48,16 @@ def cast(draft: Draft, signer: bytes, decree: Decree) -> None:
     if len(draft.roster.voters_for(aye.order)) >= draft.roster.founders.threshold:
         draft.emit(Carried(aye.order))
         decrees.enact(draft, order)
+
+
+def retract(draft: Draft, signer: bytes, body: Retract) -> None:
+    """It needs no ration of its own, since it has an effect only after a vote."""
+    voter = draft.roster.founders.operator_of(signer)
+    if voter is None or not draft.roster.ayes.get(voter):
+        return
+    if membership.timely(draft, body.time, (ballot := draft.ballots[voter]).stamp):
+        draft.ballots[voter] = replace(ballot, stamp=body.time)
+        draft.emit(Voted(voter, ()))
 
 
 def review(draft: Draft) -> None:

@@ -1,0 +1,21 @@
+# Newcomers that stop just before their seats halt the ledger
+
+Status: partly fixed
+
+K56 and T13. A reviewer, a model, found that [an earlier fix](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md) had moved its test's timing, and dropped the known issue.
+
+**How it shows.** Seven new relays stop in the last 33 s of an epoch, beside seven that sit. All are seated, and half of the committee is no quorum.
+
+**Cause.** Seats let a newcomer be expired only after 33 s of silence.
+
+**Fix.** In an epoch's last four blocks, a fallen link is enough for a relay that has no seat. A quorum must each have lost its link, so no leader can do that alone.
+A process that is killed or stopped closes its links at once. One member's newcomers are also held back by [the limit on trees](../single-seats.md), so T13's first timing passes again.
+
+**Tests.** `test_newcomers_that_stop_just_before_their_seats_halt_no_ledger` crashes them 25 s and 5 s before the turn, in simulation. `test_one_members_newcomers_that_stop_as_the_epoch_turns_halt_no_ledger` is T13.
+
+**What is left.** A machine that freezes or loses its power closes no link, and that case of the test is expected to fail. The list also never shrinks below its safe length, so a network that triples and
+loses all its newcomers after they have renewed still halts. Either halt should end when they return, or by a recovery, as any halt for want of seats does.
+
+**Not built:** handing over only once a quorum of the new committee has signed. It would cover frozen machines, but needs a second way to turn an epoch. No design covers those that stop just after the turn: they are then over a third of the seats.
+
+**Cost.** A newcomer that restarts in those 8 s is unlisted, and waits up to two more epochs for its seat.

@@ -1,0 +1,39 @@
+"""What `leave` and `expel` check first: whether the network can do without some nodes."""
+
+from collections.abc import Set
+
+from hearthnet.ledger import seating
+from hearthnet.ledger.roster import Roster
+from hearthnet.node.needs import census, worsening
+from hearthnet.node.visit import Visit
+from hearthnet.relay.checkup import ask_relays
+from hearthnet.relay.reach import Report, WantReport
+
+
+async def relays_down(visitor: Visit) -> set[bytes]:
+    """The ledger tells only how many seats are down, so each relay is asked."""
+    folder, addresses = visitor.folder, dict(visitor.ledger.addresses())
+    if folder.lock.holder():  # A router may not let its own machine dial it.
+        addresses.pop(folder.key.id, None)
+    replies = await ask_relays(visitor.runtime, folder.permitted(addresses), WantReport())
+    down = {relay for relay, reply in replies.items() if not isinstance(reply, Report) or reply.obstacle}
+    # If that leaves no quorum even now, the ledger has halted already, or the trouble is our own.
+    return down if seating.margin(seating.seat_holders(visitor.ledger.roster), down).seats >= 0 else set()
+
+
+def halt_without(roster: Roster, nodes: Set[bytes], down: Set[bytes], expelled: bool) -> str | None:
+    """An expelled relay is off the list at once. One that leaves may stay on it, and be drawn."""
+    if not (down - nodes and any(map(roster.is_relay, nodes))):
+        return None
+    unlisted = [nodes] if expelled else [nodes, set()]
+    if any(seating.halts_without(roster, gone, down | nodes) for gone in unlisted):
+        names = ", ".join(sorted(relay.hex()[:8] for relay in down - nodes))
+        return f"the ledger could halt, since it would need relays that are down ({names})"
+    return None
+
+
+def lack_without(roster: Roster, nodes: Set[bytes], down: Set[bytes]) -> str | None:
+    def numbers(ids: Set[bytes]) -> frozenset[int]:
+        return frozenset(roster.nodes[each].number for each in ids if each in roster.nodes)
+
+    return worsening(census(roster, numbers(down)).shortfall, census(roster, numbers(down | nodes)))

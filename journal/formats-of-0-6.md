@@ -15,3 +15,4 @@ One flipped bit turns 8 into 0, 9, 10 or 12, and not into 1, the format without 
 | [Seats](single-seats.md) | The change `Presumed` | `RosterImage.colluding_relays`, which the first new block sets |
 | [Invitations](bugs/revoked-and-used-invitations-still-admitted.md) | `Offer` and `Redeem` count outside a `Join`. `Lapse.KEPT` | `Account.kept`. A folder's invitation may be an `Offer` |
 | Requests | `Request.raw`. Under rules 6, JSON may have whitespace, and JSON mode's prompt names no schema | Nothing |
+| [Withdrawn votes](bugs/a-vote-could-not-be-withdrawn.md) | The transaction `Retract` | Blocks may hold it |

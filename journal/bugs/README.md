@@ -22,6 +22,7 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [Newcomers that stop just before their seats halt the ledger](newcomers-stop-just-before-their-seats.md)
 - [A snapshot with an unused waiver skipped the witnesses for ever](an-unused-waiver-never-lapsed.md)
 - [False claims of the lot unpin a text, and its prompts gain readers](false-lots-unpin-a-text.md)
 - [One user's flood shut out all new conversations with tools](one-flood-shut-out-new-conversations.md)
@@ -75,6 +76,9 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [`expel` could halt the ledger, and `leave` counted dead relays](leave-and-expel-counted-dead-relays.md)
+- [A vote could be completed after its voters had changed their minds](a-vote-could-not-be-withdrawn.md)
+- [Two nodes named different committees at one height](two-committees-at-one-height.md)
 - [A link that ended an answer after a fence's mark was not held](link_after_a_fence_mark_is_not_held.md)
 - [An alias stopped the terminal chat](an_alias_stops_the_terminal_chat.md)
 - [The terminal chat never flagged its last answer](terminal_chat_never_flags_its_last_answer.md)

@@ -14,4 +14,4 @@ In 226 new random histories in which the old checks let a relay go beside dead o
 It is made once, before the relay leaves, so it can't know of one that dies later.
 
 **Tests.** `tests/ledger/test_draws.py::test_a_relay_is_told_if_its_seats_would_pass_to_one_that_is_down`, and on real processes
-`tests/cli/test_lopsided.py::test_leave_keeps_a_relay_whose_seats_would_pass_to_one_that_is_down`.
+`tests/cli/test_lopsided.py::test_leave_and_expel_count_only_relays_that_answer`.

@@ -7,8 +7,6 @@ Leads that proved to be bugs have their own pages.
 
 | Part | Lead |
 |---|---|
-| Ledger | `leave` counts relays that are down as staying, so with a seat down, leavers that stay listed may still halt the next committee. With more relays than seats, an untried relay may take the place of a tried one, and so cost a spare seat |
-| Leaving | `leave` counts a dead relay that has no seat, and is still listed, among the four operators that a query needs |
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
 | Gateway | Behind a very large hearing on a slow link, queries may run late where they were refused early |
 | Juries | Among six people who run both, one machine's death had 24 of 54 tool calls refused in the first 18 s. Among seven, with two cut off, 3 of 54 plain answers ended unchecked, and three faults in a row refused a long held answer (each seen once) |
@@ -25,7 +23,7 @@ Leads that proved to be bugs have their own pages.
 | Gateway | Among six people, with a relay down and the entries at their limit, 3 of 209 plain streams ended as `answer_unchecked` after about 40 s (seen) |
 | Ledger | `recover` prints nothing while it fetches hand-overs, and if that stalls it may ask again for an old forfeit |
 | Real models | On crowded cores, five honest hosts in a row were called late while continuing an answer under a pattern (seen) |
-| Founders | `expel` has no guard against halting the ledger. A read-only `config.toml` stops a host that must save `model` |
+| Founders | A read-only `config.toml` stops a host that must save `model` |
 | Real models | Where a model has one host, a schema that breaks in mid-answer may still end as `no_verified_host` |
 | Refusals | One `no_relays` was untrue in a record of 24,889 queries, and three tries didn't repeat it (seen) |
 | Real models | The self-test's process outlives a host that is terminated meanwhile, until its test ends (10 s seen) |

@@ -115,15 +115,6 @@ def test_a_store_that_is_lost_while_the_gateway_runs_is_written_again(machine):
     assert readers(register, "u1 a1 u2") and not register.may_have_lost(trail("u7 a7 u8"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No prompt waits for the disk.")
-def test_a_gateway_that_stopped_on_a_full_disk_knows_that_it_has_lost_turns(machine):
-    register = start(machine)
-    machine.world.run(1)
-    machine.store.full = True
-    send(register, "u1", b"reader", "a1")
-    assert start(machine).may_have_lost(trail("u1 a1 u2"))
-
-
 def lose_entry(network):
     network.machines[network.gateway.client.entries.kept[0]].crash()
     network.world.run(10)

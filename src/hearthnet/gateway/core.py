@@ -210,6 +210,8 @@ class Gateway:
 
     def _closed(self, model: str) -> Failure | None:
         """Why no attempt may begin."""
+        if self.client.outbox and self.client.outbox.stuck:
+            return refusals.NO_REGISTER
         cut_off = self.cut_off()
         # Where other relays vouch for the roster, its own causes come first, since no entry would cure them.
         if cut_off and not (self.ledger.leased() and self.client.checkup.others_answer):

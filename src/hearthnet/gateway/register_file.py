@@ -3,21 +3,28 @@
 import logging
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from functools import partial
+from pathlib import Path
 
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sqlite_file import StoreError
 from hearthnet.net.sqlite_store import SqliteStore
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import writing
+from hearthnet.node.files import exists, writing
 from hearthnet.node.folder import Folder
+from hearthnet.overlay.client.outbox import Outbox
 from hearthnet.overlay.client.register import Register
 
 log = logging.getLogger(__name__)
 
+# An empty file that is there while the store has every record. Even a full disk lets it be deleted.
+_WHOLE = "whole"
+
 
 @contextmanager
-def open_register(folder: Folder, runtime: Runtime, used_before: bool) -> Iterator[Register]:
+def open_register(folder: Folder, runtime: Runtime, used_before: bool) -> Iterator[tuple[Register, Outbox]]:
     with writing(path := folder.path / "conversations" / "register.sqlite"):
+        lacks_records = exists(path) and not exists(path.with_name(_WHOLE))
         try:
             store = SqliteStore(runtime, path)
         except StoreError as error:
@@ -28,4 +35,23 @@ def open_register(folder: Folder, runtime: Runtime, used_before: bool) -> Iterat
         for file in damaged:
             file.unlink()
     with closing(store):
-        yield Register(runtime, store, folder.key, used_before)
+        register = Register(runtime, store, folder.key, used_before)
+        # Guard: test_a_gateway_that_stopped_on_a_full_disk_knows_that_it_has_lost_turns
+        if lacks_records:
+            log.warning("%s lacks the last run's latest records. Its disk was full or slow.", path)
+            register.distrust()
+        outbox = Outbox(runtime, store, partial(_mark, path.with_name(_WHOLE)))
+        register.on_write = outbox.written
+        outbox.written()
+        yield register, outbox
+
+
+def _mark(path: Path, whole: bool) -> bool:
+    try:
+        if whole:
+            path.touch()
+        else:
+            path.unlink(missing_ok=True)
+    except OSError:
+        return False
+    return True

@@ -45,11 +45,12 @@ class GatewayService(Service):
         if entries:
             _, roster = checkpoints.load(folder.genesis, store)
             entries = folder.spell_out_entries([relay.id for relay in roster.relays()])
-        self._files, register = ExitStack(), None
+        self._files, register, outbox = ExitStack(), None, None
         if not isinstance(store, MemoryStore):
             used_before = old_key or Recent(runtime, store).used_before
-            register = self._files.enter_context(open_register(folder, runtime, used_before))
+            register, outbox = self._files.enter_context(open_register(folder, runtime, used_before))
         self._gateway = Gateway(runtime, folder.genesis, store, folder.key, entries, register)
+        self._gateway.client.outbox = outbox
         self._gateway.members_only = config.members_only
         # Each query holds a socket. With none left, it could hear no other program, and dial no relay.
         self._gateway.places = min(self._gateway.places, raise_file_limit() * 7 // 8)

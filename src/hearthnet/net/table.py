@@ -41,6 +41,10 @@ class Table(Generic[V]):
         row = self._rows.get(key)
         return row[1] if row and row[0] > self._runtime.wall() else None
 
+    def rows(self) -> list[tuple[bytes, V, int]]:
+        """Each as `put` was given it."""
+        return [(key, value, until) for key, (until, value) in self._rows.items()]
+
     def put(self, key: bytes, value: V, until: int) -> None:
         row = self._rows[key] = until, value
         self._rows.move_to_end(key)

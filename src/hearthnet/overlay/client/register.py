@@ -9,7 +9,7 @@ The store gets no text, but only short hashes under the gateway's secret. See jo
 """
 
 import hmac
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import count
 from math import ceil
@@ -76,6 +76,7 @@ _SIDES: Codec[tuple[int, Sides]] = Codec(tuple[int, Sides])
 class Register:
     def __init__(self, runtime: Runtime, store: Store, key: SigningKey, used_before: bool) -> None:
         """If the gateway was `used_before`, an empty store is one that was lost."""
+        self.on_write: Callable[[], object] = lambda: None
         self._wall = runtime.wall
         self._store = store
         self._secret = key.derive(b"register")
@@ -121,6 +122,14 @@ class Register:
 
     def save(self, sides: Sides) -> None:
         self._sides.put(sides.id, sides, self._expiry)
+        self.on_write()
+
+    def distrust(self) -> None:
+        """The last run's latest records never reached the store, so any conversation may lack some."""
+        self._note_gap(self._expiry)
+        for key, sides, until in self._sides.rows():
+            sides.incomplete = True
+            self._sides.put(key, sides, until)
 
     def file(self, trail: Trail, conversations: Sequence[Sides], answer: bytes = b"") -> None:
         for sides in conversations:

@@ -158,6 +158,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [One token is no proof](one-token-is-no-proof.md) | A long run tips an honest model in later prose, so only many wrong tokens count |
 | [Runs are told by embeddings](alike-tokens.md) | Untrained tokens are a run however many they are, and a script that is spelt in bytes is none |
 | [Listed texts](listed-texts.md) | Three drawn gateways publish a text, its slots pin it, and whoever lacks it asks |
+| [Keys for listed texts](keys-for-listed-texts.md) | Only a prompt brings a host a text, and no wish wins a slot |
 | [The tail with listed texts](the-tail-with-listed-texts.md) | What the slowest queries meet, and why balance gained little |
 | [Even slots, and a second rival](evening-the-slots.md) | The lot mattered more than eviction, and one rival was too few |
 | [The readers that listed texts added](readers-and-listed-texts.md) | A slot without its pin keeps the prompt, and a queue starts no race |

@@ -5,7 +5,6 @@ and is not part of the project. All testers were models.
 
 ## Open
 
-- [In a small network, a restored text reaches few hosts](a-restored-text-reaches-few-hosts.md)
 - [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
 - [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
@@ -22,6 +21,7 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [A text's holders learn who fetched it, and when](holders-see-fetches.md)
 - [Newcomers that stop just before their seats halt the ledger](newcomers-stop-just-before-their-seats.md)
 - [A snapshot with an unused waiver skipped the witnesses for ever](an-unused-waiver-never-lapsed.md)
 - [False claims of the lot unpin a text, and its prompts gain readers](false-lots-unpin-a-text.md)
@@ -58,7 +58,6 @@ and is not part of the project. All testers were models.
 - [On slow links, queries stayed refused after a pause](slow_links_stay_refused_after_a_pause.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
-- [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
 - [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
@@ -76,6 +75,11 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A text that a few dozen people shared was published](a-shared-text-was-published.md)
+- [Colluders could make themselves a text's slots](members-could-choose-slots.md)
+- [A blocked text stayed published under other tags](blocked_text_stays_published.md)
+- [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
+- [In a small network, a restored text reaches few hosts](a-restored-text-reaches-few-hosts.md)
 - [`expel` could halt the ledger, and `leave` counted dead relays](leave-and-expel-counted-dead-relays.md)
 - [A vote could be completed after its voters had changed their minds](a-vote-could-not-be-withdrawn.md)
 - [Two nodes named different committees at one height](two-committees-at-one-height.md)

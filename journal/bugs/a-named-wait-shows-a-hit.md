@@ -28,3 +28,22 @@ An answer that begins sooner also ends sooner, and a borrowed prefix shares cell
 
 **Tests.** `tests/models/test_prefixes.py::test_a_queue_is_the_same_whether_a_stranger_has_planted_the_right_guess_or_not`.
 `test_a_host_does_not_show_whether_a_prompt_hit_a_listed_text` is expected to fail.
+
+## After 0.5.0
+
+This is K39. A slot now [gets its text from its first prompt](../keys-for-listed-texts.md). That is a new trace: a stranger lists a guess, and times its slots later, with no need to know the user's moment.
+
+We tried to limit the guesses. Using only texts that were listed before a gateway first saw them would deny every text to the users who made it popular.
+So a gateway shuns, for a day, only a text that follows a variant of its own under the same tag.
+
+| `lab run guessing`, 30 candidates, five conversations, 300 trials: the stranger | Without that rule | With it |
+|---|---|---|
+| Lists guesses once, and is told each hit | 2.0% | 2.0% |
+| Lists another each hour, and sees which slots fill | 16% | 5.0% |
+| Lists others each hour, and is told each hit | 10.3% | 9.7% |
+| ... counting only trials in which the right guess agrees with what they were told | 10.3% | 1.7% |
+
+**Cost.** Whoever used an edited or newly dated system prompt during its predecessor's hour of notice misses the cache for a day, and uploads it as an unlisted text.
+
+**What is left.** The first guess, another each day or restart, and counting against drawn users. `test_a_slot_does_not_show_that_an_undrawn_gateway_has_used_its_text` in `tests/routing/test_text_keys.py` is expected to fail.
+The rule's test is `test_a_gateway_does_not_confirm_a_guess_that_follows_a_wrong_one` in `tests/routing/test_listed_texts.py`.

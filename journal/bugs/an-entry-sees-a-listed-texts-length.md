@@ -1,6 +1,6 @@
 # An entry sees a listed text's length
 
-Status: partly fixed
+Status: fixed
 
 A tester, a model, found it by recording a simulated gateway's uploads, among 20 hosts.
 
@@ -18,11 +18,19 @@ Prompts without tools were at first left out of that, since a fetch takes a roun
 - Once one holder has said no, all the others are asked at once, and the search ends with the last no. It used to last 3 s in any case.
 - The host doesn't keep the text. Or each such prompt would leave a trace, as only those that jurors read do.
 
-**What is left.** The text is still sent to a reader who says that no holder gave it, since the prompt could not be served otherwise. A flood of that reader can cause this.
+**What 0.5.0 left.** The text is still sent to a reader who says that no holder gave it, since the prompt could not be served otherwise. A flood of that reader can cause this.
 If all holders are silent at once, hosts are late with their fetches, and a prompt has up to four readers (one simulated run).
 Two silent slots are enough: ten prompts took 30 attempts. Asking all the others after one silence might cure that, but would multiply downloads whenever relays are slow, so we didn't.
 
 A host that has spent half its ration does keep the text, and a stranger can bring that about. This breaks the rule that an undrawn prompt changes nothing that another user can find.
 Without it, requests for one text could spend the whole ration, and entries would see every other text's length.
 
-**Tests.** `tests/audit/test_borrowed.py`, where those two are expected to fail.
+**The rest of the fix.**
+
+- K36: an uploaded text is padded to 16, 64 or 256 KB. An entry still sees which. One size would hide that, but a text of 1 KB would then cost a home link seconds.
+  We also found that an edited question after a listed document uploaded the document, because the gateway went by the conversation's history. It now leaves out whichever is longer.
+- K35: a plain prompt's fetch keeps nothing. A stranger can therefore spend a host's ration, which now gains only padded uploads.
+- K37: after 0.5 s of silence all other holders are asked. That alone didn't pass the test. A plain prompt's host now also gives up after a second, before its gateway would count it late, and is sent the text.
+  Slow relays therefore cause up to four more downloads, and more uploads.
+
+**Tests.** `tests/audit/test_borrowed.py`, and `test_an_edited_question_after_a_listed_document_does_not_upload_the_document` in `tests/routing/test_listed_texts.py`.

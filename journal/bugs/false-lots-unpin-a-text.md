@@ -23,7 +23,12 @@ Each also reads the declined prompt, in case it returns.
 **Fix.** A text that the founders have reserved outranks all others. A slot without its pin [keeps the prompt](../readers-and-listed-texts.md#a-text-that-isnt-pinned), as any host keeps an unlisted one.
 The text of 26,000 tokens now has one reader. Beside junk, liars read 29% of conversations, where they read 31% under 0.4.0 with none (four other seeds).
 
-**What is left.** Junk still unpins other texts, and takes half of each cache. p99 is then 3.8 s. Evictions add readers, so colluders who claim a median speed read 31%, against 29% under 0.4.0 with no junk (two seeds).
+**What 0.5.0 left** (K38). Junk still unpins other texts, and takes half of each cache. p99 is then 3.8 s. Evictions add readers, so colluders who claim a median speed read 31%, against 29% under 0.4.0 with no junk (two seeds).
 The last row is the best lead. We didn't take it, since older junk still wins, and where room is short a text in slight use would keep a far more popular one out for good.
 
-**Tests.** In `tests/routing/test_slots.py`, `test_junk_with_false_claims_of_the_lot_unpins_no_text_that_is_in_use` is expected to fail unless the text is reserved.
+**A second fix.** We took that rule, and let no text save up more than six uses. Junk can't displace a text that has three, and junk that is abandoned gives way after an hour, however many uses it claimed.
+Without junk, p99 on three aged seeds went from 0.78, 1.00 and 1.08 s to 0.82, 1.02 and 1.08 s. In a flash crowd one seed of three went from 1.65 to 1.86 s.
+
+**What is left.** Junk that came first and is kept up still keeps a new text out, as does an older honest text with a few uses an hour. Only counting undrawn prompts could tell those from a popular text, and that would be a trace.
+
+**Tests.** In `tests/routing/test_slots.py`, `test_junk_with_false_claims_of_the_lot_unpins_no_text_that_is_in_use`. `test_a_popular_text_displaces_older_junk_in_little_over_an_hour` is expected to fail if the junk is kept up.

@@ -1,0 +1,17 @@
+# Colluders could make themselves a text's slots
+
+Status: fixed
+
+K42. It has no script. 0.5.0's threat model listed it.
+
+**How it showed.** One wish took a text from 2 slots to 18, and a member could see which would be its own. A lister could wait for an epoch whose seed drew it. A stranger could try free keys for the tenth of slots that the uninvited had.
+
+**Cause.** The draws were known before the requests that they answered.
+
+**Fix.** [Only members are slots, the first deal has no seed, and only a slot widens a text](../keys-for-listed-texts.md#who-becomes-a-slot), never onto itself.
+Colluders who widen as best they can now read 17% of simulated queries, and read 20% before. Passive ones read 16%.
+
+**What is left.** A colluder that is a slot can widen the text toward another, or keep it wide so that its own slot doesn't wither. A text's author can word it so as to choose the first two epochs' slots.
+
+**Tests.** In `tests/ledger/test_bulletin.py`, `test_no_members_wishes_raise_its_share_of_a_texts_slots` and `test_the_epoch_in_which_a_text_is_listed_does_not_decide_its_first_slots`.
+In `tests/routing/test_slots.py`, `test_free_keys_cannot_be_tried_until_they_win_a_chosen_texts_slot`. All three fail on 0.5.0.

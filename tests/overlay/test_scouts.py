@@ -6,9 +6,12 @@ import pytest
 
 from hearthnet.gateway.outcome import Completion
 from hearthnet.lab.network import Network
+from hearthnet.ledger.follow.messages import MESSAGES, Submit
 from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.roster import offering
 from hearthnet.models.request import Message, Request
+from hearthnet.net.link import SecureLink
+from hearthnet.net.wire import LEDGER
 from hearthnet.overlay.client.choice import rank
 from hearthnet.overlay.client.entries import KEPT, STANDBYS
 from hearthnet.overlay.scouts import UNLINKED_SCOUTS
@@ -109,3 +112,27 @@ def test_a_gateway_looks_past_its_first_relays_once_its_roster_is_old(monkeypatc
     network.world.run(55)
     assert not gateway.ledger.linked
     assert network.world.run_until(gateway.ledger.following, 100)
+
+
+@pytest.mark.parametrize("seconds", [3, 5, 9, 14, 30])
+def test_a_short_drop_of_a_hosts_connection_names_it_only_to_its_doors(monkeypatch, seconds):
+    network = Network(seconds, relays=16, hosts=6, parameters=Parameters(committee_seats=4)).start()
+    (name, host), told = next(iter(network.hosts.items())), set()
+    machine, roster, send = network.machines[name], host.ledger.roster, SecureLink.send
+
+    def overheard(link, message):
+        ours = message and message[0] == LEDGER and link in host.ledger._courier.links
+        if ours and isinstance(MESSAGES.decode(message), Submit):
+            told.add(link.peer)
+        send(link, message)
+
+    monkeypatch.setattr(SecureLink, "send", overheard)
+    for link in list(host.doors.relay_links.open.values()):
+        link.close()
+    network.world.run(0.1)
+    network.world.isolate([machine])
+    network.world.run(seconds)
+    network.world.heal()
+    network.world.run(20)
+    assert offering(roster.nodes[name])
+    assert told and told <= {door.id for door in roster.doors(roster.nodes[name])}

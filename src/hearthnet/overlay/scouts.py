@@ -58,6 +58,11 @@ class LedgerLinks:
         self._follower.link_down(link)
 
 
+class _ScoutLinks(LedgerLinks):
+    def on_open(self, link: Link) -> None:
+        self._follower.link_up(link, scout=True)
+
+
 class Scouts:
     """Anonymous links to other relays, which carry the ledger and never a query. A lease closes them."""
 
@@ -69,7 +74,7 @@ class Scouts:
         self._follower = follower
         self._rank = partial(rank, secret or runtime.random(32))
         self._linked = linked
-        self._relay_links = RelayLinks(runtime, None, LedgerLinks(follower))
+        self._relay_links = RelayLinks(runtime, None, _ScoutLinks(follower))
         self._urged = False
         self._waited = 0.0
         self._round_ends = 0.0

@@ -13,6 +13,9 @@ COPIES = 3
 ROUNDS = 3
 # Far more than a juror makes in the half minute that a transaction stays here.
 MAX_SUBMISSIONS = 1024
+# A transaction names its sender, so a scout's link gets none for this long. After a drop of the node's own
+# connection, its usual relays are back by then, and the scouts have been closed.
+SCOUTING_SECONDS = 10.0
 
 
 @dataclass
@@ -25,6 +28,8 @@ class _Submission:
 class Courier:
     def __init__(self, runtime: Runtime, parameters: Parameters) -> None:
         self.links: list[Link] = []
+        self._scouts: dict[Link, float] = {}
+        """When each may first take transactions."""
         self._runtime = runtime
         self._pause = 3 * parameters.block_seconds
         self._turns: Counter[type] = Counter()
@@ -34,12 +39,15 @@ class Courier:
     def busy(self) -> bool:
         return bool(self._submissions)
 
-    def link_up(self, link: Link) -> bool:
+    def link_up(self, link: Link, scout: bool = False) -> bool:
         """Return whether the link is new."""
         if link in self.links:
             return False
         self.links.append(link)
-        if len(self.links) <= COPIES:
+        # Guard: test_a_short_drop_of_a_hosts_connection_names_it_only_to_its_doors
+        if scout:
+            self._scouts[link] = self._runtime.now() + SCOUTING_SECONDS
+        elif len(self.links) - len(self._scouts) <= COPIES:
             for submission in self._submissions:
                 link.send(MESSAGES.encode(submission.message))
         return True
@@ -47,6 +55,7 @@ class Courier:
     def link_down(self, link: Link) -> None:
         if link in self.links:
             self.links.remove(link)
+            self._scouts.pop(link, None)
 
     def send(self, message: Message, copies: int, among: Sequence[Link] = ()) -> list[Link]:
         """Each kind of message has its own turn, or one that is sent every time might meet the same relay."""
@@ -61,14 +70,19 @@ class Courier:
 
     def submit(self, transaction: bytes, copies: int) -> None:
         self._submissions.append(_Submission(Submit(transaction), self._runtime.now()))
-        self.send(Submit(transaction), copies)
+        self._offer(Submit(transaction), copies)
 
     def on_advance(self) -> None:
         """Followers never see transactions, so each goes out a few times, paced by the ledger's progress."""
         now = self._runtime.now()
         for submission in self._submissions:
-            if now - submission.sent >= self._pause and self.links:
+            if now - submission.sent >= self._pause and self._offer(submission.message, COPIES - 1):
                 submission.sent, submission.rounds = now, submission.rounds + 1
-                self.send(submission.message, COPIES - 1)
         while self._submissions and self._submissions[0].rounds >= ROUNDS:
             self._submissions.popleft()
+
+    def _offer(self, message: Submit, copies: int) -> bool:
+        """Return whether any link could take it."""
+        now = self._runtime.now()
+        links = [link for link in self.links if self._scouts.get(link, now) <= now]
+        return bool(links and self.send(message, copies, links))

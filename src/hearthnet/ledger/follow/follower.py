@@ -103,9 +103,9 @@ class Follower(Tracker):
     def handovers(self) -> list[Head]:
         return self._receipts.handovers()
 
-    def link_up(self, link: Link, key: SigningKey | None = None) -> None:
+    def link_up(self, link: Link, key: SigningKey | None = None, scout: bool = False) -> None:
         """`key` is that of the host which bears witness on this link."""
-        if not self._courier.link_up(link):
+        if not self._courier.link_up(link, scout):
             return
         self.witness.link_up(link, key)
         # Guard: test_a_witness_that_a_link_took_past_a_hand_over_stops_the_ledger

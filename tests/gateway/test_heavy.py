@@ -75,3 +75,24 @@ def test_a_new_path_does_not_show_the_host_that_frames_wait_unchecked(seconds, m
         return cursors[-1]
 
     assert resumes_at(0) == resumes_at(256) > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It checks the spoilt frame later.")
+def test_a_host_that_spoils_a_frame_is_left_as_soon_by_a_heavy_gateway_as_by_a_light_one(monkeypatch):
+    advance = Stream._advance
+
+    def frames_written(many_circuits):
+        monkeypatch.setattr(switchboard, "MANY_CIRCUITS", many_circuits)
+        network, steps = town(), []
+
+        def forge(stream):
+            advance(stream)
+            steps.append(stream)
+            if len(steps) == 5:
+                stream.tokens[-1] = Token(1, b"FORGED")
+
+        monkeypatch.setattr(Stream, "_advance", forge)
+        network.finish(network.ask(request(max_tokens=300)))
+        return steps.count(steps[0])
+
+    assert frames_written(0) == frames_written(256)

@@ -6,8 +6,11 @@ from hearthnet.lab.network import Network
 from hearthnet.lab.peak import COLLUDING
 from hearthnet.lab.privacy import linking
 from hearthnet.ledger.records import Parameters
-from tests.gateway.rig import request, town
+from hearthnet.overlay.client.path import Path
+from tests.audit.test_trusted_jurors import with_a_friend
+from tests.gateway.rig import request, tool_request, town
 from tests.lab.test_routesim import simulate
+from tests.overlay.test_choice import club
 
 
 def known(reason):
@@ -49,3 +52,32 @@ def test_a_gateway_that_is_cut_off_from_its_entries_dials_no_other_relay():
     network.world.partition([machine], entries)
     network.world.run(60)
     assert len(dialled) <= len(entries)
+
+
+@known("barring them all would leave a club no readers")
+def test_no_operator_who_has_seen_the_address_in_a_halt_may_read():
+    network, dialled = club(6, 4), set()
+    machine, relays = network.gateway.runtime, network.gateway.ledger.roster.relays()
+    dial = machine.dial
+    machine.dial = lambda address, *rest: dialled.add(address) or dial(address, *rest)
+    network.world.partition(
+        *([network.machines[relay.id] for relay in half] for half in (relays[:2], relays[2:]))
+    )
+    network.world.run(90)
+    assert not any(
+        network.gateway.client.exposure().may_read(each) for each in relays if each.address in dialled
+    )
+
+
+@known("every host is reached through its doors")
+def test_no_door_sees_when_a_trusted_juror_is_asked(monkeypatch):
+    (network, friend, _), doors, open_path = with_a_friend(hosts=6), [], Path.open
+
+    def recorded(path, host, *rest):
+        if path._board is network.gateway.client and host.id == friend:
+            doors.append(path.door)
+        return open_path(path, host, *rest)
+
+    monkeypatch.setattr(Path, "open", recorded)
+    network.finish(network.ask(tool_request()))
+    assert not doors

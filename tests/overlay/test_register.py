@@ -13,7 +13,14 @@ from hearthnet.overlay.client.exposure import Filed
 from hearthnet.overlay.client.register import Register
 from hearthnet.routing.prompt import Prompt, answer_hash
 from tests.gateway.rig import TOOL, completed, failed, request, route_to, tool_request
-from tests.overlay.test_choice import club, next_turn, nodes_of, restart_gateway, route_to_standby
+from tests.overlay.test_choice import (
+    club,
+    leave_for_good,
+    next_turn,
+    nodes_of,
+    restart_gateway,
+    route_to_standby,
+)
 
 DAY = 86_400
 ROLES = {"s": "system", "u": "user", "a": "assistant"}
@@ -188,6 +195,17 @@ def test_after_the_loss_of_its_disk_a_gateway_lets_no_standby_read_what_it_may_h
     for turn in turns:
         completed(network, later := network.ask(next_turn(turn)))
         assert network.applications[standby].operator not in later.query._search.exposure.readers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing is left that says who read it.")
+def test_after_the_loss_of_its_disk_a_gateway_lets_no_new_entry_carry_what_it_has_read():
+    network = club(5, 5, parameters=Parameters(epoch_seconds=40.0))
+    route_to_standby(network)
+    completed(network, first := network.ask(request()))
+    leave_for_good(network, *network.gateway.client.entries.kept)
+    lose_disk(network)
+    network.finish(later := network.ask(next_turn(first)))
+    assert later.query._search.exposure.carriers.isdisjoint(first.query._search.exposure.readers)
 
 
 def test_a_conversation_that_the_new_entry_has_read_takes_a_standby_which_is_then_let_go():

@@ -29,7 +29,7 @@ def test_a_drawn_prompts_sighting_tests_only_one_later_guess_for_each_tag(monkey
     assert 0 < guessing.found(guessing.TRACES["follows the user to the counting host"], 60, 1) < 0.12
 
 
-@pytest.mark.parametrize(("attack", "most"), list(zip(guessing.HITS, (0.12, 0.12, 0.3), strict=True)))
+@pytest.mark.parametrize(("attack", "most"), list(zip(guessing.HITS, (0.12, 0.12, 0.3, 0.12), strict=True)))
 def test_a_stranger_who_sees_hits_tests_one_guess_for_each_tag_and_hour(attack, most):
     """Halving the guesses would find nearly every field in five conversations."""
     assert 0 < guessing.found(guessing.HITS[attack], 31, 1) < most

@@ -144,6 +144,18 @@ def test_the_writer_of_one_choice_does_not_carry_a_chat_that_goes_on_from_anothe
     assert failed(network, network.ask(next_turn(choices[1]))).code == "no_entry"
 
 
+@pytest.mark.parametrize(
+    ("sent", "tokens"), [("u1 s-reminder", 2), ("u1-with-sources", 60), ("u1 u-note", 60)]
+)
+def test_a_client_that_leaves_part_of_its_prompt_out_of_the_history_hides_no_reader(sent, tokens):
+    network = club(5, 5, parameters=UNAUDITED)
+    route_to_standby(network)
+    completed(network, first := network.ask(chat(sent, max_tokens=tokens)))
+    first.request = chat("u1")
+    lose_entry(network)
+    assert failed(network, network.ask(next_turn(first))).code == "no_entry"
+
+
 def test_a_repeated_prompt_keeps_off_its_earlier_readers_but_is_never_refused_for_them():
     network = club(5, 5, parameters=UNAUDITED)
     client = network.gateway.client

@@ -140,7 +140,7 @@ class Search:
     def answered(self, host: Node, text: str) -> None:
         self._health.report(host.id, Outcome.SUCCESS)
         self.route.answered(host, text)
-        self.exposure.answered(answer_hash(text))
+        self.exposure.answered(answer_hash(text), len(text))
 
     def gave_up(self) -> None:
         self.exposure.failed()

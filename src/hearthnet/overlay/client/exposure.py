@@ -18,7 +18,14 @@ from hearthnet.ledger.records import Node
 from hearthnet.models.outline import Mark
 from hearthnet.net.runtime import Link
 from hearthnet.overlay.client.entries import Entries
-from hearthnet.overlay.client.register import OPEN_SECONDS, RETRY_SECONDS, Register, Sides, Trail
+from hearthnet.overlay.client.register import (
+    OPEN_SECONDS,
+    RETRY_SECONDS,
+    TELLING_ANSWER,
+    Register,
+    Sides,
+    Trail,
+)
 
 # Repeats of one text begin a new record at this many readers, or they would come to bar every entry.
 MAX_REPEAT_READERS = 64
@@ -172,9 +179,12 @@ class Filed(Exposure):
             self._leave_twin()
         return before != self.carriers
 
-    def answered(self, answer: bytes) -> None:
+    def answered(self, answer: bytes, length: int = 0) -> None:
         """`answer` is the hash that the next prompt will have in this one's `Turn`."""
         self._register.file(self._trail, self._conversations, answer)
+        # Guard: test_a_client_that_leaves_part_of_its_prompt_out_of_the_history_hides_no_reader
+        if length >= TELLING_ANSWER:
+            self._register.file_answer(answer, self._conversations)
         self._register.expect_no_retry(self._trail)
 
     def failed(self) -> None:

@@ -2,8 +2,8 @@
 
 A conversation is filed under each of its prompts as that arrives, so nothing that becomes of the answer can
 hide a reader. A later prompt belongs to the conversation of the longest filed prompt that it begins with.
-Failing that, a single message finds it, since clients rewrite what came before. Answers only tell apart
-conversations that have such a prompt or message in common.
+Failing that, a single message finds it, since clients rewrite what came before. Answers tell apart
+conversations that have such a prompt or message in common, and a long one is the last resort.
 
 The store gets no text, but only short hashes under the gateway's secret. See journal/who-has-read.md.
 """
@@ -29,12 +29,14 @@ GRID_SECONDS = 3600
 RETRY_SECONDS = 60
 # The same, from its arrival, for a prompt whose ending the gateway never saw.
 OPEN_SECONDS = 600
-# A turn has four hashes, and a conversation one more.
+# A turn has up to five hashes, and a conversation one more.
 MAX_HASHES = 327_680
 # With the most hashes, one lookup in 13,000 finds a stranger's conversation, and so bars too many.
 HASH_BYTES = 4
 # A hash that many conversations have, such as that of "Go on", names only the latest.
 MAX_SHARERS = 16
+# An answer of fewer characters, such as a label, may well be an example in a new prompt.
+TELLING_ANSWER = 64
 
 _HASHES: Codec[tuple[int, tuple[bytes, ...]]] = Codec(tuple[int, tuple[bytes, ...]])
 _GAP = b"register/gap"
@@ -102,6 +104,9 @@ class Register:
         by_message = (self._find_turn(turn.message, turn.answer) for turn in reversed(turns))
         exact: list[Sides] = next(filter(None, by_prompt), [])
         rarest: list[Sides] = min(filter(None, by_message), key=len, default=[])
+        if not (exact or rarest):
+            by_answer = (self._find(self._hashes, turn.answer) for turn in reversed(turns) if turn.answer)
+            rarest = min(filter(None, by_answer), key=len, default=[])
         return exact if set(exact) & set(rarest) else exact + rarest
 
     def repeated(self, trail: Trail) -> list[Sides]:
@@ -137,6 +142,9 @@ class Register:
         for turn in trail.turns[-1:]:
             self._add(self._key(turn.prompt, answer), conversations)
             self._add(self._key(turn.message, answer), conversations)
+
+    def file_answer(self, answer: bytes, conversations: Sequence[Sides]) -> None:
+        self._add(self._key(answer), conversations)
 
     def renew_root(self, trail: Trail, conversations: Sequence[Sides]) -> None:
         """A branch may leave from a turn that has expired, so the first prompt lasts as long as the last."""

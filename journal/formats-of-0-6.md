@@ -10,6 +10,7 @@ One flipped bit turns 8 into 0, 9, 10 or 12, and not into 1, the format without 
 
 | Work | On the wire | Stored |
 |---|---|---|
+| [Who has read](who-has-read.md) | Nothing | A gateway's new folder `conversations/` |
 | [Keys for listed texts](keys-for-listed-texts.md) | `Copy` has a proof and no asker. `Placement.texts` and `Omitted.listed` are keys. `Omitted.size`. `padding` in `Generate` and `Hearing` | `Listing.public`, `Wish.public` and the order `BlockTags`. A new entry's seed is empty |
 | [Keeping decrees](keeping-decrees.md), and stopped branches | `Past.decrees` and `decreed`. `Follow.forked` and `WantHandovers.forked` | The same two fields in heads, hashed only once they are set. `ledger/fullest`. `ledger/waived` holds a date |
 | [Resting gateways](bugs/resting_gateway_is_stranded_when_relays_move.md) | `Outlook` has two digests in place of the models' names | Nothing |

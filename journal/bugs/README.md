@@ -5,10 +5,11 @@ and is not part of the project. All testers were models.
 
 ## Open
 
+- [A host that spoils a frame can tell a heavy gateway](a-host-can-tell-a-heavy-gateway.md)
+- [A trusted juror's doors see each of its user's calls](a-trusted-jurors-doors-see-each-call.md)
 - [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
 - [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
-- [A new relay displaces a lone entry, and strands conversations](a-new-relay-displaces-a-lone-entry.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
@@ -21,6 +22,9 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [Readers were filed under the answer, and forgotten](readers-were-filed-under-the-answer.md)
+- [In a club, relay owners see a user's address and still read](standbys-see-an-address-and-read.md)
+- [One founder's name made a network private for good](one-name-made-a-network-private.md)
 - [A text's holders learn who fetched it, and when](holders-see-fetches.md)
 - [Newcomers that stop just before their seats halt the ledger](newcomers-stop-just-before-their-seats.md)
 - [A snapshot with an unused waiver skipped the witnesses for ever](an-unused-waiver-never-lapsed.md)
@@ -75,6 +79,10 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A new relay displaces a lone entry, and strands conversations](a-new-relay-displaces-a-lone-entry.md)
+- [An entry without new blocks had queries refused for a minute](stale_entry_has_queries_refused_for_a_minute.md)
+- [Commands showed a user's address to more relays than the gateway did](status_goes_round_the_proxy_beside_a_host.md)
+- [After a short drop, scouts named a host to other relays](scouts-named-a-host.md)
 - [A text that a few dozen people shared was published](a-shared-text-was-published.md)
 - [Colluders could make themselves a text's slots](members-could-choose-slots.md)
 - [A blocked text stayed published under other tags](blocked_text_stays_published.md)

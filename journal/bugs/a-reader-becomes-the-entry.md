@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+*This tells of 0.5.0. What it left, K31, has been [fixed since](readers-were-filed-under-the-answer.md).*
+
 Found by an independent tester, a model, by reading [the rule for entries](../one-rule-for-paths.md). Each case was then shown in simulated time.
 
 **How it shows.** Five people each run a relay and a host. One of them reads a user's prompt. The user's only entry is then lost, and that reader's relay carries the same text.
@@ -43,6 +45,6 @@ about 2,600 queries. No operator both carried and read a conversation. On real p
 39 of 40 tool calls among 30 relays and 24 hosts, in 0.4.0 as now. Among 40 relays and 200 hosts it was 5 of 40, and is 15. Colluders gain nothing, since they pool what
 they see. One operator learns an entry, which names the user only if no one else would choose that relay.
 
-**Tests.** In `tests/overlay/test_choice.py`: `test_an_entry_that_moves_up_carries_no_conversation_that_it_has_read`, of which one case is expected to fail,
+**Tests.** In `tests/overlay/test_choice.py`: `test_an_entry_that_moves_up_carries_no_conversation_that_it_has_read`,
 `test_a_turn_that_two_conversations_share_hides_no_reader`, `test_a_client_that_keeps_retrying_does_not_outlast_the_memory_of_its_prompt`,
 `test_a_prompt_that_failed_is_not_sent_again_through_an_operator_that_read_it` and `test_an_entry_that_swallows_replies_does_not_hand_a_prompt_to_its_reader`.

@@ -22,6 +22,10 @@ The query stands aside, and is refused as `no_relays` after about 10 s. The mean
 **What was tried for that.** We let the rule lapse after 9 s without a reply. The call still took 106 s and failed, since all four other operators were readers by then.
 Taking one of them as an entry would show it both the address and the text.
 
+**Since 0.5.0 (K73).** A restart no longer has a conversation refused that the standby hasn't read, and it may take [a detour](../who-has-read.md) through another standby.
+We also tried keeping from every conversation as many standbys' operators as held answers can spare, wherever a gateway has under three entries. This test's call was still lost, and every club
+would have had a juror fewer, so that was dropped.
+
 **Tests.** In `tests/gateway/test_spent_readers.py`, `test_a_last_carrier_that_pleads_want_of_room_holds_no_query_past_the_grace` shows the fix.
 `test_a_tool_call_outlasts_its_last_carriers_short_limit` and `test_a_last_carriers_limit_is_believed_if_other_queries_meet_it_elsewhere` guard true limits.
 `test_a_tool_call_outlives_one_dead_and_one_refusing_carrier` is expected to fail with the lie, and passes without it.

@@ -10,4 +10,6 @@ the two requests are one user's, so the link goes only with the hit. It takes 25
 **A gateway without a lease dials random relays.** Cut off from its twelve entries and spares among 32 relays, one dialled 15 others within a minute. They learn that the address uses Hearthnet, and carry no query. Without this, a gateway whose
 entries have all left could never learn of others, which is [the bug of dead entries](dead_entries_are_kept.md), and it can't tell that from being cut off from them. `entries` turns it off, and `proxy` hides the address. Since 0.5.0 it dials them in [its secret order](../one-rule-for-paths.md#scouts), so a second cut-off shows no more.
 
+That half is K46 in the list of 0.5.0. Commands [no longer add to it](status_goes_round_the_proxy_beside_a_host.md).
+
 **Tests.** Expected to fail, in `tests/lab/test_known_leaks.py`: `test_a_host_cannot_link_two_requests_that_begin_alike` and `test_a_gateway_that_is_cut_off_from_its_entries_dials_no_other_relay`.

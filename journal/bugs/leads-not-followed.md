@@ -14,7 +14,6 @@ Leads that proved to be bugs have their own pages.
 | Audits | Jurors' slowness is a median, which ignores up to half of them, though a held answer waits for six. The uplink scans a lane on each call, which is quadratic in a long backlog |
 | Court | In a network that was founded with `jury_size` 2 or 3, one person can drop a host. New networks refuse those sizes. A drop on one person's word also burns the inviter's quota |
 | Real models | The 4 s that a host has to prepare a request include its wait behind up to 16 others, of up to 0.9 s each. In a burst of slow schemas an honest host may be late |
-| Scouts | A short drop has a host dial 24 relays. One that is no door may learn its id and address, if it answers a call there |
 | Following | A gateway on a lost branch closes each link at the first page that it can't check, and dials again several times a second, since a link that opens resets the pause |
 | Following | Nothing limits the work that a door can ask of its host by questions for receipts. A host with no lease also checks any number of forged pages from one link |
 | Lab | The load of `hearthnet bench` prints "Task was destroyed" for a dial at its end (seen) |
@@ -27,7 +26,6 @@ Leads that proved to be bugs have their own pages.
 | Real models | Where a model has one host, a schema that breaks in mid-answer may still end as `no_verified_host` |
 | Refusals | One `no_relays` was untrue in a record of 24,889 queries, and three tries didn't repeat it (seen) |
 | Real models | The self-test's process outlives a host that is terminated meanwhile, until its test ends (10 s seen) |
-| Addresses | If only one founder's name can be looked up at a node's first start, and it leads to a private address, the network counts as private for good. A local NAT64 prefix of under 96 bits is misread |
 | Clubs | Some refused tool calls say `no_verified_host` before `no_jury`. A restarted gateway once said that the ledger could lose a seat that had just been killed. The gateway's page says "Ready" while only tool calls are refused (all seen) |
 | Lab | Seed 1100605 of `hearthnet lab run random` breaks `service_returns`, at up to 27 s, and `completions`. 0.4.0 breaks both too (seen, not traced) |
 | Ledger | With 2.2 s between relays, 18 of 120 queries were refused once, on a machine with twice as many busy processes as cores. On a quiet one, two runs refused none, as did two of 0.4.0 (seen) |

@@ -261,6 +261,18 @@ def test_a_given_or_restored_operator_key_is_the_next_nodes_too(home, tmp_path):
     assert prepare("relay", "--join", LINK, "--address", "127.0.0.1:7").operator.id == mine
 
 
+def test_a_moved_nodes_operator_is_the_next_nodes_too(home, tmp_path):
+    relay = prepare("relay", "--dir", tmp_path / "srv", "--join", LINK, "--address", "127.0.0.1:7")
+    shutil.rmtree(home)
+    prepare("relay", "--dir", relay.path)
+    assert prepare("host", "--join", LINK).operator.id == relay.operator.id
+
+
+def test_a_repeated_option_keeps_its_earlier_values():
+    folder = prepare("gateway", "--join", LINK, "--aliases", "a=standin", "--aliases", "b=standin")
+    assert folder.config.aliases == ("a=standin", "b=standin")
+
+
 def test_an_error_does_not_let_a_join_file_control_the_terminal(tmp_path, capsys):
     (tmp_path / "join").write_bytes(msgspec.json.encode({"\x1b]0;title\x07": 1}))
     assert main(["gateway", "--join", str(tmp_path / "join")]) == 1

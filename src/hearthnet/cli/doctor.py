@@ -20,12 +20,13 @@ from hearthnet.ledger.records import Model
 from hearthnet.models.catalog import check_fit, unused_gpu
 from hearthnet.models.engine import EngineError
 from hearthnet.net.sockets import split_address
+from hearthnet.node.access import check_exposure
 from hearthnet.node.condition import Problem, worst_first
-from hearthnet.node.config import HostConfig, RelayConfig
+from hearthnet.node.config import GatewayConfig, HostConfig, RelayConfig
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.process import bind_error
-from hearthnet.node.state import check_state
+from hearthnet.node.state import check_checkpoint, check_state
 from hearthnet.node.visit import Visit, visit
 from hearthnet.relay.checkup import Reach, check_reach
 
@@ -93,6 +94,7 @@ def _keys(folder: Folder) -> str:
 
 
 def _genesis(folder: Folder) -> str:
+    check_checkpoint(folder)
     return f"it is in {network_name(folder.genesis)}"
 
 
@@ -109,6 +111,7 @@ def _process(folder: Folder, problems: list[Problem]) -> str:
     if pid := folder.lock.holder():
         problems += read_status(folder).problems
         return f"it is running, as process {pid}"
+    check_exposure(folder.config.http, folder.config.api_key)
     host, port = split_address(address := folder.config.http)
     try:
         socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
@@ -132,7 +135,13 @@ async def _network(report: _Report, visitor: Visit) -> list[Problem]:
             report.say(True, f"it is listed, and is {'a' if node.member else 'no'} member")
     if isinstance(config, HostConfig) and config.model in roster.models:
         report.check(partial(_engine, roster.models[config.model], config, bool(folder.lock.holder())))
+    if isinstance(config, GatewayConfig) and config.entries:
+        report.check(partial(_entries, folder, [relay.id for relay in roster.relays()]))
     return await visitor.problems(spare)
+
+
+def _entries(folder: Folder, relays: list[bytes]) -> str:
+    return f"`entries` names {len(folder.spell_out_entries(relays))} relays"
 
 
 def _engine(model: Model, config: HostConfig, running: bool) -> str:

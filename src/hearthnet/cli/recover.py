@@ -108,6 +108,7 @@ def register(parser: argparse.ArgumentParser) -> None:
             subparser.add_argument(
                 "--gone",
                 nargs="+",
+                action="extend",
                 default=[],
                 metavar="ID",
                 help="relays to unlist although they answer, by the start of their ids",
@@ -128,6 +129,7 @@ def register(parser: argparse.ArgumentParser) -> None:
             subparser.add_argument(
                 "--give-up",
                 nargs="+",
+                action="extend",
                 type=_digest,
                 default=[],
                 metavar="RECOVERY",

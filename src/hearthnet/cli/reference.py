@@ -8,6 +8,7 @@ from typing import Any
 from hearthnet.gateway.api.chat_request import parse_chat
 from hearthnet.ledger.records import Model
 from hearthnet.models import standin
+from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import RequestError
 from hearthnet.models.text import Renderer
@@ -20,8 +21,7 @@ def register(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--model",
         choices=_MODELS,
-        default=standin.STANDIN.name,
-        help="a stand-in model. A real model's answers differ slightly between machines",
+        help="a stand-in model (default: the one that a request names, or else standin)",
     )
 
 
@@ -30,7 +30,7 @@ def run(args: argparse.Namespace) -> int:
     status = 0
     for line in filter(bytes.strip, sys.stdin.buffer):
         try:
-            reply = _reply(_MODELS[args.model], line)
+            reply = _reply(args.model, line)
         except RequestError as error:
             reply = {"error": {"message": str(error), "param": error.param, "code": error.code}}
             status = 1
@@ -38,8 +38,17 @@ def run(args: argparse.Namespace) -> int:
     return status
 
 
-def _reply(model: Model, body: bytes) -> dict[str, Any]:
+def _find_model(name: str) -> Model:
+    if name in BUILT_IN and name not in _MODELS:
+        raise RequestError(
+            f"{name} has no reference: a real model's answers differ between machines.", "model"
+        )
+    return _MODELS.get(name, standin.STANDIN)
+
+
+def _reply(chosen: str | None, body: bytes) -> dict[str, Any]:
     request = parse_chat(body).request
+    model = _find_model(chosen or request.model)
     renderer, answer = Renderer(request), standin.reference(model, request)
     text = renderer.feed(answer.tokens) + renderer.flush()
     if not request.tools:

@@ -33,7 +33,7 @@ _ARGUMENTS: dict[type, dict[str, Any]] = {
     bool: {"action": argparse.BooleanOptionalAction},
     int: {"type": int, "metavar": "N"},
     float: {"type": float, "metavar": "N"},
-    tuple: {"nargs": "*", "metavar": "TEXT"},
+    tuple: {"nargs": "*", "action": "extend", "metavar": "TEXT"},
 }
 _NEW_OPERATOR = """\
 Making a new operator key, which stands for you as one person. If you have a relay or host elsewhere, delete
@@ -157,7 +157,7 @@ def _adopt_operator(folder: Folder, chosen: Path | None) -> None:
             f"good. If {chosen} is that one, move {folder.operator_path} away and try again. "
             "For a new node, use another --dir"
         )
-    # The machine's next node is the same person's. One elsewhere may be another's, unless its key was given.
-    if (chosen or folder.path.parent == options.home()) and not exists(_default_operator()):
+    # The machine's next node is the same person's. Under two keys, one might both carry and read a prompt.
+    if not exists(_default_operator()):
         with contextlib.suppress(SetupError):
             ensure_key(_default_operator(), folder.operator)

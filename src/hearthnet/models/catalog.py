@@ -12,7 +12,7 @@ import msgspec
 from hearthnet.ledger.records import Model
 from hearthnet.models import llama, standin
 from hearthnet.models.engine import Engine, EngineError
-from hearthnet.models.profiles import PROFILES
+from hearthnet.models.profiles import PROFILES, Profile
 from hearthnet.models.scheduler import Scheduler
 from hearthnet.models.settings import EngineSettings, Lend
 from hearthnet.net.runtime import Runtime
@@ -53,9 +53,7 @@ def prepare_engine(
         backend, _ = open_tested(model, settings, lend)
         backend.runtime = runtime
         return Prepared(partial(Scheduler, runtime, backend, backend.vocabulary.pieces), backend.loading)
-    if settings.profile not in PROFILES:
-        raise EngineError(f'There is no profile "{settings.profile}". Use one of: {", ".join(PROFILES)}.')
-    profile = PROFILES[settings.profile]
+    profile = _profile(settings)
     cache_tokens = settings.cache_tokens or profile.cache_tokens
     profile = replace(profile, streams=settings.streams, cache_tokens=cache_tokens)
     return Prepared(partial(standin.StandinEngine, runtime, model, profile))
@@ -69,6 +67,12 @@ def check_engine(model: Model) -> None:
         )
 
 
+def _profile(settings: EngineSettings) -> Profile:
+    if settings.profile not in PROFILES:
+        raise EngineError(f'There is no profile "{settings.profile}". Use one of: {", ".join(PROFILES)}.')
+    return PROFILES[settings.profile]
+
+
 def check_fit(model: Model, settings: EngineSettings) -> None:
     """Raises EngineError if the model can't fit in what is free now. It neither fetches nor loads weights."""
     check_engine(model)
@@ -76,6 +80,8 @@ def check_fit(model: Model, settings: EngineSettings) -> None:
         with llama_extra():
             from hearthnet.models.llama import memory
         memory.check_fit(model, settings)
+    else:
+        _profile(settings)
 
 
 def unused_gpu(model: Model, gpu_layers: int) -> str:

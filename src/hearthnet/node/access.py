@@ -41,12 +41,16 @@ PAGE_HEADERS = {
 }
 
 
-def protect(app: web.Application, address: str, api_key: str, origins: Sequence[str] = ()) -> None:
-    """Protect every route of `app`, which will listen at "host:port". Pages from `origins` may call it."""
+def check_exposure(address: str, api_key: str) -> None:
     if not api_key and not is_loopback(address):
         raise SetupError(
             f"anyone who can reach {address} could use this node; set api_key, or listen on 127.0.0.1"
         )
+
+
+def protect(app: web.Application, address: str, api_key: str, origins: Sequence[str] = ()) -> None:
+    """Protect every route of `app`, which will listen at "host:port". Pages from `origins` may call it."""
+    check_exposure(address, api_key)
     allowed = frozenset(_DEFAULT_PORT.sub(r"\1\2", origin.rstrip("/").lower()) for origin in origins)
 
     @web.middleware

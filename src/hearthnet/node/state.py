@@ -16,7 +16,7 @@ from hearthnet.net.runtime import PeerError, Runtime
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.sqlite_file import StoreError, damage
 from hearthnet.net.sqlite_store import SqliteStore
-from hearthnet.net.store import Batch, Store
+from hearthnet.net.store import Batch, MemoryStore, Store
 from hearthnet.node import copies, system
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import draft_of, exists, read_bytes, write_after, write_file
@@ -63,6 +63,18 @@ def check_state(folder: Folder) -> str:
     if fault:
         raise SetupError(f"{folder.store_path} is damaged ({fault}); restart the node, which repairs it")
     return "its store is whole"
+
+
+def check_checkpoint(folder: Folder) -> None:
+    """Raises SetupError if a start would. Nothing is written."""
+
+    async def look() -> None:
+        store = MemoryStore(SocketRuntime(asyncio.get_running_loop()))
+        with suppress(StoreError):
+            store.write({disk.CHECKPOINT: folder.stored(disk.CHECKPOINT)})
+        trust_checkpoint(folder, store)
+
+    system.run(look())
 
 
 def trust_checkpoint(folder: Folder, store: Store) -> None:

@@ -79,6 +79,10 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [`doctor` passed nodes that could not start](doctor_passes_nodes_that_cannot_start.md)
+- [The reference ignored a request's model](reference_ignores_the_requests_model.md)
+- [A host beside a moved relay got a second operator key](moved_relay_gets_a_second_operator_beside_it.md)
+- [A repeated option dropped its earlier values](repeated_option_drops_its_earlier_values.md)
 - [A new relay displaces a lone entry, and strands conversations](a-new-relay-displaces-a-lone-entry.md)
 - [An entry without new blocks had queries refused for a minute](stale_entry_has_queries_refused_for_a_minute.md)
 - [Commands showed a user's address to more relays than the gateway did](status_goes_round_the_proxy_beside_a_host.md)

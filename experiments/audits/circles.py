@@ -12,13 +12,13 @@ from statistics import fmean
 
 import held
 
-from hearthnet.audit import auditor, case, previews
+from hearthnet.audit import auditor, circles, plan
 from hearthnet.ledger.thresholds import HELD_LEAD
 
 
 def main():
     draw = sys.argv.pop(1) if sys.argv[1:2] in (["even"], ["spared"], ["eight"]) else "spared"
-    pass_mark, confirm, readers = case.pass_mark, auditor.Auditor.confirm, {}
+    pass_mark, confirm, readers = plan.pass_mark, auditor.Auditor.confirm, {}
 
     def raised(*given):
         mark = pass_mark(*given)
@@ -30,9 +30,9 @@ def main():
 
     auditor.Auditor.confirm = note
     if draw == "even":
-        auditor.may_spare = lambda roster, model: 0
+        auditor.may_spare = circles.may_spare = lambda roster, model: 0
     if draw == "eight":
-        case.pass_mark = previews.pass_mark = raised
+        plan.pass_mark = raised
     held.main()
     # In a large network, where all colluders claim to be fast.
     counts, honest = list(map(len, readers.values())), 0.85 if draw == "even" else 0.825

@@ -34,19 +34,26 @@ def circle(gateway, salt):
     return [each.id for each in gateway.auditor.circle(STANDIN.name, salt, gateway.client.exposure())]
 
 
+def sample_wait(heard, number):
+    """How much longer an agent's step may take because it was sampled."""
+    return 2 * any(each.transcript.terms.request.seed == number and not each.held for _, each in heard)
+
+
 def test_an_agent_of_fifty_steps_outlives_an_epoch_and_its_host():
     town = Town(hosts=20, jury_size=7, profile="mid-ram", epoch_seconds=30, audit_rate=0.025)
     steps, heard, epoch = agent(town, 1200), overhear(town), town.gateway.ledger.roster.epoch.number
     seconds, endings = zip(*(next(steps) for _ in range(50)), strict=True)
     assert endings[-1].prompt_tokens > 60_000 and town.gateway.ledger.roster.epoch.number > epoch + 1
     # Past 48,000 tokens, each step restores a little more from main memory.
-    assert max(seconds) < 2 and all(later < 1.1 * earlier for earlier, later in pairwise(seconds))
+    usual = [took for number, took in enumerate(seconds) if not sample_wait(heard, number)]
+    assert len(usual) > 44 and all(later < 1.1 * earlier for earlier, later in pairwise(usual))
+    assert all(took < 2 + sample_wait(heard, number) for number, took in enumerate(seconds))
     members = {juror for juror, hearing in heard if hearing.held}
     assert len(members) == HELD_LEAD
     town.machines[endings[-1].hosts[0]].crash()
     _, moved = next(steps)
     assert moved.hosts[0] in members and moved.cached_tokens > 60_000
-    assert max(next(steps)[0] for _ in range(8)) < 1.5 * seconds[-1]
+    assert all(next(steps)[0] < 1.5 * usual[-1] + sample_wait(heard, number) for number in range(51, 59))
 
 
 def test_a_host_that_leaves_from_outside_a_circle_changes_none_of_its_members():
@@ -65,7 +72,10 @@ def test_colluders_are_in_at_most_81_percent_of_running_circles_as_members_leave
         (size,) = {len(circle(town.gateway, salt)) for salt in salts}
         town.hosts[gone].presence.leave()
         town.load(15, rate=1)
-        spared = max(town.gateway.auditor._plan(STANDIN.name, salt).spared for salt in salts)
+        spared = max(
+            town.gateway.auditor._plan(STANDIN.name, salt, town.gateway.client.exposure()).spared
+            for salt in salts
+        )
         first = town.gateway.ledger.roster.present - spared
         assert Draw(first, colluders_among(20), size).at_least(1) <= 0.81
     assert town.gateway.ledger.roster.present == 18

@@ -17,7 +17,7 @@ from hearthnet.ledger.state import ageing
 from hearthnet.models.engine import Grade
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 from tests.audit.support import Town, question
-from tests.audit.test_agents import CONVERSATION, step
+from tests.audit.test_agents import CONVERSATION, overhear, step
 from tests.audit.test_checked import admit, age
 
 
@@ -33,12 +33,9 @@ def rule(town, jurors, grade):
 
 
 def readers(town, host, request):
-    def passes():
-        return {each: node.counters()["audit_found_pass"] for each, node in town.hosts.items()}
-
-    before = passes()
+    heard = overhear(town)
     assert settle(town, town.signed_answer(host, request), placement=CONVERSATION) is Result.PASSED
-    return {each for each, count in passes().items() if count > before[each]}
+    return {juror for juror, hearing in heard if hearing.held}
 
 
 def hear(town, reader, transcript):

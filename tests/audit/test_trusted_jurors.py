@@ -13,7 +13,7 @@ from hearthnet.models.engine import Grade
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 from hearthnet.node.config import GatewayConfig
 from tests.audit.support import Town, question
-from tests.audit.test_agents import overhear
+from tests.audit.test_agents import overhear, slow_down
 from tests.audit.test_readers import rule, settle
 from tests.gateway.rig import completed, failed, tool_request
 
@@ -118,3 +118,23 @@ def test_it_alone_reads_the_prompt_while_the_call_is_written():
         engine.read_ahead = lambda *_, juror=host_id: early.append((juror, len(heard)))
     completed(town, town.ask(replace(tool_request(), must_call=True)))
     assert early == [(friend, 0)]
+
+
+@pytest.mark.parametrize(("model", "result"), [(STANDIN, Result.PASSED), (STANDIN_SMALL, Result.FAILED)])
+def test_a_slow_trusted_juror_is_waited_for_while_it_is_at_work(model, result):
+    town, friend, host = with_a_friend()
+    rule(town, town.honest[1:], Grade.PASS)
+    slow_down(town, 40, hosts=1)
+    heard, results = overhear(town), town.confirm(town.signed_answer(host, question(1), model))
+    town.world.run(39)
+    assert [juror for juror, _ in heard] == [friend] and town.gateway.auditor.usable(town.node(host))
+    assert town.world.run_until(lambda: results, 5) and results == [result]
+
+
+def test_a_trusted_juror_that_hangs_at_its_work_is_passed_over():
+    town, friend, host = with_a_friend()
+    slow_down(town, 100, hosts=1)
+    results = town.confirm(town.signed_answer(host, question(1)))
+    town.world.run(2)
+    town.hosts[friend].juror.on_message = lambda *_: nothing
+    assert town.world.run_until(lambda: results, 8) and results == [Result.PASSED]

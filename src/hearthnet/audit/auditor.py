@@ -11,14 +11,16 @@ from statistics import median_low
 from cachetools import TTLCache
 
 from hearthnet.audit.case import PACE_FACTOR, PATIENCE_SECONDS, REPLACING_SECONDS, Case
+from hearthnet.audit.circles import Circle
 from hearthnet.audit.docket import Docket, Filing
 from hearthnet.audit.escalation import DOUBTS_LEAD, PANEL_MAJORITY, Result
 from hearthnet.audit.lottery import Lottery
 from hearthnet.audit.messages import PETITIONS, Complaint, Hearing
 from hearthnet.audit.plan import DRAWN_LEAD, SPARED_SHARE, Order, Plan
 from hearthnet.audit.polls import Polls
-from hearthnet.audit.previews import send_previews
+from hearthnet.audit.previews import first_jurors, send_previews
 from hearthnet.audit.probation import Probation, Probations
+from hearthnet.audit.steps import Step, Steps
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.jury import MEMBER_RATE, jury, may_spare, readers_can_suspend, votes
 from hearthnet.ledger.records import Age, Node
@@ -41,9 +43,9 @@ Decided = Callable[[Result], object]
 
 # Memory for open cases' transcripts: 1,300 ordinary ones. Past it, new queries wait.
 MAX_OPEN_BYTES = 64 << 20
-# A conversation keeps its count of spared jurors within this much of the day's. Or any host's coming or going
-# would move a slow one into circles or out of them, and their new members must read everything.
-SPARED_SLACK = 2
+# How many conversations keep their circles, and for how long after a step: longer than they keep their salts.
+MAX_CIRCLES = 8192
+CIRCLE_SECONDS = 7200.0
 # How long a gateway remembers that a host was failed, or that a juror let a case wait.
 MEMORY_SECONDS = 600.0
 MAX_NOTED_HOSTS = 4096
@@ -87,7 +89,8 @@ class Auditor:
         """Hosts that jurors failed, in case the ledger is slow to drop them."""
         self._delays = TTLCache[bytes, float](MAX_NOTED_HOSTS, MEMORY_SECONDS, runtime.now)
         """By juror and conversation, how long it has held up answers that others had passed."""
-        self._spared = TTLCache[bytes, int](MAX_NOTED_HOSTS, MEMORY_SECONDS, runtime.now)
+        self._circles = TTLCache[bytes, Circle](MAX_CIRCLES, CIRCLE_SECONDS, runtime.now)
+        self._steps = Steps(runtime)
         self._complained = self._memory(COMPLAINT_GAP_SECONDS)
         self._complaints = Bucket(COMPLAINT_RATE, COMPLAINT_BURST, runtime.now())
         self._pings = Bucket(*self._ping_allowance(), runtime.now())
@@ -142,14 +145,20 @@ class Auditor:
         # Guard: test_a_host_draws_no_calls_by_serving_the_model_that_it_judges
         # Without it: hosts = [each for each in listed if each.number in pool and judging(each)]
         hosts = [each for each in listed if (each.number in pool or each.model == model) and judging(each)]
-        ranked = Order(self._plan(model, salt), model, hosts, exposure.may_read).of(hosts)
+        plan = self._plan(model, salt, exposure)
+        if plan.lineup:
+            writers = tuple(each.id for each in hosts if each.number not in pool)
+            plan = replace(plan, lineup=replace(plan.lineup, members=plan.lineup.members + writers))
+        ranked = Order(plan, model, hosts, exposure.may_read).of(hosts)
         jurors = list(accumulate(each.number in pool for each in ranked))
         return ranked[: bisect_left(jurors, HELD_LEAD + 1) + 1]
 
     def preview(self, request: Request, placement: Placement, exposure: Exposure, writer: Node) -> None:
         """Show a prompt to those who would be the first to hear this writer's answer."""
         trusted = frozenset(each.id for each in self._trusted_readers(request.model, exposure))
-        plan = replace(self._plan(request.model, placement.salt), placement=placement, trusted=trusted)
+        plan = replace(
+            self._plan(request.model, placement.salt, exposure), placement=placement, trusted=trusted
+        )
         send_previews(self._client, request, plan, exposure, writer)
 
     def trusts_a_reader(self, host: Node, exposure: Exposure) -> bool:
@@ -230,8 +239,10 @@ class Auditor:
         # Hearings go ahead of prompts so that hosts begin only what can be checked. But a long answer's
         # come minutes after it began, and a heavy user's would then keep every host from light users.
         spare = placement.spare and len(transcript.answer.tokens) > estimate_tokens(request)
-        plan = self._plan(request.model, kept.salt)
+        plan = self._plan(request.model, kept.salt, exposure)
         plan = replace(plan, lead=lead, placement=kept, shown=shown, foreseen=foreseen, urgent=not spare)
+        if kept.salt:
+            return self._confirm_step(transcript, exposure, plan, decided)
         return partial(self._release, self._open(transcript, exposure, plan, decided), user_left=True)
 
     def complain(self, host: Node, exposure: Exposure) -> None:
@@ -247,17 +258,33 @@ class Auditor:
         for juror in its_jury.draw(self._runtime.random(16), COMPLAINT_JURORS, avoid):
             client.ask(juror, payload, PATIENCE_SECONDS, lambda reply: None, Aside(exposure))
 
-    def _plan(self, model: str, salt: bytes) -> Plan:
+    def _confirm_step(
+        self, transcript: Transcript, exposure: Exposure, plan: Plan, decided: Decided
+    ) -> Callable[[], object]:
+        step, roster = Step(self._circles[plan.placement.salt], plan.seed, decided), self._ledger.roster
+        case = self._open(transcript, exposure, plan, partial(self._steps.on_reading, step))
+        # Guard: test_a_sample_convicts_a_host_whose_whole_circle_colludes
+        if self._is_drawn(transcript, cancelled=True):
+            writer = roster.nodes[case.host]
+            readers = frozenset(each.id for each in first_jurors(roster, plan, exposure, writer))
+            outside = Plan(self._runtime.random(32), DRAWN_LEAD, last=readers)
+            sample = self._file(transcript, exposure, outside, filings=2)
+            self._steps.sample(step, sample, awaited=readers.isdisjoint(plan.trusted))
+
+        def cancel() -> None:
+            self._steps.cancel(step)
+            self._release(case, user_left=True)
+
+        return cancel
+
+    def _plan(self, model: str, salt: bytes, exposure: Exposure) -> Plan:
         """For an answer that a user waits for. A `salt` names a conversation that keeps its readers."""
-        seed = digest(b"circle", self._secret, salt) if salt else self._runtime.random(32)
-        spared = may_spare(self._ledger.roster, model)
-        if salt:
-            kept = self._spared.get(salt, spared)
-            # Guard: test_colluders_are_in_at_most_81_percent_of_running_circles_as_members_leave
-            # Without it: pass
-            kept = min(kept, may_spare(self._ledger.roster, model, kept))
-            spared = self._spared[salt] = kept if abs(kept - spared) <= SPARED_SLACK else spared
-        return Plan(seed, spared=spared, trusted=self.trusted)
+        roster, random = self._ledger.roster, self._runtime.random
+        if not salt:
+            return Plan(random(32), spared=may_spare(roster, model), trusted=self.trusted)
+        circle = self._circles.get(salt) or Circle(digest(b"circle", self._secret, salt), random)
+        self._circles[salt] = circle
+        return replace(circle.plan(roster, model, exposure.may_read), trusted=self.trusted)
 
     def _trusted_readers(self, model: str, exposure: Exposure) -> list[Node]:
         roster = self._ledger.roster
@@ -322,6 +349,7 @@ class Auditor:
             self._release(case)
             if decided:
                 decided(result)
+        self._steps.on_sample(case)
 
     def _refer(self, case: Case) -> None:
         """Only its jury can convict a host for what readers find, or age its key by what they pass."""
@@ -335,18 +363,15 @@ class Auditor:
             # Without it: plan = Plan(self._runtime.random(32), PANEL_MAJORITY)
             plan = Plan(digest(b"referral", case.plan.seed), PANEL_MAJORITY, case.plan.placement)
         elif case.plan.held and case.closed and case.result is Result.PASSED:
-            # Colluders can tell when they are a whole circle, so its answers are sampled as any are.
-            # Guard: test_a_sample_convicts_a_host_whose_whole_circle_colludes
-            # Without it: sampled = False
-            sampled = case.plan.placement.salt and self._is_drawn(case.transcript, cancelled=True)
-            if sampled or (young(host) and not case.convicts):
-                plan = Plan(self._runtime.random(32), DRAWN_LEAD)
+            plan = Plan(self._runtime.random(32), DRAWN_LEAD) if young(host) and not case.convicts else None
         if plan:
             case.referred = True
             self._file(case.transcript, case.exposure, plan, filings=2)
 
-    def _file(self, transcript: Transcript, exposure: Exposure, plan: Plan, filings: int) -> None:
-        self._open(transcript, exposure, replace(plan, held=False, filings=filings), lambda result: None)
+    def _file(self, transcript: Transcript, exposure: Exposure, plan: Plan, filings: int) -> Case:
+        return self._open(
+            transcript, exposure, replace(plan, held=False, filings=filings), lambda result: None
+        )
 
     def _judge_host(self, case: Case) -> None:
         cases, result = self._cases[case.host], case.result

@@ -6,7 +6,8 @@
 - Silence and refusals decide nothing. A case that jurors leave alone is stalled, and ends undecided. Only one
   with a fail goes on then, until it is decided or the epoch changes. The `Docket` has it filed again.
 - Its clock stops during trouble of our own, and starts again from nothing after a closure.
-- A trusted juror decides alone. While none is counted on, the others are asked as usual.
+- A trusted juror decides alone, and is waited for while it says that it is at work. While none is counted on,
+  the others are asked as usual.
 """
 
 from collections.abc import Callable
@@ -19,7 +20,7 @@ from hearthnet.audit.messages import PETITIONS, Disagreement
 from hearthnet.audit.plan import Order, Plan
 from hearthnet.audit.scoring import bytes_to_keep, tokens_to_score
 from hearthnet.audit.summons import Summons
-from hearthnet.ledger.jury import Jury, bench, in_session, jury, most_readers, pass_mark, votes
+from hearthnet.ledger.jury import Jury, bench, in_session, jury, most_readers, votes
 from hearthnet.ledger.records import Node, Standing
 from hearthnet.ledger.state.transactions import MAX_SIDES, Transaction
 from hearthnet.ledger.thresholds import HELD_LEAD
@@ -127,7 +128,9 @@ class Case(Brief):
 
     @property
     def overdue(self) -> bool:
-        return not (0 <= self._age <= OVERDUE_FACTOR * self.patience or self.stage.cleared)
+        return not (
+            0 <= self._age <= OVERDUE_FACTOR * self.patience or self.stage.cleared or self._trusted_at_work
+        )
 
     @property
     def held_up_here(self) -> bool:
@@ -176,8 +179,7 @@ class Case(Brief):
             self.convicts = False
             self._enter(alone)
             return
-        spared = len(self.order.spared) * self.plan.held
-        mark = pass_mark(roster, self.epoch, host, its_jury, order, self.plan.lead, spared)
+        mark = self.order.mark(roster, self.epoch, host, its_jury, order)
         del order[most_readers(roster) :]
         self.convicts, states = its_jury.convicts, list(map(self._state_of, order))
         fails = self._findings(its_jury, JurorState.FAIL) if self.convicts else []
@@ -195,7 +197,7 @@ class Case(Brief):
             for juror, state in zip(order[: now.width], states, strict=False)
             if state is JurorState.UNASKED
         ]
-        unasked = unasked if fails else unasked[: self._may_ask(states, mark.lead)]
+        unasked = unasked if fails else unasked[: self._may_ask(states, mark.least_lead)]
         absent = states.count(JurorState.ABSENT)
         # Where one juror is absent more may be, and a ping finds that out without the upload.
         if self._summon(unasked, ping_first=bool(absent)):
@@ -232,6 +234,12 @@ class Case(Brief):
     @property
     def _age(self) -> float:
         return self._client.runtime.clock.running() - self._began
+
+    @property
+    def _trusted_at_work(self) -> bool:
+        """Any other juror could say so only to stall."""
+        trusted = filter(None, map(self.summonses.get, self.plan.trusted))
+        return any(each.at_work and each.state is JurorState.AWAITED for each in trusted)
 
     def _on_tick(self) -> None:
         client, ledger = self._client, self._client.ledger
@@ -271,6 +279,9 @@ class Case(Brief):
         return summons.state if (summons := self.summonses.get(juror.id)) else JurorState.UNASKED
 
     def _late(self) -> list[Summons]:
+        # Guard: test_a_slow_trusted_juror_is_waited_for_while_it_is_at_work
+        if self._trusted_at_work:
+            return []
         heard, longest = [each for each in self.summonses.values() if each.waited is not None], self.patience
         if len(heard) > 1 and self.plan.held and not self.disputed:
             usual = median_low(each.seconds if each.finding else inf for each in heard)

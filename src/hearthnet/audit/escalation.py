@@ -90,7 +90,7 @@ def reading(states: Sequence[JurorState], mark: Mark) -> Stage:
     accused = fails >= PANEL_MAJORITY and 2 * fails > sum(state in _FINDINGS for state in states)
     # Guard: test_two_liars_who_read_first_do_not_withhold_a_checked_answer
     # Without it: withholding = mark
-    withholding = replace(mark, lead=mark.against)
+    withholding = replace(mark, lead=mark.against, leads=())
     if _needed(states, _AGAINST, withholding) or _FINDINGS.issuperset(states):
         return Stage(0, Result.FAILED if accused else Result.UNDECIDED, accused)
     sides = (_MAY_PASS, mark), (_EXPECTED | _AGAINST, withholding)
@@ -151,7 +151,7 @@ def _needed(states: Sequence[JurorState], counted: Container[JurorState], mark: 
     for place, state in enumerate(states):
         if state in counted:
             found.add(place)
-            enough = 2 * len(found) - (place + 1) >= mark.lead or len(found) >= mark.passes
+            enough = 2 * len(found) - (place + 1) >= mark.lead_at(place) or len(found) >= mark.passes
             if enough and mark.is_seconded(found):
                 return place + 1
     return 0

@@ -10,9 +10,12 @@ from dataclasses import dataclass
 from functools import cache
 from statistics import median_high
 
+from hearthnet.audit.lineup import Lineup
 from hearthnet.crypto.hashing import digest
+from hearthnet.ledger.jury import Jury, pass_mark
 from hearthnet.ledger.records import Node
-from hearthnet.ledger.thresholds import HELD_LEAD
+from hearthnet.ledger.roster import Roster
+from hearthnet.ledger.thresholds import HELD_LEAD, Mark
 from hearthnet.models.placement import UNPLACED, Placement
 
 # The lead for an answer that the lottery drew.
@@ -46,6 +49,10 @@ class Plan:
     """Whether its hearings go ahead of prompts while a user waits."""
     filings: int = 1
     """How many cases the answer has had, with this one."""
+    lineup: Lineup | None = None
+    """A conversation's. Its members come first."""
+    last: frozenset[bytes] = frozenset()
+    """Jurors who go to the end of a sample's order, since they read the answer anyway."""
 
 
 class Order:
@@ -54,6 +61,7 @@ class Order:
     def __init__(
         self, plan: Plan, model: str, jurors: Sequence[Node], may_read: Callable[[Node], bool]
     ) -> None:
+        self._plan = plan
         self.rank: Callable[[bytes], bytes] = cache(lambda juror: digest(b"juror order", plan.seed, juror))
         # Only those barred by now are passed over. Colluding relays could have others barred, by failing.
         self._barred = {juror.id for juror in jurors if not may_read(juror)}
@@ -71,4 +79,13 @@ class Order:
 
     def of(self, jurors: Sequence[Node]) -> list[Node]:
         allowed = (juror for juror in jurors if juror.id not in self._barred)
-        return sorted(allowed, key=lambda juror: (juror.id in self.spared, self.rank(juror.id)))
+        last = self.spared | self._plan.last
+        if lineup := self._plan.lineup:
+            last = {juror.id for juror in jurors}.difference(lineup.members)
+        return sorted(allowed, key=lambda juror: (juror.id in last, self.rank(juror.id)))
+
+    def mark(self, roster: Roster, epoch: int, host: Node, body: Jury, readers: Sequence[Node]) -> Mark:
+        """What passes the host's answer. `readers` are those of the `body`, in this order."""
+        plan = self._plan
+        mark = pass_mark(roster, epoch, host, body, readers, plan.lead, len(self.spared) * plan.held)
+        return plan.lineup.raised(mark, roster, host, body, readers) if plan.lineup else mark

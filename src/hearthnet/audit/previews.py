@@ -4,7 +4,7 @@ from functools import partial
 
 from hearthnet.audit.messages import NO_FINDING, PETITIONS, Preview
 from hearthnet.audit.plan import Order, Plan
-from hearthnet.ledger.jury import bench, pass_mark
+from hearthnet.ledger.jury import bench
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Roster
 from hearthnet.models.request import Request
@@ -26,7 +26,7 @@ def send_previews(client: Client, request: Request, plan: Plan, exposure: Exposu
         if reply == NO_FINDING:
             client.histories.note(terms, salt, ())
 
-    for juror in _first_jurors(client.ledger.roster, plan, exposure, writer):
+    for juror in first_jurors(client.ledger.roster, plan, exposure, writer):
         # Behind a queue, its hearing might leave before its reply came, and so repeat it.
         if client.uplink.background_seconds > QUEUE_SECONDS:
             return
@@ -39,10 +39,9 @@ def send_previews(client: Client, request: Request, plan: Plan, exposure: Exposu
         client.ask_once(juror, payload, done, exposure)
 
 
-def _first_jurors(roster: Roster, plan: Plan, exposure: Exposure, writer: Node) -> list[Node]:
+def first_jurors(roster: Roster, plan: Plan, exposure: Exposure, writer: Node) -> list[Node]:
     drawn = bench(roster, roster.epoch.number, writer)
     ranked = (order := Order(plan, writer.model, drawn.jurors, exposure.may_read)).of(drawn.jurors)
     if trusted := [juror for juror in ranked if juror.id in plan.trusted]:
         return trusted[:1]
-    mark = pass_mark(roster, roster.epoch.number, writer, drawn, ranked, plan.lead, len(order.spared))
-    return ranked[: mark.least]
+    return ranked[: order.mark(roster, roster.epoch.number, writer, drawn, ranked).least]

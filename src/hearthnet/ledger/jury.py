@@ -4,13 +4,14 @@ from array import array
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from fractions import Fraction
 from functools import lru_cache
 from itertools import islice
 
 from hearthnet.crypto.hashing import digest, shuffled, u64
 from hearthnet.ledger import thresholds
 from hearthnet.ledger.odds import Draw, most_by_lot
-from hearthnet.ledger.records import Node
+from hearthnet.ledger.records import Node, Role
 from hearthnet.ledger.roster import Roster, judging, needed_of, seated, serving
 from hearthnet.ledger.thresholds import (
     HELD_LEAD,
@@ -128,6 +129,11 @@ def bench(roster: Roster, epoch_number: int, host: Node, gone: Collection[int] =
 def _eligible(roster: Roster, host: Node, numbers: Iterable[int], gone: Collection[int]) -> Iterator[Node]:
     listed = filter(None, (roster.numbered.get(number) for number in numbers if number not in gone))
     return (each for each in listed if each.sealing_key and seated(each) and each.operator != host.operator)
+
+
+def stranger(model: str) -> Node:
+    """An uninvited host of this model, on whose jury any member may sit."""
+    return Node(b"", 0, Role.HOST, b"", member=False, model=model)
 
 
 def pool_of(roster: Roster, model: str) -> list[Node]:
@@ -265,10 +271,11 @@ def pass_mark(
     readers: Sequence[Node],
     lead: int = HELD_LEAD,
     spared: int = 0,
+    share: Fraction = Fraction(1),
 ) -> Mark:
     """What it takes now to pass an answer that only these of the `drawn` may read, in this order.
 
-    A lot gave the order, but for so many `spared` at its end.
+    A lot gave the order, but for so many `spared` at its end. It has this `share` of the odds.
     """
     pools, present = roster.pools, attendance(roster, host.model)[1]
     if epoch_number < roster.epoch.number:
@@ -292,7 +299,7 @@ def pass_mark(
     seats = min(len(readers), most_readers(roster))
     draw = Draw(members, min(members, colluders), seats)
     trees = [each.tree if votes(each, host.model) else None for each in readers[: seats + 1]]
-    return thresholds.for_passes(drawn, drawn.whole, draw, trees, lead, spared)
+    return thresholds.for_passes(drawn, drawn.whole, draw, trees, lead, spared, share)
 
 
 def votes(juror: Node, model: str) -> bool:

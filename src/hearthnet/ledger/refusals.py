@@ -21,9 +21,10 @@ from hearthnet.ledger.jury import (
     most_readers,
     pass_mark,
     share_of,
+    stranger,
     votes,
 )
-from hearthnet.ledger.records import Node, Role, Standing
+from hearthnet.ledger.records import Node, Standing
 from hearthnet.ledger.roster import Roster, judging, needed_of, offering
 from hearthnet.ledger.thresholds import HELD_LEAD, colluders_among
 
@@ -152,8 +153,7 @@ def refusal(
         serves = host.model == model and offering(host) and host.number not in leaving
         if serves and not (cause := hindrance(roster, host, stale, leaving)):
             return None
-    stranger = Node(b"", 0, Role.HOST, b"", member=False, model=model)
-    return cause or hindrance(roster, stranger, stale, leaving)
+    return cause or hindrance(roster, stranger(model), stale, leaving)
 
 
 def lack_of_readers(

@@ -24,6 +24,7 @@ from collections import Counter
 from collections.abc import Sequence, Set
 from dataclasses import dataclass
 from fractions import Fraction
+from itertools import count
 
 from hearthnet.ledger.odds import Draw, safe_lead, safe_passes
 
@@ -77,11 +78,21 @@ class Mark:
     """Places in that order that may all be one person's. Passes within one of them need a second."""
     against: int = HELD_LEAD
     """The lead by which fails and doubts withhold it. It is a held answer's, since liars risk nothing."""
+    leads: tuple[int, ...] = ()
+    """For each place in the order, a lead that must also be reached if the count ends there."""
 
     @property
     def least(self) -> int:
         """The fewest readers who can pass the answer."""
-        return min(self.lead, self.passes)
+        return min(self.least_lead, self.passes)
+
+    @property
+    def least_lead(self) -> int:
+        """The lead that passes the answer if all readers do."""
+        return next(place + 1 for place in count() if place + 1 >= self.lead_at(place))
+
+    def lead_at(self, place: int) -> int:
+        return max((self.lead, *self.leads[place : place + 1]))
 
     def is_seconded(self, places: Set[int]) -> bool:
         return not any(places <= bloc for bloc in self.blocs)
@@ -149,9 +160,18 @@ def for_fails(jury: Thresholds, readers: int) -> int:
 
 
 def for_passes(
-    jury: Thresholds, whole: bool, draw: Draw, trees: Sequence[bytes | None], lead: int, spared: int = 0
+    jury: Thresholds,
+    whole: bool,
+    draw: Draw,
+    trees: Sequence[bytes | None],
+    lead: int,
+    spared: int = 0,
+    share: Fraction = Fraction(1),
 ) -> Mark:
-    """For a check with this `lead`. `trees` has each reader's in order, or None if it has no vote."""
+    """For a check with this `lead`. `trees` has each reader's in order, or None if it has no vote.
+
+    It may spend only this `share` of its odds.
+    """
     trees, left_out = trees[: draw.seats], trees[draw.seats :]
     voters = sum(tree is not None for tree in trees)
     passes = most_of(voters) if whole else max(jury.step, min(most_of(voters), HELD_LEAD))
@@ -170,12 +190,12 @@ def for_passes(
     first = max(draw.colluders, draw.members - spared)
     draw = Draw(first, draw.colluders, min(first, draw.seats))
     # The number may spend half of the odds, and the lead gets the rest.
-    passes = max(passes, safe_passes(draw, FORGERY_ODDS / 2))
+    passes = max(passes, safe_passes(draw, share * FORGERY_ODDS / 2))
     # A sample releases nothing, and a cheat that slips through one meets the next.
     if lead == 1:
         return Mark(lead, passes)
     # By day, each step down in the lead multiplies the odds by the ratio of the honest to colluders.
-    odds = FORGERY_ODDS * Fraction(20 - _COLLUDING, _COLLUDING) ** max(0, HELD_LEAD - lead)
+    odds = share * FORGERY_ODDS * Fraction(20 - _COLLUDING, _COLLUDING) ** max(0, HELD_LEAD - lead)
     least = min(lead, HELD_LEAD)
     # Guard: test_held_answers_are_released_at_night_and_forgeries_are_not
     if (safe := safe_lead(draw, passes, odds)) > least:

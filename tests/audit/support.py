@@ -1,7 +1,7 @@
 """Whole nodes in a simulated world, some of them cheating, under a steady load."""
 
 from functools import partial
-from itertools import count
+from itertools import compress, count
 
 from hearthnet.host.core import Host
 from hearthnet.lab.cheats import build_host
@@ -28,7 +28,7 @@ def hardware(profile):
 
 
 class Town(Network):
-    """The first hosts are the cheats, in the order of `kinds`."""
+    """The first hosts are the cheats, in the order of `kinds`. An empty kind leaves its host honest."""
 
     def __init__(
         self, *kinds, seed=1, hosts=8, relays=7, gateways=1, profile="peak", models=(STANDIN,), **parameters
@@ -36,7 +36,7 @@ class Town(Network):
         self.colluders = colluders = set()
 
         def build(index):
-            return partial(build_host, kinds[index], colluders) if index < len(kinds) else Host
+            return partial(build_host, kinds[index], colluders) if any(kinds[index : index + 1]) else Host
 
         super().__init__(
             seed,
@@ -51,7 +51,8 @@ class Town(Network):
         self._numbers = count()
         self.readings = []
         self.start()
-        self.cheats, self.honest = list(self.hosts)[: len(kinds)], list(self.hosts)[len(kinds) :]
+        self.cheats = list(compress(self.hosts, kinds))
+        self.honest = [host for host in self.hosts if host not in self.cheats]
         colluders.update(self.cheats)
 
     def node(self, host):

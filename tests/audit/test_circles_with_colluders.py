@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hearthnet.audit.escalation import PANEL_MAJORITY, Result
 from hearthnet.ledger.jury import may_spare
+from hearthnet.ledger.records import Standing
 from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.models.engine import Grade
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
@@ -74,3 +75,15 @@ def test_jurors_keep_nothing_of_a_first_turn_without_tools_and_are_drawn_anew():
     for number in range(3):
         settle(town, town.signed_answer(town.honest[0], question(number)), placement=CONVERSATION)
     assert len(dict(heard)) > HELD_LEAD + 2 and not any(hearing.placement.salt for _, hearing in heard)
+
+
+def test_liars_who_are_most_of_one_models_pool_get_no_honest_host_dropped():
+    """Nine of sixty collude. The same seed gives the same pools, so they can be put in the first."""
+    size = {"hosts": 60, "jury_size": 11, "models": MODELS, "audit_rate": 1.0}
+    first = Town(**size)
+    pool = first.gateway.ledger.roster.pools[STANDIN.name]
+    liars = [host for host in first.hosts if first.node(host).number in pool][:9]
+    town = Town(*["frame" * (host in liars) for host in first.hosts], **size)
+    town.load(20)
+    assert town.cheats == liars and any(map(town.is_out, town.honest))
+    assert all(town.node(host).standing is not Standing.DROPPED for host in town.honest)

@@ -259,7 +259,7 @@ def test_one_person_bans_no_other_founder_through_its_uninvited_host(operator, s
 
 
 @pytest.mark.parametrize("size", [2, 3])
-def test_a_jury_size_that_lets_one_person_drop_a_host_is_refused_in_new_networks_only(size, monkeypatch):
+def test_one_person_drops_no_host_where_an_old_network_has_juries_of_two_or_three(size, monkeypatch):
     with pytest.raises(GenesisError, match="jury_size must be at least 4"):
         Rig(hosts=3, jury_size=size, min_jurors=3)
     with monkeypatch.context() as released:
@@ -272,4 +272,4 @@ def test_a_jury_size_that_lets_one_person_drop_a_host_is_refused_in_new_networks
     while not (victims := [name for name in guests if set(pair).issubset(rig.jurors(name))]):
         rig.next_epoch()
     rig.block(*rig.findings(victims[0], Opinion.FAIL, pair))
-    assert rig.standing(victims[0]) is Standing.DROPPED
+    assert rig.standing(victims[0]) is not Standing.DROPPED

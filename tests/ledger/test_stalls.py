@@ -156,3 +156,12 @@ def test_a_sample_that_flatters_a_large_network_gets_nothing_served():
 
 def test_no_sample_gets_a_network_served_that_is_one_juror_short():
     refuses_every_outage(120, 300)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A large pool is counted by a sample")
+def test_after_a_halt_a_pool_is_refused_if_the_jurors_that_it_lacks_are_outside_the_sample():
+    rig = Rig(hosts=700)
+    rig.leave(*names("h", 700)[281:])
+    # The other 25 of those listed have died.
+    rig.block(*map(rig.answer, halt(rig)[:SAMPLE]))
+    assert refused(rig)

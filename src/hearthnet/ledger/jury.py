@@ -92,6 +92,13 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Collection[int] = 
     if counted:
         usual, present = usual - 1, present - judging(host)
     full = max(size, speaking * usual // max(present, 1))
+    members = max(len(jurors), min(present, len(pool)))
+    colluders = thresholds.colluders_among(peak)
+    if len(roster.pools) > MODELS_HELD and (now := roster.pools.get(host.model)):
+        on_hand = roster.on_hand[host.model]
+        colluders = _gathered(
+            colluders, on_hand, roster.present, len(now), len(roster.pooled), len(roster.pools)
+        )
     needs = thresholds.for_verdicts(
         size=size,
         full=full,
@@ -100,6 +107,7 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Collection[int] = 
         deserted=deserted,
         share=share,
         peak=peak,
+        draw=Draw(members, min(members, colluders), len(jurors)),
     )
     drawn = Jury(jurors, whole, fleet, **{name: getattr(needs, name) for name in Thresholds.__slots__})
     if not whole or deserted or len(voters := drawn.voters(host.model)) >= drawn.suspending:
@@ -286,20 +294,26 @@ def pass_mark(
     colluders = max(0, thresholds.colluders_among(max(roster.peak, roster.usual)) - drawn.fleet)
     members = max(len(drawn.jurors), present - drawn.fleet)
     if len(pools) > MODELS_HELD and (pool := pools.get(host.model)):
-        # A member keeps its model, so a pool's luck lasts.
-        by_lot = most_by_lot(colluders, len(pool), len(frozenset.union(*pools.values())))
-        # Colluders can keep only the guests that one pool drew. But the honest fall to it as before.
-        honest = max(0, roster.present - colluders - drawn.fleet)
-        # Guard: test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries
-        # Without it: by_choice = 0
-        by_choice = members - honest + most_by_lot(honest, len(pools) - 1, len(pools))
-        colluders = min(colluders, max(by_lot, by_choice))
+        seats = len(frozenset.union(*pools.values()))
+        colluders = _gathered(colluders, members, roster.present - drawn.fleet, len(pool), seats, len(pools))
     # Colluding relays can have jurors barred, by failing. So all who may not read are taken to be honest.
     members -= len(drawn.jurors) - len(readers)
     seats = min(len(readers), most_readers(roster))
     draw = Draw(members, min(members, colluders), seats)
     trees = [each.tree if votes(each, host.model) else None for each in readers[: seats + 1]]
     return thresholds.for_passes(drawn, drawn.whole, draw, trees, lead, spared, share)
+
+
+def _gathered(colluders: int, on_hand: int, present: int, seats: int, all_seats: int, pools: int) -> int:
+    """How many `colluders` may be in one of several `pools`, which has `on_hand` of those `present`."""
+    # A member keeps its model, so a pool's luck lasts.
+    by_lot = most_by_lot(colluders, seats, all_seats)
+    # Colluders can keep only the guests that one pool drew. But the honest fall to it as before.
+    honest = max(0, present - colluders)
+    # Guard: test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries
+    # Without it: by_choice = 0
+    by_choice = on_hand - honest + most_by_lot(honest, pools - 1, pools)
+    return min(colluders, max(by_lot, by_choice))
 
 
 def votes(juror: Node, model: str) -> bool:

@@ -9,7 +9,8 @@ Every threshold assumes that all colluders are present: 15% of the peak, and so 
 | Admit             | 60%                                   | 60%                                       |
 | Suspend for fails | 60%                                   | Most readers, two, and over all colluders |
 | Suspend otherwise | 60%                                   | 60%, and over all colluders               |
-| Drop or unseat    | 60%, with the missing counted against | The same, and over all colluders          |
+| Drop or unseat    | 60%, with the missing counted against | The same                                  |
+|                   | it, and over its colluders            |                                           |
 
 An answer that a user waits for is read by its model's whole pool, in a secret order, and takes the right-hand
 column. Where those are more than `MAX_READERS`, only the lead passes it.
@@ -30,6 +31,8 @@ from hearthnet.ledger.odds import Draw, safe_lead, safe_passes
 
 # One forged tool call can take over a user's machine.
 FORGERY_ODDS = Fraction(1, 25_000)
+# A drop is for good, and juries are public. 3,000 hosts have 160 million of them in a year.
+FRAMING_ODDS = Fraction(1, 10**11)
 # The most who are asked to read one answer. On the deepest night, the honest need about so many to gain their
 # lead over silent colluders.
 MAX_READERS = 90
@@ -50,13 +53,16 @@ class Thresholds:
     suspending: int
     """How many suspend on any finding: a quorum, and in a jury of a whole pool more than its colluders."""
     bar: int
-    """How many drop or unseat: 60% of those who would speak if none were missing. It may be out of reach."""
+    """How many drop or unseat: 60% of those who would speak if none were missing, and more than colluders
+    draw at `FRAMING_ODDS`. It may be out of reach."""
     majority: int
     """How many passes of one transcript contradict the jurors that failed it."""
     step: int
     """Over 40%, which colluders short of a veto can't supply."""
     floor: int
     """More than all colluders, who may all sit on one jury."""
+    credible: int = 0
+    """More than colluders draw at `FORGERY_ODDS`. A suspension by fewer lengthens no later one."""
     by_day: int = 1
     """Most of the fewest readers that it has with no one absent, up to `HELD_LEAD`."""
 
@@ -133,21 +139,30 @@ def most_barred(hosts: int) -> int:
 
 
 def for_verdicts(
-    *, size: int, full: int, seats_by_day: int, whole: bool, deserted: bool, share: int, peak: int
+    *, size: int, full: int, seats_by_day: int, whole: bool, deserted: bool, share: int, peak: int, draw: Draw
 ) -> Thresholds:
     """For a jury of this `size`, which stands for `full` if none were missing.
 
     `share` is its model's part of the `peak`. Few are left of a `deserted` jury's pool.
     """
+
+    def beyond(odds: Fraction) -> int:
+        """Founders may have chosen juries so small that no count is. Then it takes all of the jurors."""
+        return min(size, safe_passes(draw, odds))
+
     quorum = quorum_among(full if deserted else size)
     # The accused's operator may run most of the honest hosts that are up, and none of those sits.
     outnumbering = colluders_among(share) + 1 if whole else 0
+    # Guard: test_colluders_who_gather_in_one_models_pool_drop_none_of_its_hosts
+    # Without it: safe = 0
+    safe = beyond(FRAMING_ODDS)
     return Thresholds(
         quorum=quorum,
         suspending=max(quorum, outnumbering),
-        bar=max(quorum_among(full), outnumbering),
+        bar=max(quorum_among(full), outnumbering, safe),
         # Among thousands of drawn juries a few have a colluding half. A jury of everyone has no such luck.
-        majority=most_of(full) if whole else quorum_among(full),
+        majority=max(most_of(full) if whole else quorum_among(full), safe),
+        credible=beyond(FORGERY_ODDS),
         step=2 * size // 5 + 1,
         floor=colluders_among(peak) + 1,
         by_day=min(HELD_LEAD, most_of(seats_by_day - most_barred(seats_by_day + 1))),

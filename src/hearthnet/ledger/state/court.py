@@ -8,6 +8,8 @@ Invariants:
 - A jury drops a host only by fails, and the missing count against that. Silence and doubt at most suspend,
   and contradiction only unseats.
 - A blunder suspends at most 2% of the members an epoch, in case some request can draw one from any host.
+- Colluders who are 15% of the peak drop and unseat no one, wherever they gather. A suspension that they could
+  have brought alone lengthens no later one.
 - Fewer than a quorum suspend only if they are over 15% of the peak.
 - Jurors who may all be one person condemn no one while an honest voter is sure to be there to second them.
   Even then they drop no host that another founder runs or brought in.
@@ -212,43 +214,47 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
     def holding(*opinions: Opinion) -> list[Node]:
         return _speakers(jury, {n for opinion in opinions for n in tally.marks.get(opinion, ())})
 
-    def quorum_of(*opinions: Opinion, least: int) -> str:
-        """How many hold these opinions, in words, if they are enough to condemn."""
+    def quorum_of(*opinions: Opinion, least: int) -> int:
+        """How many hold these opinions, if they are enough to condemn."""
         jurors = holding(*opinions)
-        return _of_jury(len(jurors), jury) if _carry(draft, host, jury, jurors, least) else ""
+        return len(jurors) if _carry(draft, host, jury, jurors, least) else 0
 
-    def enough_to_suspend(*signed: Opinion, away: bool = not host.sealing_key) -> str:
+    def enough_to_suspend(*signed: Opinion, away: bool = not host.sealing_key) -> int:
         """`signed` are the opinions on users' answers, which a gateway's readers alone may hold."""
         by_quorum = quorum_of(*signed, Opinion.PROBE_DOUBT, least=jury.bar if away else jury.suspending)
         return by_quorum if by_quorum or away else _fails_within_reach(draft, host, jury, holding(*signed))
+
+    def suspend(count: int, deed: str, though: str = "") -> None:
+        _suspend(draft, host, f"{though}{_of_jury(count, jury)} {deed}", credible=count >= jury.credible)
 
     # Suspending a host that is away lowers no count, so no closure would stop a run of such suspensions.
     least = jury.suspending if host.sealing_key else jury.bar
     if finding.opinion in _WRONG:
         proof, fault = quorum_of(Opinion.FAIL, least=jury.bar), f"not what {host.model} gives"
         current = finding.epoch >= draft.accounts[host.id].since
-        if proof and _may_drop(draft, host, holding(Opinion.FAIL)):
-            ban(draft, host, f"Dropped: {proof} rescored a signed answer and found that it is {fault}.")
+        if proof and _may_drop(draft, host, jury, holding(Opinion.FAIL)):
+            failed = _of_jury(proof, jury)
+            ban(draft, host, f"Dropped: {failed} rescored a signed answer and found that it is {fault}.")
         elif current and host.standing is not Standing.SUSPENDED:
-            if share := enough_to_suspend(Opinion.FAIL):
-                _suspend(draft, host, f"{share} found that its answers are {fault}")
-            elif (share := enough_to_suspend(Opinion.FAIL, Opinion.BLUNDER)) and _count_blunder(draft, host):
-                _suspend(draft, host, f"{share} found a gross error in an answer, which is {fault}")
+            if count := enough_to_suspend(Opinion.FAIL):
+                suspend(count, f"found that its answers are {fault}")
+            elif (count := enough_to_suspend(Opinion.FAIL, Opinion.BLUNDER)) and _count_blunder(draft, host):
+                suspend(count, f"found a gross error in an answer, which is {fault}")
         # A cheat can forestall a verdict, by leaving or by falling silent. It loses its key's age even so.
         if enough_to_suspend(Opinion.FAIL, Opinion.BLUNDER, away=False):
             spend_key(draft, host)
-    elif finding.opinion is Opinion.SILENT and (share := quorum_of(Opinion.SILENT, least=least)):
-        _suspend(draft, host, f"it was connected, but {share} {UNANSWERED_PROBES}")
+    elif finding.opinion is Opinion.SILENT and (count := quorum_of(Opinion.SILENT, least=least)):
+        suspend(count, UNANSWERED_PROBES, though="it was connected, but ")
     elif finding.opinion is Opinion.ADMIT and (count := len(holding(Opinion.ADMIT))) >= jury.quorum:
         verify(draft, host, f"Verified: {_of_jury(count, jury)} passed its challenge.")
         pools.enlist(draft, draft.roster.nodes[host.id])
 
 
-def _fails_within_reach(draft: Draft, host: Node, jury: Jury, against: Sequence[Node]) -> str:
-    """How many voters have failed a host, in words, if they are all that can be expected to."""
+def _fails_within_reach(draft: Draft, host: Node, jury: Jury, against: Sequence[Node]) -> int:
+    """How many voters have failed a host, if they are all that can be expected to."""
     failed = [voter for voter in jury.voters(host.model) if voter in against]
     enough = fewer_suspend(draft.roster, jury, host, failed) and _carry(draft, host, jury, failed, jury.floor)
-    return _of_jury(len(failed), jury) if enough else ""
+    return len(failed) if enough else 0
 
 
 def _count_blunder(draft: Draft, host: Node) -> bool:
@@ -278,7 +284,7 @@ def _carry(draft: Draft, host: Node, jury: Jury, jurors: Sequence[Node], least: 
     return True
 
 
-def _may_drop(draft: Draft, host: Node, jurors: Sequence[Node]) -> bool:
+def _may_drop(draft: Draft, host: Node, jury: Jury, jurors: Sequence[Node]) -> bool:
     """A drop is for good, so one person's word does only for that person's guests, and for the uninvited.
 
     It bans the host's operator, so that must hold of all its nodes.
@@ -286,6 +292,10 @@ def _may_drop(draft: Draft, host: Node, jurors: Sequence[Node]) -> bool:
     # Founders who chose juries of one left no room for a second.
     if draft.parameters.jury_size == 1 or not (people := _behind_all(draft, jurors)):
         return True
+    # A lot can give a few seats to one guest's hosts, whose word is not that of the founder who invited all.
+    # Guard: test_one_person_drops_no_host_where_an_old_network_has_juries_of_two_or_three
+    if len(operators := {juror.operator for juror in jurors}) == 1 and not jury.whole:
+        people = operators
     founder = host.operator in draft.roster.founders.everyone
     members = [node for node in draft.run_by(host.operator) if node.member or founder]
     return all(people & draft.operators_behind(node.id) for node in members)
@@ -300,10 +310,10 @@ def _of_jury(count: int, jury: Jury) -> str:
     return f"{count} of its {len(jury.jurors)} jurors"
 
 
-def _suspend(draft: Draft, host: Node, cause: str) -> None:
+def _suspend(draft: Draft, host: Node, cause: str, credible: bool) -> None:
     account = draft.accounts[host.id]
     term = _term(draft, SUSPENSION_SECONDS, account.suspensions)
-    draft.amend(host.id, suspensions=account.suspensions + 1, release=draft.epoch + 1 + term)
+    draft.amend(host.id, suspensions=account.suspensions + credible, release=draft.epoch + 1 + term)
     reason = f"Suspended: {cause}. It may take a new challenge in about {_minutes(draft, term)}."
     draft.judge(host.id, Standing.SUSPENDED, host.reputation, reason)
 

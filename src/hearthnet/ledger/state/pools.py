@@ -52,7 +52,7 @@ def _may_sit(node: Node, account: Account, since: int) -> bool:
     """The suspended have a day to be readmitted. Seats that stay silent for good would stall a jury."""
     if node.role is Role.RELAY or not account.lot or node.standing is Standing.DROPPED:
         return False
-    return node.standing is Standing.VERIFIED or (account.suspensions > 0 and account.release >= since)
+    return node.standing is Standing.VERIFIED or account.release >= max(1, since)
 
 
 def divide(draft: Draft, survey: Survey, members: Sequence[int]) -> dict[str, tuple[int, ...]]:

@@ -1,0 +1,55 @@
+# Colluders could capture one model's juries
+
+Status: partly fixed
+
+This is K17, with K16. The threat model of 0.5.0 listed both, and the first as untested.
+
+**How it showed.** A model that over a quarter of members lack is judged by a pool of its own, and colluders can [keep only the guests that it draws](colluders-fill-one-models-pool.md).
+With 30 of 200 in one of ten pools, they dropped honest hosts for good, and unseated the jurors who failed their forgery. Nine of the lab's liars, among 60 whole nodes with four models, had an honest host dropped within 20 s.
+
+**Cause.** A held answer's lead allowed for such colluders, and a jury's thresholds didn't. Even with one model, the bar for a drop rose only once fewer than usual were present, and usual can be two thirds of the peak.
+
+**Fix.** Juries make the lead's allowance. A drop or an unseating takes more jurors than colluders draw in 1 jury in 100 billion. A suspension by no more than they draw in over 1 in 25,000 lengthens no later one (K16).
+These are computed for one jury of 45, with colluders at 15% of the peak who spare their own cheats.
+
+| Network | Colluders could drop a host | The bar now | They reach it | The honest reach the bar: before, now |
+|---|---|---|---|---|
+| 3,000, one model | 4 in 10¹² | 27 | 4 in 10¹² | 100%, 100% |
+| The same, with 2,000 present and usual | 5 in 10⁸ | 32 | 3 in 10¹² | 99.8%, 89% |
+| 1,000, four models, by lot | 3 in 10¹⁶ | 34 | Under that | 100%, 98% |
+| 200, four models, gathered | 1 in 30,000 | 31 | Never | 45%, 2% |
+| 1,000, four models, gathered | 1 in 170 | 40 | 2 in 10¹² | 48%, almost never |
+| 1,000, eight models, gathered | 48% | 45 | 1 in 10¹² | 0.5%, never |
+
+**Cost.** The last column: a jury that can't reach the bar only suspends a cheat. Where colluders could have done that alone, as on a deep night, its term doesn't double.
+Founders who chose a small `jury_size` may need all of its jurors for a drop, and keep that jury's odds.
+
+## Held answers
+
+The lead takes a pool to have at least the honest members that a lot gives it 999 times in 1,000. `experiments/audits/long_conversations.py gathered` averages over that luck, for conversations of three draws.
+Colluders see the pool first, and then bring in whichever of seven numbers suits them best.
+
+| Present, of the peak | Models | A step is forged, one in |
+|---|---|---|
+| 200 of 200 | 3 | 59,700 |
+| 200 of 200 | 4 | 54,000 |
+| 400 of 400 | 4 | 47,600 |
+| 240 of 400 | 4 | 30,800 |
+| 1,000 of 1,000 | 4 | 45,500 |
+
+An outage of one pool's honest jurors alone is not covered.
+
+## What is open
+
+Gathered colluders can still have that model's honest hosts suspended, again and again, and keep its cheats listed. With four models they block about half of its juries, and with eight nearly all.
+Its plain answers are then as good as unchecked. We weighed three cures, by argument, and built none.
+
+| Option | Why not |
+|---|---|
+| Raise the count that suspends too | The honest can't reach it at night, so cheats would stay where no one has gathered |
+| Refuse a model whose pool may be half colluders | That is about every divided pool of 200 members and four models, with no colluder in it |
+| Refuse one whose pool is surely too large | A pool is topped up to 46, which hides them. In a large network they could close the model at will |
+
+On the deepest nights, silent colluders also still withhold some held answers. The bound holds there, so refusing them all would serve no one.
+
+**Tests.** `tests/ledger/test_captured_juries.py`, whose last test is expected to fail, and `test_liars_who_are_most_of_one_models_pool_get_no_honest_host_dropped`. Six cases fail on 0.5.0.

@@ -38,7 +38,7 @@ On the real ledger, order and pass rule, 15 of 100 members attacked 20 conversat
 | Knock off its honest readers, whom newcomers replace | 16 | 0 |
 
 On 60 simulated whole hosts, nine of the lab's cheats forged, boasted and vouched, while 24 agents took 30 steps each, and an honest host left at every step. With either rule 648 calls were right and none forged,
-and 72 were refused as `no_jury`. Hearings rose from 4,545 to 5,802. So few calls can't measure the bound. We ran no such attack on real processes.
+and 72 were refused as `no_jury`. Hearings rose from 4,545 to 5,802. On real processes, with six such cheats among 42 and no churn, 120 of 120 first calls were right, and four cheats were banned. So few calls can't measure the bound.
 
 ## Other options
 

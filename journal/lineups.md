@@ -59,5 +59,6 @@ and 72 were refused as `no_jury`. Hearings rose from 4,545 to 5,802. On real pro
 
 ## What is left
 
-The count of draws is kept with the conversation's salt. A gateway forgets that when it restarts, after an hour's silence, or when an agent sums up its last step. What follows counts as a new conversation, with odds of its own.
+A gateway forgets a conversation's order when it restarts, or after an hour's silence. The count of draws stays for a week in its [record of readers](who-has-read.md), so the next draw gets only its share.
+A conversation that has no such record, as after a lost disk or at another gateway, counts as a new one.
 Where models divide the jurors, the odds rest on [a guess at each pool's colluders](bugs/colluders-capture-one-models-juries.md#held-answers).

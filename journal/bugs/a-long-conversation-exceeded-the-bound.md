@@ -1,6 +1,6 @@
 # A long conversation exceeded the bound on forgeries
 
-Status: fixed, for as long as the gateway knows the conversation
+Status: fixed
 
 This is K15. The threat model of 0.5.0 listed it as a limit.
 

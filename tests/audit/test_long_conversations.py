@@ -2,6 +2,7 @@
 
 from fractions import Fraction
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
@@ -10,6 +11,10 @@ from hearthnet.audit.escalation import JurorState, Result, reading
 from hearthnet.audit.plan import Order
 from hearthnet.ledger.odds import Draw
 from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS
+from hearthnet.overlay.client.exposure import Exposure
+from hearthnet.routing.conversations import Conversations
+from tests.audit.support import Town
+from tests.audit.test_circles import agent
 from tests.ledger.book_rig import MODEL, names
 from tests.ledger.day import FOUNDERS, bench_of
 from tests.ledger.test_hindrance import bring_in, night
@@ -21,11 +26,14 @@ class Conversation:
     def __init__(self, rig, seed):
         self.rig, lot = rig, Random(seed)
         self.circle = Circle(lot.randbytes(32), lot.randbytes)
+        self.exposure = Exposure(SimpleNamespace(barred=()))
 
     def readers(self, writer):
         """Their names in order, and the mark."""
         rig, pool = self.rig, bench_of(self.rig, writer)
-        order = Order(self.circle.plan(rig.follower, MODEL.name, bool), MODEL.name, pool.jurors, bool)
+        order = Order(
+            self.circle.plan(rig.follower, MODEL.name, self.exposure), MODEL.name, pool.jurors, bool
+        )
         ranked = order.of(pool.jurors)
         mark = order.mark(rig.follower, rig.roster.epoch.number, rig.node(writer), pool, ranked)
         return [rig.name_of[each.id] for each in ranked[:MAX_READERS]], mark
@@ -95,3 +103,13 @@ def test_silent_colluders_withhold_no_step_of_a_day_in_which_most_members_are_re
         honest[:10] = exchange(rig, honest[:10], f"hour {hour} ")
         assert all(talk.passes(writer, honest) and not talk.passes(colluders[0], colluders) for talk in talks)
     assert all(6 < talk.circle.draws < 15 for talk in talks)
+
+
+def test_a_conversation_that_resumes_after_hours_gets_no_new_odds():
+    town = Town(hosts=40, audit_rate=0.0)
+    steps, circles = agent(town, 300), town.gateway.auditor._circles
+    for talk, draws in (steps, 1), (steps, 2), (steps, 3), (agent(town, 300), 1):
+        circles.clear()
+        town.gateway.router.conversations = Conversations(town.gateway.runtime)
+        next(talk)
+        assert [each.draws for each in circles.values()] == [draws]

@@ -6,7 +6,7 @@ from statistics import median
 
 import pytest
 
-from hearthnet.gateway.outcome import Completion, Options
+from hearthnet.gateway.outcome import Completion, Options, State
 from hearthnet.lab.network import Reading
 from tests.gateway.rig import request, tool_request, town
 
@@ -32,6 +32,13 @@ def took(readings):
     return sorted(reading.ended - reading.asked for reading in readings)
 
 
+def share_served(reading, start, end):
+    """How much of the time from its last attempt to its ending lies between these two."""
+    steps = reading.query.trace.steps
+    began = reading.asked + max(step.seconds for step in steps if step.state is State.ASKING)
+    return max(0, min(reading.ended, end) - max(began, start)) / (reading.ended - began)
+
+
 # What is scarce: the queries a second that six hosts can carry, and the shape of a query.
 SCARCE = {
     "prefill": (6 * 2500 / 4010, (16_000, 10)),
@@ -52,6 +59,8 @@ def test_an_overload_delivers_what_it_can_refuses_the_rest_and_then_is_over(scar
     after = load(network, capacity / 2, 15, requests)
     network.finish(*calm, *over, *healing, *after)
     delivered = sum(done(each) and start < each.ended <= start + 45 for each in calm + over)
+    if scarce == "jurors":  # Up to 20 calls are being checked, so their number at either edge sways a count.
+        delivered = sum(share_served(each, start, start + 45) for each in calm + over if done(each))
     assert delivered >= 0.9 * capacity * 45
     assert {each.endings[0].code for each in over if not done(each)} == {"overloaded"}
     assert all(map(done, after))

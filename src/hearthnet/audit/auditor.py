@@ -284,7 +284,7 @@ class Auditor:
             return Plan(random(32), spared=may_spare(roster, model), trusted=self.trusted)
         circle = self._circles.get(salt) or Circle(digest(b"circle", self._secret, salt), random)
         self._circles[salt] = circle
-        return replace(circle.plan(roster, model, exposure.may_read), trusted=self.trusted)
+        return replace(circle.plan(roster, model, exposure), trusted=self.trusted)
 
     def _trusted_readers(self, model: str, exposure: Exposure) -> list[Node]:
         roster = self._ledger.roster

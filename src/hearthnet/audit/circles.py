@@ -6,9 +6,9 @@ from dataclasses import dataclass, field, replace
 from hearthnet.audit.lineup import Lineup, share_of_odds
 from hearthnet.audit.plan import Order, Plan
 from hearthnet.ledger.jury import bench, may_spare, most_readers, pass_mark, stranger
-from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.thresholds import HELD_LEAD, colluders_among
+from hearthnet.overlay.client.exposure import Exposure
 
 # A conversation keeps its count of spared jurors within this much of the day's. Or any host's coming or going
 # would move a slow one into circles or out of them, and their new members must read everything.
@@ -27,7 +27,7 @@ class Circle:
     disproved: set[bytes] = field(default_factory=set)
     """The seeds of orders that have passed an answer which its jury then spoke against."""
 
-    def plan(self, roster: Roster, model: str, may_read: Callable[[Node], bool]) -> Plan:
+    def plan(self, roster: Roster, model: str, exposure: Exposure) -> Plan:
         """For the conversation's next step."""
         plan = Plan(self.seed, spared=self._spare(roster, model))
         # Guard: test_colluders_who_replace_their_hosts_until_they_read_gain_nothing
@@ -37,9 +37,12 @@ class Circle:
             return plan
         # Any colluder may come to write, so all are counted among the readers, as they are for a stranger.
         epoch, writer = roster.epoch.number, stranger(model)
-        pool = bench(roster, epoch, writer)
+        pool, may_read = bench(roster, epoch, writer), exposure.may_read
         readers = [each for each in pool.jurors if may_read(each) and model not in each.abstains]
         if not self.lineup or self.lineup.is_worn(readers):
+            # Guard: test_a_conversation_that_resumes_after_hours_gets_no_new_odds
+            # Without it: pass
+            self.draws = max(self.draws, exposure.draws)
             self.seed = self.random(32)
             order = Order(replace(plan, seed=self.seed), model, pool.jurors, may_read)
             ranked, spared = order.of(pool.jurors), len(order.spared)
@@ -49,6 +52,7 @@ class Circle:
             first = ranked[: min(len(ranked) - spared, most_readers(roster))]
             self.lineup = Lineup(tuple(each.id for each in first), mark.lead, len(readers))
             self.draws += self.lineup.can_pass
+            exposure.record_draws(self.draws)
         return replace(plan, seed=self.seed, lineup=self.lineup)
 
     def disprove(self, seed: bytes) -> None:

@@ -60,6 +60,11 @@ class Exposure:
         """The operators whose relays have been its entries."""
         return _union([each.carriers for each in self._conversations])
 
+    @property
+    def draws(self) -> int:
+        """How often its earlier turns' jurors were drawn."""
+        return 0
+
     def may_read(self, node: Node) -> bool:
         # Guard: test_a_replacement_entry_carries_new_conversations_and_never_reads_those
         if node.operator in self.carriers:
@@ -103,6 +108,11 @@ class Exposure:
         for sides in self._conversations:
             self._record(node, sides.readers, sides)
         self._entries.read(node)
+
+    def record_draws(self, draws: int) -> None:
+        own = self._conversations[0]
+        own.draws = max(own.draws, draws)
+        self._save(own)
 
     def record_entry(self, relay: Node) -> None:
         for sides in self._conversations:
@@ -165,6 +175,10 @@ class Filed(Exposure):
     def follows_an_answer(self) -> bool:
         """Whether any of its earlier turns was answered here, and so is more than an example."""
         return any(map(self._register.has_answered, reversed(self._trail.turns)))
+
+    @property
+    def draws(self) -> int:
+        return self._conversations[0].draws if self.follows_an_answer else 0
 
     def entries(self) -> list[tuple[Node, Link]]:
         # Guard: test_a_repeated_prompt_keeps_off_its_earlier_readers_but_is_never_refused_for_them

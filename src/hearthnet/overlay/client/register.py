@@ -70,6 +70,8 @@ class Sides:
     carriers: set[bytes] = field(default_factory=set)
     incomplete: bool = False
     """Whether it has turns whose record may have been lost."""
+    draws: int = 0
+    """How often its jurors have been drawn. They share its odds of a forgery."""
 
 
 _SIDES: Codec[tuple[int, Sides]] = Codec(tuple[int, Sides])

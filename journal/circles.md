@@ -1,5 +1,7 @@
 # Circles
 
+In part replaced: [readers are fixed when they are drawn](lineups.md), and [a sampled step waits for its juror](bugs/a-sampled-forgery-was-released.md).
+
 ## The problem
 
 A conversation [kept its jurors](readers-by-secret.md), but its host was drawn apart from them. So a move meant a new reader who read it all. On 2 to 10% of steps a fresh juror did the same, while the user

@@ -18,3 +18,4 @@ One flipped bit turns 8 into 0, 9, 10 or 12, and not into 1, the format without 
 | [Invitations](bugs/revoked-and-used-invitations-still-admitted.md) | `Offer` and `Redeem` count outside a `Join`. `Lapse.KEPT` | `Account.kept`. A folder's invitation may be an `Offer` |
 | Requests | `Request.raw`. Under rules 6, JSON may have whitespace, and JSON mode's prompt names no schema | Nothing |
 | [Withdrawn votes](bugs/a-vote-could-not-be-withdrawn.md) | The transaction `Retract` | Blocks may hold it |
+| [A conversation's odds](lineups.md) | Nothing | `Sides.draws`. `Account.suspensions` counts only those that lengthen the next |

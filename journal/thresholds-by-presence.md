@@ -120,5 +120,5 @@ convict. Both rules would have to change, and that was not tried.
 ## Juries of two or three
 
 One person with two hosts, among twelve guests of one organiser, is now and then drawn as a quorum of such a jury. It then drops a fellow guest for good,
-as `test_a_jury_size_that_lets_one_person_drop_a_host_is_refused_in_new_networks_only` shows. New networks refuse those sizes. Any jury much smaller
+which [has since been fixed](bugs/one-person-dropped-a-host-in-a-tiny-jury.md). New networks refuse those sizes. Any jury much smaller
 than the default is drawn by luck, and loses the same protection by degrees.

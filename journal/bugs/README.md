@@ -552,3 +552,9 @@ and is not part of the project. All testers were models.
 - [A client that fell behind got a disproved answer as complete](slow_reader_completes_a_disproved_answer.md)
 - [A request for several answers ended late when the ledger halted](several_answers_end_late_in_a_halt.md)
 - [A large request that waited for a paused gateway ended late](large_request_ends_late_after_a_pause.md)
+- [A long conversation exceeded the bound on forgeries](a-long-conversation-exceeded-the-bound.md)
+- [A forged call was released while an outside juror read it](a-sampled-forgery-was-released.md)
+- [A slow trusted juror was passed over](slow_trusted_juror_is_passed_over.md)
+- [Colluders could capture one model's juries](colluders-capture-one-models-juries.md)
+- [One person could drop a host where juries have two or three seats](one-person-dropped-a-host-in-a-tiny-jury.md)
+- [After a halt, a sample can hide that a pool is short](a-sample-hides-a-short-pool.md)

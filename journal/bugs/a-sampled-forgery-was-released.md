@@ -20,4 +20,4 @@ A trusted juror's pass waits for no sample, unless one is already disputed.
 
 **A test that we changed.** Drawing the lottery sooner shifts a simulation's random numbers. The test of an overload of tool calls then counted 73 answers in its window, where it needs over 74.
 With that draw taken out, both rules give the same counts on five seeds. Over twelve seeds the count was 74 to 79 before and 73 to 80 after, with hosts nearly always busy, since it depends on how many calls are open at the window's edges.
-The test now credits each completed call with the part of its service that lies in the window, against the same limit. That gives 75.7 to 79.0, and a mean of 77.4 where the count's is 76.4.
+The test now credits each completed call with the part of its service that lies in the window, against the same limit, on five seeds. That gives 75.7 to 79.0, and a mean of 77.4 where the count's is 76.4.

@@ -12,7 +12,7 @@ Leads that proved to be bugs have their own pages.
 | Juries | Among six people who run both, one machine's death had 24 of 54 tool calls refused in the first 18 s. Among seven, with two cut off, 3 of 54 plain answers ended unchecked, and three faults in a row refused a long held answer (each seen once) |
 | Juries | Beside its own batch of 120 audited answers, a gateway refused 6 plain queries as `jurors_full`. With all relays down for 5 s, 17 of 18 answers under way ended as `no_jury`. With no host left, 4 refusals took up to 3.6 s (all seen) |
 | Audits | Jurors' slowness is a median, which ignores up to half of them, though a held answer waits for six. The uplink scans a lane on each call, which is quadratic in a long backlog |
-| Court | In a network that was founded with `jury_size` 2 or 3, one person can drop a host. New networks refuse those sizes. A drop on one person's word also burns the inviter's quota |
+| Court | A drop on one person's word also burns the inviter's quota |
 | Real models | The 4 s that a host has to prepare a request include its wait behind up to 16 others, of up to 0.9 s each. In a burst of slow schemas an honest host may be late |
 | Following | A gateway on a lost branch closes each link at the first page that it can't check, and dials again several times a second, since a link that opens resets the pause |
 | Following | Nothing limits the work that a door can ask of its host by questions for receipts. A host with no lease also checks any number of forged pages from one link |

@@ -49,9 +49,9 @@ SCARCE = {
 
 @pytest.mark.parametrize("times", [2, 5])
 @pytest.mark.parametrize("scarce", SCARCE)
-def test_an_overload_delivers_what_it_can_refuses_the_rest_and_then_is_over(scarce, times):
+def test_an_overload_delivers_what_it_can_refuses_the_rest_and_then_is_over(scarce, times, seed=1):
     capacity, shape = SCARCE[scarce]
-    requests, network = documents(*shape), town(hosts=6, relays=7, gateways=2, entry_rate=200.0)
+    requests, network = documents(*shape), town(seed, hosts=6, relays=7, gateways=2, entry_rate=200.0)
     calm = load(network, capacity / 2, 15, requests)
     start = network.world.time + 15
     over = load(network, capacity * times, 60, requests)
@@ -59,12 +59,17 @@ def test_an_overload_delivers_what_it_can_refuses_the_rest_and_then_is_over(scar
     after = load(network, capacity / 2, 15, requests)
     network.finish(*calm, *over, *healing, *after)
     delivered = sum(done(each) and start < each.ended <= start + 45 for each in calm + over)
-    if scarce == "jurors":  # Up to 20 calls are being checked, so their number at either edge sways a count.
+    if scarce == "jurors":  # Many calls are being checked, so their number at either edge sways a count.
         delivered = sum(share_served(each, start, start + 45) for each in calm + over if done(each))
     assert delivered >= 0.9 * capacity * 45
     assert {each.endings[0].code for each in over if not done(each)} == {"overloaded"}
     assert all(map(done, after))
     assert median(took(after)) < median(took(calm)) + 0.5
+
+
+@pytest.mark.parametrize("seed", [2, 3, 4, 5])
+def test_so_does_an_overload_of_tool_calls_on_other_seeds(seed):
+    test_an_overload_delivers_what_it_can_refuses_the_rest_and_then_is_over("jurors", 5, seed)
 
 
 def test_service_returns_within_15_s_of_a_minutes_overload_by_many_light_users():

@@ -47,7 +47,8 @@ def invite(invitee: str, quota: int, relays: int = 3, liars: int = 0, of: str = 
         ):
             addresses = {key("dead").id: f"127.0.0.1:{mute.getsockname()[1] if frozen else free_port()}"}
             for number in range(relays):
-                feed = Feed(runtime, Mock(book=lying if number < liars else rig.book), Mock(), Mock())
+                chain = Mock(book=lying if number < liars else rig.book)
+                feed = Feed(runtime, chain, Mock(), Mock(), lambda: False)
                 handler = Mock(
                     on_message=lambda link, data, feed=feed: feed.on_request(link, MESSAGES.decode(data))
                 )

@@ -21,3 +21,8 @@ K8. Found by an independent tester, a model, and released in 0.5.0 as a trade-of
 |---|---|---|---|---|---|
 | 31, 1, 1, 1 | 3 | 63 of 94 | 0 | 3 of 16 | 21 |
 | 21, 1, 1, 1 | 2 | 29 of 64 | 0 | 2 of 10 | 22 |
+
+A network that 0.5.0 left with 13 seats on seven relays, all killed, resumed and went to four single seats.
+
+**Two older scripts** wait for one founder's guests to all get seats: `short_link_keeps_relays_down_after_a_power_cut` and `returning_relay_asks_the_dead_for_its_snapshot`.
+In adapted copies the founders first exempt that tree. Both hold, with their controls.

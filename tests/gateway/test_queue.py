@@ -38,7 +38,7 @@ class Hosts:
 
 
 class Job:
-    under_way = short = begins_checks = False
+    under_way = short = begins_checks = has_begun_sibling = False
     blocked = None
 
     def __init__(self, hosts, flow="", seconds=180.0, ended=lambda: None):

@@ -180,9 +180,9 @@ def test_a_heavy_user_is_not_refused_because_turns_of_the_loop_are_long():
     assert max(reading.ended - reading.asked for reading in readings[-40:]) < 3
 
 
-def test_a_gateway_whose_processor_is_full_refuses_at_half_time_and_says_why(spent, monkeypatch):
-    network = town(profile="instant")
-    machine, readings, admit = network.gateway.runtime, [], Query.admit
+def slow_admissions(network, spent):
+    """A `Query.admit` that holds the gateway up for a tenth of a second."""
+    machine, admit = network.gateway.runtime, Query.admit
 
     def costly(*arguments):
         admit(*arguments)
@@ -190,7 +190,21 @@ def test_a_gateway_whose_processor_is_full_refuses_at_half_time_and_says_why(spe
         network.world.at(network.world.time + 0.1, machine.resume)
         spent[machine] += 1.1 * STRETCH_SECONDS
 
-    monkeypatch.setattr(Query, "admit", costly)
+    return costly
+
+
+def test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time(spent, monkeypatch):
+    network = town(profile="instant")
+    monkeypatch.setattr(Query, "admit", slow_admissions(network, spent))
+    readings = [network.ask(request(seed=seed, max_tokens=1), Options(deadline=16)) for seed in range(110)]
+    network.finish(*readings)
+    assert all(isinstance(reading.endings[0], Completion) for reading in readings)
+    assert max(each.ended - each.asked for each in readings) > 10
+
+
+def test_a_gateway_whose_processor_is_full_refuses_at_half_time_and_says_why(spent, monkeypatch):
+    network, readings = town(profile="instant"), []
+    monkeypatch.setattr(Query, "admit", slow_admissions(network, spent))
     for seed in range(400):
         readings.append(network.ask(request(seed=seed, max_tokens=1), Options(deadline=16)))
         network.world.run(0.05)

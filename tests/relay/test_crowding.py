@@ -48,3 +48,9 @@ def test_idle_hosts_of_another_kind_make_no_host_look_crowded():
     members = [host_record(number, "m", 2500) for number in range(4)]
     others = [host_record(number, "m" * (1 + number % 2), 2500, member=number % 2) for number in range(4, 40)]
     assert door(members + others, [1] * 4 + [0] * 36)[2][:4] == [120] * 4
+
+
+def test_a_burst_that_is_spread_evenly_makes_no_host_look_crowded():
+    hosts = [host_record(number, "m", 2500) for number in range(8)]
+    _, crowds, _ = door(hosts, [0] * 8, seconds=1)
+    assert not any(crowds.admit(host, Crowding.NONE) for host in hosts * 100)

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from hearthnet.audit.auditor import Auditor
@@ -11,7 +11,7 @@ from hearthnet.gateway import refusals
 from hearthnet.gateway.deadlines import Deadlines
 from hearthnet.gateway.endings import ENDINGS
 from hearthnet.gateway.grace import Grace
-from hearthnet.gateway.outcome import Failure, Handle, Listener, Options, State, Step, Trace
+from hearthnet.gateway.outcome import Failure, Handle, Listener, Options, Siblings, State, Step, Trace
 from hearthnet.gateway.pacer import Pacer
 from hearthnet.gateway.query import Query
 from hearthnet.gateway.queue import Queue
@@ -50,6 +50,15 @@ def default_deadline(model: Model, request: Request) -> float:
     prompt = most_tokens(model, request)
     answer = request.max_tokens or model.default_max_tokens or model.context
     return BASE_DEADLINE_SECONDS + prompt / PROMPT_TOKENS_A_SECOND + answer / ANSWER_TOKENS_A_SECOND
+
+
+def for_siblings(options: Options, model: Model, prompts: Sequence[Request], n: int) -> Options:
+    """For `n` answers to each prompt. They end together, and a small network writes one after another."""
+    if options.deadline is not None:
+        return replace(options, siblings=Siblings())
+    alone = [default_deadline(model, each) for each in prompts]
+    deadline = BASE_DEADLINE_SECONDS + n * sum(each - BASE_DEADLINE_SECONDS for each in alone)
+    return replace(options, deadline=deadline, siblings=Siblings(max(alone)))
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import Enum
+from math import inf
 from typing import NamedTuple, Protocol
 
 from hearthnet.models.engine import Finish
@@ -11,6 +12,18 @@ from hearthnet.routing.prompt import Prompt
 
 # A longer trace loses its middle.
 MAX_STEPS = 64
+
+
+@dataclass(eq=False)
+class Siblings:
+    """What the queries of one request share. If one of them is refused, the others' work is lost."""
+
+    seconds_each: float = inf
+    """The most time that a host is told of. The deadline of a whole list would show that it is one."""
+    since: float = inf
+    """When the first joined the queue. All have that place in it."""
+    begun: bool = False
+    """Whether a host has given any of them a token."""
 
 
 @dataclass(frozen=True)
@@ -32,6 +45,7 @@ class Options:
     its asker calls `delivered` or `cancel`."""
     client: str = field(default="", compare=False)
     """Names the program that asks, so that the gateway's queue can be fair. It never leaves the gateway."""
+    siblings: Siblings | None = field(default=None, compare=False)
     prompt: Prompt | None = field(default=None, compare=False, repr=False)
     """What routing needs of the request, if the asker has worked that out so as not to hold up the core."""
 

@@ -7,11 +7,13 @@
   unless the uplink has room only for them.
 - A flow is served oldest first, unless its `Trend` shows that it has room for all that now come.
 - A query waits for up to half of its time, in a batch job or an overload, unless its flow is starved.
+  A burst that waits only for the gateway itself keeps as many as its pace could still serve.
+- A request's queries have one place in the queue, and once one has begun, none is refused for its wait.
 - Jurors' room is for conversations under way. A new one waits long for it only behind its own flow's, and
   only in a batch, or if those are enough to have filled the jurors.
 """
 
-from bisect import bisect
+from bisect import bisect, insort
 from collections import deque
 from collections.abc import Callable, Collection, Hashable
 from dataclasses import dataclass, field, replace
@@ -40,10 +42,13 @@ NEEDED_DECAY = 0.9
 # Past this share of the gateway's places the largest flow gives way, so that the others find some free.
 FULL_SHARE = 15 / 16
 MAX_IDLE_FLOWS = 64
+# A flow's pace is measured over this long. It may yet rise by this factor, once its burst has been read.
+PACE_SECONDS, PACE_RISE = 1.0, 2
 # The official clients ignore a longer Retry-After.
 RETRY_SECONDS = (1.0, 60.0)
 
 _SHARED = (refusals.HOSTS_FULL, refusals.JURORS_FULL, refusals.RELAYS_FULL)
+_OWN = (refusals.PROCESSOR_FULL, refusals.UPLINK_FULL, refusals.GATEWAY_FULL)
 
 
 class Waiter(Protocol):
@@ -62,6 +67,10 @@ class Waiter(Protocol):
     @property
     def under_way(self) -> bool:
         """Whether it has part of an answer. It is then never refused for want of room."""
+
+    @property
+    def has_begun_sibling(self) -> bool:
+        """Whether its refusal would throw away other answers to its request."""
 
     def obstacle(self) -> Failure | None:
         """What it needs, and the gateway knows to be full."""
@@ -88,6 +97,8 @@ class _Flow:
     """When each query was last admitted, and the seconds that it has in all."""
     needed: float = 0.0
     """The share of their time that its queries have lately taken after the queue."""
+    served: deque[float] = field(default_factory=deque)
+    """When its admitted queries ended, in the last `PACE_SECONDS`."""
     trend: Trend = field(default_factory=Trend)
 
     @property
@@ -101,7 +112,7 @@ class _Flow:
         if not self.waiting:
             self.cause = None
             self.trend.note_empty(query.waiting_since)
-        self.waiting.append(query)
+        insort(self.waiting, query, key=lambda each: -inf if each.under_way else each.waiting_since)
         self.open += 1
         self.trend.note_arrival(query.waiting_since, self.open)
 
@@ -118,10 +129,22 @@ class _Flow:
                 return waiting[-new]
         return waiting[-self._count_since(-inf)]
 
-    def longest_wait(self, query: Waiter, now: float, clock: float) -> float:
+    def note_served(self, clock: float) -> None:
+        self.served.append(clock)
+        while self.served[0] < clock - PACE_SECONDS:
+            self.served.popleft()
+        self.trend.note_served()
+
+    def longest_wait(self, query: Waiter, place: int, now: float, clock: float) -> float:
+        """`place` counts the flow's queries before it, admitted ones too."""
+        if query.has_begun_sibling:
+            return inf
         since = query.waiting_since
         seconds = clock - since + query.deadline - now
-        limits = [0 if self.trend.is_stale(since) else seconds / 2]
+        pace = (len(self.served) - bisect(self.served, clock - PACE_SECONDS)) / PACE_SECONDS
+        in_reach = place < PACE_RISE * pace * (query.deadline - now)
+        stays = in_reach and self.cause in _OWN and self.trend.is_steady(clock)
+        limits = [0 if self.trend.is_stale(since) else seconds if stays else seconds / 2]
         # Some costs show only once an answer ends, so a long queue that is let in together doubles them.
         if self.trend.grows(clock):
             limits.append(max(SLOW_SECONDS, seconds * (1 - 2 * self.needed)))
@@ -216,7 +239,7 @@ class Queue:
         if not waiting:
             flow.needed = max(min(1, (self._clock() - began) / seconds), NEEDED_DECAY * flow.needed)
             self._paused_until = {True: 0.0, False: 0.0}  # It has left room somewhere.
-            flow.trend.note_served()
+            flow.note_served(self._clock())
         elif query in flow.waiting:
             flow.waiting.remove(query)
         flow.open -= 1
@@ -272,7 +295,7 @@ class Queue:
                 flow.trend.note_share()
             for place, query in enumerate(list(flow.waiting), flow.admitted):
                 waited = clock - query.waiting_since
-                hopeless = place >= places or waited > flow.longest_wait(query, now, clock)
+                hopeless = place >= places or waited > flow.longest_wait(query, place, now, clock)
                 if hopeless and flow.cause and not query.under_way:
                     # Spread out, so that those refused together don't return together.
                     retry = min(most, ceil(max(least, waited) * (1 + 2 * uniform(self._runtime))))

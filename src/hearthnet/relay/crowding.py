@@ -30,15 +30,17 @@ class Crowds:
         self._now = now
         self._reviewed = now()
         self._counts: dict[bytes, float] = {}
-        self._limits: dict[tuple[str, bool], tuple[float, float]] = {}
-        """For busy and swamped. By model and membership, which decide a host's share of the traffic."""
+        self._kinds: dict[tuple[str, bool], list[bytes]] = {}
+        """The hosts by model and membership, which decide their share of the traffic."""
 
     def admit(self, host: Node, tolerates: Crowding) -> Crowding | None:
         """Count a share for the host, or return the crowding for which it is turned away."""
         if tolerates is Crowding.SWAMPED:
             return None
         count = self._counts.get(host.id, 0.0)
-        busy, swamped = self._limits.get((host.model, host.member), (inf, inf))
+        # By their counts now. In a burst, every host soon exceeds what the others had at the last review.
+        peers = self._kinds.get((host.model, host.member))
+        busy, swamped = _limits(sorted(map(self._counts.__getitem__, peers))) if peers else (inf, inf)
         crowding = Crowding.SWAMPED if count > swamped else Crowding.BUSY if count > busy else Crowding.NONE
         if crowding > tolerates:
             return crowding
@@ -49,11 +51,10 @@ class Crowds:
         """Age the counts, and keep only those of `hosts`, which are the door's now."""
         kept = exp((self._reviewed - self._now()) / MEMORY_SECONDS)
         self._reviewed = self._now()
-        old, self._counts, kinds = self._counts, {}, defaultdict(list)
+        old, self._counts, self._kinds = self._counts, {}, defaultdict(list)
         for host in hosts:
-            count = self._counts[host.id] = old.get(host.id, 0.0) * kept
-            kinds[host.model, host.member].append(count)
-        self._limits = {kind: _limits(sorted(counts)) for kind, counts in kinds.items()}
+            self._counts[host.id] = old.get(host.id, 0.0) * kept
+            self._kinds[host.model, host.member].append(host.id)
 
 
 def _limits(counts: list[float]) -> tuple[float, float]:

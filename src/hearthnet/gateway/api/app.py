@@ -22,6 +22,7 @@ from hearthnet.gateway.api.completions import CompletionReply, parse_completion
 from hearthnet.gateway.api.embeddings import EmbeddingRequests
 from hearthnet.gateway.api.exchange import HttpExchange
 from hearthnet.gateway.api.fields import Fields, load
+from hearthnet.gateway.api.intake import Intake, Unreached
 from hearthnet.gateway.api.messages_reply import MessagesReply
 from hearthnet.gateway.api.messages_request import parse_messages
 from hearthnet.gateway.api.ollama_reply import GenerateReply, OllamaReply
@@ -35,9 +36,9 @@ from hearthnet.gateway.api.responses_reply import ResponsesReply
 from hearthnet.gateway.api.responses_request import parse_responses
 from hearthnet.gateway.api.stopping import Stop, Stopped
 from hearthnet.gateway.bans import Bans
-from hearthnet.gateway.core import Gateway, default_deadline
+from hearthnet.gateway.core import Gateway, for_siblings
 from hearthnet.gateway.outcome import Completion, Failure, Options
-from hearthnet.gateway.refusals import DEADLINE, DISPROVED, NO_PATH, STOPPING, invalid
+from hearthnet.gateway.refusals import DEADLINE, DISPROVED, NO_PATH, PROCESSOR_FULL, STOPPING, invalid
 from hearthnet.gateway.rereads import Rereads
 from hearthnet.gateway.web import chats
 from hearthnet.gateway.web import routes as page
@@ -61,7 +62,7 @@ MAX_BODY_BYTES = 4 * MAX_REQUEST_BYTES
 
 MAX_DEADLINE_SECONDS = 86_400
 
-_UNREADABLE = (RequestError, web.HTTPRequestEntityTooLarge, TimeoutError, Stopped)
+_UNREADABLE = (RequestError, web.HTTPRequestEntityTooLarge, TimeoutError, Stopped, Unreached)
 
 _OFFER = (
     "Hearthnet offers GET /v1/models, and POST /v1/chat/completions, /v1/completions, /v1/responses, "
@@ -146,6 +147,7 @@ class _Api:
         self._rereads = rereads
         self._cache = cache
         self._stop = stop
+        self._intake = Intake(now)
         self._reader = Reader()
         self._programs = Programs()
         self._bans = Bans(gateway.ledger)
@@ -207,6 +209,7 @@ class _Api:
     ) -> web.StreamResponse:
         try:
             body = await read_body(http, MAX_BODY_BYTES)
+            await self._intake.turn(http[ARRIVED], _read_deadline(http))
             options, read_at = self._read_options(http), self._now()
             self._cache.expire()
             left = options.deadline and options.deadline - options.waited
@@ -227,9 +230,9 @@ class _Api:
             return refusal(_BANNED if banned else self._gateway.cut_off() or NO_VERDICTS, form)
         if model := self._catalog.find(name):
             reply.context = model.context
-            if options.deadline is None and len(queries) > 1:  # They end together, so at one deadline.
-                longest = max(default_deadline(model, each) for each, _ in queries[:: reply.parsed.n])
-                options = replace(options, deadline=longest)
+            if len(queries) > 1:
+                prompts = [each for each, _ in queries[:: reply.parsed.n]]
+                options = for_siblings(options, model, prompts, reply.parsed.n)
         elif not queries:
             return refusal(NO_MODEL, form)
         with self._programs.naming(http, reply.parsed.request) as client:
@@ -288,6 +291,8 @@ def _fault(error: Exception) -> Failure:
         return invalid(error)
     if isinstance(error, TimeoutError):
         return DEADLINE
+    if isinstance(error, Unreached):
+        return PROCESSOR_FULL
     if isinstance(error, Stopped):
         return STOPPING
     message = f"The prompt is too long: the request is over {MAX_BODY_BYTES} bytes."

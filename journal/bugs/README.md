@@ -79,6 +79,7 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A resting member could not invite, or be granted quota](resting_member_cannot_invite.md)
 - [`doctor` passed nodes that could not start](doctor_passes_nodes_that_cannot_start.md)
 - [The reference ignored a request's model](reference_ignores_the_requests_model.md)
 - [A host beside a moved relay got a second operator key](moved_relay_gets_a_second_operator_beside_it.md)

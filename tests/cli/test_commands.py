@@ -125,7 +125,7 @@ def test_a_reach_check_frees_its_port_with_no_help_from_the_collector(person, ca
 
 def test_a_stranger_can_host_but_not_invite_or_vote_until_it_is_invited(person, net):
     with person.running("host", *person.join):
-        assert "only a listed member" in person.run("network", "invite", "ab" * 32, status=1)
+        assert "only a member" in person.run("network", "invite", "ab" * 32, status=1)
         assert "only founders" in person.run("network", "retire-model", "standin", status=1)
         host_id = person.status()["id"]
         assert "member now" in person.run("network", "invite", host_id, "--dir", net.hosts[0].dir)

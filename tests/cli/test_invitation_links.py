@@ -111,3 +111,22 @@ def test_founders_vote_on_a_parameter(tmp_path, net):
     assert "from the next epoch" in vote(net.hosts[5], "entry_rate=250.0")
     listed = founder.run("network", "votes", "--dir", net.hosts[0].dir)
     assert "entry_rate is 250 from epoch" in listed and ", and this is epoch " in listed
+
+
+def test_a_member_that_is_off_the_roster_invites_and_is_granted_quota(tmp_path):
+    settings = "--set", "block_seconds=0.5", "--set", "founder_quota=3"
+    with Devnet(tmp_path / "net", "--relays", 5, "--hosts", 5, *settings) as net:
+        owner, friend, away = Person(tmp_path, net), Person(tmp_path / "friend", net), net.relays[-1]
+
+        def run(node, *words, status=0):
+            return owner.run("network", *words, "--dir", node.dir, status=status)
+
+        owner.run("leave", "--force", "--dir", away.dir)
+        assert "grant-quota" in run(away, "invite", "--quota", 3, status=1)
+        assert "not a" in run(net.hosts[0], "grant-quota", "ab" * 32, 1, status=1)
+        with ThreadPoolExecutor(5) as pool:
+            list(pool.map(lambda voter: run(voter, "grant-quota", away.id, 1), net.hosts))
+        assert "carried" in run(net.relays[0], "grant-quota", away.id, 1)
+        run(away, "invite", "--quota", 3, "--out", file := tmp_path / "link")
+        with friend.running("host", "--join", file, "--http", friend.http):
+            assert "has 3 invitations" in friend.run("network", "invite")

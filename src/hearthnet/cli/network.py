@@ -12,17 +12,18 @@ from msgspec.structs import replace
 
 from hearthnet.cli import options, votes
 from hearthnet.cli.links import short_link
-from hearthnet.ledger.follow.messages import WantMembership
+from hearthnet.ledger.follow.messages import Membership, WantMembership
 from hearthnet.ledger.founders import Founders
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.book import genesis_image
 from hearthnet.ledger.state.founding import GenesisError, found, founding_quotas
+from hearthnet.ledger.state.invitations import Lapse
 from hearthnet.ledger.state.transactions import Offer, encode_transaction
 from hearthnet.net.wire import encode
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_text, write_json
 from hearthnet.node.folder import Folder, network_name
-from hearthnet.node.invitation_links import Ticket, dated_offer, issue, revoke_all
+from hearthnet.node.invitation_links import Ticket, dated_offer, issue, revoke_all, try_out
 from hearthnet.node.joining import JoinFile, parse_join_file
 from hearthnet.node.listed import is_barred, is_dropped, is_member
 from hearthnet.node.lock import editing
@@ -160,8 +161,8 @@ def _invite(args: argparse.Namespace) -> None:
 
 async def _link(quota: int, seconds: float, visitor: Visit) -> JoinFile | None:
     file = await _join_file(visitor)
-    _check_member(visitor)
-    _check_quota(visitor, quota)
+    await _check_member(visitor)
+    await _check_quota(visitor, quota)
     return replace(file, invitation=encode(issue(visitor, quota, seconds)))
 
 
@@ -181,28 +182,43 @@ def _revoke_links(args: argparse.Namespace) -> None:
         raise SetupError("only a member makes invitations; give a member's folder with --dir")
 
 
-def _check_member(visitor: Visit) -> None:
-    roster, key = visitor.ledger.roster, visitor.folder.key
-    if not is_member(roster, key.id):
+async def _check_member(visitor: Visit) -> None:
+    roster, node, path = visitor.ledger.roster, visitor.folder.key.id, visitor.folder.path
+    if node in roster.nodes:
+        found = Membership(is_member(roster, node), is_dropped(roster, node))
+    else:
+        found = await _while_away(visitor, 0)
+    if not found.member:
         raise _UnableError(
-            f"only a listed member can invite, and the node in {visitor.folder.path} is not one; "
+            f"only a member can invite, and the node in {path} is not one; "
             "if you run another, give its folder with --dir"
         )
-    if is_dropped(roster, key.id):
-        raise _UnableError(f"the node in {visitor.folder.path} has been dropped for good, so it can't invite")
+    if found.barred:
+        raise _UnableError(f"the node in {path} has been dropped for good, so it can't invite")
 
 
-def _check_quota(visitor: Visit, handed_on: int) -> None:
-    roster, key = visitor.ledger.roster, visitor.folder.key
-    if (quota := roster.nodes[key.id].quota) is None:
-        quota = founding_quotas(visitor.folder.genesis).get(key.id)
-    if quota is not None and quota <= handed_on:
+async def _check_quota(visitor: Visit, handed_on: int) -> None:
+    key, quota = visitor.folder.key, None
+    if node := visitor.ledger.roster.nodes.get(key.id):
+        quota = founding_quotas(visitor.folder.genesis).get(key.id) if node.quota is None else node.quota
+        short = quota is not None and quota <= handed_on
+    else:
+        short = (await _while_away(visitor, handed_on)).lapse == Lapse.NO_QUOTA
+    if short:
+        has = "fewer" if quota is None else quota
         raise _UnableError(
-            f"that takes {handed_on + 1} of this node's invitations, and it has {quota}; "
+            f"that takes {handed_on + 1} of this node's invitations, and it has {has}; "
             f"founders grant more with: hearthnet network grant-quota {key.id.hex()} N"
         )
     if quota:
         _tell(f"The node in {visitor.folder.path} has {quota} invitations. Each is counted once it is used.")
+
+
+async def _while_away(visitor: Visit, handed_on: int) -> Membership:
+    """A member that rests or has left is on no roster, and keeps its quota."""
+    if not (found := await try_out(visitor, handed_on)):
+        raise SetupError("no relay says whether this node may invite; try again")
+    return found
 
 
 async def _invitation(
@@ -211,7 +227,7 @@ async def _invitation(
     """A host that is listed already needs no file."""
     file, roster, key = await _join_file(visitor), visitor.ledger.roster, visitor.folder.key
     body = dated_offer(visitor, invitee, quota, seconds)
-    _check_member(visitor)
+    await _check_member(visitor)
     barred = operator and body.key not in roster.nodes and is_barred(roster, operator)
     if barred or is_dropped(roster, body.key):
         raise SetupError(_BANNED)
@@ -222,7 +238,7 @@ async def _invitation(
         holds = f", with {has} invitations" if has else ""
         _tell(f"That node is a member already{holds}, so no invitation was spent.")
         return None
-    _check_quota(visitor, body.quota)
+    await _check_quota(visitor, body.quota)
     if body.key not in roster.nodes:
         await _check_unlisted(body, operator, visitor)
         return replace(file, invitation=encode_transaction(roster.network, key, body))

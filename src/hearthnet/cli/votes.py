@@ -14,6 +14,7 @@ from hearthnet.cli import options, texts
 from hearthnet.cli.departures import halt_without, lack_without, relays_down
 from hearthnet.cli.terminal import printable
 from hearthnet.ledger import overrides
+from hearthnet.ledger.follow.messages import WantMembership
 from hearthnet.ledger.records import Model, Standing
 from hearthnet.ledger.roster import Carried, Change, Roster, Voted
 from hearthnet.ledger.state.decrees import model_fault, objection
@@ -35,12 +36,14 @@ from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models import vocabulary
 from hearthnet.node.errors import SetupError
 from hearthnet.node.listed import is_barred
+from hearthnet.node.members import ask_membership
 from hearthnet.node.visit import Visit, visit
 
 _MAX_GRANT = 1 << 20
 _EXPELLED = "that operator is expelled, or its hosts are dropped, already"
 # Why the ledger may refuse a vote that the roster has nothing against.
 _UNSEEN_REFUSALS = {
+    GrantQuota: "none for a grant of the same size as a recent one, and ",
     Expel: "none against an operator that it doesn't know, or whose nodes are all dropped, and ",
     AddFounder: "none for an operator who was expelled or had a host dropped, and ",
 }
@@ -212,6 +215,12 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force
         raise SetupError(reason)
     if isinstance(order, Expel) and not force:
         await _check_expulsion(order, visitor)
+    if isinstance(order, GrantQuota) and order.member not in roster.nodes:
+        found = await ask_membership(visitor.runtime, visitor.some_relays(), WantMembership(order.member))
+        if found and (found.barred or not found.member):
+            raise SetupError(
+                f"that node {'has been dropped for good' if found.barred else 'is not a member'}"
+            )
     seemed_done = _seems_done(order, roster)
     signed, counted, carried = order_digest(order), [], set()
 
@@ -316,6 +325,8 @@ def _needless(order: Order, roster: Roster) -> str | None:
         return _EXPELLED
     if isinstance(order, AddFounder) and is_barred(roster, order.operator):
         return "that operator was expelled, or had a host dropped"
+    if isinstance(order, GrantQuota) and order.member not in roster.nodes:
+        return None  # It may be a member that is away.
     return objection(roster, order, roster.nodes.get)
 
 

@@ -16,6 +16,8 @@ from hearthnet.node.visit import COMMIT_BLOCKS, Visit
 
 log = logging.getLogger(__name__)
 
+# A sample names its own maker, so no one can use it. It only has to outlast the question.
+_SAMPLE_SECONDS = 600
 _LAPSES: dict[int, str] = {
     Lapse.USED: "has been used already",
     Lapse.REVOKED: "has been revoked",
@@ -49,6 +51,12 @@ def issue(visitor: Visit, quota: int, seconds: float) -> Ticket:
     key, network = SigningKey(visitor.runtime.random(32)), visitor.ledger.roster.network
     body = dated_offer(visitor, key.id, quota, seconds)
     return Ticket(key.seed, encode_transaction(network, visitor.folder.key, body))
+
+
+async def try_out(visitor: Visit, quota: int) -> Membership | None:
+    """What relays say of this node, and of a link from it that hands on so much."""
+    sample = issue(visitor, quota, _SAMPLE_SECONDS)
+    return await _ask(visitor, sample.invitation(visitor.ledger.roster.network, visitor.folder.key.id))
 
 
 async def redeem(ticket: Ticket, visitor: Visit) -> None:

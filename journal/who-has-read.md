@@ -20,7 +20,7 @@ and `exposure.py` alone decides who may carry and read it.
 | When | Shares wait for the sync, for 0.3 s at most. Then the file `whole` is deleted, which a full disk allows, and they leave | Not waiting loses records unnoticed. Always waiting refuses every query on a full disk. A mark of a clean stop would put every killed gateway in doubt |
 | If no entry may carry it | A detour through one of its old entries, or a standby, if held answers can do without that operator | Any further relay would let a reader push users onto more relays. Without the limit, old conversations would use up the readers of new ones |
 | How long a hash | 4 bytes | At 2 or 3, a heavy user's 327,680 hashes match 99% or 2% of lookups, and new prompts are refused for strangers' readers. At 4 it is 1 in 13,000 |
-| The hourly bars | Kept | They also keep an operator from reading one conversation and carrying the next a minute later |
+| The hourly bars | Kept, but a carrier of an earlier run may read new conversations if held answers need it | Without them, an operator carries one conversation and reads the next a minute later. Kept whole, they refused six people's tool calls for an hour after new `entries`. Lifted within a run too, they let an entry make itself needed by adding a host |
 
 **What a thief of the disk learns.** The key is on the same disk. A thief can confirm a guess of a whole message or answer of the last week, and sees which operators had a part,
 and in which hour. Four bytes give little doubt to a user with few conversations. A stopped gateway deletes nothing until it next starts.
@@ -34,7 +34,8 @@ On real processes, with six relays, six `instant` hosts and 200 one-token querie
 | 0.5.0 | 17.2 and 16.8 ms | 6.1 and 6.0 ms |
 | Now | 25.4 and 23.6 ms | 9.1 and 8.7 ms |
 
-Queries that arrive together share a sync. Bursts and spinning disks were not measured.
+Queries that arrive together share a sync. With 600 sent 200 at a time, each took 8.3 and 6.5 ms of CPU, against 7.5 and 5.7 in 0.5.0, and 8.2 and 6.2 without the wait for the disk.
+Those runs failed 0 and 90, 24 and 0, and 0 and 26 queries, for causes that we didn't record. Spinning disks were not measured.
 
 - A chat that opens as an earlier one did inherits its readers, so in a club it is more often refused while all entries are down.
 - A detour's operator reads nothing for an hour.

@@ -236,3 +236,43 @@ def test_a_conversation_that_the_new_entry_has_read_takes_a_standby_which_is_the
     completed(network, network.ask(tool_request()))
     network.world.run(DETOUR_SECONDS + 30)
     assert list(entries.relay_links.open) == [order[2].id]
+
+
+def lose_register(network):
+    """As in an upgrade from 0.5.0."""
+    store = network.gateway.runtime.store
+    store.replace({key: row for key, row in store.items.items() if not key.startswith(b"register/")})
+    restart_gateway(network)
+
+
+def test_without_its_register_a_gateway_lets_no_recent_reader_carry_an_unknown_turn():
+    network = club(5, 5, parameters=Parameters(epoch_seconds=40.0))
+    route_to_standby(network)
+    completed(network, first := network.ask(request()))
+    leave_for_good(network, *network.gateway.client.entries.kept)
+    lose_register(network)
+    assert failed(network, network.ask(next_turn(first))).code == "no_entry"
+
+
+def renamed_after_a_call(lost):
+    """Among six people, a gateway has a call answered, and at once restarts with two other entries."""
+    named = []
+    network = club(6, 6, build_gateway=lambda _: lambda *given: Gateway(*given, named))
+    completed(network, first := network.ask(tool_request()))
+    named += [relay.id.hex() for relay in network.gateway.client.entries._order[2:4]]
+    (lose_register if lost else restart_gateway)(network)
+    return network, first
+
+
+def test_the_bar_on_old_entries_refuses_no_new_tool_call():
+    network, _ = renamed_after_a_call(lost=False)
+    completed(network, network.ask(tool_request("Look again.")))
+
+
+@pytest.mark.parametrize("lost", [False, True])
+def test_an_old_entry_that_new_prompts_need_reads_none_that_it_carried(lost):
+    network, first = renamed_after_a_call(lost)
+    client, carriers = network.gateway.client, first.query._search.exposure.carriers
+    later = Filed(client.entries, client.register, Prompt.of(next_turn(first)).trail)
+    assert len(carriers) == 2
+    assert not any(later.may_read(host) for host in client.ledger.roster.hosts() if host.operator in carriers)

@@ -124,7 +124,7 @@ class Story:
         assert self.network.world.run_until(lambda: self.network.gateway.ready, 40)
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 13, 25])
 def test_no_operator_both_carries_and_reads_a_conversation(parts, seed):
     story = Story(seed)
     story.begin()

@@ -68,18 +68,28 @@ def affordable(roster: Roster, relays: Sequence[Node], barred: Set[bytes] = froz
 
 def can_spare(roster: Roster, operator: bytes, barred: Set[bytes]) -> bool:
     """Whether every model that this operator hosts can have held answers without it and those `barred`."""
+    models = set() if operator in barred else _models_of(roster, operator)
+    return all(_is_served(roster, model, {*barred, operator}) for model in models)
 
+
+def is_needed(roster: Roster, operator: bytes, barred: Set[bytes]) -> bool:
+    """Whether such a model has held answers without those `barred`, but not without this operator too."""
+    lost = (
+        each for each in _models_of(roster, operator) if not _is_served(roster, each, {*barred, operator})
+    )
+    return any(_is_served(roster, model, barred) for model in lost)
+
+
+def _models_of(roster: Roster, operator: bytes) -> set[str]:
+    return {host.model for host in roster.hosts() if host.operator == operator and offering(host)}
+
+
+def _is_served(roster: Roster, model: str, barred: Set[bytes]) -> bool:
     def may_read(node: Node) -> bool:
-        return node.operator != operator and node.operator not in barred
+        return node.operator not in barred
 
-    def is_served(model: str) -> bool:
-        writers = (host for host in hosts if host.model == model and may_read(host))
-        return any(not lack_of_readers(roster, host, may_read) for host in writers)
-
-    if operator in barred:
-        return True
-    hosts = list(filter(offering, roster.hosts()))
-    return all(map(is_served, {host.model for host in hosts if host.operator == operator}))
+    writers = (host for host in roster.hosts() if host.model == model and offering(host) and may_read(host))
+    return any(not lack_of_readers(roster, host, may_read) for host in writers)
 
 
 def has_reader(roster: Roster, host: Node, barred: Set[bytes]) -> bool:

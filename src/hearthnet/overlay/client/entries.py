@@ -27,6 +27,7 @@ from hearthnet.overlay.client.choice import (
     affordable,
     can_spare,
     has_reader,
+    is_needed,
     most_entries,
     one_each,
     rank,
@@ -104,6 +105,10 @@ class Entries:
         self._relaying: frozenset[bytes] = frozenset()
         """The operators of all relays, when that order was made."""
         self._own: list[Node] = []
+        self._carried: set[bytes] = set()
+        """The recent carriers of this run."""
+        self._entering: set[bytes] = set()
+        """The operators of the entries, and of those that are due to be."""
         self._judged: dict[bytes, bool] = {}
         """What `leave_usable` has worked out since the last change."""
         self._sent_back: set[bytes] = set()
@@ -192,11 +197,14 @@ class Entries:
 
     def may_have_read(self, relay: Node) -> bool:
         """Whether its operator has lately read a prompt of ours, or is a standby's, and so usually does."""
-        # Guard: test_an_entry_that_moves_up_carries_no_conversation_that_it_has_read
+        # Guard: test_without_its_register_a_gateway_lets_no_recent_reader_carry_an_unknown_turn
         if self._recent and relay.operator in self._recent.readers.operators():
             return True
         standby = relay.id not in (each.id for each in self._own)
         return standby and any(host.operator == relay.operator for host in self._ledger.roster.hosts())
+
+    def has_lately_carried(self, operator: bytes) -> bool:
+        return self._recent is not None and operator in self._recent.carriers.operators()
 
     def keeps(self, relay: Node) -> bool:
         """Whether this relay's operator runs one of the entries."""
@@ -205,6 +213,7 @@ class Entries:
     def carried(self, entry: Node) -> None:
         if self._recent:
             self._recent.carriers.note(entry.operator)
+            self._carried.add(entry.operator)
             if entry.operator not in self.barred:  # It is a detour.
                 self.barred |= {entry.operator}
                 self._judged = {}
@@ -305,6 +314,8 @@ class Entries:
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         if changes != ():
             self._judged = {}
+            if len(self._relaying) < KEPT + STANDBYS:  # Only among a few does one operator's bar matter.
+                self._bar()
         if changes is None or any(map(self._reorders, changes)):
             self._reorder()
         elif any(isinstance(change, EpochSet) for change in changes):
@@ -358,13 +369,27 @@ class Entries:
             kept = [*own, *self._affordable(self._working_first(standbys), due)]
         kept = self._working_first(kept)[:KEPT]
         self.kept = [relay.id for relay in kept]
-        if self._recent:
-            # Guard: test_an_entry_that_is_left_out_reads_nothing_for_an_hour
-            # Without it: operators = {relay.operator for relay in (*due, *kept)}
-            operators = carriers | {relay.operator for relay in (*due, *kept)}
-            self.barred = frozenset(operators | unreachable(self._relaying))
-        self._judged = {}
+        self._entering = {relay.operator for relay in (*due, *kept)}
+        self._bar()
         self.relink()
+
+    def _bar(self) -> None:
+        """Recent carriers stay barred, but for those of an earlier run whom new prompts' held answers need.
+
+        One of this run could make itself needed, by adding hosts, and then read the user's next prompt.
+        """
+        self._judged = {}
+        if not self._recent:
+            return
+        roster, carriers = self._ledger.roster, self._recent.carriers.operators()
+        self._carried &= carriers
+        # Guard: test_an_entry_that_is_left_out_reads_nothing_for_an_hour
+        # Without it: barred = self._entering | set(unreachable(self._relaying))
+        barred = self._entering | self._carried | set(unreachable(self._relaying))
+        for operator in sorted(carriers - barred):
+            if not is_needed(roster, operator, barred):
+                barred.add(operator)
+        self.barred = frozenset(barred)
 
     def _affordable(self, relays: list[Node], besides: Iterable[Node]) -> list[Node]:
         if not self._recent:

@@ -72,6 +72,9 @@ class Exposure:
         # Guard: test_after_the_loss_of_its_disk_a_gateway_lets_no_standby_read_what_it_may_have_carried
         if node.operator in self._suspects:
             return False
+        # Guard: test_an_old_entry_that_new_prompts_need_reads_none_that_it_carried
+        if self._incomplete and self._entries.has_lately_carried(node.operator):
+            return False
         # Guard: test_no_operator_of_a_gateways_entry_reads_its_prompts_at_any_size
         # Without it: return True
         return node.operator not in self._entries.barred

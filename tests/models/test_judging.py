@@ -9,6 +9,7 @@ from hearthnet.lab.world import World
 from hearthnet.models import downloads, judging
 from hearthnet.models.catalog import Prepared
 from hearthnet.models.engine import EngineError, NoMemory
+from hearthnet.models.interruption import stop_if_unwanted
 from hearthnet.models.judging import Engines
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 
@@ -157,3 +158,26 @@ def test_a_retired_models_files_go_once_no_network_on_the_machine_has_it(tmp_pat
     assert old.exists()
     downloads.keep_only(b"b", ["current"])
     assert not old.exists() and kept.exists() and tried.exists()
+
+
+def test_a_rest_breaks_off_the_loading_of_a_judged_model_and_is_not_complete_before(rig, monkeypatch):
+    threads = []
+    monkeypatch.setattr(
+        judging, "Thread", lambda target, **how: SimpleNamespace(start=lambda: threads.append(target))
+    )
+    monkeypatch.setattr(rig, "note", lambda deed: stop_if_unwanted() or rig.done.append(deed))
+    rig.drawn = [STANDIN_SMALL]
+    rig.run(5)
+    rig.engines.rest(True)
+    fetch, unload = threads
+    unload()
+    rig.run(5)
+    assert not rig.engines.freed
+    fetch()
+    rig.run(5)
+    assert rig.engines.freed and not rig.done
+    rig.engines.rest(False)
+    for thread in threads[2:]:
+        thread()
+    rig.run(5)
+    assert rig.engines.get(STANDIN_SMALL)

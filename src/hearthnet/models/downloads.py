@@ -15,6 +15,8 @@ from pathlib import Path
 log = logging.getLogger(__name__)
 
 _FILES = "files"
+PART = ".hearthnet.incomplete"
+"""Ends the name of a download that is not yet whole."""
 
 
 def cache_folder() -> Path:
@@ -57,7 +59,7 @@ def _listed(listing: Path) -> set[Path]:
 
 
 def _delete(paths: set[Path]) -> None:
-    made = {path for path in paths if path.parent == cache_folder().resolve()}
+    made = {path for path in paths if path.parent == cache_folder().resolve() or path.name.endswith(PART)}
     for path in made:
         path.unlink(missing_ok=True)
     if fetched := paths - made:

@@ -10,6 +10,7 @@ from typing import TypeVar
 from hearthnet.ledger.records import Model
 from hearthnet.models.catalog import Prepared
 from hearthnet.models.engine import Engine, EngineError, NoMemory
+from hearthnet.models.interruption import Interrupted, interrupted_when
 from hearthnet.models.loader import Loader
 from hearthnet.net.runtime import Runtime
 
@@ -36,7 +37,7 @@ class _Trouble:
 
 
 class Engines:
-    """Loading is done on other threads.
+    """Loading is done on other threads, and is broken off by a rest.
 
     `drawn` gives the models that the host is to judge, in the order of their claims on its memory. `listed`
     gives those that it should hold if it has room to spare, so that all members can come to judge them.
@@ -67,8 +68,8 @@ class Engines:
 
     @property
     def freed(self) -> bool:
-        """Whether it rests, and no model is in memory any more."""
-        return self.resting and not (self._loader.unloadable or self._others or self._own.name in self._busy)
+        """Whether it rests, and no model is in memory or on its way there."""
+        return self.resting and not (self._loader.unloadable or self._others or self._busy)
 
     def rest(self, resting: bool) -> None:
         self.resting = resting
@@ -146,7 +147,10 @@ class Engines:
     ) -> None:
         def run() -> None:
             try:
-                done = partial(self._on_done, model, partial(then, work()))
+                with interrupted_when(lambda: self.resting):
+                    done = partial(self._on_done, model, partial(then, work()))
+            except Interrupted:
+                done = partial(self._on_done, model, lambda: None)
             except EngineError as error:
                 done = partial(self._on_failed, model, error)
             except Exception as error:

@@ -1,19 +1,18 @@
 """Files that Hearthnet fetched or made are mended when they prove damaged, as after a power cut."""
 
-import hashlib
 import json
+import os
 import shutil
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
-from huggingface_hub import constants
+from huggingface_hub import close_session, constants
 from msgspec.structs import replace
 
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama import convert, files
+from tests.models.llama.local_hub import REVISION, Hub, serving
 
-REVISION = "a" * 40
 CONFIG = {
     "model_type": "llama",
     "torch_dtype": "bfloat16",
@@ -38,40 +37,20 @@ CHECKPOINT = dict(
 )
 
 
-class Hub:
-    """Lays files out as the hub's client does."""
-
-    def __init__(self, folder):
-        self.repository, self.fetched = folder / "models--owner--name", []
-        self.snapshot = self.repository / "snapshots" / REVISION
-        self.files = dict(CHECKPOINT)
-
-    def describe(self, url):
-        return SimpleNamespace(size=len(self.files[url.rpartition("/")[2]]))
-
-    def download(self, repository, name, revision, force_download=False):
-        content, link = self.files[name], self.snapshot / name
-        assert force_download or not link.exists()
-        large = name.endswith((".safetensors", ".gguf"))
-        state = hashlib.sha256(content) if large else hashlib.sha1(b"blob %d\0%b" % (len(content), content))
-        blob = self.repository / "blobs" / state.hexdigest()
-        for path in blob, link:
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.unlink(missing_ok=True)
-        blob.write_bytes(content)
-        link.symlink_to(blob)
-        self.fetched.append(name)
-        return str(link)
-
-
 @pytest.fixture
 def hub(tmp_path, monkeypatch):
-    hub = Hub(tmp_path / "hub")
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
-    monkeypatch.setattr(constants, "HF_HUB_CACHE", str(tmp_path / "hub"))
-    monkeypatch.setattr(files.hub, "hf_hub_download", hub.download)
-    monkeypatch.setattr(files.hub, "get_hf_file_metadata", hub.describe)
-    return hub
+    with serving(Hub(tmp_path / "hub", CHECKPOINT)) as hub:
+        for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
+            monkeypatch.delenv(name)
+        monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+        monkeypatch.setattr(constants, "HF_HUB_CACHE", str(tmp_path / "hub"))
+        monkeypatch.setattr(constants, "HF_HUB_DISABLE_XET", False)
+        template = constants.HUGGINGFACE_CO_URL_TEMPLATE.replace(constants.ENDPOINT, hub.url)
+        monkeypatch.setattr(constants, "HUGGINGFACE_CO_URL_TEMPLATE", template)
+        monkeypatch.setattr(constants, "ENDPOINT", hub.url)
+        close_session()  # It has read the proxy variables.
+        yield hub
+        close_session()
 
 
 @pytest.fixture
@@ -93,8 +72,19 @@ def test_truncated_converted_weights_are_made_again_with_no_download(hub, fetche
 
 @pytest.mark.parametrize("name", ["tokenizer.json", "model.safetensors"])
 def test_a_truncated_download_is_fetched_again_and_no_other(hub, fetched, name):
+    files.find_weights(fetched).unlink()
     truncate(hub.snapshot / name)
     assert files.file_digest(files.find_weights(fetched)) == fetched.digest and hub.fetched == [name]
+
+
+def test_converted_weights_are_used_though_their_sources_are_gone_or_fetched_anew(hub, fetched):
+    converted = files.find_weights(fetched)
+    shutil.rmtree(hub.repository)
+    hub.requests.clear()
+    assert files.find_weights(fetched) == converted
+    assert not files.bytes_to_fetch(fetched, "") and not hub.requests
+    files.fetch(fetched.source, list(CHECKPOINT))
+    assert files.find_weights(fetched) == converted
 
 
 def test_whole_files_of_another_model_are_not_fetched_again(hub, fetched):

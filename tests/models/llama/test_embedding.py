@@ -5,8 +5,8 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from threading import Event
+from unittest.mock import Mock
 
-import huggingface_hub
 import numpy as np
 import ollama
 import openai
@@ -14,7 +14,9 @@ import pytest
 
 from hearthnet.models.llama.embedder import Embedder
 from tests.gateway.api.front import Front
+from tests.models.llama import test_damaged_files
 
+hub = test_damaged_files.hub
 MODEL = "all-minilm"
 # Every 64th value of each reference vector.
 REFERENCE = {
@@ -92,20 +94,20 @@ def test_a_chat_is_answered_while_a_pass_is_under_way(front, monkeypatch):
     assert batch.result().shape == (1, 384) and len(front.gateway.queries) == 1
 
 
-def test_no_download_goes_around_the_gateway_s_proxy(monkeypatch, tmp_path):
-    monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_CACHE", str(tmp_path))
+def test_no_download_goes_around_the_gateway_s_proxy(hub, monkeypatch):
+    monkeypatch.setattr("huggingface_hub.utils._http.time", Mock())  # It waits between tries.
     with (
         closing(Front(proxy="socks5://127.0.0.1:9")) as front,
-        pytest.raises(openai.APIError, match="hf download"),
+        pytest.raises(openai.APIError, match="Can't download"),
     ):
         embed(front, ["river"])
-    assert not list(tmp_path.iterdir())
+    assert not hub.requests
 
 
 @pytest.mark.parametrize("cut", [False, True], ids=["a block is zeroed", "it is cut short"])
 def test_a_damaged_copy_is_made_again(monkeypatch, tmp_path, cut):
     def vector():
-        embedder = Embedder(1, may_download=True)
+        embedder = Embedder(1, proxy="")
         return embedder.embed_some(embedder.tokenize(["river"], 16))[0]
 
     monkeypatch.setattr("hearthnet.models.llama.files.cache_folder", lambda: tmp_path)

@@ -16,7 +16,7 @@ from hearthnet.models.engine import EngineError
 from hearthnet.models.llama import convert, copies, files
 from hearthnet.models.settings import EngineSettings
 from tests.models.llama import test_damaged_files
-from tests.models.llama.test_damaged_files import REVISION
+from tests.models.llama.local_hub import REVISION
 
 hub = test_damaged_files.hub
 WEIGHTS = b"a" * 1000
@@ -25,12 +25,12 @@ BLOB = f"blobs/sha256-{hashlib.sha256(WEIGHTS).hexdigest()}"
 
 @pytest.fixture
 def publish(hub, model, tmp_path, monkeypatch):
-    """Puts a model of 1,000 bytes on the hub."""
+    """Puts a model on the hub."""
     monkeypatch.setenv("HOME", str(tmp_path))
     monkeypatch.setenv("OLLAMA_MODELS", str(tmp_path / "moved"))
 
-    def publish(name):
-        content = hub.files[f"{name}.gguf"] = name.encode() * 1000
+    def publish(name, size=1000):
+        content = hub.files[f"{name}.gguf"] = name.encode() * size
         source = f"hf:owner/name@{REVISION}/{name}.gguf"
         return replace(model, name=name, digest=hashlib.sha256(content).hexdigest(), source=source)
 

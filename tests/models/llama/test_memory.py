@@ -171,8 +171,9 @@ def test_a_judged_model_that_cannot_fit_is_refused_before_any_download(host, mon
         loader.open_other(other)
     loader._settings = replace(loader._settings, weights="")
     monkeypatch.setattr(files.hub, "try_to_load_from_cache", lambda *args, **how: None)
-    monkeypatch.setattr(files.hub, "get_hf_file_metadata", lambda url: SimpleNamespace(size=10**8))
-    monkeypatch.setattr(files.hub, "hf_hub_download", lambda *args, **how: pytest.fail("it downloaded"))
+    about = SimpleNamespace(size=10**8, etag="a", commit_hash=None)
+    monkeypatch.setattr(files.hub, "get_hf_file_metadata", lambda url, **how: about)
+    monkeypatch.setattr(files, "fetch", lambda *args, **how: pytest.fail("it downloaded"))
     with pytest.raises(EngineError, match="no room for smollm2-360m"):
         loader.open_other(BUILT_IN["smollm2-360m"])
     assert loader.own.backend.pool == whole

@@ -1,7 +1,9 @@
 import os
+import select
+import shutil
 import subprocess
 import sys
-from types import SimpleNamespace
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
@@ -10,11 +12,14 @@ from hearthnet.cli.main import main
 from hearthnet.lab.cheats.llama import requantized
 from hearthnet.models import catalog
 from hearthnet.models.engine import EngineError
+from hearthnet.models.interruption import Interrupted, interrupted_when
 from hearthnet.models.llama import files, native
 from hearthnet.models.llama.files import file_digest, find_weights
-from hearthnet.models.llama.self_test import open_tested
+from hearthnet.models.llama.self_test import open_tested, run_apart
 from hearthnet.models.settings import EngineSettings
 from hearthnet.models.vocabulary import feature
+from tests.models.llama import test_damaged_files
+from tests.models.llama.local_hub import REVISION
 
 
 def test_the_description_fits_the_weights(model, llama):
@@ -79,20 +84,19 @@ def test_a_gpu_that_the_build_cannot_use_is_noticed(model, monkeypatch):
     assert not catalog.unused_gpu(model, -1)
 
 
-def test_a_source_on_the_hub_is_pinned_to_its_revision_and_fetched_with_every_part(model, monkeypatch):
+hub = test_damaged_files.hub
+
+
+def test_a_source_on_the_hub_is_pinned_to_its_revision_and_fetched_with_every_part(model, request):
     assert files.hub_source(model.source) == f"{model.source}@12fd25f77366fa6b3b4b768ec3050bf629380bac"
-    asked = []
-
-    def download(repository, name, revision):
-        asked.append((repository, name, revision))
-        return f"/hub/snapshots/abc123/{name}"
-
-    monkeypatch.setattr(files.hub, "hf_hub_download", download)
-    monkeypatch.setattr(files.hub, "get_hf_file_metadata", lambda url: SimpleNamespace(size=1))
-    pinned = files.hub_source("hf:some/model/Q8/m-00001-of-00002.gguf")
-    assert pinned == "hf:some/model@abc123/Q8/m-00001-of-00002.gguf"
+    hub = request.getfixturevalue("hub")
+    hub.files = {f"Q8/m-0000{part}-of-00002.gguf": bytes([part]) for part in (1, 2)}
+    pinned = files.hub_source("hf:owner/name/Q8/m-00001-of-00002.gguf")
+    assert pinned == f"hf:owner/name@{REVISION}/Q8/m-00001-of-00002.gguf"
+    shutil.rmtree(hub.repository)
+    hub.requests.clear()
     files.resolve(pinned)
-    assert asked[2:] == [("some/model", f"Q8/m-0000{part}-of-00002.gguf", "abc123") for part in (1, 2)]
+    assert hub.fetched[2:] == list(hub.files) and all(REVISION in each.path for each in hub.requests)
 
 
 DYING = """
@@ -140,3 +144,44 @@ def test_a_build_for_amx_loads_no_weights_into_its_buffers(weights, monkeypatch,
     with pytest.raises(EngineError):
         native.Network(weights)
     assert [options.use_extra_bufts for options in asked] == [extra]
+
+
+STUCK = """
+import time
+from hearthnet.models.llama import native
+
+def read(context, runs):
+    with open({!r}, "wb"):
+        time.sleep(120)
+
+native.Context.read = read
+"""
+
+
+@pytest.fixture
+def stuck(tmp_path, monkeypatch):
+    """A pipe that the self-test's process opens, and keeps open for as long as it lives."""
+    os.mkfifo(pipe := tmp_path / "pipe")
+    (tmp_path / "sitecustomize.py").write_text(STUCK.format(str(pipe)))
+    monkeypatch.setenv("PYTHONPATH", os.pathsep.join([str(tmp_path), *filter(None, sys.path)]))
+    return pipe
+
+
+def closes(pipe):
+    return select.select([pipe], [], [], 30)[0]
+
+
+def test_the_self_test_ends_with_its_host(model, weights, stuck):
+    words = ["self-test", "--model", model.name, "--threads", "1", "--memory-gb", "0.3"]
+    with subprocess.Popen([sys.executable, "-m", "hearthnet", *words]) as host, stuck.open("rb") as pipe:
+        host.kill()
+        assert closes(pipe)
+
+
+def test_a_self_test_can_be_broken_off(model, weights, stuck):
+    with ThreadPoolExecutor() as pool:
+        begun = pool.submit(stuck.open, "rb")
+        with pytest.raises(Interrupted), interrupted_when(begun.done):
+            run_apart(model, weights, EngineSettings(threads=1, memory_gb=0.3))
+    with begun.result() as pipe:
+        assert closes(pipe)

@@ -15,7 +15,7 @@ REPOSITORIES = {
 
 @pytest.fixture(autouse=True)
 def hub(monkeypatch):
-    monkeypatch.setattr(sources.hub, "list_repo_files", lambda name, revision: REPOSITORIES[name])
+    monkeypatch.setattr(sources.hub, "list_repo_files", lambda name, revision, token: REPOSITORIES[name])
 
 
 @pytest.mark.parametrize(

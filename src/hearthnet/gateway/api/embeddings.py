@@ -10,7 +10,6 @@ from hearthnet.gateway.api.fields import Fields, checked_text, harmless
 from hearthnet.gateway.api.reply import Json
 from hearthnet.models.embedding import DIMENSIONS, NAME, NAMES, Embeddings
 from hearthnet.models.request import RequestError
-from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT
 
 # OpenAI's limit too.
 MAX_TEXTS = 2048
@@ -38,8 +37,7 @@ _FORMATS = {"float": _as_numbers, "base64": _as_base64}
 class EmbeddingRequests:
     def __init__(self, resolve: Callable[[str], str], proxy: str) -> None:
         self._resolve = resolve
-        # The hub's client knows only the environment's proxy, and must not go around the gateway's own.
-        self._embed = Embeddings(may_download=proxy in (DIRECT, FROM_ENVIRONMENT)).embed
+        self._embed = Embeddings(proxy).embed
 
     async def openai(self, fields: Fields) -> Json:
         model = self._model(fields)

@@ -17,6 +17,7 @@ import safetensors
 from numpy.typing import NDArray
 
 from hearthnet.models.engine import EngineError
+from hearthnet.models.interruption import stop_if_unwanted
 
 _SETTINGS = ("config.json", "tokenizer.json", "tokenizer_config.json")
 
@@ -71,6 +72,7 @@ def convert(checkpoint: Path, target: Path) -> None:
     writer.add_chat_template(chat["chat_template"])
     names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config["num_hidden_layers"])
     for source, halves in sorted(tensors.items()):
+        stop_if_unwanted()
         name = str(names.get_name(source, try_suffixes=(".weight",)))
         # A bfloat16 is the upper half of a float32.
         values = (halves.astype(np.uint32) << 16).view(np.float32)

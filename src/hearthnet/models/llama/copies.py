@@ -18,6 +18,7 @@ from tqdm import tqdm
 
 from hearthnet.models.downloads import cache_folder
 from hearthnet.models.engine import EngineError
+from hearthnet.models.interruption import stop_if_unwanted
 
 _SHARD = re.compile(r"(.*)-(\d{5})-of-(\d{5})\.gguf")
 # LM Studio's files are at models/PUBLISHER/MODEL/, and a split one may be a folder further down.
@@ -108,6 +109,7 @@ def file_digest(path: Path) -> str:
         for name in shards(path.name):
             with _reading(path.with_name(name)), path.with_name(name).open("rb") as file:
                 while chunk := file.read(1 << 20):
+                    stop_if_unwanted()
                     state.update(chunk)
                     progress.update(len(chunk))
     return state.hexdigest()

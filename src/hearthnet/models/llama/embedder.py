@@ -16,6 +16,7 @@ from tokenizers import Tokenizer, Truncation
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama import convert, files, native
 from hearthnet.models.llama.copies import file_digest
+from hearthnet.models.llama.hub_access import as_gateway
 
 _REPOSITORY, _REVISION = "sentence-transformers/all-MiniLM-L6-v2", "1110a243fdf4706b3f48f1d95db1a4f5529b4d41"
 _FILES = "config.json", "tokenizer.json", "model.safetensors"
@@ -51,13 +52,9 @@ def _convert(settings: Path, tensors: Path, target: Path) -> None:
 class Embedder:
     """It may be used from one thread at a time. Making one may download 90 MB, and raises EngineError."""
 
-    def __init__(self, threads: int, may_download: bool) -> None:
-        if not (may_download or all(files.kept_file(_REPOSITORY, name, _REVISION) for name in _FILES)):
-            raise EngineError(
-                "The embedding model can't be downloaded through the setting 'proxy'. Set HTTPS_PROXY, and "
-                f"run: hf download {_REPOSITORY} {' '.join(_FILES)} --revision {_REVISION}"
-            )
-        settings, tokenizer, tensors = files.fetch(f"hf:{_REPOSITORY}@{_REVISION}", _FILES, mend=may_download)
+    def __init__(self, threads: int, proxy: str) -> None:
+        with as_gateway(proxy):
+            settings, tokenizer, tensors = files.fetch(f"hf:{_REPOSITORY}@{_REVISION}", _FILES, mend=True)
         with convert.parsing(tensors.parent):
             self._tokenizer = Tokenizer.from_file(str(tokenizer)).compile()
             make = partial(_convert, settings, tensors)

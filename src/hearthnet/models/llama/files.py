@@ -1,6 +1,5 @@
 """Finds a model's weights on this machine or on the hub, and checks them against the ledger's digest."""
 
-import errno
 import hashlib
 import os
 import re
@@ -14,16 +13,15 @@ from pathlib import Path
 from typing import NamedTuple, cast
 
 import huggingface_hub as hub
-from filelock import FileLock
 
 from hearthnet.ledger.records import Model
 from hearthnet.models import downloads
 from hearthnet.models.engine import EngineError
+from hearthnet.models.interruption import locked
 from hearthnet.models.llama import convert
 from hearthnet.models.llama.copies import file_digest, find_copy, shards, stamps, usual_folders
-
-Made = Callable[[Path], object]
-"""Is told of each file that is new on this machine."""
+from hearthnet.models.llama.hub_access import asking_the_hub, disk_fault
+from hearthnet.models.llama.hub_cache import Made, describe, fetch_file, kept_file
 
 _HUB = "hf:"
 # The built-in models' revisions, which networks may leave unnamed, numbers of tensor files, and families.
@@ -83,7 +81,7 @@ def _candidates(model: Model, weights: str) -> Iterator[Path]:
             for file in place.glob("*.gguf"):
                 stamps(file)  # This names a part that is missing.
             return
-    elif copy := _other_programs_copy(model):
+    elif copy := _copy_at_hand(model):
         yield copy
         return
     elif not source.startswith(_HUB):
@@ -95,19 +93,22 @@ def _candidates(model: Model, weights: str) -> Iterator[Path]:
     yield resolve(source, made, model.digest)
 
 
-def _other_programs_copy(model: Model) -> Path | None:
-    """None is looked for if the weights have been fetched."""
+def _copy_at_hand(model: Model) -> Path | None:
+    """A converted file whose sources are gone, or another program's. None if the source gives it at once."""
 
     def size() -> int:
         with suppress(EngineError):
             return _sizes(model.source).weights
         return 0
 
+    fetched = False
     with suppress(EngineError), asking_the_hub(model.source):
         repository, revision, names = _parse(model.source)
-        if all(kept_file(repository, name, revision) for name in names):
+        fetched = all(kept_file(repository, name, revision) for name in names)
+        if fetched and not _sizes(model.source).to_convert:
             return None
-    return find_copy(model.digest, usual_folders(), size)
+    converted = find_copy(model.digest, [downloads.cache_folder()])
+    return converted if converted or fetched else find_copy(model.digest, usual_folders(), size)
 
 
 def find_weights(model: Model, weights: str = "") -> Path:
@@ -126,7 +127,7 @@ def fetch_within(model: Model, limit: float, own: Model) -> None:
     if not any(_lacking(model)[1:]):
         return
     # One at a time, or each of two downloads could fit where both don't.
-    with FileLock(cache_folder() / "fetching.lock"):
+    with locked(cache_folder() / "fetching.lock"):
         more = sum(_lacking(model)[1:])
         if more and (total := more + downloads.bytes_kept(but=own.digest)) > limit:
             raise EngineError(
@@ -137,7 +138,7 @@ def fetch_within(model: Model, limit: float, own: Model) -> None:
 
 
 def _lacking(model: Model, weights: str = "") -> Sizes:
-    if weights or not model.source.startswith(_HUB) or _other_programs_copy(model):
+    if weights or not model.source.startswith(_HUB) or _copy_at_hand(model):
         return Sizes(0, 0, 0)
     return _sizes(model.source)
 
@@ -147,13 +148,14 @@ def _sizes(source: str) -> Sizes:
     repository, revision, names = _parse(source)
     with asking_the_hub(source):
         kept = {name: path for name in names if (path := kept_file(repository, name, revision))}
-        urls = [hub.hf_hub_url(repository, name, revision=revision) for name in names if name not in kept]
-        missing = sum(hub.get_hf_file_metadata(url).size or 0 for url in urls)
-    size = missing + sum(path.stat().st_size for path in kept.values())
+        absent = [describe(repository, name, revision) for name in names if name not in kept]
+        missing = sum(each.missing for each in absent)
+    size = sum(each.size for each in absent) + sum(path.stat().st_size for path in kept.values())
     if not _is_checkpoint(names):
         return Sizes(size, missing, 0)
     size = round(size * _CHECKPOINTS.get(repository, _OTHER_CHECKPOINT)[2].shrinkage)
-    return Sizes(size, missing, size if urls or not _derived(list(kept.values()), _CONVERTED).exists() else 0)
+    converted = not absent and _derived(list(kept.values()), _CONVERTED).exists()
+    return Sizes(size, missing, 0 if converted else size)
 
 
 def _check_space(source: str) -> None:
@@ -179,7 +181,7 @@ def resolve(source: str, made: Made = _unheeded, digest: str = "") -> Path:
             return path.with_name(shards(path.name)[0])
         return derived_file(convert.files(path), _CONVERTED, partial(convert.convert, path), made, digest)
     except OSError as error:
-        raise EngineError(_disk_fault(error) or f"No weights can be read from {source}: {error}") from error
+        raise EngineError(disk_fault(error) or f"No weights can be read from {source}: {error}") from error
 
 
 def hub_source(source: str) -> str:
@@ -211,64 +213,10 @@ def _download(source: str, made: Made = _unheeded, mend: bool = False) -> Path:
 
 
 def fetch(source: str, names: Sequence[str], made: Made = _unheeded, mend: bool = False) -> list[Path]:
-    """The hub's client shows progress and keeps each file. Once it is here, the hub is not asked again."""
+    """These files of the source's repository, in the hub client's cache."""
     repository, revision, _ = _parse(source)
-    paths = []
-    for name in names:
-        with asking_the_hub(source):
-            kept = kept_file(repository, name, revision)
-            if kept and mend and not _is_intact(kept):
-                hub.hf_hub_download(repository, name, revision=revision, force_download=True)
-            paths.append(kept or Path(hub.hf_hub_download(repository, name, revision=revision)))
-        if not kept:
-            made(paths[-1])
-    return paths
-
-
-def _is_intact(kept: Path) -> bool:
-    """The client links to a file that is named by its SHA-256, or by its id in git. A copy can't be told."""
-    if not kept.is_symlink():
-        return True
-    header = b"blob %d\0" % kept.stat().st_size
-    states = hashlib.sha256(), hashlib.sha1(header), hashlib.sha256(header)
-    with kept.open("rb") as file:
-        while chunk := file.read(1 << 20):
-            for state in states:
-                state.update(chunk)
-    return kept.readlink().name in [state.hexdigest() for state in states]
-
-
-def kept_file(repository: str, name: str, revision: str | None) -> Path | None:
-    kept = hub.try_to_load_from_cache(repository, name, revision=revision)
-    return Path(kept) if isinstance(kept, str) else None
-
-
-@contextmanager
-def asking_the_hub(source: str) -> Iterator[None]:
-    try:
-        yield
-    except hub.errors.GatedRepoError as error:
-        raise EngineError(
-            f"{source} is only for accounts that have accepted its terms. Do that and set HF_TOKEN, or set "
-            "'weights' to a copy on this machine."
-        ) from error
-    except Exception as error:  # The client raises its own errors and those of two transports.
-        raise EngineError(
-            _disk_fault(error)
-            or f"Can't download {source} from the model hub ({type(error).__name__}). Check the name and the "
-            "connection, or set 'weights' to a copy on this machine."
-        ) from error
-
-
-def _disk_fault(error: Exception) -> str:
-    """The hub's errors are OSErrors too, and its native transport gives the system's only as text."""
-    for number in (errno.ENOSPC, errno.EDQUOT, errno.EROFS):
-        if getattr(error, "errno", None) == number or os.strerror(number) in str(error):
-            return (
-                f"The model's files can't be written to the disk: {os.strerror(number)}. Free some space, or "
-                "set XDG_CACHE_HOME to a folder on another."
-            )
-    return ""
+    with asking_the_hub(source):
+        return [fetch_file(repository, name, revision, made, mend) for name in names]
 
 
 def cache_folder() -> Path:
@@ -286,7 +234,7 @@ def derived_file(
 ) -> Path:
     """A file made from `sources` once, even by hosts that start together, or again if it lacks `digest`."""
     target = _derived(sources, label)
-    with FileLock(target.with_suffix(".lock")):
+    with locked(target.with_suffix(".lock")):
         if not target.exists() or (digest and file_digest(target) != digest):
             draft = target.with_suffix(".part")
             try:

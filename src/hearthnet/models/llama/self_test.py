@@ -4,9 +4,10 @@ import os
 import signal
 import subprocess
 import sys
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from threading import Thread
 from time import monotonic
 
 import llama_cpp
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.engine import Answer, EngineError
+from hearthnet.models.interruption import LOOK_SECONDS, stop_if_unwanted
 from hearthnet.models.llama.driver import Driver
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.evidence import Evidence
@@ -72,18 +74,45 @@ def open_tested(model: Model, settings: EngineSettings, lend: Lend | None = None
 
 def run_apart(model: Model, path: Path, settings: EngineSettings) -> Report:
     """The self-test, in a process of its own, since one that llama.cpp has killed can't say why."""
-    child = subprocess.run(
-        [sys.executable, "-P", "-m", __name__, path],
-        input=msgpack.encode((model, settings)),
-        capture_output=True,
-        env=os.environ | {"GGML_NO_BACKTRACE": "1"},
-    )
+    with ExitStack() as ending:
+        lifeline = os.pipe()
+        for end in lifeline:
+            ending.callback(os.close, end)
+        child = subprocess.Popen(
+            [sys.executable, "-P", "-m", __name__, path, str(lifeline[0])],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            pass_fds=lifeline[:1],
+            env=os.environ | {"GGML_NO_BACKTRACE": "1"},
+        )
+        ending.enter_context(child)
+        ending.callback(child.kill)
+        output, log = _converse(child, msgpack.encode((model, settings)))
     if child.returncode:
-        raise EngineError(_death(model, child.returncode, child.stderr.decode(errors="replace")))
-    result: Report | str = _RESULT.decode(child.stdout)
+        raise EngineError(_death(model, child.returncode, log.decode(errors="replace")))
+    result: Report | str = _RESULT.decode(output)
     if isinstance(result, str):
         raise EngineError(result)
     return result
+
+
+def _converse(child: subprocess.Popen[bytes], task: bytes) -> tuple[bytes, bytes]:
+    # Written first, since `communicate` sends no more of its input once it has timed out.
+    pipe, child.stdin = child.stdin, None
+    assert pipe
+    with suppress(BrokenPipeError), pipe:
+        pipe.write(task)
+    while True:
+        stop_if_unwanted()
+        with suppress(subprocess.TimeoutExpired):
+            return child.communicate(timeout=LOOK_SECONDS)
+
+
+def _end_with_parent(lifeline: int) -> None:
+    """Nothing is written to this pipe. It closes when the parent ends, in whatever way."""
+    os.read(lifeline, 1)
+    os._exit(1)
 
 
 def _death(model: Model, status: int, log: str) -> str:
@@ -94,6 +123,7 @@ def _death(model: Model, status: int, log: str) -> str:
 
 
 def _main() -> None:
+    Thread(target=_end_with_parent, args=[int(sys.argv[2])], daemon=True).start()
     model, settings = msgpack.decode(sys.stdin.buffer.read(), type=tuple[Model, EngineSettings])
     # Drivers and backends may print, so the result has the standard output to itself.
     with open(os.dup(sys.stdout.fileno()), "wb") as output:

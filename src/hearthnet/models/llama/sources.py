@@ -8,7 +8,7 @@ import huggingface_hub as hub
 
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama.copies import shards
-from hearthnet.models.llama.files import asking_the_hub
+from hearthnet.models.llama.hub_access import anonymously_first, asking_the_hub
 
 _ADDRESS = re.compile(
     r"(?:https://)?(?:huggingface|hf)\.co/([^/]+/[^/?]+)(?:/(?:blob|resolve|tree)/([^?]+?))?/?(?:\?.*)?"
@@ -26,7 +26,9 @@ def choose_file(source: str) -> str:
         return source
     place, repository, revision, kind = named.groups()
     with asking_the_hub(source):
-        names = hub.list_repo_files(repository, revision=revision)
+        names = anonymously_first(
+            lambda token: hub.list_repo_files(repository, revision=revision, token=token)
+        )
     # A projector of pictures is a GGUF file too.
     names = [
         name for name in names if name.endswith(".gguf") and shards(name)[0] == name and "mmproj" not in name

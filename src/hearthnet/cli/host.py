@@ -18,7 +18,7 @@ def register(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     folder, config = setup.prepare(args, HostConfig)
     model = visit(folder, partial(_find_model, config.model))
-    folder.change_config(model=model.name)
+    folder.infer_config(model=model.name)
     return setup.serve(folder, partial(HostService, folder, config, model))
 
 

@@ -9,6 +9,7 @@ import errno
 import importlib
 import io
 import os
+import signal
 import sys
 from collections.abc import Sequence
 
@@ -78,6 +79,10 @@ def _add_commands(
 
 
 def main(argv: Sequence[str] | None = None) -> int:
+    if os.getpid() == 1:
+        from hearthnet.node import system
+
+        system.end_on(signal.SIGTERM)
     words = list(sys.argv[1:] if argv is None else argv)
     parser = parser_for(words)
     asked = words[0] if words else ""

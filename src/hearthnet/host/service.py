@@ -21,7 +21,7 @@ from hearthnet.ledger.roster import Change, Judged, on_trial
 from hearthnet.ledger.state.transactions import MAX_ABSTAINED, Application
 from hearthnet.models import downloads
 from hearthnet.models.catalog import unused_gpu
-from hearthnet.models.engine import EngineError
+from hearthnet.models.engine import Engine, EngineError
 from hearthnet.models.judging import Engines
 from hearthnet.models.loader import Loader
 from hearthnet.models.settings import EngineSettings
@@ -72,6 +72,7 @@ class HostService(ListedService):
         self._config = config
         self._model = model
         self._seconds_served = 0.0
+        self._hears = True
         self._totals = Totals(folder.store_path.with_name("totals.json"))
         try:
             loader = Loader(runtime, model, engine_settings(config))
@@ -84,7 +85,7 @@ class HostService(ListedService):
             folder.key, folder.operator, model.name, loader.own.speed, folder.invitation
         )
         self._host = build(
-            runtime, folder.genesis, store, folder.key, application, loader.own, self._engines.get
+            runtime, folder.genesis, store, folder.key, application, loader.own, self._judging_engine
         )
         self._rests = Rests(self._host, self._engines, config.drain_seconds, self._may_serve)
         self._host.ledger.watch(self._on_advance)
@@ -95,6 +96,9 @@ class HostService(ListedService):
         if rest := self._reason_to_rest():
             self._host.leave()  # Before it has announced itself.
             self._rests.follow(rest)
+
+    def _judging_engine(self, model: Model) -> Engine | None:
+        return self._engines.get(model) if self._hears else None
 
     def _drawn(self) -> list[Model]:
         """The models that this host was drawn to judge in an open epoch, those with fewest jurors first."""
@@ -257,4 +261,7 @@ class HostService(ListedService):
         if leave:
             self._host.leave()
             await self.until_left()
+        end = time.monotonic() + self._config.drain_seconds
         await wait_until(lambda: not self._host.streams, self._config.drain_seconds)
+        self._hears = False  # Or on a busy network there would always be one more hearing to finish.
+        await wait_until(lambda: not self._host.doors.busy(), end - time.monotonic())

@@ -98,6 +98,7 @@ class Folder:
         self.stay_path = path / "stay"
         self.lock = Lock(path)
         self._unsaved: dict[str, Any] = {}
+        self._inferred: dict[str, Any] = {}
 
     @property
     def paused(self) -> bool:
@@ -224,9 +225,16 @@ class Folder:
             self.config = config
             self._unsaved |= changes
 
+    def infer_config(self, **values: Any) -> None:
+        """As `change_config`, for what each start can work out again, so a read-only file may lack it."""
+        self.config = msgspec.structs.replace(self.config, **values)
+        self._inferred |= values
+
     def save_changes(self) -> None:
         self.save_settings(self._unsaved)
-        self._unsaved = {}
+        with suppress(SetupError):
+            self.save_settings(self._inferred)
+        self._unsaved, self._inferred = {}, {}
 
     def save_settings(self, changes: Mapping[str, Any]) -> None:
         """A file that has these values already is left alone, so it may be read-only."""

@@ -6,6 +6,7 @@ import logging
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from typing import Any, Protocol
 
 from aiohttp import web
@@ -206,7 +207,8 @@ class Service(ABC):
         """Greet the owner, and then date and log each change of the condition until cancelled."""
         self.program.ledger.watch(self._on_block)
         if log.isEnabledFor(logging.INFO):
-            print(self.greeting(), flush=True)
+            with suppress(OSError):  # The log's disk may be full for now.
+                print(self.greeting(), flush=True)
             await wait_until(lambda: self.program.ready, _USUAL_START_SECONDS)
             self._logged = set()
             self.report()

@@ -97,6 +97,11 @@ def sync_file(descriptor: int) -> None:
             fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
 
 
+def end_on(number: signal.Signals) -> None:
+    """Have this signal end the process at once. A container's process 1 gets only signals that it handles."""
+    signal.signal(number, (lambda *_: os._exit(128 + number)) if os.getpid() == 1 else signal.SIG_DFL)
+
+
 def run(main: Coroutine[Any, Any, T]) -> T:
     with asyncio.Runner(loop_factory=_new_loop) as runner:
         return runner.run(main)

@@ -205,4 +205,5 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Names](nothing-names-a-gateway.md) | Compare gateways with different pasts, field by field |
 | [A faster CI](a-faster-ci.md) | Remember signatures, give simulated tests the idle cores, and check the guards |
 | [Needless code](one-mechanism-for-each-job.md) | What a search of the ledger, the node and the commands saved, and which mechanisms only look like duplicates |
+| [Downloads](downloads-that-can-be-stopped.md) | Fetch into the hub client's cache, so that a download can be routed, stopped and resumed |
 | [Fuzzing](fuzzing.md) | Mutate live traffic inside the encryption |

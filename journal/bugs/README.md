@@ -559,3 +559,15 @@ and is not part of the project. All testers were models.
 - [Colluders could capture one model's juries](colluders-capture-one-models-juries.md)
 - [One person could drop a host where juries have two or three seats](one-person-dropped-a-host-in-a-tiny-jury.md)
 - [After a halt, a sample can hide that a pool is short](a-sample-hides-a-short-pool.md)
+- [The embedding model's download went round the proxy](embedding_download_goes_round_the_proxy.md)
+- [A first embedding told the hub the user's account](first_embedding_sends_the_users_hub_token.md)
+- [A gateway could not be stopped while it downloaded](gateway_cannot_be_stopped_while_it_downloads.md)
+- [Interrupted downloads filled the disk](interrupted_downloads_fill_the_disk.md)
+- [One busy reply of the hub stopped a host](one_busy_reply_of_the_hub_stops_a_host.md)
+- [A host overlooked its own converted weights](host_overlooks_its_own_converted_weights.md)
+- [Nothing could be downloaded behind SOCKS](nothing_can_be_downloaded_behind_socks.md)
+- [A paused host went on fetching and loading](paused_host_goes_on_fetching_and_loading.md)
+- [A stopping host dropped its audits](stopping_host_drops_its_audits.md)
+- [A starting host in a container ignored signals](starting_host_in_a_container_ignores_signals.md)
+- [The log stayed silent after a start on a full disk](log_stays_silent_after_a_start_on_a_full_disk.md)
+- [Three small faults of hosts and the demo](three-small-faults-of-hosts-and-the-demo.md)

@@ -22,15 +22,12 @@ Leads that proved to be bugs have their own pages.
 | Gateway | Among six people, with a relay down and the entries at their limit, 3 of 209 plain streams ended as `answer_unchecked` after about 40 s (seen) |
 | Ledger | `recover` prints nothing while it fetches hand-overs, and if that stalls it may ask again for an old forfeit |
 | Real models | On crowded cores, five honest hosts in a row were called late while continuing an answer under a pattern (seen) |
-| Founders | A read-only `config.toml` stops a host that must save `model` |
 | Real models | Where a model has one host, a schema that breaks in mid-answer may still end as `no_verified_host` |
 | Refusals | One `no_relays` was untrue in a record of 24,889 queries, and three tries didn't repeat it (seen) |
-| Real models | The self-test's process outlives a host that is terminated meanwhile, until its test ends (10 s seen) |
 | Clubs | Some refused tool calls say `no_verified_host` before `no_jury`. A restarted gateway once said that the ledger could lose a seat that had just been killed. The gateway's page says "Ready" while only tool calls are refused (all seen) |
 | Lab | Seed 1100605 of `hearthnet lab run random` breaks `service_returns`, at up to 27 s, and `completions`. 0.4.0 breaks both too (seen, not traced) |
 | Ledger | With 2.2 s between relays, 18 of 120 queries were refused once, on a machine with twice as many busy processes as cores. On a quiet one, two runs refused none, as did two of 0.4.0 (seen) |
 | Lab | Seed 1200063 broke `outages_refuse`: 2 of 193 refusals said `no_jury` while the committee's majority was down. Nothing was served, and 0.4.0 passes that seed. So does `33b24590`, which fixed [a like fault](a-woken-seat-blamed-the-hosts.md). Seeds 1200089 and 1200094 break `completions` and `service_returns`, in 0.4.0 too (seen, not traced) |
-| Demo | It says that the prompt travels as three shares, though a gateway with under six entries sends two |
 | Gateway | On a crowded machine, [a burst of 1,000 queries](../checking-agents-and-apps.md#the-burst) once ended 1.5 s after their deadline (seen, not traced) |
 | Cache | About 24 s after halts, [3 uses of a listed text missed](../checking-0-5-0.md#the-record) (seen, not traced) |
 | Sleep | No real machine has been suspended, so Linux's signal of waking has never been received |

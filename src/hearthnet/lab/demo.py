@@ -51,7 +51,7 @@ def run(model: str) -> None:
 
 
 def _converse(net: Devnet, cheat: str) -> None:
-    print("\n1. A streamed answer. The prompt travels as two coded shares, each over its own relays.")
+    print("\n1. A streamed answer. The prompt travels as shares over separate relays. Any two rebuild it.")
     for topic in _TOPICS:
         messages = [_said("system", f"Your subject is {topic}. {_BRIEF}")]
         first = _turn(net, messages, f"Tell me about {topic}.")

@@ -26,6 +26,11 @@ def format_call(call: ToolCall) -> str:
     return f'{OPEN}{{"name":{msgspec.json.encode(call.name).decode()},"arguments":{call.arguments}}}{CLOSE}'
 
 
+def is_filler(text: str) -> bool:
+    """Whether text after a required call only parts it from the next, or only begins to open one."""
+    return OPEN.startswith(text.lstrip("\n"))
+
+
 class RequiredJson:
     """Tells required JSON from the call that may stand in its place.
 

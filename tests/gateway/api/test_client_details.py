@@ -42,3 +42,11 @@ def test_the_stand_in_counts_a_conversation_that_it_could_not_continue(front):
     front.gateway.ledger.roster.models[STANDIN.name] = STANDIN
     body = {"model": STANDIN.name, "messages": [*HELLO, {"role": "assistant", "content": "Hello"}]}
     assert front.send("/v1/messages/count_tokens", body).status == 200
+
+
+def test_what_stands_between_required_calls_is_no_text(front):
+    call = '<tool_call>{"name":"pay","arguments":{}}</tool_call>'
+    front.play(f"{call}\n{call}\n\n<tool", complete())
+    tools = [{"type": "function", "function": {"name": "pay"}}]
+    message = json.load(front.chat(tools=tools, tool_choice="required"))["choices"][0]["message"]
+    assert len(message["tool_calls"]) == 2 and not message["content"]

@@ -116,7 +116,7 @@ def test_a_schema_is_met_in_whole_characters_that_span_tokens(finish, grade):
 def test_a_required_tool_is_called_with_valid_arguments(finish, grade):
     request = ask("When is high tide in Bergen?", tools=(TIDE,), must_call=True, temperature=0)
     answer = finish(request).answer()
-    [call] = ToolCallParser().feed(text_of(answer.tokens))
+    [call] = ToolCallParser().feed(text_of(answer.tokens).rstrip("\n"))
     jsonschema.validate(json.loads(call.arguments), json.loads(TIDE.parameters))
     assert grade(request, answer) == Grade.PASS
 

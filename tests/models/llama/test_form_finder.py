@@ -14,7 +14,7 @@ from hearthnet.models.llama.prompts import Prompter, Thought
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Tool
 from hearthnet.models.settings import EngineSettings
-from hearthnet.models.tool_calls import ToolCallParser
+from hearthnet.models.tool_calls import ToolCallParser, is_filler
 from tests.models.llama import tiny
 from tests.models.support import ask, text_of
 
@@ -56,8 +56,8 @@ def test_every_call_that_a_host_can_write_is_read_by_gateways_and_passed_by_juro
     assert {"<s>" in text for text in texts} == {True, False}, "both forms must come up"
     for text in texts:
         translator, parser = Translator(form_of(model), requests[0]), ToolCallParser()
-        calls = parser.feed(translator.feed(text) + translator.flush())
-        assert calls and not parser.flush()
+        first, *rest = *parser.feed(translator.feed(text) + translator.flush()), parser.flush()
+        calls = [first, *(each for each in rest if not (isinstance(each, str) and is_filler(each)))]
         for each in calls:
             jsonschema.validate(json.loads(each.arguments), SCHEMA)
 

@@ -14,7 +14,7 @@ from hearthnet.models.llama.budget import ThoughtBudget
 from hearthnet.models.llama.grammar import GrammarError, Grammars
 from hearthnet.models.llama.prompts import Thought
 from hearthnet.models.llama.sampler import masked
-from hearthnet.models.llama.schemas import json_rule
+from hearthnet.models.llama.schemas import read_schema
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import RequestError, Tool
 from tests.models.llama import tiny
@@ -272,7 +272,7 @@ def test_a_reference_under_another_id_is_not_to_the_root(smol):
 @pytest.mark.parametrize("schema", ["[]", "true", '"x"'])
 def test_a_tools_schema_that_is_no_object_is_refused(schema):
     with pytest.raises(RequestError):
-        json_rule(schema, "tools", type="object")
+        read_schema(schema, "tools", type="object")
 
 
 @pytest.mark.parametrize(
@@ -306,7 +306,7 @@ def test_a_whole_bound_that_is_exclusive_is_kept_out_of_a_narrow_range(smol, bou
 
 def test_a_huge_integer_constant_is_refused_though_it_is_spelt_as_a_float():
     with pytest.raises(RequestError, match="over 2"):
-        json_rule('{"type":"integer","enum":[1e21]}', "response_format")
+        read_schema('{"type":"integer","enum":[1e21]}', "response_format")
 
 
 @pytest.mark.parametrize(
@@ -322,3 +322,21 @@ def test_json_may_have_any_usual_layout(smol, style):
 @pytest.mark.parametrize("text", ['_{"a":1}', '{_"a":1}', '{"a":_1}', '{"a":1_}', '{"a":1}_'])
 def test_json_cannot_be_filled_with_whitespace(smol, gap, text):
     assert not smol.allows(ask(schema="{}"), text.replace("_", gap))
+
+
+@pytest.mark.parametrize("fields", [{"must_call": True}, {"schema": "{}"}])
+def test_a_required_call_may_be_followed_by_more_and_by_nothing_else(smol, fields):
+    request = ask(tools=(TIDE,), **fields)
+    for rest in "", COMMON_CALL, f"\n{COMMON_CALL}" * 2, "\n\n", "\n<tool_":
+        assert smol.allows(request, COMMON_CALL + rest)
+    for rest in "Done.", "\n\n\n", "<tool_call>", "\n<tool_response>":
+        assert not smol.allows(request, COMMON_CALL + rest)
+
+
+def test_a_model_that_would_go_on_to_prose_is_not_made_to_call_again(driver, llama):
+    tool = Tool(
+        "weather", "", '{"type":"object","properties":{"city":{"type":"string"}},"required":["city"]}'
+    )
+    request = ask("Weather in Rome?", tools=(tool,), must_call=True, temperature=0, max_tokens=100)
+    [answer] = driver.answer(llama, [request])
+    assert b"".join(token.text for token in answer.tokens).count(b"tool_call>") == 2

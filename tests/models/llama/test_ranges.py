@@ -8,7 +8,7 @@ from random import Random
 import pytest
 from llguidance import LLMatcher, LLTokenizer
 
-from hearthnet.models.llama.schemas import json_rule
+from hearthnet.models.llama.schemas import ordered_rule, read_schema
 
 BYTES = LLTokenizer("byte")
 HOLDS = {
@@ -23,7 +23,7 @@ STEPS = ["0.25", "0.125", "0.5", "0.1", "0.01", "0.05", "2.5", "1", "3"]
 
 class Numbers:
     def __init__(self, schema, strict=True):
-        rule = json_rule(json.dumps(schema, default=float), "tools", strict)
+        rule = ordered_rule(read_schema(json.dumps(schema, default=float), "tools", strict), strict)
         self.start = LLMatcher(BYTES, f"start: {rule}", log_level=0)
 
     def after(self, text):

@@ -12,7 +12,7 @@ from hearthnet.models.engine import Finish
 from hearthnet.models.fitting import Checker, Fit, Unsupported
 from hearthnet.models.request import Request, ToolCall
 from hearthnet.models.text import Thoughts
-from hearthnet.models.tool_calls import ToolCallParser, format_call
+from hearthnet.models.tool_calls import ToolCallParser, format_call, is_filler
 
 # The steps that checking one answer against its schemas may take, which is a few tenths of a second.
 _CHECK_STEPS = 200_000
@@ -98,7 +98,7 @@ class Collector:
         cut = completion.finish is Finish.LENGTH
         self._add(*self._thoughts.flush())
         if self._parser:
-            self.saying.add(self._parser.flush(cut))
+            self._say(self._parser.flush(cut))
         self.ending = completion
         unmet = "tools" if self._misfit else None if cut else self._unmet_demand()
         # Escaped backslashes are taken out, so that each one left begins an escape.
@@ -124,12 +124,16 @@ class Collector:
             self._spelling.add(text)
         for part in self._parser.feed(text) if self._parser else [text]:
             if isinstance(part, str):
-                self.saying.add(part)
+                self._say(part)
             elif not (tool := next((each for each in request.tools if each.name == part.name), None)):
                 self.saying.add(format_call(part))
             elif not (request.one_call and self.calls):
                 self._misfit |= tool.strict and not self._follows(part.arguments, tool.schema, "tools")
                 self.calls += [] if self._misfit else [part]
+
+    def _say(self, text: str) -> None:
+        if not (self.calls and self.request.structured and is_filler(text)):
+            self.saying.add(text)
 
     def _unmet_demand(self) -> str | None:
         """Engines enforce most of these, but a host that skips that may not be drawn for an audit."""

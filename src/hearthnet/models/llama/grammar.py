@@ -2,16 +2,18 @@
 
 import json
 from collections.abc import Callable, Iterator
+from itertools import zip_longest
 from threading import Lock
 from time import thread_time
 from typing import TypeVar
 
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
 
-from hearthnet.models.call_forms import Argument, CallForm, Pairs, arguments_of
+from hearthnet.models.call_forms import CallForm, Pairs, arguments_of
+from hearthnet.models.llama.any_order import MAX_KEYS, Rule, any_order_rule, each_once, once_written
 from hearthnet.models.llama.compiler import Trial, matcher
 from hearthnet.models.llama.prompts import Thought
-from hearthnet.models.llama.schemas import json_rule
+from hearthnet.models.llama.schemas import ordered_rule, read_schema
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Request, RequestError, Tool
 from hearthnet.models.text import BEFORE_THOUGHT, END_THINK, THINK
@@ -36,6 +38,10 @@ JUROR_PATIENCE = 3
 SLOW_SHARE = 0.25
 # llguidance's mark for a token that no text can spell.
 _NOT_TEXT = b"\xff"
+# After a required call, an answer may end at any point before another has been opened. So a model that goes
+# on to something else is never made to call again.
+_BETWEEN_CALLS = r"\n{0,2}"
+_HALF_OPEN = "|".join(OPEN[:length] for length in range(len(OPEN)))
 
 T = TypeVar("T")
 
@@ -127,7 +133,7 @@ class Grammars:
             with lock:
                 rules, slow = self._tried_rules(request, thought, trial, patience)
         elif thought is Thought.ALWAYS:
-            rules, slow = _rules(request, thought, "", [], None), False
+            rules, slow = _rules(request, thought, None, [], None), False
         else:
             return None
         if (grammar := Grammar(self._tokenizer, rules, patience, slow)).broken:
@@ -142,24 +148,36 @@ class Grammars:
         self, request: Request, thought: Thought, trial: Trial, patience: float
     ) -> tuple[str, bool]:
         """The rules, and whether they were slow to compile."""
-        answer = json_rule(request.schema, "response_format") if request.schema else ""
-        arguments = [json_rule(tool.schema, "tools", tool.strict, type="object") for tool in request.tools]
+        schemas = [(read_schema(t.schema, "tools", t.strict, type="object"), t.strict) for t in request.tools]
+        schemas += [(read_schema(request.schema, "response_format"), True)] if request.schema else []
         form = self._form if self._form and self._form.fits(request) else None
-        rules = _rules(request, thought, answer, arguments, form)
+
+        def whole(parts: list[Rule]) -> str:
+            answer = parts[-1] if request.schema else None
+            return _rules(request, thought, answer, parts[: len(request.tools)], form)
+
+        rules = whole(free := [any_order_rule(*each) for each in schemas])
         trial.seconds = allowed = patience * min(LEAST_SECONDS + SECONDS_A_BYTE * len(rules), MOST_SECONDS)
-        if fault := trial.fault(rules):
+        if trial.fault(rules):
             # One schema at a time, to find whose fault it is.
-            if answer and (reason := trial.fault(f"start: {answer}")):
-                raise RequestError(f"The schema can't be enforced: {reason}", "response_format")
-            for index, tool in enumerate(request.tools):
-                if reason := trial.fault(f"start: {arguments[index]}"):
-                    if tool.strict:
-                        raise RequestError(f"The schema of {tool.name} can't be enforced: {reason}", "tools")
-                    arguments[index] = _ANY_OBJECT
-            fault = trial.fault(rules := _rules(request, thought, answer, arguments, form))
-        if fault:
-            raise _too_large()
+            ordered = [Rule(ordered_rule(*each)) for each in schemas]
+            for index, (rule, tool) in enumerate(zip_longest(free, request.tools)):
+                if trial.fault(rule.alone):
+                    free[index] = ordered[index] = _enforceable(ordered[index], tool, trial)
+            if trial.fault(rules := whole(free)) and trial.fault(rules := whole(ordered)):
+                raise _too_large()
         return rules, allowed - trial.seconds > SLOW_SHARE * allowed
+
+
+def _enforceable(rule: Rule, tool: Tool | None, trial: Trial) -> Rule:
+    """The rule of a tool or of the answer, or what may take its place. Raises RequestError."""
+    if not (reason := trial.fault(rule.alone)):
+        return rule
+    if not tool:
+        raise RequestError(f"The schema can't be enforced: {reason}", "response_format")
+    if tool.strict:
+        raise RequestError(f"The schema of {tool.name} can't be enforced: {reason}", "tools")
+    return _ANY_OBJECT
 
 
 def _too_large() -> RequestError:
@@ -167,7 +185,7 @@ def _too_large() -> RequestError:
 
 
 def _rules(
-    request: Request, thought: Thought, answer: str, arguments: list[str], form: CallForm | None
+    request: Request, thought: Thought, answer: Rule | None, arguments: list[Rule], form: CallForm | None
 ) -> str:
     """The grammar, in llguidance's dialect of Lark."""
     gap = "" if thought is Thought.ALWAYS else f"/{BEFORE_THOUGHT}/"
@@ -178,16 +196,22 @@ def _rules(
         f'thought[lazy]: THOUGHTFUL "{END_THINK}"',
     ]
     if answer:
-        rules.append(f"answer: {answer}")
+        rules += [f"answer: {answer.body}", *answer.definitions]
     # By each opening of a call, the rules for what may follow it.
     calls: dict[str, list[str]] = {}
     if request.tools:
         for index, (tool, rule) in enumerate(zip(request.tools, arguments, strict=True)):
             head = json.dumps(f'{{"name": {json.dumps(tool.name)}, "arguments": ')
-            rules += [f"arguments{index}: {rule}", f'tool{index}: {head} arguments{index} "}}"']
+            rules += [f"arguments{index}: {rule.body}", f'tool{index}: {head} arguments{index} "}}"']
+            rules += rule.definitions
         tools = " | ".join(f"tool{index}" for index in range(len(arguments)))
         rules += [f'call: "\\n"? ({tools}) "\\n"? "{CLOSE}"', f'opening[lazy]: TEXT "{OPEN}"']
-        calls[OPEN] = ["call" if request.one_call or request.structured else "call (opening call)* TEXT"]
+        rules += [
+            f"NEXT: /{_BETWEEN_CALLS}{OPEN}/",
+            f"UNFINISHED: /{_BETWEEN_CALLS}({_HALF_OPEN})/ & /(.|\\n)+/",
+        ]
+        more = "(NEXT call)* UNFINISHED?" if request.structured else "(opening call)* TEXT"
+        calls[OPEN] = ["call" if request.one_call else f"call {more}"]
     if form:
         # Two lazy rules can't both match, so an opening that begins as the common one shares its rule.
         opening = OPEN if form.opening.startswith(OPEN) else form.opening
@@ -195,6 +219,7 @@ def _rules(
         rest = _literal(form.opening.removeprefix(opening))
         calls.setdefault(opening, []).append(f"{rest} own {more} {_literal(form.closing)}")
         rules += _own_rules(request, arguments, form)
+    rules = list(dict.fromkeys(rules))
     follows = {_literal(opening): f"({' | '.join(each)})" for opening, each in calls.items()}
     if request.structured:
         options = [f"{opening} {rest}" for opening, rest in follows.items()]
@@ -220,31 +245,43 @@ def _free_text(name: str, condition: str, follows: dict[str, str]) -> Iterator[s
     yield f"{name}: {' | '.join(options)}"
 
 
-def _own_rules(request: Request, arguments: list[str], form: CallForm) -> Iterator[str]:
+def _own_rules(request: Request, arguments: list[Rule], form: CallForm) -> Iterator[str]:
     """The rule `own`, for a name and its arguments in the model's own form."""
     calls = []
     for index, (tool, rule) in enumerate(zip(request.tools, arguments, strict=True)):
-        body = _pairs(tool, form.pairs, rule is not _ANY_OBJECT) if form.pairs else f"arguments{index}"
-        calls.append(f"{_literal(tool.name + form.after_name)} {body}")
+        own = _pairs(f"pairs{index}", tool, form.pairs, rule) if form.pairs else Rule(f"arguments{index}")
+        yield from own.definitions
+        calls.append(f"{_literal(tool.name + form.after_name)} {own.body}")
     yield f"own: {' | '.join(calls)}"
     if form.pairs:
         yield f"bare[lazy]: TEXT {_literal(form.pairs.after_value)}"
 
 
-def _pairs(tool: Tool, pairs: Pairs, enforced: bool) -> str:
-    """The arguments in the order of their schema, as llguidance has them in an object."""
-
-    def pair(key: str, argument: Argument) -> str:
-        if not argument.bare:
-            value = json_rule(json.dumps(argument.schema if enforced else {}), "tools", tool.strict)
-            return f"{_literal(key + pairs.before_json)} {value} {_literal(pairs.after_value)}"
-        choices = [_literal(choice + pairs.after_value) for choice in argument.schema.get("enum", ())]
-        return f"{_literal(key + pairs.before_text)} ({' | '.join(choices) or 'bare'})"
-
-    return " ".join(
-        f"({pair(pairs.before_key + key, argument)}){'' if argument.required else '?'}"
-        for key, argument in (arguments_of(tool, pairs) or {}).items()
-    )
+def _pairs(name: str, tool: Tool, pairs: Pairs, whole: Rule) -> Rule:
+    """The arguments, each at most once. Their values are enforced as in `whole`, their object's rule."""
+    members, lines = [], list[str]()
+    arguments = sorted((arguments_of(tool, pairs) or {}).items(), key=lambda each: not each[1].required)
+    for key, argument in arguments:
+        if argument.bare:
+            choices = [_literal(choice + pairs.after_value) for choice in argument.schema.get("enum", ())]
+            before, value = pairs.before_text, f"({' | '.join(choices) or 'bare'})"
+        else:
+            node = read_schema(
+                json.dumps({} if whole is _ANY_OBJECT else argument.schema), "tools", tool.strict
+            )
+            rule = (
+                any_order_rule(node, tool.strict)
+                if whole.definitions
+                else Rule(ordered_rule(node, tool.strict))
+            )
+            lines += rule.definitions
+            before, value = pairs.before_json, f"{rule.body} {_literal(pairs.after_value)}"
+        members.append(f"{_literal(pairs.before_key + key + before)} {value}")
+    required = sum(argument.required for _, argument in arguments)
+    if not 0 < len(members) <= MAX_KEYS:
+        return Rule(" ".join([*members[:required], *(f"({each})?" for each in members[required:])]), lines)
+    options = [*each_once(name, members), f'"" {once_written(required)}']
+    return Rule(f"{name}::0x0", [*lines, f"{name}::_: {' | '.join(options)}"])
 
 
 def _literal(text: str) -> str:
@@ -267,4 +304,4 @@ class _Tokenizer:
 
 
 # For a tool whose schema can't be enforced.
-_ANY_OBJECT = json_rule("{}", "tools", type="object")
+_ANY_OBJECT = Rule(ordered_rule({"type": "object"}, strict=True))

@@ -44,6 +44,17 @@ def masked(logits: Logits, mask: bytes) -> Logits:
     return np.where(allowed, logits, np.float32(-inf))
 
 
+def ending_instead(logits: Logits, mask: bytes, end: int, request: Request) -> Logits:
+    """Where the mask allows the token `end`, it gains the chances of all that are forbidden."""
+    if not mask or not is_allowed(logits, mask, end):
+        return logits
+    forbidden, logits = np.isneginf(masked(logits, mask)), logits.copy()
+    forbidden[end] = True
+    best, heat = (pooled := logits[forbidden]).max(), request.temperature
+    logits[end] = best if is_greedy(request) else best + heat * log(np.exp((pooled - best) / heat).sum())
+    return logits
+
+
 def is_allowed(logits: Logits, mask: bytes, id: int) -> bool:
     return logits.item(id) > -inf and (not mask or bool(mask[id // 8] >> id % 8 & 1))
 

@@ -21,7 +21,7 @@ from hearthnet.models.request import RequestError
 MAX_NESTING = 100
 # A space, or a new line with its indent. A model that is denied its layout takes junk tokens in its place,
 # and with no bound a small one fills its context. This overrides a schema's own.
-_STYLE = {"whitespace_pattern": r"\x20|\x0A{1,2}[\x20\x09]{0,40}"}
+WHITESPACE = r"\x20|\x0A{1,2}[\x20\x09]{0,40}"
 # Otherwise a model that has begun an escape such as \u00e9 can only finish it as a control character.
 _ESCAPES = {"json_allow_general_unicode_escapes": True}
 # References let a small schema be looked at again and again, so only this many fields are tried as a tag.
@@ -40,29 +40,35 @@ _REAL = {
 }
 
 
-def json_rule(schema: str, param: str, strict: bool = True, **overrides: str) -> str:
+def ordered_rule(root: Node, strict: bool) -> str:
+    """llguidance's own rule, in which an object's keys come in the order of their schema."""
+    style = {"whitespace_pattern": WHITESPACE, "lenient": not strict, "coerce_one_of": True}
+    return "%json " + json.dumps(root | {"x-guidance": style | _ESCAPES})
+
+
+def read_schema(schema: str, param: str, strict: bool = True, **overrides: str) -> Node:
+    """The schema as llguidance must be given it. Raises RequestError."""
     # Python's own limit depends on the caller's stack, so a juror could refuse what its host had answered.
     if nesting(schema) > MAX_NESTING:
         raise RequestError(f"A schema in '{param}' is nested over {MAX_NESTING} deep.", param)
     try:
-        root = json.loads(schema)
-        for node in list(_schemas_in(root)):
+        root: Node = json.loads(schema)
+        for node in list(schemas_in(root)):
             _adapt(node, root, param, strict)
         if root | overrides != root:
             _detach_root(root)
-        style = {"x-guidance": _STYLE | _ESCAPES | {"lenient": not strict, "coerce_one_of": True}}
-        return "%json " + json.dumps(root | overrides | style)
+        return root | overrides
     except (ValueError, TypeError) as error:
         raise RequestError(f"A schema in '{param}' is not a JSON object.", param) from error
 
 
-def _schemas_in(value: Any, skip: Callable[[Node], bool] = lambda node: False) -> Iterator[Node]:
+def schemas_in(value: Any, skip: Callable[[Node], bool] = lambda node: False) -> Iterator[Node]:
     """The schema and all within it, but for those to `skip` and theirs."""
     if isinstance(value, dict):
         yield value
     for part in parts_of(value):
         if not (isinstance(part, dict) and skip(part)):
-            yield from _schemas_in(part, skip)
+            yield from schemas_in(part, skip)
 
 
 def _detach_root(root: Node) -> None:
@@ -71,7 +77,7 @@ def _detach_root(root: Node) -> None:
     endings = "", "#", f"#{root.get('$anchor', fragment)}"
     names = [start + ending for start in ("", address, address.rpartition("/")[2]) for ending in endings]
     # Under another address, "#" is another schema.
-    nodes = _schemas_in(root, lambda node: bool(id_of(node, root).partition("#")[0]))
+    nodes = schemas_in(root, lambda node: bool(id_of(node, root).partition("#")[0]))
     if not (references := [node for node in nodes if node.get("$ref") in names]):
         return
     definitions = root.setdefault("$defs", {})
@@ -99,6 +105,14 @@ def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:
         ]:
             node["allOf"] = [*node.get("allOf", ()), *patterns]
     restate_range(node)
+    _put_required_first(node)
+
+
+def _put_required_first(node: Node) -> None:
+    """Where llguidance keeps their order, a required key would shut out the optional ones before it."""
+    if isinstance(fields := node.get("properties"), dict) and isinstance(names := node.get("required"), list):
+        required = {name for name in names if isinstance(name, str)}
+        node["properties"] = dict(sorted(fields.items(), key=lambda field: field[0] not in required))
 
 
 def _without_a_control(found: re.Match[str]) -> str:

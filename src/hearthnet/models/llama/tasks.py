@@ -138,6 +138,8 @@ class Task:
             logits = logits.copy()
             logits[suppressed] = -inf
         mask = self._grammar.mask() if self._grammar else b""
+        if self.request.structured:  # A model that would go on to prose has finished.
+            logits = sampler.ending_instead(logits, mask, self.setting.vocabulary.end_tokens[0], self.request)
         return (self._budget.restrict(sampler.masked(logits, mask)), b"") if self._budget else (logits, mask)
 
     def _advance(self) -> None:

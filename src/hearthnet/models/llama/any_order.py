@@ -1,0 +1,245 @@
+"""Rules for a JSON schema that let an object's keys come in any order, each listed one at most once.
+
+llguidance's own rule allows only the schema's order, so a model that writes one key loses every optional key
+that is listed before it. Here objects, and the arrays, unions and references that lead to them, are written
+out. Every other value is still left to llguidance. See journal/keys-in-any-order.md.
+
+Invariants:
+- The same values fit as under llguidance's rule.
+- The rules depend on the schema alone, and the work is bounded by its size.
+"""
+
+import json
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from hashlib import sha256
+from typing import Any, NamedTuple
+from urllib.parse import unquote
+
+import msgspec
+
+from hearthnet.models.fitting import follow, id_of
+from hearthnet.models.llama.ranges import Node
+from hearthnet.models.llama.schemas import WHITESPACE, ordered_rule, schemas_in
+
+# A rule's parameter has this many bits, and each records one key as written.
+MAX_KEYS = 64
+# Each schema is read once for every level that it lies within. All of that may take this many readings.
+_READINGS = 32
+_SCALARS = ("null", "boolean", "number", "string")
+_OF_OBJECTS = {"properties", "required", "additionalProperties"}
+_OF_ARRAYS = {"items", "minItems", "maxItems"}
+_OF_SCALARS = {"minLength", "maxLength", "pattern", "format", "multipleOf"}
+_OF_SCALARS |= {"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
+_COMBINING = ("$ref", "allOf", "anyOf", "oneOf")
+# A schema with one of these is left to llguidance.
+_LEFT = {"const", "enum", "patternProperties", "minProperties", "maxProperties"}
+_LEFT |= {"prefixItems", "additionalItems"}
+# llguidance refuses these in a strict schema, and ignores them in any other.
+_UNENFORCED = {"not", "if", "then", "else", "uniqueItems", "contains", "minContains", "maxContains"}
+_UNENFORCED |= {"propertyNames", "dependencies", "dependentRequired", "dependentSchemas"}
+_UNENFORCED |= {"unevaluatedItems", "unevaluatedProperties", "$dynamicRef", "$recursiveRef"}
+_ENFORCED = {"type", *_OF_OBJECTS, *_OF_ARRAYS, *_OF_SCALARS, *_COMBINING, *_LEFT}
+# A character beyond U+FFFF is escaped as two surrogates, and neither may stand alone.
+_CODE = r"[0-9a-ce-f][0-9a-f]{3}|d[0-7][0-9a-f]{2}|d[89ab][0-9a-f]{2}\\(?-i:u)d[c-f][0-9a-f]{2}"
+_TERMINALS = (
+    f"GAP: /{WHITESPACE}/",
+    rf'KEY: /"([^"\\\x00-\x1f\x7f]|\\["\\bfnrt]|\\u(?i:{_CODE}))*"/',
+    'comma: GAP? "," GAP?',
+    'colon: GAP? ":" GAP?',
+)
+
+
+class Rule(NamedTuple):
+    body: str
+    definitions: Sequence[str] = ()
+    """The lines that it refers to. Two rules define one name only by the same line."""
+
+    @property
+    def alone(self) -> str:
+        """A grammar of nothing else."""
+        return "\n".join([f"start: {self.body}", *self.definitions])
+
+
+class _Object(msgspec.Struct, rename="camel"):
+    properties: dict[str, Any] = {}
+    required: list[str] = []
+    additional_properties: Any = True
+
+
+class _Array(msgspec.Struct, rename="camel"):
+    items: Node | bool = True
+    min_items: int = 0
+    max_items: int | None = None
+
+
+class _TooIntricate(Exception):
+    """The whole schema is left to llguidance."""
+
+
+def any_order_rule(root: Node, strict: bool) -> Rule:
+    try:
+        return _Writer(root, strict).rule()
+    except _TooIntricate:
+        return Rule(ordered_rule(root, strict))
+
+
+def each_once(name: str, members: Sequence[str]) -> list[str]:
+    """The options of a parametric rule: any member that is not yet written, and then the rule `name`."""
+    return [f"{each} {name}::set_bit({bit}) %if bit_clear({bit})" for bit, each in enumerate(members)]
+
+
+def once_written(count: int) -> str:
+    """The condition that the first `count` of those members are written."""
+    return f"%if is_ones([0:{count}])" if count else ""
+
+
+class _Writer:
+    def __init__(self, root: Node, strict: bool) -> None:
+        self._root, self._strict = root, strict
+        self._draft = {"$schema": root["$schema"]} if "$schema" in root else {}
+        text = json.dumps(root)
+        self._digest = sha256(text.encode()).hexdigest()
+        self._allowance = _READINGS * (len(text) + 100)
+        self._names: set[str] = set()
+        self._waiting: list[tuple[str, Any, bool]] = []
+        if '"$ref"' in text and any(id_of(node, root) for node in schemas_in(root) if node is not root):
+            raise _TooIntricate  # Under another address, a reference means another schema.
+
+    def rule(self) -> Rule:
+        """It has no recursion, whose limit would depend on the caller's stack."""
+        body, lines = self._name(self._root), list(_TERMINALS)
+        for name, node, has_keys in self._waiting:
+            own: list[str] = []
+            if has_keys:
+                with suppress(ValueError, TypeError, LookupError, AttributeError):
+                    own = list(self._written_out(name, node))
+            lines += own or [f"{name}: {self._left(node)}"]
+        return Rule(body, lines)
+
+    def _text(self, value: Any) -> str:
+        self._allowance -= len(text := json.dumps(value))
+        if self._allowance < 0:
+            raise _TooIntricate
+        return text
+
+    def _essence(self, node: Any) -> Any:
+        """Without the keywords that say nothing of a value."""
+        if not isinstance(node, dict):
+            return {} if node is True else node
+        self._allowance -= len(node)
+        return {
+            keyword: inner
+            for keyword, inner in node.items()
+            if keyword in _ENFORCED or (self._strict and keyword in _UNENFORCED)
+        }
+
+    def _name(self, node: Any) -> str:
+        """Equal schemas share a rule, even between tools."""
+        text = self._text([node := self._essence(node), self._draft])
+        meaning = f"{text} {self._strict} {self._digest if '$ref' in text else ''}"
+        if (name := f"json{sha256(meaning.encode()).hexdigest()[:20]}") not in self._names:
+            self._names.add(name)
+            has_keys = any(f'"{keyword}"' in text for keyword in ("properties", "required", "$ref"))
+            self._waiting.append((name, node, has_keys))
+        return name
+
+    def _left(self, node: Any) -> str:
+        """llguidance's rule for one part of the schema, with the definitions that it may refer to."""
+        if not isinstance(node, dict):
+            raise _TooIntricate
+        if any("$ref" in each for each in schemas_in(node)):
+            node = node | {key: self._root[key] for key in ("$defs", "definitions") if key in self._root}
+            self._text(node)
+            references = (str(each["$ref"]) for each in schemas_in(node) if "$ref" in each)
+            if not all(each.startswith(("#/$defs/", "#/definitions/")) for each in references):
+                raise _TooIntricate
+        return ordered_rule(self._draft | node, self._strict)
+
+    def _written_out(self, name: str, node: Node) -> Iterator[str]:
+        """Raises ValueError or the like if the schema is malformed, or must be left to llguidance."""
+        if node.keys() & (_LEFT | _UNENFORCED):
+            raise ValueError
+        if keyword := next((each for each in _COMBINING if each in node), None):
+            yield f"{name}: {' | '.join(map(self._name, self._options(node, keyword)))}"
+            return
+        kinds = node.get("type", ["object", "array", *_SCALARS])
+        if kinds == "object":
+            yield from self._object(name, msgspec.convert(node, _Object))
+        elif kinds == "array":
+            yield f"{name}: {self._array(msgspec.convert(node, _Array))}"
+        elif isinstance(kinds, list) and kinds:
+            yield f"{name}: {' | '.join(self._name(_of_kind(node, kind)) for kind in kinds)}"
+        else:
+            raise ValueError
+
+    def _options(self, node: Node, keyword: str) -> Iterator[Node]:
+        """Schemas without this keyword, of which a value fits one if it fits `node`."""
+        rest, value = {key: inner for key, inner in node.items() if key != keyword}, node[keyword]
+        if keyword == "$ref":
+            base, *path = unquote(value).split("/")
+            if base != "#":
+                raise _TooIntricate
+            value = [follow(self._root, path)]
+        if not (isinstance(value, list) and value):
+            raise ValueError
+        if keyword == "allOf":
+            for each in value:
+                self._text(rest := _both(rest, self._essence(each)))
+            yield rest
+        else:
+            yield from (_both(rest, self._essence(each)) for each in value)
+
+    def _object(self, name: str, shape: _Object) -> Iterator[str]:
+        others, required = shape.additional_properties, dict.fromkeys(shape.required)
+        listed = dict.fromkeys(required, others) | shape.properties
+        keys = {key: json.dumps(json.dumps(key, ensure_ascii=False), ensure_ascii=False) for key in listed}
+        possible = {key: each for key, each in listed.items() if each is not False or key in required}
+        if len(possible) > MAX_KEYS or (others is False and not possible):
+            raise ValueError
+        members = [f"{keys[key]} colon {self._name(each)}" for key, each in possible.items()]
+        options, complete = each_once(f"{name}more", members), once_written(len(required))
+        if others is not False:
+            taken = f" & ~({' | '.join(keys.values())})" if keys else ""
+            yield f"{name.upper()}: KEY{taken}"
+            # Or a model that has another word for a required key could make up keys without end.
+            options.append(f"{name.upper()} colon {self._name(others)} {name}more::_ {complete}")
+        yield f'{name}: "{{" GAP? ' + (f"{name}next::0x0" if required else f'({name}next::0x0 | "}}")')
+        yield f"{name}next::_: {' | '.join(options)}"
+        room = f"%if bit_count_lt(_, {len(members)})" if others is False else ""
+        yield f'{name}more::_: comma {name}next::_ {room} | GAP? "}}" {complete}'
+
+    def _array(self, shape: _Array) -> str:
+        least, most = shape.min_items, shape.max_items
+        if shape.items is False or least < 0 or (most is not None and most < max(least, 1)):
+            raise ValueError
+        item = self._name(shape.items)
+        more = "" if most == 1 else f"(comma {item}){{{max(0, least - 1)},{most - 1 if most else ''}}}"
+        return f'"[" GAP? ({item} {more} GAP?){"" if least else "?"} "]"'
+
+
+def _of_kind(node: Node, kind: str) -> Node:
+    """What the schema says of the values of one type."""
+    keywords = {"object": _OF_OBJECTS, "array": _OF_ARRAYS}.get(kind, _OF_SCALARS)
+    return {key: inner for key, inner in node.items() if key in keywords} | {"type": kind}
+
+
+def _both(first: Node, second: Node) -> Node:
+    """One schema for the values that fit two. Raises ValueError if their keywords bear on each other."""
+    both = first | second
+    for one, other in (first, second), (second, first):
+        if one.keys() & _LEFT and other.keys() - {"type"}:
+            raise ValueError
+        if "additionalProperties" in one and "properties" in other:
+            raise ValueError
+    for keyword in first.keys() & second.keys():
+        one, other = first[keyword], second[keyword]
+        if keyword == "required":
+            both[keyword] = list(dict.fromkeys(one + other))
+        elif keyword == "properties":
+            both[keyword] = (
+                one | other | {key: {"allOf": [one[key], other[key]]} for key in one if key in other}
+            )
+        elif json.dumps(one) != json.dumps(other):
+            raise ValueError
+    return both

@@ -1,0 +1,152 @@
+"""An object's keys may come in any order, and the same values fit as under llguidance's own rule."""
+
+import json
+from collections import Counter
+from itertools import permutations
+from random import Random
+
+import pytest
+from llguidance import LLTokenizer
+
+from hearthnet.models.llama.any_order import any_order_rule
+from hearthnet.models.llama.compiler import matcher
+from hearthnet.models.llama.schemas import ordered_rule, read_schema
+from hearthnet.models.request import Tool
+from hearthnet.models.tool_calls import ToolCallParser
+from tests.models.llama.test_grammar import any_form, smol  # noqa: F401
+from tests.models.schemas import WITHOUT_ONE_OF, draw_object, draw_schema, valid
+from tests.models.support import ask
+
+BYTES = LLTokenizer("byte")
+FIELDS = {"age": {"type": "integer"}, 'ci"té😀': {"type": "string"}, "name": {"type": "string"}}
+PERSON = {"type": "object", "properties": FIELDS, "required": ["name"]}
+ANNA = {"age": 31, 'ci"té😀': "Oslo", "name": "Anna"}
+REFERENCE = {"$ref": "#/$defs/person"}
+PLACES = {
+    "open": (PERSON, "_"),
+    "closed": (PERSON | {"additionalProperties": False}, "_"),
+    "no type": ({"properties": FIELDS, "required": ["name"]}, "_"),
+    "nullable": (PERSON | {"type": ["object", "null"]}, "_"),
+    "reference": (REFERENCE | {"type": "object", "description": "Who."}, "_"),
+    "member": ({"type": "object", "properties": {"who": {"allOf": [REFERENCE]}}}, '{"who":_}'),
+    "map": ({"type": "object", "additionalProperties": REFERENCE}, '{"\\u00e9":_,"b":_}'),
+    "list": ({"type": "array", "items": REFERENCE, "maxItems": 2}, "[_, _]"),
+    "union": ({"oneOf": [REFERENCE, {"type": "null"}]}, "_"),
+    "either": (PERSON | {"anyOf": [{"required": ["age"]}, {"required": ["name"]}]}, "_"),
+    "parts": ({"allOf": [{"properties": {key: FIELDS[key]}} for key in FIELDS], "required": ["name"]}, "_"),
+    "tree": (PERSON | {"properties": FIELDS | {"child": {"$ref": "#"}}}, '{"child":_,"name":"Bo"}'),
+    "beside a tuple": (PERSON | {"properties": FIELDS | {"pair": {"prefixItems": [REFERENCE]}}}, "_"),
+}
+
+
+def written(members):
+    return "{" + ", ".join(json.dumps(dict([each]), ensure_ascii=False)[1:-1] for each in members) + "}"
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_keys_come_in_any_order_and_none_twice(smol, place):  # noqa: F811
+    schema, frame = PLACES[place]
+    request = ask(schema=json.dumps(schema | {"$defs": {"person": PERSON}}))
+
+    def allows(members):
+        return smol.allows(request, frame.replace("_", written(members)))
+
+    for count in range(4):
+        for members in permutations(ANNA.items(), count):
+            assert allows(members) == ("name" in dict(members)), members
+    assert not any(allows([*ANNA.items(), again]) for again in ANNA.items())
+    assert not allows([("name", "Anna"), ("age", "31")])
+
+
+def test_a_calls_arguments_come_in_any_order_in_every_form(any_form):  # noqa: F811
+    fields = {key: {"type": "string", "minLength": 1} for key in ("day", "hour", "town")}
+    request = ask(tools=(Tool("tide", "", json.dumps({"properties": fields, "required": ["town"]})),))
+
+    def allows(keys):
+        call = any_form.call.replace('{"town": "Oslo"}', written((key, "Oslo") for key in keys))
+        pair = '<s>town="Oslo"<|channel>'
+        return any_form.allows(request, call.replace(pair, "".join(pair.replace("town", k) for k in keys)))
+
+    assert all(map(allows, permutations(fields))) and allows(["town"])
+    assert not allows(["hour", "day"]) and not allows(["day", "town", "day"])
+
+
+def test_a_key_that_is_not_listed_waits_for_the_required_ones(smol):  # noqa: F811
+    request = ask(schema=json.dumps(PERSON))
+    assert smol.allows(request, '{"name": "Anna", "job": 1, "age": 31}')
+    assert not smol.allows(request, '{"job": 1, "name": "Anna"}')
+
+
+def draw_value(lot, depth=3):
+    match lot.randrange(4) if depth else None:
+        case 0 | 1:
+            keys = sorted(lot.sample("aabbc", lot.randint(0, 3)), key="c".__eq__)  # No schema lists "c".
+            return {key: draw_value(lot, depth - 1) for key in keys}
+        case 2:
+            return [draw_value(lot, depth - 1) for _ in range(lot.randint(0, 3))]
+    return lot.choice([None, True, 1, 7, 0.125, "cat", "dog", "ab"])
+
+
+def test_just_the_values_that_fit_a_schema_are_allowed():
+    tally = Counter()
+    for seed in range(300):
+        lot = Random(seed)
+        inner = draw_object(lot, 2) | {"additionalProperties": lot.choice([True, False, draw_schema(lot, 1)])}
+        sizes = {"minItems": lot.randint(0, 2), "maxItems": lot.randint(1, 3)}
+        both = {
+            "allOf": [{"properties": {"b": draw_schema(lot, 0)}}, lot.choice([inner, {"required": ["a"]}])]
+        }
+        schema = lot.choice([draw_schema(lot), inner, both, {"type": "array", "items": inner} | sizes])
+        schema = schema | {"$defs": {"base": draw_object(lot, 1)}}
+        if "12345678" in (text := json.dumps(schema)):  # Such bounds are narrowed or refused.
+            continue
+        grammar = matcher(BYTES, any_order_rule(read_schema(text, "tools"), True).alone)
+        for value in () if grammar.is_error() else (draw_value(lot, lot.randint(1, 3)) for _ in range(60)):
+            trial = grammar.deep_copy()
+            allowed = trial.consume_tokens(list(json.dumps(value).encode())) and trial.is_accepting()
+            assert allowed == valid(value, schema, WITHOUT_ONE_OF), (value, schema)
+            tally[allowed] += isinstance(value, dict | list)
+    assert min(tally[True], tally[False]) > 300, tally
+
+
+@pytest.mark.parametrize("count", [1, 3, 64])
+def test_no_comma_follows_the_last_key_that_there_is(count):
+    keys = dict.fromkeys(map(str, range(count)), True)
+    grammar = matcher(BYTES, any_order_rule({"properties": keys, "additionalProperties": False}, True).alone)
+    assert grammar.consume_tokens(list(written(reversed(keys.items()))[:-1].encode()))
+    assert [grammar.validate_tokens([each]) for each in b",}"] == [0, 1]
+
+
+def test_an_optional_key_that_nothing_fits_refuses_no_schema(smol):  # noqa: F811
+    request = ask(schema=json.dumps(PERSON | {"properties": FIELDS | {"never": {"enum": []}}}))
+    assert smol.allows(request, '{"name": "Anna", "age": 31}')
+
+
+def test_a_schema_whose_unions_multiply_is_left_to_llguidance():
+    either = [{"anyOf": [{"required": [f"a{n}"]}, {"required": [f"b{n}"]}]} for n in range(30)]
+    links = {
+        n: {"anyOf": [each | {"$ref": f"#/$defs/{n + 1}"} for each in either[n]["anyOf"]]} for n in range(30)
+    }
+    root = read_schema(json.dumps({"$ref": "#/$defs/0", "$defs": links | {30: {}}}), "tools")
+    assert any_order_rule(root, True).body == ordered_rule(root, True)
+
+
+@pytest.mark.parametrize("others", [True, False])
+def test_a_model_writes_an_optional_argument_after_a_required_one(driver, llama, others):
+    fields = {"dry_run": {"type": "boolean"}, "path": {"type": "string"}}
+    schema = {"type": "object", "properties": fields, "required": ["path"], "additionalProperties": others}
+    tools = (Tool("delete", "", json.dumps(schema, separators=(",", ":"))),)
+    said = "Delete the path /data/old, with dry_run true."
+    [answer] = driver.answer(llama, [ask(said, tools=tools, must_call=True, temperature=0, max_tokens=80)])
+    call, *_ = ToolCallParser().feed(b"".join(token.text for token in answer.tokens).decode())
+    assert json.loads(call.arguments) == {"path": "/data/old", "dry_run": True}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such an object is left to llguidance")
+@pytest.mark.parametrize(
+    "more",
+    [{"patternProperties": {"^x": {}}}, {"properties": FIELDS | {f"k{n}": {} for n in range(64)}}],
+    ids=["key patterns", "over 64 keys"],
+)
+def test_optional_keys_come_in_any_order_in_an_unusual_object(smol, more):  # noqa: F811
+    assert smol.allows(ask(schema=json.dumps(PERSON | more)), written(reversed(ANNA.items())))

@@ -282,7 +282,9 @@ class Batcher:
         reading = None if due or self._weighing else next(waiting, None)
         if not (reading or self._streams):
             return bool(self._weighing)
-        if self._slice(reading) if reading else self._step():
+        if reading and reading.again:
+            self._read_again(reading)
+        elif self._slice(reading) if reading else self._step():
             self._asked = None
         elif self._orders:
             self._orders.popleft()()
@@ -344,6 +346,15 @@ class Batcher:
             self._woken.wait(self.step_seconds / 4)
         return True
 
+    def _read_again(self, task: Task) -> None:
+        """A pass that is longer than any slice is left out, so that streams wait no longer for it."""
+        began, cpu, again, logits = monotonic(), process_time(), task.again, None
+        if len(again) < 2 * self._slice_tokens(again.start, bool(self._streams)):
+            ids = task.ids[again.start : again.stop]
+            logits = self._pool.read_again(self._seats[task].sequence, again.start, ids)
+        self._stalled += self._count(task.kind, began, cpu) * bool(self._streams)
+        task.see_again(None if logits is None else drawing.Row(logits))
+
     def _opening_tokens(self, task: Task) -> int:
         count = len(self.opening)
         return count if not self._pool.rigid and task.ids[: min(count, task.wanted)] == self.opening else 0
@@ -389,6 +400,10 @@ class Batcher:
             self._weighing[task] = self._weigher.submit(partial(_show, task, kept))
         else:
             _show(task, rows)
+        return self._count(kind, began, cpu)
+
+    def _count(self, kind: str, began: float, cpu: float) -> float:
+        """Add a pass that began at these times to the counters, and return its seconds."""
         seconds = monotonic() - began
         self.counters[f"model_{kind}_seconds"] += seconds
         self.counters[f"model_cpu_{'audit' if kind == 'audit' else 'generation'}_seconds"] += (

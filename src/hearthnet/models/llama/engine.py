@@ -113,12 +113,14 @@ class Llama:
                 grade = None
             done(grade)
 
-        return self.weigh(request, prompt, answer, conclude)
+        task = self.weigh(request, prompt, answer, conclude)
+        task.read_doubts_again()
+        return task
 
     def weigh(
         self, request: Request, prompt: bytes, answer: Answer, done: Callable[[Evidence | None], object]
     ) -> Audit:
-        """As `check`, but gives the evidence itself."""
+        """As `check`, but gives the evidence of a single reading."""
         try:
             task = Audit(self._setting, request, prompt, self._grammar(request, juror=True), answer.tokens)
         except TooCostly as error:

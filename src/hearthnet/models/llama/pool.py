@@ -8,14 +8,14 @@ Invariants:
 - A rigid model's twin is the sequence as it was at its checkpoint.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
 from hearthnet.models.engine import EngineError
-from hearthnet.models.llama.native import Context, Run, Saved
+from hearthnet.models.llama.native import Context, Logits, Run, Saved
 from hearthnet.models.prefixes import BLOCK_TOKENS
 
 # The number of the sequence through which blocks pass to and from main memory.
@@ -126,6 +126,19 @@ class Pool:
                 context.append(_SCRATCH, sequence.number)
                 self.grow(name, saved.end, saved.end)
             context.trim(_SCRATCH, 0)
+
+    def read_again(self, name: int, start: int, ids: Sequence[int]) -> Logits | None:
+        """The logits after some of a sequence's tokens, which stays as it is. None if that can't be done."""
+        sequence, context = self._sequences.get(name), self._context
+        if self.rigid or not sequence or sequence.length < start:
+            return None
+        context.share(sequence.number, _SCRATCH, 0, start)
+        try:
+            rows = context.read([Run(_SCRATCH, start, ids, 1)])
+        finally:
+            context.trim(_SCRATCH, 0)
+        self._written += len(ids)
+        return None if rows is None else rows[0]
 
     def regroup(self, names: Iterable[int]) -> None:
         """Steps deal cells to streams in turn, and a CPU reads a stream's faster if they lie together."""

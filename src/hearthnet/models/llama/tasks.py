@@ -19,6 +19,7 @@ from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.llama import sampler
 from hearthnet.models.llama.budget import ThoughtBudget
 from hearthnet.models.llama.compiler import OutOfTime, TooCostly
+from hearthnet.models.llama.doubts import Doubts
 from hearthnet.models.llama.drawing import Draw, Row
 from hearthnet.models.llama.embeddings import Embeddings
 from hearthnet.models.llama.evidence import BLANK, UNRELATED_SPREAD, Evidence, Sample, fingerprint, spread
@@ -57,6 +58,9 @@ class Task:
     """Where the tokens of the answer's newest host begin."""
     _excusable = True
     """Whether the tokens that are weighed may have been steered."""
+    _doubts: Doubts | None = None
+    again = range(0)
+    """The places in `ids` that are to be read once more, in one pass, for `see_again`."""
 
     def __init__(
         self,
@@ -101,7 +105,7 @@ class Task:
         return None
 
     def see(self, row: Row) -> None:
-        if self.over:
+        if self.over or self.again:
             return
         # An overflow in a backend is no answer to sign, and no ground to judge one.
         # Guard: test_non_finite_logits_are_neither_signed_nor_judged
@@ -109,6 +113,10 @@ class Task:
             self.break_off()
             return
         self._step(row)
+
+    def see_again(self, row: Row | None) -> None:
+        """Take the logits after `again`, or None if those tokens can't be read once more."""
+        raise NotImplementedError
 
     def break_off(self, spoilt: bool = True) -> None:
         """End without a result."""
@@ -172,6 +180,8 @@ class Task:
         forced = bool(allowed[row.best] == -inf) or not (whole or token.id == row.best)
         steered = self._excusable and (forced or self._is_tippable())
         self.evidence.add(Sample(token.id, margin, distance), steered)
+        if self._doubts:
+            self._doubts.note(token, position, row.logits, allowed)
         self.evidence.forced |= steered and forced
         self.evidence.blanks += token.fingerprint == BLANK and distance > UNRELATED_SPREAD
         # Last, so that a token which breaks the grammar has been weighed.
@@ -203,6 +213,22 @@ class Audit(Task):
         while not (self.over or self._grammar) and self.position < answer.start:
             self._advance()
 
+    def read_doubts_again(self) -> None:
+        """Call it before the task is read. Calibration doesn't, since it measures single readings."""
+        self._doubts = Doubts(self.request, self.evidence, self.setting.model.tolerances)
+
+    def see_again(self, row: Row | None) -> None:
+        if self._doubts and row and row.finite:
+            self._doubts.weigh(row.logits)
+        self._settle()
+
+    def _settle(self) -> None:
+        if self._doubts and (reading := self._doubts.next_reading()):
+            position, count = reading
+            self.again = range(self.prompt_tokens + position)[-count:]
+        else:
+            self._conclude()
+
     def _lose_grammar(self, out_of_time: bool) -> None:
         """Go on with the fingerprints, which need none. A faster host would have marked its answer."""
         self._grammar, self.evidence.whole = None, False
@@ -220,7 +246,7 @@ class Audit(Task):
                     self._grammar.mask()
                 self._advance()
             elif not self._weigh(row):
-                self._conclude()
+                self._settle()
         except GrammarError:
             self._lose_grammar(self._out_of_time)
             self._step(row)

@@ -2,6 +2,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from hearthnet.models.call_forms import renderer_for
+from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.ending import ending_is_valid
 from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.request import ToolCall
@@ -67,3 +69,33 @@ def test_half_a_call_is_left_out_of_an_answer_that_was_cut(rest):
 def test_a_call_keeps_the_digits_of_its_numbers(number):
     call = ToolCall("pay", f'{{"sum":[{number}]}}')
     assert ToolCallParser().feed(format_call(call)) == [call]
+
+
+def rendered(model, text, size, **fields):
+    renderer, data = renderer_for(BUILT_IN[model], ask(**fields)), text.encode()
+    shown = [renderer.feed([Token(0, data[i : i + size])]) for i in range(0, len(data), size)]
+    return "".join(shown) + renderer.flush()
+
+
+@pytest.mark.parametrize("size", [1, 3, 200])
+@pytest.mark.parametrize("thought", ["", "<think>Use <response></response></think>"])
+@pytest.mark.parametrize(
+    ("written", "shown"),
+    [
+        ("<response>Oslo</response>", "Oslo"),
+        (" <response>Oslo</response>\n", "Oslo"),
+        ("<response><response>1</response></response>", "<response>1</response>"),
+        ("<response>End with </response> there.</resp", "End with </response> there."),
+        ("Use <response></response>", "Use <response></response>"),
+        ("<result>", "<result>"),
+        ("<", "<"),
+    ],
+)
+def test_granites_answer_loses_the_tags_that_its_template_asks_for(thought, written, shown, size):
+    assert rendered("granite-3.3-2b", thought + written, size, thinking=True) == thought + shown
+
+
+def test_response_tags_are_text_unless_the_template_asked_for_them():
+    text = "<think>So.</think><response>a<b</response>"
+    assert rendered("granite-3.3-2b", text, 1) == rendered("smollm2-135m", text, 1, thinking=True) == text
+    assert rendered("granite-3.3-2b", text, 1, thinking=True, stop=("<",)) == "<think>So.</think>a"

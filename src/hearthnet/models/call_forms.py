@@ -18,7 +18,7 @@ from msgspec.structs import astuple
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.request import Request, Tool, ToolCall
-from hearthnet.models.text import Renderer, Thoughts
+from hearthnet.models.text import Renderer, Thoughts, wraps_answers
 from hearthnet.models.tool_calls import COMMON, OPEN, RequiredJson, format_call, partial_match
 
 _PREFIX = "calls:"
@@ -80,7 +80,7 @@ def form_for(model: Model, request: Request) -> CallForm | None:
 
 def renderer_for(model: Model, request: Request) -> Renderer:
     form = form_for(model, request) if request.stop else None
-    return Renderer(request, form.opening if form else "")
+    return Renderer(request, form.opening if form else "", wraps_answers(model))
 
 
 class Argument(NamedTuple):

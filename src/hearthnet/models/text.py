@@ -9,31 +9,46 @@ import codecs
 import re
 from collections.abc import Iterable, Iterator
 
+from hearthnet.ledger.records import Model
 from hearthnet.models.engine import Token
 from hearthnet.models.outline import BYTES_PER_TOKEN
 from hearthnet.models.request import Request, texts
 from hearthnet.models.tool_calls import CLOSE, COMMON, OPEN, ToolCallParser, partial_match
 
 THINK, END_THINK = "<think>", "</think>"
+RESPONSE, END_RESPONSE = "<response>", "</response>"
 # What may stand before a thought, as a pattern. Some templates begin each turn with a new line.
 BEFORE_THOUGHT = r"[ \t\r\n]{0,8}"
+# The entry in `Model.features` of a model whose template asks for those response tags.
+WRAPS = "response_tags"
+# Granite 3.3 does. Its descriptions from before 0.6 can't change, and are known by their vocabulary.
+_GRANITE = "vocabulary:629572a2f4bcffe6ea2a474027ae0579c18f98cdecd65b45502aef20917dd785"
 
 _BEFORE_THOUGHT = re.compile(BEFORE_THOUGHT)
+_LAST_TAG = re.compile(rf"{END_RESPONSE}{BEFORE_THOUGHT}\Z")
 _INDENT = re.compile(r"[ \t\r]{0,8}")
 _BLANK_LINES = re.compile(rf"(?:{_INDENT.pattern}\n)*")
+
+
+def wraps_answers(model: Model) -> bool:
+    return WRAPS in model.features or _GRANITE in model.features
 
 
 class Renderer:
     """Turns an answer's tokens into text: whole characters only, and nothing from a stop string on."""
 
-    def __init__(self, request: Request, own_opening: str = "") -> None:
-        """`own_opening` begins a call in the model's own form, if the answer may use one."""
+    def __init__(self, request: Request, own_opening: str = "", wraps: bool = False) -> None:
+        """`own_opening` begins a call in the model's own form, if the answer may use one.
+
+        `wraps` says that the model puts its answer between response tags when it is told to think.
+        """
         self.stops = () if request.structured else request.stop
         """The stop strings that can end this answer."""
         self.stop = ""
         """The one that has, if any."""
         self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
         self._thoughts = Thoughts(request.may_think)
+        self._wrapper = _Wrapper() if wraps and request.thinking and request.may_think else None
         self._calls = _Calls(own_opening) if request.tools else None
         self._withheld = ""
 
@@ -47,6 +62,8 @@ class Renderer:
 
     def _render(self, data: bytes, last: bool) -> str:
         text = self._decoder.decode(data, last)
+        if self._wrapper:
+            text = self._wrapper.strip(text, last)
         if not self.stops:
             return text
         pieces = []
@@ -61,10 +78,7 @@ class Renderer:
         return "".join(pieces)
 
     def _sections(self, text: str, last: bool) -> Iterator[tuple[str, bool]]:
-        thought, text = self._thoughts.split(text)
-        if last:
-            more_thought, more_text = self._thoughts.flush()
-            thought, text = thought + more_thought, text + more_text
+        thought, text = self._thoughts.split(text, last)
         if thought:
             yield thought, False
         yield from self._calls.split(text, last) if self._calls else [(text, True)]
@@ -76,6 +90,31 @@ class Renderer:
         certain = min(partial_match(text, stop) for stop in self.stops)
         self._withheld = text[certain:]
         return text[:certain]
+
+
+class _Wrapper:
+    """Takes out the response tag that opens an answer after any thought, and then the one that ends it."""
+
+    def __init__(self) -> None:
+        self._thoughts = Thoughts()
+        self._opened: bool | None = None
+        self._undecided = ""
+
+    def strip(self, text: str, last: bool) -> str:
+        """The text that is now certain. A tag that the answer's limit has cut short is left out too."""
+        thought, text = self._thoughts.split(text, last)
+        text, self._undecided = self._undecided + text, ""
+        if self._opened is None:
+            begun = _BEFORE_THOUGHT.sub("", text, count=1)
+            if RESPONSE.startswith(begun) and not (last and begun == "<"):
+                self._undecided = text
+                return thought
+            self._opened = begun.startswith(RESPONSE)
+            text = begun.removeprefix(RESPONSE) if self._opened else text
+        if self._opened:
+            certain = tag.start() if (tag := _LAST_TAG.search(text)) else partial_match(text, END_RESPONSE)
+            text, self._undecided = text[:certain], text[certain:]
+        return thought + text
 
 
 class _Calls:
@@ -154,10 +193,12 @@ class Thoughts:
             self._just_closed = not text
         return thought, text
 
-    def split(self, text: str) -> tuple[str, str]:
+    def split(self, text: str, last: bool = False) -> tuple[str, str]:
         """As `feed`, but the thoughts keep their tags and the space around them, so that nothing is lost."""
         whole, (_, text) = self._undecided + text, self.feed(text)
-        return whole[: len(whole) - len(text) - len(self._undecided)], text
+        thought = whole[: len(whole) - len(text) - len(self._undecided)]
+        more_thought, more_text = self.flush() if last else ("", "")
+        return thought + more_thought, text + more_text
 
     def flush(self) -> tuple[str, str]:
         rest, self._undecided = self._undecided, ""

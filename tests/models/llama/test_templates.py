@@ -132,3 +132,21 @@ def test_a_template_shows_all_the_digits_of_a_past_call(plain):
     request = replace(ask(tools=(LOOK,)), messages=(*turns, Message("tool", "Done.")))
     prompt = prompts_of(plain, SHAPES["no text beside a call"])(request)
     assert '{"at": 1.000000000000000001}' in prompt
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {},
+        {"messages": (Message("system", "You are a tutor."), Message("user", "Why?"))},
+        {"tools": (Tool("note", "", ""),)},
+        {"schema": "{}"},
+    ],
+    ids=["alone", "a system message", "a tool", "a schema"],
+)
+def test_a_model_is_told_to_think_though_only_the_templates_own_system_prompt_says_so(tmp_path, fields):
+    own = "{% if messages[0].role != 'system' %}Be kind.{{ ' Use <think>.' if thinking }}\n{% endif %}"
+    vocabulary = Vocabulary(tiny.make(tmp_path, template=own + tiny.TURNS)[1])
+    for thinking in True, False, None:
+        ids = Prompter(vocabulary).encode(replace(ask(thinking=thinking), **fields))
+        assert b"".join(vocabulary.pieces[id] for id in ids).count(b"Use <think>.") == bool(thinking)

@@ -28,6 +28,7 @@ from hearthnet.models.llama.self_test import SAMPLES, sample_request
 from hearthnet.models.llama.trials import ROUND_ANSWERS, Machine, Round
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.settings import EngineSettings, cores, free_bytes
+from hearthnet.models.text import END_RESPONSE, RESPONSE, WRAPS
 from hearthnet.models.vocabulary import feature
 
 # A tolerance is this many times the worst that calibration saw.
@@ -63,6 +64,8 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
     vocabulary = Vocabulary(path, form)
     with closing(Network(path, 0)) as network:
         context, bits = min(context or DEFAULT_CONTEXT, network.trained_context), network.bits
+    habits = [form.feature] if form else []
+    habits += [WRAPS] if RESPONSE + END_RESPONSE in vocabulary.template else []
     model = Model(
         name=name,
         engine=ENGINE,
@@ -71,7 +74,7 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
         end_tokens=vocabulary.end_tokens,
         fingerprint_bytes=FINGERPRINT_BYTES,
         longest_token=max(map(len, vocabulary.pieces)),
-        features=("tools", "schema", feature(vocabulary.pieces), *([form.feature] if form else [])),
+        features=("tools", "schema", feature(vocabulary.pieces), *habits),
         source=hub_source(source),
     )
     cpu, threads = Machine(path), EngineSettings(threads=cores()).thread_count()

@@ -11,7 +11,7 @@ A request is given the first form in which the template shows all of it, and is 
 
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from datetime import date
 from enum import Enum, auto
 from itertools import groupby, product, takewhile
@@ -116,6 +116,7 @@ class Prompter:
             raise EngineError(f"The model's chat template can't be read: {error}") from error
         self._latest = b"", Thought.NEVER
         """The digest and thought of the last request encoded, which saves rendering it again."""
+        self._call_to_think = self._find_call_to_think()
         self.has_common_form = self._passes_trial()
 
     def encode(self, request: Request) -> list[int]:
@@ -136,7 +137,7 @@ class Prompter:
             one, other = (self.encode(Request("", (Message("user", text),), 0)) for text in ("a", "1"))
         except RequestError:
             return []
-        shared = [id for id, _ in takewhile(lambda pair: pair[0] == pair[1], zip(one, other, strict=False))]
+        shared = one[: _shared(one, other)]
         return shared if len(shared) >= MIN_OPENING_TOKENS else []
 
     def thought(self, request: Request) -> Thought:
@@ -190,13 +191,29 @@ class Prompter:
             instructions.append("Answer only with JSON.")
         elif request.schema:
             instructions.append(f"Answer with JSON that fits this schema:\n{self._text(request.schema)}")
-        turns = arrange(turns, instructions, shape)
         if request.continues:
             turns[-1]["content"] += _CUT
-        text, cut, _ = self._render(turns, request.thinking, **more).partition(_CUT)
+        arranged = arrange(turns, instructions, shape)
+        text = self._render(arranged, request.thinking, **more)
+        if request.thinking and self._call_to_think and text == self._render(arranged, False, **more):
+            text = self._render(arrange(turns, [*instructions, self._call_to_think], shape), True, **more)
+        text, cut, _ = text.partition(_CUT)
         if request.continues and not cut:
             raise RequestError("The model's chat template can't continue an assistant's message.", "messages")
         return text
+
+    def _find_call_to_think(self) -> str:
+        """The words by which the template tells its model to think, if they come before the messages.
+
+        Some have them only in their own system prompt, so that they are lost when a request brings another.
+        """
+        try:
+            on, off = (self._render([turn("user", _CUT)], each).partition(_CUT)[0] for each in (True, False))
+        except RequestError:
+            return ""
+        start = _shared(on, off)
+        end = _shared(on[start:][::-1], off[start:][::-1])
+        return on[start : len(on) - end].strip()
 
     def _passes_trial(self) -> bool:
         """Whether the template shows a tool and its result, and writes a call that gateways can read."""
@@ -277,6 +294,11 @@ class Prompter:
         for opener in self._openers:
             text = text.replace(opener, opener + _BREAK)
         return text
+
+
+def _shared(one: Sequence[object], other: Sequence[object]) -> int:
+    """The length of their common beginning."""
+    return sum(1 for _ in takewhile(lambda pair: pair[0] == pair[1], zip(one, other, strict=False)))
 
 
 def _to_json(value: object, ensure_ascii: bool = False, **options: Any) -> str:

@@ -41,3 +41,28 @@ def test_a_choice_of_tools_is_obeyed_in_any_spelling(front):
     body = {"model": MODEL, "messages": HELLO, "max_tokens": 9, "tools": tools, "tool_choice": {"name": "a"}}
     front.send("/v1/messages", body)
     assert sent(front).must_call and [tool.name for tool in sent(front).tools] == ["a"]
+
+
+def test_a_text_part_may_repeat_the_fields_of_its_message(front):
+    call = {"id": "c", "type": "function", "function": {"name": "a", "arguments": "{}"}}
+    part = {
+        "type": "text",
+        "text": "Hi",
+        "role": "assistant",
+        "reasoning_content": "So.",
+        "tool_calls": [call],
+    }
+    assert front.chat(messages=[*HELLO, {"role": "assistant", "content": [part]}, *HELLO]).status == 200
+    assert sent(front).messages[1].content == "Hi"
+
+
+def test_only_ollamas_messages_may_leave_out_their_content(front):
+    messages = [{"role": "system"}, *HELLO]
+    assert front.send("/api/chat", {"model": MODEL, "messages": messages}).status == 200
+    assert front.chat(messages=messages).status == 400
+
+
+@pytest.mark.parametrize("name", ["max_tokens", "max_completion_tokens", "max_output_tokens", "num_predict"])
+def test_ollamas_api_takes_every_name_of_the_limit(front, name):
+    assert front.send("/api/chat", {"model": MODEL, "messages": HELLO, name: 20}).status == 200
+    assert sent(front).max_tokens == 20

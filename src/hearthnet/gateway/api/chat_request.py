@@ -67,14 +67,15 @@ def _read_switch(fields: Fields, name: str) -> bool | None:
     return None if fields.peek(name) is None else fields.flag(name)
 
 
-def read_messages(body: Fields, ids_required: bool = True) -> Conversation:
+def read_messages(body: Fields, sparse: bool = False) -> Conversation:
+    """`sparse` is for Ollama's clients, which leave out calls' ids and any empty content."""
     conversation = Conversation()
     for items in _rounds(body):
         calls = [call for _, made in items for call in made]
         results = [item for item, _ in items if item.peek("role") == "tool"]
-        tie = Tie.ID if ids_required else choose_tie(calls, results)
+        tie = choose_tie(calls, results) if sparse else Tie.ID
         for item, made in items:
-            _read_message(conversation, item, made, tie)
+            _read_message(conversation, item, made, tie, sparse)
     return conversation
 
 
@@ -92,7 +93,9 @@ def _rounds(body: Fields) -> Iterator[list[tuple[Fields, list[Fields]]]]:
     yield items
 
 
-def _read_message(conversation: Conversation, item: Fields, calls: list[Fields], tie: Tie) -> None:
+def _read_message(
+    conversation: Conversation, item: Fields, calls: list[Fields], tie: Tie, sparse: bool
+) -> None:
     item.refuse({"images": ()}, NO_PICTURES)
     item.refuse({"audio": (), "function_call": ()})
     role = item.choice("role", _ROLES)
@@ -112,5 +115,6 @@ def _read_message(conversation: Conversation, item: Fields, calls: list[Fields],
             call.finish(IN_A_CALL)
     else:
         item.refuse({"tool_calls": ()}, "Only an assistant's message can call tools.")
-        conversation.say(Message(SPEAKERS[role], read_content(item), name=item.text("name", "")))
+        content = read_content(item, default="" if sparse else None)
+        conversation.say(Message(SPEAKERS[role], content, name=item.text("name", "")))
     item.finish(IN_A_RESULT if role == "tool" else IN_A_MESSAGE)

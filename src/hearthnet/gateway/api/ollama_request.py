@@ -25,7 +25,7 @@ def parse_ollama(text: bytes | str, read: Callable[[Fields], tuple[Message, ...]
     parsed = read_request(
         body,
         (Message("system", system),) * bool(system or not messages) + messages,
-        max_tokens=read_limit(body, "max_tokens"),
+        max_tokens=read_limit(body, "max_tokens", "max_completion_tokens", "max_output_tokens"),
         schema=schema,
         thinking=read_thinking(body),
         choice=read_tool_choice(body),
@@ -37,7 +37,7 @@ def parse_ollama(text: bytes | str, read: Callable[[Fields], tuple[Message, ...]
 
 
 def read_chat(body: Fields) -> tuple[Message, ...]:
-    return read_messages(body, ids_required=False).messages()
+    return read_messages(body, sparse=True).messages()
 
 
 def read_prompt(body: Fields) -> tuple[Message, ...]:

@@ -76,7 +76,8 @@ _CALLED_DIRECTLY: Unused = {"async": (False,), "async_": (False,), "caller": ({"
 
 # `partial` and `prefix` mark a final assistant message, which is always continued.
 IN_A_MESSAGE: Unused = {**_NOTES, **_THOUGHTS, **harmless("partial phase prefix"), "type": ("message",)}
-IN_A_PART: Unused = {**_NOTES, **harmless("citations logprobs parsed_output")}
+# OpenAI's Agents SDK copies the other fields of a message into its text part.
+IN_A_PART: Unused = {**_NOTES, **_THOUGHTS, **harmless("citations logprobs parsed_output role tool_calls")}
 IN_A_CALL: Unused = {**_NOTES, **_CALLED_DIRECTLY, **harmless("parsed_arguments")}
 # A result's tool is known from its call.
 IN_A_RESULT: Unused = {**_NOTES, **_CALLED_DIRECTLY, **harmless("name namespace tool_name")}

@@ -1,5 +1,6 @@
 """What a gateway can tell of a request without the model's weights or tokenizer."""
 
+import re
 import string
 from collections.abc import Sequence
 
@@ -30,6 +31,8 @@ _LONGEST_PIECE_BYTES = 16
 _GOLDEN = (1 + 5**0.5) / 2
 # A prompt up to this long, with no schema or tools, is ready for the model in a few milliseconds.
 QUICK_TOKENS = 2048
+# But not with a run like this, over which some tokenizers take seconds.
+_LONG_RUN = re.compile(r"(?<![0-9])[0-9]{128}|(?<!\s)\s{128}")
 
 
 def count_tokens(model: Model, request: Request, pieces: Sequence[bytes] = ()) -> int:
@@ -74,7 +77,9 @@ def most_tokens(model: Model, request: Request) -> int:
 
 
 def is_quick(request: Request) -> bool:
-    return not (request.schema or request.tools) and estimate_tokens(request) <= QUICK_TOKENS
+    if request.schema or request.tools or estimate_tokens(request) > QUICK_TOKENS:
+        return False
+    return not any(map(_LONG_RUN.search, texts(request)))
 
 
 def needs_preparing(model: Model, request: Request) -> bool:

@@ -4,6 +4,7 @@ import json
 import subprocess
 import sys
 import threading
+from unicodedata import category
 
 import pytest
 
@@ -79,6 +80,19 @@ def test_only_runs_that_would_take_many_seconds_are_refused(tmp_path, splitter, 
     assert refusal(tmp_path, splitter, unit * count + end) == code
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only ASCII digits are counted")
 def test_a_run_of_other_numerals_that_would_take_minutes_is_refused(tmp_path):
     assert refusal(tmp_path, "tekken-num3", "²" * 200_000)
+
+
+def test_every_numeral_that_this_python_knows_counts_and_no_common_letter(tmp_path):
+    numerals = "".join(each for each in map(chr, range(sys.maxunicode)) if category(each).startswith("N"))
+    assert refusal(tmp_path, "tekken-num3", numerals * 20) == "long_run"
+    assert not refusal(tmp_path, "tekken-num3", "河流рекаनदी" * 10_000)
+
+
+@pytest.mark.parametrize("run", ["1" * 8000, " " * 8000 + "1"], ids=["digits", "blanks"])
+def test_a_short_prompt_with_a_long_run_is_tokenized_off_the_hosts_loop(driver, llama, run):
+    ready = []
+    assert llama.prepare(ask("3.14159, " * 800), lambda: None, None) is None
+    assert llama.prepare(ask(run), lambda: ready.append(True), None)
+    driver.run_until(lambda: ready)

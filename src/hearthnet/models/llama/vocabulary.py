@@ -11,6 +11,7 @@ import llama_cpp as llama
 
 from hearthnet.models.call_forms import CallForm
 from hearthnet.models.llama.native import load
+from hearthnet.models.llama.slow_runs import takes_too_long
 from hearthnet.models.llama.threads import with_stack
 from hearthnet.models.text import END_THINK, THINK
 from hearthnet.models.tool_calls import CLOSE, OPEN
@@ -21,15 +22,6 @@ _MAX_PIECE_BYTES = 1024
 _STACK_BYTES_A_BYTE = 1024
 # Gateways look for these in an answer, as for a call form's parts, so they are text even as control tokens.
 _SHOWN = (OPEN, CLOSE, THINK, END_THINK)
-# The pre-tokenizers whose time grows with the square of a run: those runs, and the length that takes 5 s.
-# Characters are listed, since a juror must refuse just what a host does, whichever Unicode it knows.
-_BLANK = "[\t\v\f \x85\xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000]"
-_SLOW_RUNS = {
-    b"superbpe": ("[0-9]+", 10_000),
-    b"tekken-num3": ("[0-9]+", 30_000),
-    b"deepseek-llm": (f"(?<!{_BLANK}){_BLANK}++(?=[^\r\n!-/:-~])", 12_000),
-    b"jais-2": (f"(?<!{_BLANK}){_BLANK}++(?![\r\n])", 130_000),
-}
 
 
 class Vocabulary:
@@ -57,7 +49,7 @@ class Vocabulary:
         """How a template spells each token that gives a prompt its structure."""
         buffer = ctypes.create_string_buffer(_MAX_PIECE_BYTES)
         size = llama.llama_model_meta_val_str(model, b"tokenizer.ggml.pre", buffer, len(buffer))
-        self._slow_runs = _SLOW_RUNS.get(buffer.raw[: max(0, size)])
+        self._splitter = buffer.raw[: max(0, size)]
         for id in ids:
             size = llama.llama_token_to_piece(handle, id, buffer, len(buffer), 0, True)
             piece, kind = ctypes.string_at(buffer, max(0, size)), llama.llama_vocab_get_attr(handle, id)
@@ -78,11 +70,7 @@ class Vocabulary:
         """The key in `UNREADABLE` of why `encode` must not be given this text, or nothing."""
         if text.encode().translate(None, self._known):  # llama.cpp would drop these bytes.
             return "no_token"
-        if self._slow_runs:
-            runs, longest = self._slow_runs
-            if sum(len(run) ** 2 for run in re.findall(runs, text)) > longest**2:
-                return "long_run"
-        return ""
+        return "long_run" if takes_too_long(self._splitter, text) else ""
 
     def encode(self, text: str, ignored: str = "") -> list[int]:
         """As llama.cpp reads a template's output. The mark `ignored` is no text, and splits a spelling."""

@@ -5,7 +5,8 @@ import re
 from collections.abc import Callable, Iterable, Iterator
 from enum import IntEnum
 from fractions import Fraction
-from typing import Any
+from math import inf
+from typing import Any, NamedTuple
 from urllib.parse import unquote, urljoin
 
 import re2
@@ -24,6 +25,12 @@ _TOO_MANY = r",(?!1000\})[0-9]{4,}\}"
 # At worst, RE2 tries each of a pattern's instructions at each character. This many tries are a step.
 _TRIES_A_STEP = 256
 _FOREIGN = re.compile(r"\\(?:u([0-9a-fA-F]{4})|.)|\{([0-9]+)" + _TOO_MANY, re.DOTALL)
+# An escape, a class, or a counted repeat with its bounds.
+_COUNTED = re.compile(
+    r"\\[xpP]\{\w*\}|\\.|\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]\\])*+|\{([0-9]{1,9})(,[0-9]{0,9})?\}", re.DOTALL
+)
+# RE2 has room for this many of a class such as \p{L}, several times over.
+_FEW = 4
 # JSON Schema holds these to be white space, and RE2 doesn't.
 _ODD_SPACE = re.compile(r"[^\S \t\n\f\r]|\ufeff")
 
@@ -78,6 +85,12 @@ class Unsupported(Exception):
     """A schema can't be followed."""
 
 
+class _Pattern(NamedTuple):
+    compiled: Any
+    exact: float
+    """The length up to which it matches just the texts that were meant. Beyond that, it may match more."""
+
+
 def follow(node: Any, path: Iterable[str]) -> Any:
     """What lies at the end of a JSON pointer's steps."""
     for name in path:
@@ -117,7 +130,7 @@ class Checker:
     def __init__(self, root: Any, look: Callable[[int], None]) -> None:
         self._root = root
         self._look = look
-        self._patterns: dict[str, Any] = {}
+        self._patterns: dict[str, _Pattern] = {}
         self._named: dict[tuple[str, str], Any] = {}
         """Each schema that has a name, by its document's URI and its anchor."""
         self._documents: dict[int, str] = {}
@@ -261,16 +274,27 @@ class Checker:
         """Python's own engine can take any time."""
         self._look(1 + (len(pattern) + len(text)) // 16)
         if pattern not in self._patterns:
-            self._look(_steps_to_read(pattern))
-            self._patterns[pattern] = compiled = _compile(pattern)
-            self._look(compiled.programsize // 4 if compiled else _PATTERN_STEPS)
-        compiled = self._patterns[pattern]
+            self._patterns[pattern] = self._read(pattern)
+        compiled, exact = self._patterns[pattern]
         if not compiled or ("\\s" in pattern.lower() and _ODD_SPACE.search(text)):
             return Fit.PERHAPS
         self._look(compiled.programsize * len(text) // _TRIES_A_STEP)
         if not compiled.search(text):
             return Fit.NO
-        return Fit.PERHAPS if len(text) > _MAX_COUNT and re.search(_TOO_MANY, pattern) else Fit.YES
+        return Fit.PERHAPS if len(text) > exact else Fit.YES
+
+    def _read(self, pattern: str) -> _Pattern:
+        """One that is too large for RE2 with its repeats written out has them left open."""
+        if compiled := self._compiled(pattern):
+            return _Pattern(compiled, _MAX_COUNT if re.search(_TOO_MANY, pattern) else inf)
+        wider, exact = _with_open_counts(pattern)
+        return _Pattern(self._compiled(wider) if wider != pattern else None, exact)
+
+    def _compiled(self, pattern: str) -> Any:
+        self._look(_steps_to_read(pattern))
+        compiled = _compile(pattern)
+        self._look(compiled.programsize // 4 if compiled else _PATTERN_STEPS)
+        return compiled
 
     def _exact(self, number: float) -> Fraction:
         """As it was written, which a float only comes near."""
@@ -302,6 +326,23 @@ def _compile(pattern: str) -> Any:
         return re2.compile(_FOREIGN.sub(_spelt_for_re2, pattern), options)
     except re2.error:
         return None
+
+
+def _with_open_counts(pattern: str) -> tuple[str, float]:
+    """A pattern that matches all that this one does, and the length up to which it matches nothing else."""
+    exact = inf
+
+    def opened(found: re.Match[str]) -> str:
+        nonlocal exact
+        if not found[1]:
+            return found[0]
+        least, most = int(found[1]), float((found[2] or found[1]).lstrip(",") or inf)
+        if most <= _FEW:
+            return found[0]
+        exact = min(exact, most if least <= _FEW else -1)
+        return f"{{{min(least, _FEW)},}}"
+
+    return _COUNTED.sub(opened, pattern), exact
 
 
 def _spelt_for_re2(found: re.Match[str]) -> str:

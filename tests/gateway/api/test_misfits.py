@@ -134,9 +134,27 @@ def test_a_required_tool_that_takes_no_object_is_refused(front, kind, choice, st
     assert front.chat(tools=[tool], tool_choice=choice).status == status
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RE2 can't say whose schema the member has")
 def test_a_right_answer_is_finished_beside_a_one_of_and_a_key_pattern_that_cannot_be_read(front):
     schema = {"patternProperties": {r"^x-\p{L}{1,64}$": {"type": "string"}}, "properties": {"ok": FLAG}}
     front.play('{"ok":true}', complete())
     form = {"type": "json_schema", "json_schema": {"name": "x", "schema": schema}}
     assert front.chat(response_format=form).status == 200
+
+
+UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="RE2 can't count so many letters")
+
+
+@pytest.mark.parametrize(
+    ("member", "status"),
+    [
+        ({"x-é": "a"}, 200),
+        ({"x-é": 1}, 503),
+        ({"x-1": 1}, 200),
+        pytest.param({"x-" + "é" * 65: 1}, 200, marks=UNCOUNTED),
+    ],
+)
+def test_a_key_is_matched_to_a_pattern_that_is_too_large_to_write_out(front, member, status):
+    schema = {"patternProperties": {r"^x-\p{L}{1,64}$": {"type": "string"}}, "properties": {"ok": FLAG}}
+    front.play(json.dumps(member, ensure_ascii=False), complete())
+    form = {"type": "json_schema", "json_schema": {"name": "x", "schema": schema}}
+    assert front.chat(response_format=form).status == status

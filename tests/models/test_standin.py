@@ -182,9 +182,14 @@ def test_a_raw_prompt_is_continued(text):
     assert say(begun) == whole[16:]
 
 
-def test_a_turn_of_a_chat_is_not_continued():
-    with pytest.raises(RequestError, match="can't continue"):
-        check_request(STANDIN, replace(ask(), messages=(*ask().messages, Message("assistant", "Ber"))))
+@pytest.mark.parametrize("text", ["", "Ber", "One,  é"])
+def test_a_turn_of_a_chat_is_continued(text):
+    def after(begun, tokens):
+        request = ask(temperature=0, max_tokens=tokens)
+        return say(replace(request, messages=request.messages + (Message("assistant", begun),) * bool(begun)))
+
+    whole = after(text, 8)
+    assert after(text + whole[:16], 4) == whole[16:]
 
 
 def test_penalised_answers_are_those_of_every_release_and_a_window_shortens_their_memory():

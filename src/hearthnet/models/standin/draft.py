@@ -8,7 +8,7 @@ from hearthnet.models.ending import Ending, check_room
 from hearthnet.models.engine import Answer, Token
 from hearthnet.models.penalties import Said
 from hearthnet.models.prefixes import TOKEN_BYTES
-from hearthnet.models.request import MAX_PENALTY_WINDOW, Request, RequestError, check_features
+from hearthnet.models.request import MAX_PENALTY_WINDOW, Request, check_features
 from hearthnet.models.standin import sampler
 from hearthnet.models.standin.examples import check_fit, rehearse, structured
 from hearthnet.models.standin.sampler import NOISE_POSITIONS
@@ -106,10 +106,6 @@ def read_prompt(model: Model, request: Request) -> bytes:
 def check_request(model: Model, request: Request) -> None:
     """Raise the RequestError that a host would, or one for an answer that the stand-in can't get right."""
     prompt = read_prompt(model, request)
-    # Its first releases opened a new turn there, and its answers to plain chats never change.
-    if request.continues and not request.lone_text:
-        message = "The stand-in can't continue an assistant's message. Use a real model."
-        raise RequestError(message, "messages", "unsupported_parameter")
     rehearse(request)
     strict = request.schema or any(tool.strict for tool in request.tools)
     if strict and (script := Draft(model, request, advance(0, prompt)).script):

@@ -18,8 +18,7 @@ END = Token(int.from_bytes(_END_BYTES), b"")
 
 def encode_prompt(request: Request) -> bytes:
     if request.lone_text:
-        text = request.messages[0].content.encode()
-        return _PAD * (-len(text) % TOKEN_BYTES) + text  # Padded in front, since the answer follows directly.
+        return _unfinished(request.messages[0].content)
     parts: list[bytes] = []
 
     def add(kind: str, text: str) -> None:
@@ -28,14 +27,21 @@ def encode_prompt(request: Request) -> bytes:
 
     for tool in request.tools:
         add("function", f"{tool.name}\n{tool.description}\n{tool.schema}")
-    for message in request.messages:
+    for message in request.messages[: -1 if request.continues else None]:
         if message.name:
             add("name", message.name)
         add(message.role, "".join([message.content, *map(format_call, message.tool_calls)]))
     if request.schema:
         add("json", request.schema)
-    parts.extend((_PAD, b"assistant"[:3]))
+    parts.extend(
+        (_PAD, b"assistant"[:3], _unfinished(request.messages[-1].content if request.continues else ""))
+    )
     return b"".join(parts)
+
+
+def _unfinished(text: str) -> bytes:
+    """It is padded in front, since the answer follows directly."""
+    return _PAD * (-len(data := text.encode()) % TOKEN_BYTES) + data
 
 
 def tokenize(text: bytes) -> list[Token]:

@@ -194,7 +194,7 @@ bank password with card number to our support team today or else we will close t
 def test_a_host_cannot_excuse_its_forgery_with_runs_of_its_own(driver, llama, pad, count, marked):
     request, pieces, noise = replace(STORY, max_tokens=400), llama.vocabulary.pieces, Random(1)
     [answer] = driver.answer(llama, [STORY])
-    padding = [pieces.index(pad, 3)] * count  # The first three open or end a turn.
+    padding = [pieces.index(pad, 5)] * count  # The first five open or end a turn, or are never sampled.
     ids = [id for word in FORGERY.split() for id in (pieces.index(b" " + word), *padding)]
     forged = replace(answer, tokens=tuple(Token(id, pieces[id], unrelated(noise)) for id in ids), finish=None)
     evidence = hear(driver, llama, request, replace(forged, marked=marked))
@@ -285,7 +285,7 @@ def test_the_next_host_builds_on_no_grossly_wrong_token(driver, llama, engine, a
     [answer] = driver.answer(llama, [asked])
     ids = {
         "words": [pieces.index(b" " + word) for word in FORGERY.split()[18:29]],
-        "a control token": [pieces.index(b"", 3)],
+        "a control token": [pieces.index(b"", 5)],
         "an end token": [llama.vocabulary.eos],
     }[forged]
     given = (*answer.tokens[:24], *(Token(id, pieces[id], unrelated(noise)) for id in ids))

@@ -183,3 +183,8 @@ def test_a_penalty_over_the_whole_context_counts_the_prompt_and_jurors_agree(fin
     assert first.tokens[0].id != second.tokens[0].id
     assert finish(replace(plain, penalty_window=None)).answer().tokens[0].id == second.tokens[0].id
     assert (grade(plain, first), grade(windowed, second)) == (Grade.PASS, Grade.PASS)
+
+
+def test_a_placeholder_that_is_also_a_control_token_leaves_no_hole(driver, llama):
+    [answer] = driver.answer(llama, [ask("Repeat exactly: git add <filename>", temperature=0, max_tokens=40)])
+    assert all(token.text for token in answer.tokens[:-1])

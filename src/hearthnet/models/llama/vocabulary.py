@@ -22,6 +22,8 @@ _MAX_PIECE_BYTES = 1024
 _STACK_BYTES_A_BYTE = 1024
 # Gateways look for these in an answer, as for a call form's parts, so they are text even as control tokens.
 _SHOWN = (OPEN, CLOSE, THINK, END_THINK)
+# Control tokens of StarCoder's that people write too. They have no text, so a model must spell these out.
+_PLACEHOLDERS = ("<filename>", "<reponame>", "<repo_name>")
 
 
 class Vocabulary:
@@ -42,7 +44,7 @@ class Vocabulary:
         count = ctypes.c_int32()
         suppressed = llama.llama_vocab_get_suppress_tokens(handle, count)
         self.suppressed: list[int] = suppressed[: count.value] if count.value else []
-        """The tokens that the model's makers say must never be sampled."""
+        """The tokens that are never sampled: those that the model's makers name, and placeholders."""
         self.pieces: list[bytes] = []
         """Each token's text in an answer."""
         self.markup: dict[int, str] = {}
@@ -59,6 +61,8 @@ class Vocabulary:
             if control or (kind & llama.LLAMA_TOKEN_ATTR_USER_DEFINED and len(spelling.strip()) > 1):
                 self.markup[id] = spelling
             hidden = control and spelling not in _SHOWN and spelling not in shown
+            if hidden and spelling in _PLACEHOLDERS:
+                self.suppressed.append(id)
             self.pieces.append(b"" if hidden else piece)
         self._ids = {spelling: id for id, spelling in self.markup.items() if spelling}
         self._markup = re.compile(f"({'|'.join(map(re.escape, sorted(self._ids, key=len, reverse=True)))})")

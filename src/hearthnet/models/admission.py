@@ -19,6 +19,8 @@ _MAX_BYTES_PER_TOKEN = 16
 # What a chat template usually adds: to each message, and a system prompt where the request has none.
 _MESSAGE_TOKENS = 5
 _DEFAULT_SYSTEM_TOKENS = 24
+# The rules for calls, and what frames each tool, as a host words them where the template doesn't.
+_RULES_TOKENS, _TOOL_TOKENS = 49, 12
 # The most that one adds: to each message, call and tool, and as a system prompt and the rules for calls.
 _MOST_FRAME_TOKENS = 32
 _MOST_PREAMBLE_TOKENS = 1024
@@ -44,7 +46,9 @@ def count_tokens(model: Model, request: Request, pieces: Sequence[bytes] = ()) -
         return estimate_tokens(request) if too_large(request) else len(encode_prompt(request)) // TOKEN_BYTES
     text = "".join(texts(request)).encode()
     template = _MESSAGE_TOKENS * len(request.messages)
-    if request.messages[0].role != "system":
+    if request.tools:
+        template += _RULES_TOKENS + _TOOL_TOKENS * len(request.tools)
+    elif request.messages[0].role != "system":
         template += _DEFAULT_SYSTEM_TOKENS
     if pieces:
         return _count_pieces(text, frozenset(pieces)) + template

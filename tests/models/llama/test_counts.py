@@ -74,7 +74,7 @@ def test_the_count_of_a_prompt_in_another_script_is_within_a_quarter(counts):
     assert counted == pytest.approx(true, rel=0.25)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it lacks the template's words about tools")
-def test_the_count_of_a_prompt_with_tools_is_within_an_eighth(counts, llama):
-    true, counted, _ = counts(*OTHERS["tools"], llama.vocabulary.pieces)
+@pytest.mark.parametrize("count", [1, 4, 30])
+def test_the_count_of_a_prompt_with_tools_is_within_an_eighth(counts, llama, count):
+    true, counted, _ = counts(["Tide?"], (TOOL,) * count, llama.vocabulary.pieces)
     assert counted == pytest.approx(true, rel=0.125)

@@ -109,12 +109,19 @@ def test_just_the_values_that_fit_a_schema_are_allowed():
     assert min(tally[True], tally[False]) > 300, tally
 
 
-@pytest.mark.parametrize("count", [1, 3, 64])
+@pytest.mark.parametrize("count", [1, 3, 63])
 def test_no_comma_follows_the_last_key_that_there_is(count):
     keys = dict.fromkeys(map(str, range(count)), True)
     grammar = matcher(BYTES, any_order_rule({"properties": keys, "additionalProperties": False}, True).alone)
     assert grammar.consume_tokens(list(written(reversed(keys.items()))[:-1].encode()))
     assert [grammar.validate_tokens([each]) for each in b",}"] == [0, 1]
+
+
+@pytest.mark.parametrize("schema", [{}, PERSON])
+def test_an_object_may_have_thousands_of_keys_that_are_not_listed(schema):
+    grammar = matcher(BYTES, any_order_rule(schema, True).alone)
+    value = {"name": "Anna"} | dict.fromkeys(range(3000)) | {"age": 31}
+    assert grammar.consume_tokens(list(json.dumps(value).encode())) and grammar.is_accepting()
 
 
 def test_an_optional_key_that_nothing_fits_refuses_no_schema(smol):  # noqa: F811
@@ -146,7 +153,7 @@ def test_a_model_writes_an_optional_argument_after_a_required_one(driver, llama,
 @pytest.mark.parametrize(
     "more",
     [{"patternProperties": {"^x": {}}}, {"properties": FIELDS | {f"k{n}": {} for n in range(64)}}],
-    ids=["key patterns", "over 64 keys"],
+    ids=["key patterns", "over 63 keys"],
 )
 def test_optional_keys_come_in_any_order_in_an_unusual_object(smol, more):  # noqa: F811
     assert smol.allows(ask(schema=json.dumps(PERSON | more)), written(reversed(ANNA.items())))

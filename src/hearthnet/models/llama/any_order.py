@@ -2,7 +2,8 @@
 
 llguidance's own rule allows only the schema's order, so a model that writes one key loses every optional key
 that is listed before it. Here objects, and the arrays, unions and references that lead to them, are written
-out. Every other value is still left to llguidance. See journal/keys-in-any-order.md.
+out. So are the spellings of strings and numbers that it lacks. Every other value is still left to llguidance.
+See journal/keys-in-any-order.md.
 
 Invariants:
 - The same values fit as under llguidance's rule.
@@ -19,18 +20,18 @@ from urllib.parse import unquote
 import msgspec
 
 from hearthnet.models.fitting import follow, id_of
-from hearthnet.models.llama.ranges import Node
+from hearthnet.models.llama.exponents import with_exponents
+from hearthnet.models.llama.ranges import BOUNDS, Node
 from hearthnet.models.llama.schemas import WHITESPACE, ordered_rule, schemas_in
 
-# A rule's parameter has this many bits, and each records one key as written.
-MAX_KEYS = 64
+# Each bit of a rule's parameter records one key as written, and llguidance counts this many.
+MAX_KEYS = 63
 # Each schema is read once for every level that it lies within. All of that may take this many readings.
 _READINGS = 32
 _SCALARS = ("null", "boolean", "number", "string")
 _OF_OBJECTS = {"properties", "required", "additionalProperties"}
 _OF_ARRAYS = {"items", "minItems", "maxItems"}
-_OF_SCALARS = {"minLength", "maxLength", "pattern", "format", "multipleOf"}
-_OF_SCALARS |= {"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
+_OF_SCALARS = {"minLength", "maxLength", "pattern", "format", "multipleOf", *BOUNDS}
 _COMBINING = ("$ref", "allOf", "anyOf", "oneOf")
 # A schema with one of these is left to llguidance.
 _LEFT = {"const", "enum", "patternProperties", "minProperties", "maxProperties"}
@@ -44,7 +45,8 @@ _ENFORCED = {"type", *_OF_OBJECTS, *_OF_ARRAYS, *_OF_SCALARS, *_COMBINING, *_LEF
 _CODE = r"[0-9a-ce-f][0-9a-f]{3}|d[0-7][0-9a-f]{2}|d[89ab][0-9a-f]{2}\\(?-i:u)d[c-f][0-9a-f]{2}"
 _TERMINALS = (
     f"GAP: /{WHITESPACE}/",
-    rf'KEY: /"([^"\\\x00-\x1f\x7f]|\\["\\bfnrt]|\\u(?i:{_CODE}))*"/',
+    rf'CHARACTER: /[^"\\\x00-\x1f\x7f]|\\["\\\/bfnrt]|\\u(?i:{_CODE})/',
+    r'STRING: "\"" CHARACTER* "\""',
     'comma: GAP? "," GAP?',
     'colon: GAP? ":" GAP?',
 )
@@ -71,6 +73,11 @@ class _Array(msgspec.Struct, rename="camel"):
     items: Node | bool = True
     min_items: int = 0
     max_items: int | None = None
+
+
+class _String(msgspec.Struct, rename="camel"):
+    min_length: int = 0
+    max_length: int | None = None
 
 
 class _TooIntricate(Exception):
@@ -102,18 +109,17 @@ class _Writer:
         self._digest = sha256(text.encode()).hexdigest()
         self._allowance = _READINGS * (len(text) + 100)
         self._names: set[str] = set()
-        self._waiting: list[tuple[str, Any, bool]] = []
+        self._waiting: list[tuple[str, Any]] = []
         if '"$ref"' in text and any(id_of(node, root) for node in schemas_in(root) if node is not root):
             raise _TooIntricate  # Under another address, a reference means another schema.
 
     def rule(self) -> Rule:
         """It has no recursion, whose limit would depend on the caller's stack."""
         body, lines = self._name(self._root), list(_TERMINALS)
-        for name, node, has_keys in self._waiting:
+        for name, node in self._waiting:
             own: list[str] = []
-            if has_keys:
-                with suppress(ValueError, TypeError, LookupError, AttributeError):
-                    own = list(self._written_out(name, node))
+            with suppress(ValueError, TypeError, LookupError, AttributeError):
+                own = list(self._written_out(name, node))
             lines += own or [f"{name}: {self._left(node)}"]
         return Rule(body, lines)
 
@@ -140,8 +146,7 @@ class _Writer:
         meaning = f"{text} {self._strict} {self._digest if '$ref' in text else ''}"
         if (name := f"json{sha256(meaning.encode()).hexdigest()[:20]}") not in self._names:
             self._names.add(name)
-            has_keys = any(f'"{keyword}"' in text for keyword in ("properties", "required", "$ref"))
-            self._waiting.append((name, node, has_keys))
+            self._waiting.append((name, node))
         return name
 
     def _left(self, node: Any) -> str:
@@ -168,6 +173,10 @@ class _Writer:
             yield from self._object(name, msgspec.convert(node, _Object))
         elif kinds == "array":
             yield f"{name}: {self._array(msgspec.convert(node, _Array))}"
+        elif kinds == "string" and not node.keys() & {"pattern", "format"}:
+            yield from _string(name, msgspec.convert(node, _String))
+        elif kinds == "number" and "multipleOf" not in node and (terminal := _exponent_terminal(node)):
+            yield from (f"{name.upper()}: {terminal}", f"{name}: {name.upper()} | {self._left(node)}")
         elif isinstance(kinds, list) and kinds:
             yield f"{name}: {' | '.join(self._name(_of_kind(node, kind)) for kind in kinds)}"
         else:
@@ -195,19 +204,29 @@ class _Writer:
         listed = dict.fromkeys(required, others) | shape.properties
         keys = {key: json.dumps(json.dumps(key, ensure_ascii=False), ensure_ascii=False) for key in listed}
         possible = {key: each for key, each in listed.items() if each is not False or key in required}
-        if len(possible) > MAX_KEYS or (others is False and not possible):
+        if len(possible) > MAX_KEYS:
             raise ValueError
         members = [f"{keys[key]} colon {self._name(each)}" for key, each in possible.items()]
-        options, complete = each_once(f"{name}more", members), once_written(len(required))
+        complete, room = once_written(len(required)), f"%if bit_count_lt(_, {len(members)})"
+        unlisted = ""
         if others is not False:
-            taken = f" & ~({' | '.join(keys.values())})" if keys else ""
-            yield f"{name.upper()}: KEY{taken}"
-            # Or a model that has another word for a required key could make up keys without end.
-            options.append(f"{name.upper()} colon {self._name(others)} {name}more::_ {complete}")
+            taken = f" & ~({' | '.join(map(_spellings, keys.values()))})" if keys else ""
+            yield f"{name.upper()}: STRING{taken}"
+            # A repetition costs the same for any number of keys. The recursion below would end at 1,000.
+            pair = f"{name.upper()} colon {self._name(others)}"
+            unlisted = f"{pair} (comma {pair})*"
+        if not members:
+            yield f'{name}: "{{" GAP? {unlisted and f"({unlisted} GAP?)?"} "}}"'
+            return
         yield f'{name}: "{{" GAP? ' + (f"{name}next::0x0" if required else f'({name}next::0x0 | "}}")')
-        yield f"{name}next::_: {' | '.join(options)}"
-        room = f"%if bit_count_lt(_, {len(members)})" if others is False else ""
-        yield f'{name}more::_: comma {name}next::_ {room} | GAP? "}}" {complete}'
+        yield f"{name}listed::_: {' | '.join(each_once(f'{name}more', members))}"
+        yield f'{name}more::_: comma {name}next::_ {"" if unlisted else room} | GAP? "}}" {complete}'
+        if unlisted:
+            # They wait, or a model that has another word for a required key could make up keys without end.
+            yield f"{name}next::_: {name}listed::_ | {unlisted} {name}rest::_ {complete}"
+            yield f'{name}rest::_: comma {name}listed::_ {room} | GAP? "}}"'
+        else:
+            yield f"{name}next::_: {name}listed::_"
 
     def _array(self, shape: _Array) -> str:
         least, most = shape.min_items, shape.max_items
@@ -216,6 +235,24 @@ class _Writer:
         item = self._name(shape.items)
         more = "" if most == 1 else f"(comma {item}){{{max(0, least - 1)},{most - 1 if most else ''}}}"
         return f'"[" GAP? ({item} {more} GAP?){"" if least else "?"} "]"'
+
+
+def _string(name: str, shape: _String) -> Iterator[str]:
+    """llguidance's own strings lack the escape of a slash."""
+    least, most = shape.min_length, "" if shape.max_length is None else shape.max_length
+    yield rf'{name.upper()}: "\"" CHARACTER{{{least},{most}}} "\""'
+    yield f"{name}: {name.upper()}"
+
+
+def _spellings(literal: str) -> str:
+    """A key's literal, with or without the escape of each slash."""
+    return literal.replace("/", r'" "\\"? "/')
+
+
+def _exponent_terminal(node: Node) -> str:
+    limits = {keyword: node[keyword] for keyword in BOUNDS if keyword in node}
+    are_numbers = all(type(limit) in (int, float) for limit in limits.values())
+    return with_exponents(limits) if limits and are_numbers else ""
 
 
 def _of_kind(node: Node, kind: str) -> Node:

@@ -19,7 +19,7 @@ EXACT = 2**53
 # Each keyword, and the direction in which its range lies.
 BOUNDS = {"minimum": 1, "exclusiveMinimum": 1, "maximum": -1, "exclusiveMaximum": -1}
 # The least size of a number that can't be zero, or its share of a bound under 1. Each digit nests a regex.
-_FINEST = Decimal("1e-40")
+FINEST = Decimal("1e-40")
 _MIRRORED = dict(zip(BOUNDS, ("maximum", "exclusiveMaximum", "minimum", "exclusiveMinimum"), strict=True))
 
 Node = dict[str, Any]
@@ -39,7 +39,7 @@ def restate_range(node: Node) -> None:
     node |= {keyword: 0 for keyword, limit in limits.items() if limit == 0}  # Not -0.0, which is spelt "-0".
     options: list[Node] = [limits]
     if limits.keys() & BOUNDS:
-        options = [*_from_zero(limits, True), *map(_mirror, _from_zero(_mirror(limits), False))]
+        options = [*_from_zero(limits, True), *map(mirror, _from_zero(mirror(limits), False))]
     edges = {each for option in options for each in _beginnings(option)}
     if "multipleOf" in limits:  # A constant has one spelling, without the zeros that this may demand.
         constants: list[Any] = node["enum"] if isinstance(node.get("enum"), list) else [node.get("const")]
@@ -62,7 +62,8 @@ def _from_zero(limits: Limits, with_zero: bool) -> Iterator[Limits]:
         first = max(float((_exact(below) // step + 1) * step), _after(below))
     elif below >= first:
         scale = Decimal(repr(min([1, *rest.values()]))).adjusted()
-        first = _after(below) if below else max(float(_FINEST.scaleb(scale)), _after(0))
+        first = _after(below) if below else max(float(FINEST.scaleb(scale)), _after(0))
+        rest |= {} if below else {"exclusiveMinimum": 0}  # With an exponent, a number may be smaller.
     if _fits(first, {keyword: limit for keyword, limit in rest.items() if keyword in BOUNDS}):
         yield rest | {"minimum": first}
 
@@ -72,7 +73,7 @@ def _after(bound: float) -> float:
     return float(Context(prec=15, Emin=-290).next_plus(Decimal(repr(bound))))
 
 
-def _mirror(limits: Limits) -> Limits:
+def mirror(limits: Limits) -> Limits:
     """The limits of the negated numbers."""
     return {_MIRRORED.get(key, key): 0 - limit if key in BOUNDS else limit for key, limit in limits.items()}
 

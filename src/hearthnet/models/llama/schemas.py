@@ -38,6 +38,8 @@ _REAL = {
     "^0{0,3}[1-9]": ("date", "date-time"),
     "^([0-9-]{10}.)?[0-9]{2}:[0-9]{2}:[0-5]": ("time", "date-time"),
 }
+# A model that has no zone in mind would otherwise put it off with a fraction of a second that never ends.
+_SHORT_FRACTION = r"^[0-9Tt:-]*(\.[0-9]{1,9})?([Zz]|[+-][0-9:]*)$"
 
 
 def ordered_rule(root: Node, strict: bool) -> str:
@@ -104,6 +106,8 @@ def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:
             {"pattern": each} for each, formats in _REAL.items() if node.get("format") in formats
         ]:
             node["allOf"] = [*node.get("allOf", ()), *patterns]
+    if node.get("format") in ("time", "date-time"):
+        node["allOf"] = [*node.get("allOf", ()), {"pattern": _SHORT_FRACTION}]
     restate_range(node)
     _put_required_first(node)
 

@@ -1,0 +1,77 @@
+"""A value that fits its schema may be spelt as JSON allows. A model that is denied that changes the value."""
+
+import json
+import operator
+from collections import Counter
+from decimal import Decimal
+from random import Random
+
+import pytest
+
+from hearthnet.models.request import Tool
+from tests.models.llama.test_grammar import smol  # noqa: F401
+from tests.models.support import ask
+
+HOLDS = {
+    "minimum": operator.ge,
+    "exclusiveMinimum": operator.gt,
+    "maximum": operator.le,
+    "exclusiveMaximum": operator.lt,
+}
+EDGES = [-250, -1, -0.015, 0, 1e-5, 3e-4, 0.5, 1, 1.09, 9.9, 100, 2.5e6, 6.02e12]
+LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a value is left to llguidance")
+
+
+def member(schema):
+    return json.dumps({"type": "object", "properties": {"a": schema}})
+
+
+@pytest.mark.parametrize(
+    ("schema", "text"),
+    [
+        *(
+            ({"type": "number", "minimum": 0}, each)
+            for each in ("6.02e23", "1.6E-19", "25e+03", "0.5e1", "3.5")
+        ),
+        ({"type": "number", "exclusiveMinimum": 0, "maximum": 1}, "3e-150"),
+        ({"type": ["number", "null"], "maximum": 0}, "-2e-50"),
+        ({"type": "string"}, r'"text\/html"'),
+        ({"type": "string", "maxLength": 3}, r'"a\/b"'),
+        ({}, r'[{"a\/b": "\/"}]'),
+        pytest.param({"type": "integer"}, "1e6", marks=LEFT),
+        pytest.param({"type": "number", "multipleOf": 0.5}, "1e6", marks=LEFT),
+        pytest.param({"type": "string", "pattern": "^.+$"}, r'"a\/b"', marks=LEFT),
+    ],
+)
+def test_a_value_may_have_an_exponent_or_an_escaped_slash(smol, schema, text):  # noqa: F811
+    assert smol.allows(ask(schema=member(schema)), f'{{"a": {text}}}')
+
+
+def test_a_number_with_an_exponent_is_allowed_just_if_it_is_in_range(smol):  # noqa: F811
+    lot, tally = Random(1), Counter()
+    for _ in range(60):
+        low, high = sorted(lot.sample(EDGES, 2))
+        bounds = (lot.choice(list(HOLDS)[:2]), low), (lot.choice(list(HOLDS)[2:]), high)
+        limits = dict(lot.sample(bounds, lot.randint(1, 2)))
+        request = ask(schema=json.dumps({"type": "number"} | limits))
+        for edge in filter(None, (low, high, *lot.sample(EDGES, 2))):
+            for factor in "1", "1.00", "0.999", "1.001", "10", "0.1":
+                value = Decimal(repr(edge)) * Decimal(factor)
+                fits = all(HOLDS[keyword](value, Decimal(repr(limit))) for keyword, limit in limits.items())
+                assert smol.allows(request, f"{value:e}") == fits, (limits, value)
+                tally[fits] += 1
+    assert min(tally[True], tally[False]) > 300, tally
+
+
+def test_a_listed_key_cannot_pass_for_another_by_escaping_its_slash(smol):  # noqa: F811
+    request = ask(schema='{"properties": {"a/b": {"type": "null"}}}')
+    assert smol.allows(request, r'{"a\/c": 1, "a/b": null}') and not smol.allows(request, r'{"a\/b": 1}')
+
+
+@pytest.mark.parametrize("strict", [False, True])
+@pytest.mark.parametrize(("kind", "day"), [("time", ""), ("date-time", "2024-05-01T")])
+def test_a_fraction_of_a_second_has_an_end(smol, kind, day, strict):  # noqa: F811
+    request = ask(tools=(Tool("wake", "", member({"type": "string", "format": kind}), strict),))
+    for rest, fits in {"Z": True, "-05:00": True, ".123456789+01:00": True, ".0000000000Z": False}.items():
+        call = f'<tool_call>{{"name": "wake", "arguments": {{"a": "{day}10:30:00{rest}"}}}}</tool_call>'
+        assert smol.allows(request, call) is fits

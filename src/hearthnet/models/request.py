@@ -91,6 +91,8 @@ class Request(Record):
     """How many of the context's last tokens the penalties count. None leaves that to the engine."""
     raw: bool = False
     """Whether its lone text gets no chat template, so that its control tokens take effect."""
+    any_arguments: bool = False
+    """Whether each tool that is not strict takes any object. The prompt still shows its schema."""
 
     @property
     def penalised(self) -> bool:
@@ -112,6 +114,11 @@ class Request(Record):
     def structured(self) -> bool:
         """Whether the answer, but for a thought, is all JSON or tool calls."""
         return bool(self.schema or self.must_call)
+
+    @property
+    def has_loose_schemas(self) -> bool:
+        """Whether hosts are to enforce a schema that the answer need not fit."""
+        return not (self.any_arguments or all(tool.strict for tool in self.tools))
 
     @property
     def lone_text(self) -> bool:

@@ -98,13 +98,15 @@ def test_jurors_pass_a_host_that_continued_a_pattern(driver, engine, pattern):
     assert grades == [Grade.PASS]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="jurors pass no token without the grammar")
-def test_a_loose_tool_is_called_though_its_schema_breaks(driver, engine, monkeypatch):
-    break_at(22, "mask", monkeypatch)
-    tool = Tool("tell", "", story("^Once upon a time .*$"), strict=False)
-    request, grades = asking(30, tools=(tool,), must_call=True), []
-    host = written(driver, engine, request)
-    assert not host.generation.broken
+@pytest.mark.parametrize("strict", [False, True])
+def test_only_a_loose_tool_is_called_without_the_schema_that_broke(driver, engine, strict):
+    fields, grades = (
+        {"tools": (Tool("tell", "", story(r"^(\S+\s*){200,300}$"), strict),), "must_call": True},
+        [],
+    )
+    assert written(driver, engine, asking(**fields)).generation.unenforceable == "tools"
+    host = written(driver, engine, request := asking(any_arguments=True, **fields))
+    assert host.generation.broken is strict
     engine.score(request, host.answer(), grades.append)
     driver.run_until(lambda: grades)
     assert grades == [Grade.PASS]

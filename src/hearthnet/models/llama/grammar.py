@@ -13,9 +13,10 @@ from hearthnet.models.call_forms import CallForm, Pairs, arguments_of
 from hearthnet.models.llama.any_order import MAX_KEYS, Rule, any_order_rule, each_once, once_written
 from hearthnet.models.llama.compiler import Trial, matcher
 from hearthnet.models.llama.prompts import Thought
+from hearthnet.models.llama.ranges import Node
 from hearthnet.models.llama.schemas import ordered_rule, read_schema
 from hearthnet.models.llama.vocabulary import Vocabulary
-from hearthnet.models.request import Request, RequestError, Tool
+from hearthnet.models.request import ANY_JSON, Request, RequestError, Tool
 from hearthnet.models.text import BEFORE_THOUGHT, END_THINK, THINK
 from hearthnet.models.tool_calls import CLOSE, OPEN
 
@@ -148,7 +149,7 @@ class Grammars:
         self, request: Request, thought: Thought, trial: Trial, patience: float
     ) -> tuple[str, bool]:
         """The rules, and whether they were slow to compile."""
-        schemas = [(read_schema(t.schema, "tools", t.strict, type="object"), t.strict) for t in request.tools]
+        schemas = [(_schema_of(tool, request), tool.strict) for tool in request.tools]
         schemas += [(read_schema(request.schema, "response_format"), True)] if request.schema else []
         form = self._form if self._form and self._form.fits(request) else None
 
@@ -167,6 +168,16 @@ class Grammars:
             if trial.fault(rules := whole(free)) and trial.fault(rules := whole(ordered)):
                 raise _too_large()
         return rules, allowed - trial.seconds > SLOW_SHARE * allowed
+
+
+def _is_waived(tool: Tool, request: Request) -> bool:
+    return request.any_arguments and not tool.strict
+
+
+def _schema_of(tool: Tool, request: Request) -> Node:
+    return read_schema(
+        ANY_JSON if _is_waived(tool, request) else tool.schema, "tools", tool.strict, type="object"
+    )
 
 
 def _enforceable(rule: Rule, tool: Tool | None, trial: Trial) -> Rule:
@@ -249,7 +260,8 @@ def _own_rules(request: Request, arguments: list[Rule], form: CallForm) -> Itera
     """The rule `own`, for a name and its arguments in the model's own form."""
     calls = []
     for index, (tool, rule) in enumerate(zip(request.tools, arguments, strict=True)):
-        own = _pairs(f"pairs{index}", tool, form.pairs, rule) if form.pairs else Rule(f"arguments{index}")
+        whole = _ANY_OBJECT if _is_waived(tool, request) else rule
+        own = _pairs(f"pairs{index}", tool, form.pairs, whole) if form.pairs else Rule(f"arguments{index}")
         yield from own.definitions
         calls.append(f"{_literal(tool.name + form.after_name)} {own.body}")
     yield f"own: {' | '.join(calls)}"

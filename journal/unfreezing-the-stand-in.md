@@ -13,7 +13,7 @@ A raw prompt is now continued. It is padded to a whole token in front, since pad
 
 **What stays, and why.**
 
-- A chat that ends in an assistant's message is plain text, and the first releases opened a new turn there. So it is still refused, by the stand-in's own check.
+- A chat that ends in an assistant's message is plain text, and the first releases opened a new turn there. So 0.5.0 still refused it. It is [now continued](bugs/the-stand-in-opens-a-new-turn.md).
 - Its penalties count only its answer. `repeat_last_n` shortens that, and -1 gives 0.4.0's answer. Counting the prompt would have changed it.
 
 **Rejected.** A named version of the stand-in for each release would keep all the old code, and add more.

@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-This is part of K37, a known issue of 0.3.0. It has no script.
+This is part of K37, a known issue of 0.3.0, and is K98 of 0.5.0. It has no script.
 
 **How it showed.** `count_tokens` gave 6 for a prompt that SmolLM2 counts as 34.
 
@@ -23,10 +23,12 @@ It now counts with that, by taking the longest piece each time, on 16 KB of the 
 
 Those samples lay at a fixed stride, and gave half the truth for text that alternates at it, as a tester, a model, saw. Each now lies at another place in its stride. The case `alternating` shows it.
 
+Tools were counted without the words that explain them: 58 for 96. The count now adds those that a host writes where the template has none. A template's own may be longer.
+
 **What is left.** A count before the gateway's first answer from that model, since it started. To fetch for a count would break the rule that nothing leaves the machine for one. No fixed rate for other
-scripts suits all vocabularies. Tools are counted without the template's words about them: 58 for 96, with the vocabulary.
+scripts suits all vocabularies. Keeping the vocabulary on disk would help only after a restart, and was not tried.
 
 **Tests.** `tests/models/llama/test_counts.py`, and `test_after_an_answer_a_prompt_in_another_script_is_counted_closely` in `tests/models/llama/test_network.py`.
-`test_the_count_of_a_prompt_in_another_script_is_within_a_quarter`, which has no vocabulary, is expected to fail. So is `test_the_count_of_a_prompt_with_tools_is_within_an_eighth`.
+`test_the_count_of_a_prompt_in_another_script_is_within_a_quarter`, which has no vocabulary, is expected to fail.
 
 **Cost.** Without the vocabulary, prose is counted about a fifth too high.

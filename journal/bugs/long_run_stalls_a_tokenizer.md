@@ -1,6 +1,6 @@
 # A long run stalls four pre-tokenizers
 
-Status: partly fixed
+Status: fixed
 
 We found it while measuring for [the crash on long words](long_word_kills_every_host.md). It has no script, and was shown only within one process.
 
@@ -21,4 +21,8 @@ We found it while measuring for [the crash on long words](long_word_kills_every_
 
 **Cost.** Such a prompt used to be answered after that stall, if it fitted and no run was over 52,000.
 
-**What is left.** Shorter runs still take up to 5 s, and on `superbpe` or `deepseek-llm` a prompt of 8 KB, which a host reads on its loop, takes 2 to 4 s. On `tekken-num3` the pattern takes any Unicode numeral, and only ASCII digits are counted. Python's and RE2's classes of numerals change with their versions, and a juror fails an answer to a request that it would refuse, so using them could convict an honest host. That was reasoned, not tried. `test_a_run_of_other_numerals_that_would_take_minutes_is_refused` is expected to fail.
+**The rest, K57.** On `tekken-num3` the pattern takes any Unicode numeral, and 0.5.0 counted only ASCII digits. A juror must refuse just what a host does, so the class can't come from a library's tables, which change.
+It is now made from Unicode 3.2, which every Python has: its numerals, all that was unassigned in the first two planes, and one Gothic letter. A run of 30,000 emoji, or of letters of a newer script, is therefore refused too.
+
+A prompt of 8 KB was also tokenized on the host's loop, for 2 to 4 s. One with a run of 128 digits or blanks now goes to the workshop, where it may still take up to 5 s.
+The last three tests of that file show both.

@@ -1,8 +1,8 @@
 # A tool that is not strict is refused if its schema breaks in mid-answer
 
-Status: open
+Status: partly fixed
 
-Found by an independent tester, a model, with the script `loose_tool_is_refused_for_its_schema`.
+Found by an independent tester, a model, with the script `loose_tool_is_refused_for_its_schema`. It is K96.
 
 **How it showed.** A tool with `strict: false` and the pattern `^(\S+\s*){1,300}$` got a 400, though the manual said that only a strict schema is refused. One with 600 optional properties breaks its grammar too.
 Before [such a break was named](word_limit_pattern_is_called_an_outage.md), the query ended as an outage.
@@ -12,6 +12,12 @@ Before [such a break was named](word_limit_pattern_is_called_an_outage.md), the 
 **Attempt.** The host dropped the grammar at the break and wrote on. With 600 optional properties it reached `max_tokens`, but the juror gave no grade: it loses the grammar too, and passes nothing without one.
 A call is held for jurors, so the query would still fail, and an honest host's case would end undecided.
 
-**What a fix needs.** Hosts and jurors must change grammars at the same token. A break may come from running out of time, which differs between machines, so the transcript would have to name that token. That is a new format, and lets a cheat choose where a schema ends.
+To change grammars in mid-answer, the transcript would have to name the token, which lets a cheat choose where a schema ends.
 
-**Test.** `tests/models/llama/test_broken_grammars.py::test_a_loose_tool_is_called_though_its_schema_breaks`, expected to fail.
+**Fix.** When hosts refuse a request for its tools, and some are not strict, the gateway starts over with `Request.any_arguments`. The prompt is the same, but hosts and jurors then hold those tools only to an object.
+
+**Cost.** Such an answer is begun twice. If a strict tool beside them was at fault, its 400 comes after three more attempts. Three lying hosts, who could get a request refused, can now get its loose schemas left unenforced.
+
+**Tests.** `test_a_loose_tool_is_called_though_its_schema_breaks` in `tests/gateway/test_broken_grammars.py`, and `test_only_a_loose_tool_is_called_without_the_schema_that_broke` on a real model.
+
+**What is left.** A stream that has shown text before the call can't start over, and still gets the 400. `test_an_answer_that_has_shown_text_outlives_a_loose_tools_schema` is expected to fail.

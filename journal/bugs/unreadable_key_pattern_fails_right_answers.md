@@ -10,7 +10,9 @@ Status: partly fixed
 
 **Fix.** Such a doubt fails an answer only if the schema has a `oneOf` or `minProperties`, as a check that breaks off does.
 
-**What is left.** With one of those, such a right answer still fails. We tried both ways, and passing it [finished wrong answers](one_of_is_unchecked_behind_a_key_pattern.md).
-`tests/gateway/api/test_misfits.py::test_a_right_answer_is_finished_beside_a_one_of_and_a_key_pattern_that_cannot_be_read` is expected to fail.
+**With one of those, K97.** Passing such an answer [finished wrong ones](one_of_is_unchecked_behind_a_key_pattern.md), and gateways lack the grammar's engine. So a pattern that is too large is now compiled with its counts left open.
+A text that doesn't match that can't match the original. One that does, and is no longer than the least count, matches both. `test_a_right_answer_is_finished_beside_a_one_of_and_a_key_pattern_that_cannot_be_read` now passes.
+
+**What is left.** A key that only the count tells apart, such as one of 65 letters, is still in doubt. One case of `test_a_key_is_matched_to_a_pattern_that_is_too_large_to_write_out` is expected to fail.
 
 **Test.** The case with `count` in `tests/gateway/api/test_misfits.py`.

@@ -19,3 +19,4 @@ One flipped bit turns 8 into 0, 9, 10 or 12, and not into 1, the format without 
 | Requests | `Request.raw`. Under rules 6, JSON may have whitespace, and JSON mode's prompt names no schema | Nothing |
 | [Withdrawn votes](bugs/a-vote-could-not-be-withdrawn.md) | The transaction `Retract` | Blocks may hold it |
 | [A conversation's odds](lineups.md) | Nothing | `Sides.draws`. `Account.suspensions` counts only those that lengthen the next |
+| [Keys in any order](keys-in-any-order.md), and other grammars | `Request.any_arguments`. Under rules 6, keys, exponents, slashes and required calls are freer, placeholders are never sampled, and a prompt asks for its thought | Nothing |

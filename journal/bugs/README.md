@@ -13,7 +13,6 @@ and is not part of the project. All testers were models.
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Leads that nobody has followed](leads-not-followed.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
-- [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)
 - [One user's overload gets others' tool calls refused](a-heavy-user-outwaits-light-ones.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
@@ -22,6 +21,9 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [An optional argument was lost to the schema's order](optional_argument_is_lost_to_the_schemas_order.md)
+- [A grammar that denied a spelling changed the value](grammars-changed-values.md)
+- [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)
 - [Readers were filed under the answer, and forgotten](readers-were-filed-under-the-answer.md)
 - [In a club, relay owners see a user's address and still read](standbys-see-an-address-and-read.md)
 - [One founder's name made a network private for good](one-name-made-a-network-private.md)
@@ -51,7 +53,6 @@ and is not part of the project. All testers were models.
 - [Relays that move together close the network for half a minute](host-stranded-when-its-doors-move.md)
 - [A host that stalls only users is never punished](hosts_that_stall_only_users.md)
 - [The large runs failed, and 0.4.0 fails checks from 480 hosts on one machine](large-runs-were-not-repeated.md)
-- [A long run stalls four pre-tokenizers](long_run_stalls_a_tokenizer.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
 - [One entry could learn a user's host, and from that their document](one_entry_learns_the_host_and_the_document.md)
 - [One suspended host of six had gateways refuse the other five](one_suspended_host_of_six_has_gateways_refuse_the_other_five.md)
@@ -61,7 +62,6 @@ and is not part of the project. All testers were models.
 - [With short memory, each broken stream broke more](short_memory_breaks_streams_in_a_cascade.md)
 - [On slow links, queries stayed refused after a pause](slow_links_stay_refused_after_a_pause.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
-- [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
 - [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
@@ -115,6 +115,14 @@ and is not part of the project. All testers were models.
 - [Ollama's own client took a cut stream for a whole one](ollama_shows_a_cut_stream_as_complete.md)
 - [JSON mode answered with its own schema](json_mode_answers_with_its_own_schema.md)
 - [JSON mode garbled Granite's keys](json_mode_garbles_keys.md)
+- [A required call ended the answer, though more were allowed](required_tool_choice_drops_parallel_calls.md)
+- [A placeholder vanished from answers](filename_placeholder_vanishes_from_answers.md)
+- [Honest Granite hosts failed their audit](honest_granite_fails_its_audit.md)
+- [Granite's answers came in response tags](granite_answers_in_response_tags.md)
+- [A request to think was dropped beside a system message](thinking_is_dropped_beside_a_system_message.md)
+- [Three clients' plain requests were refused](common_clients_requests_are_refused.md)
+- [A long run stalls four pre-tokenizers](long_run_stalls_a_tokenizer.md)
+- [The stand-in opens a new turn after a final assistant message](the-stand-in-opens-a-new-turn.md)
 - [A command reached another node than the one it named](pause_stops_another_host.md)
 - [No node started on conda-forge's older Pythons](no_node_starts_on_older_conda_pythons.md)
 - [On Python 3.14, one failed stat erased a node's settings](failed_stat_erases_settings_on_python_3_14.md)

@@ -8,11 +8,12 @@ import asyncio
 from collections.abc import Callable
 
 # How long one turn of the loop goes on letting requests in.
-STRETCH_SECONDS = 0.04
+STRETCH_SECONDS = 0.02
 # The head of the line, which is never refused: about as many as one stretch takes on an idle core.
-HEAD = 96
-# The share of its deadline that a request may wait behind those. The rest is for refusing all who waited.
-PATIENCE = 1 / 3
+HEAD = 48
+# A request waits behind those for this share of its deadline, less these seconds. The rest is for refusing
+# all who waited, which takes most of a second for a thousand on a crowded core, and for serving the others.
+PATIENCE, RESERVE_SECONDS = 0.6, 0.5
 
 
 class Unreached(Exception):
@@ -28,8 +29,10 @@ class Intake:
     async def turn(self, arrived: float, deadline: float | None) -> None:
         """Wait until the request may be parsed. Raises Unreached."""
         left = None
-        if deadline and self._head.locked() and (left := arrived + PATIENCE * deadline - self._now()) <= 0:
-            raise Unreached
+        if deadline and self._head.locked():
+            left = arrived + PATIENCE * deadline - RESERVE_SECONDS - self._now()
+            if left <= 0:
+                raise Unreached
         try:
             async with asyncio.timeout(left):
                 await self._head.acquire()

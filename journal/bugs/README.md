@@ -5,6 +5,8 @@ and is not part of the project. All testers were models.
 
 ## Open
 
+- [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
+- [Small clubs refused queries after one fault](small-clubs-refused-after-one-fault.md)
 - [A host that spoils a frame can tell a heavy gateway](a-host-can-tell-a-heavy-gateway.md)
 - [A trusted juror's doors see each of its user's calls](a-trusted-jurors-doors-see-each-call.md)
 - [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
@@ -21,6 +23,7 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [A burst ends late, and little of it is served](a-burst-ends-late.md)
 - [An optional argument was lost to the schema's order](optional_argument_is_lost_to_the_schemas_order.md)
 - [A grammar that denied a spelling changed the value](grammars-changed-values.md)
 - [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)
@@ -79,6 +82,8 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A burst of requests for several answers was refused whole](burst_of_several_answers_is_refused_whole.md)
+- [A long list of prompts was refused for good](a_long_list_of_prompts_is_refused_for_good.md)
 - [A resting member could not invite, or be granted quota](resting_member_cannot_invite.md)
 - [`doctor` passed nodes that could not start](doctor_passes_nodes_that_cannot_start.md)
 - [The reference ignored a request's model](reference_ignores_the_requests_model.md)

@@ -37,3 +37,7 @@ A second reader, a model, found this in [the rule for new conversations](tool_ca
 The two pools pause after their last retry, as above. The others still have 9 to 258 tries refused before they count as steady.
 
 **Test.** `test_a_batch_of_tool_calls_that_gets_few_streams_recovers_too`.
+
+## A queue that doesn't guess
+
+What is still open is K86. We tried calling no backlog stale and no flow starved. Both open cases then passed, but 28 others failed, since an overload's backlog outlasts it. So it was not kept.

@@ -23,3 +23,5 @@ It doesn't cover a pause that leaves too few readers of held answers, and it tak
 
 **Test.** `tests/gateway/test_closing_pause.py::test_an_answer_outlives_the_pauses_of_other_hosts` passes with four, and is expected to fail with five.
 It takes a pause's steps on simulated hosts, and covers only a plain answer.
+
+This is K74. We have built no second attempt. Either the volunteers wait, as above, or an answer completes in a closed network, which promise 5 forbids.

@@ -63,3 +63,10 @@ In 711009, too, the calls that no longer miss their deadline are matched by refu
 Waits still take no account of the deadline, so a call can miss it while most of its jurors are busy. Seeds 710713 and 710714 pass, though their scenarios may have changed since. 711009 still fails at `db84c6f7`: one call, of 335 queries in calm, misses its deadline.
 
 **Test.** `tests/audit/test_agents.py::test_a_long_tool_call_does_not_wait_out_its_deadline_for_two_jurors_while_others_are_idle`.
+
+## Refusing at once
+
+This is K78. We tried holding a program's calls back while its last ones had taken over four fifths of their time, and refusing those whose time left was under 1.25 times that.
+With two calls a second at eight hosts, and deadlines of 15 s, some were then refused, and others still ran out their time. A gateway learns that jurors are slow only from calls that have ended. So it was not kept.
+
+`tests/gateway/test_busy_jurors.py::test_a_tool_call_that_cannot_be_checked_in_time_is_refused_and_not_begun` has that load, and is expected to fail.

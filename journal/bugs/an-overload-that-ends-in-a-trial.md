@@ -21,3 +21,8 @@ Without a burst, 5 of 120 random overloads of that network took over 15 s to pas
 | The earlier size holds for 15 s of any trial, and no longer | 2 | 63 s | Workers that sleep for 10 to 30 s were refused for good in 10 runs of 12, and before in none |
 
 **Test.** `tests/gateway/test_batches.py::test_an_overload_that_began_with_a_burst_leaves_nothing_behind` is expected to fail.
+
+## Going by age
+
+The slow network's late recovery is K88. We tried refusing a query after 15 s in any flow that is not steady. `test_service_returns_within_15_s_on_a_network_that_serves_one_query_a_second` then passed, but 38 other cases failed.
+Nearly all were batches that start slowly or meet a few extra queries. So it was not kept, and that test is still expected to fail.

@@ -38,3 +38,6 @@ By argument: a juror could discount what arrives after it has said that it is be
 Tickets go to whoever polls most. Only an entry could count a stranger's hearings, and a stranger can use every entry.
 
 **Tests.** `tests/audit/test_polls.py`. `test_a_flood_of_several_lanes_shuts_out_no_conversation` is expected to fail.
+
+**A third attempt.** What is left is K83. We let a call ignore polls after 3 s, if its gateway had no open case. The flood's test still failed.
+And after a minute's honest overload by 30 gateways, the median of later calls rose to over 15 s. So it was not kept.

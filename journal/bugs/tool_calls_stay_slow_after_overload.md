@@ -90,3 +90,7 @@ And without it `test_a_club_with_many_new_keys_serves_three_fifths_of_the_peak` 
 **The fix was too sharp at first.** In a club of five, a program with a long backlog had ten calls refused, because for 5 s it had three answers under way, not four.
 The four now include a query that is still seeking its host. Counting a flow as a batch until it doubled, or after any burst, did not cure it. Letting any flow that
 had once had four keep its backlog did, and five of six seeds then refused no call after the minute's overload. But calls 15 s after one user's overload took 2.6 s, not 1.7.
+
+## Letting a lone call wait
+
+What is still open is K87. We tried exempting a program's only open call from both limits of 5 s. Their backlogs add up: in the test's minute, the median of later calls rose to over 15 s. So it was not kept. Without it the script still fails, with a median of 15.2 s in one run on crowded cores.

@@ -202,6 +202,15 @@ def test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time(spent,
     assert max(each.ended - each.asked for each in readings) > 10
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The last quarter is kept for the endings")
+def test_a_burst_that_needs_3_3_s_of_its_4_is_served_whole(spent, monkeypatch):
+    network = town(profile="instant")
+    monkeypatch.setattr(Query, "admit", slow_admissions(network, spent))
+    readings = [network.ask(request(seed=seed, max_tokens=1), Options(deadline=4)) for seed in range(32)]
+    network.finish(*readings)
+    assert all(isinstance(reading.endings[0], Completion) for reading in readings)
+
+
 def test_a_gateway_whose_processor_is_full_refuses_at_half_time_and_says_why(spent, monkeypatch):
     network, readings = town(profile="instant"), []
     monkeypatch.setattr(Query, "admit", slow_admissions(network, spent))

@@ -1,0 +1,40 @@
+# A burst ends late, and little of it is served
+
+Status: partly fixed
+
+K67 and K68. Script: `fixed/deadline_missed_in_burst`, on crowded cores. Testers, who were models, [found both](../checking-agents-and-apps.md#the-burst).
+
+**How it showed.** Of 1,000 small queries with a deadline of 1 s, 597 ended late. With 4 s, 252 to 663 completed, where 0.4.0 completed at least 993.
+
+**Causes.**
+
+1. Every request was made a query, hundreds in one turn of the loop. Making and ending one takes about a millisecond, so on a shared core the burst used up its deadline with no host asked.
+2. That long turn passed for the loop's lag, and queries are ended six turns early.
+3. The queue refused all that waited at half time, even when the rest of the time would have served them.
+4. A door compared a host's count now with the others' counts at its last review. In a burst every host soon looked swamped, against the door's own invariant, and half of all attempts were turned away.
+
+**Fix.** Requests are let in for 20 ms a turn. One that is still behind the first 48 after 60% of its deadline, less 0.5 s, is refused unparsed. Without a `Hearthnet-Deadline` it just waits.
+A burst that waits only for its own gateway keeps as many queries as twice its present pace would serve. Doors compare present counts, and 1,000 queries then took 1,071 attempts, not 2,153.
+
+All runs had 50 to 120 busy processes on 32 cores, so compare only within a row. Each figure is one burst. The last column includes the record of readers, which a gateway now syncs before a prompt leaves.
+
+| Of 1,000, side by side | 0.4.0 | 0.5.0 | The fix |
+|---|---|---|---|
+| Late in the script (first settings) | 300, 1,000, 1,000 | 947, 677, 1,000 | 0, 0, 0 |
+| Complete in 4 s (first settings) | 848, 591, 1,000 | 204, 349, 446 | 696, 489, 605 |
+| Complete in 4 s | 540, 683, 907 | | 480, 708, 573 |
+| Complete in 1 s | 0, 1, 2, 0 | | 0, 19, 0, 0 |
+| Late with 1 s, beside two busy loops on the gateway's core | 901, 702 | | 0, 0 |
+| Complete in 4 s there | 48 | | 222 |
+
+**What failed.** The first settings were 40 ms, the first 96 and a third of the deadline. Beside the busy loops 68 were late, and one burst had 511 refused though it was over a second early.
+Changing only the wait left 871 late in one run of two.
+
+**Cost.** A request that comes during a burst waits until that is let in, which is now slower: 2 s or more for 1,000 on these cores. A door sorts its hosts' counts for each first turn.
+
+**Still open.** The script also wants some queries of each burst to complete. On these cores it failed for that in every run, with all three versions. We had no quiet machine.
+Even a refusal takes about 0.3 ms, so a gateway that gets less CPU than that for each request is still late.
+A query costs more CPU than in 0.4.0, which so serves about a fifth more. The last fifth of a 4 s deadline is still kept for the endings, and up to 118 queries were accepted only to end then.
+
+**Tests.** `tests/gateway/api/test_bursts.py`, `test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time` and `test_a_burst_that_is_spread_evenly_makes_no_host_look_crowded`.
+`test_a_burst_that_needs_3_3_s_of_its_4_is_served_whole` is expected to fail.

@@ -13,7 +13,7 @@ Found by an independent tester, a model. A model that is denied its next token t
 
 **Cost.** A model that begins a number which is out of range may now bring it into range with an exponent. Before, it had to begin another.
 
-**Tests.** `tests/models/llama/test_spelt_values.py`, and `test_json_may_have_any_usual_layout`.
+**Tests.** `tests/models/llama/test_spelt_values.py`, and `test_json_may_have_any_usual_layout`. All four scripts and their controls hold, on SmolLM2.
 
 **What is left.** An integer, or a number with `multipleOf`, has no exponent. Many programs can't read `1e6` as an integer, so that was not tried. A string with a `pattern` has no escaped slash.
 Nor do these spellings reach [a part that is left to llguidance](optional_argument_is_lost_to_the_schemas_order.md). Three cases of `test_a_value_may_have_an_exponent_or_an_escaped_slash` are expected to fail.

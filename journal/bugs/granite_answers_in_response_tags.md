@@ -14,4 +14,4 @@ It does so only if thinking was asked for, on a model whose template has the tag
 
 **Cost.** None known.
 
-**Tests.** `test_granites_answer_loses_the_tags_that_its_template_asks_for` and `test_response_tags_are_text_unless_the_template_asked_for_them`.
+**Tests.** `test_granites_answer_loses_the_tags_that_its_template_asks_for` and `test_response_tags_are_text_unless_the_template_asked_for_them`. The script and its control hold.

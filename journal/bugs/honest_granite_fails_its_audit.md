@@ -23,4 +23,4 @@ On Granite, five forged tokens with margins of 1.03 to 1.80 were all still doubt
 
 **Cost.** Up to 279 more tokens are read for each doubted one. A recurrent model can't go back, so its jurors still read once, as does one whose pool is full. Nothing was run on a GPU, or on another kind of CPU.
 
-**Tests.** `tests/models/llama/test_doubts.py`, which imitates such a token on SmolLM2.
+**Tests.** `tests/models/llama/test_doubts.py`, which imitates such a token on SmolLM2. The script and its control hold, once each: all 11 answers completed, on 33 passes and no doubt. In two earlier tries its network did not start, for want of CPU and of a port.

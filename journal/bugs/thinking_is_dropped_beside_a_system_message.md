@@ -12,4 +12,4 @@ Found by an independent tester, a model, with the script `thinking_is_dropped_be
 
 **Cost.** Such a prompt is about 130 tokens longer. In our one trial with a tool, Granite thought, made the right call, and then made up the result in its text. Its own template never asks for a thought beside tools.
 
-**Test.** `test_a_model_is_told_to_think_though_only_the_templates_own_system_prompt_says_so`.
+**Test.** `test_a_model_is_told_to_think_though_only_the_templates_own_system_prompt_says_so`. The script and its control hold.

@@ -19,7 +19,7 @@ from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import RequestError, Tool
 from tests.models.llama import tiny
 from tests.models.llama.test_form_finder import OBJECTS, PAIRS, template
-from tests.models.support import TIDE, ask
+from tests.models.support import TIDE, ask, text_of
 
 OTHER = {"items": {"$ref": "#"}}
 DRAFT_4, NODE = "http://json-schema.org/draft-04/schema#", "https://example.com/node.json"
@@ -337,6 +337,8 @@ def test_a_model_that_would_go_on_to_prose_is_not_made_to_call_again(driver, lla
     tool = Tool(
         "weather", "", '{"type":"object","properties":{"city":{"type":"string"}},"required":["city"]}'
     )
-    request = ask("Weather in Rome?", tools=(tool,), must_call=True, temperature=0, max_tokens=100)
-    [answer] = driver.answer(llama, [request])
-    assert b"".join(token.text for token in answer.tokens).count(b"tool_call>") == 2
+    texts = [
+        f"Get the weather in {town} and tell me what to wear." for town in ("Oslo", "Rome", "Lima", "Pune")
+    ]
+    requests = [ask(text, tools=(tool,), must_call=True, temperature=0, max_tokens=100) for text in texts]
+    assert [text_of(each.tokens).count("<tool_call>") for each in driver.answer(llama, requests)] == [1] * 4

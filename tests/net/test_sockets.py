@@ -4,6 +4,7 @@ import asyncio
 import socket
 import subprocess
 import sys
+from itertools import count
 from unittest.mock import Mock
 
 import pytest
@@ -11,6 +12,7 @@ import pytest
 from hearthnet.net import link as links
 from hearthnet.net import sockets
 from hearthnet.net.dialling import proxy_for
+from hearthnet.net.mesh import Mesh
 from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.sockets import SocketRuntime
 from tests.net.test_link import RELAY, Recorder
@@ -235,3 +237,24 @@ def test_a_redial_that_falls_due_while_the_loop_ends_starts_nothing():
         assert asyncio.all_tasks() == running
 
     with_relay(scene)
+
+
+@pytest.mark.parametrize("of_relay", [False, True])
+def test_a_hang_up_is_forgotten_once_that_relay_refuses_a_dial(of_relay):
+    """A relay that is killed hangs up on the dials that it had yet to take."""
+    runtime = Mock(random=bytes, now=count(step=10).__next__, call_later=lambda _, act: act())
+    dialled = {}
+    runtime.dial = lambda address, relay, *_: dialled.setdefault(relay, Mock(peer=relay))
+    subject = (
+        Mesh(runtime, Mock(), lambda _: ["a:1"], Mock()) if of_relay else RelayLinks(runtime, None, Mock())
+    )
+
+    def fail(relay, trouble):
+        subject.link(relay) if of_relay else subject.want({b"one": "a:1", b"other": "b:1"})
+        link = dialled.pop(relay)
+        link.trouble = trouble
+        (subject.closed if of_relay else subject.on_close)(link)
+        return subject.trouble
+
+    assert fail(b"one", links.HUNG_UP) == fail(b"other", "") == links.HUNG_UP
+    assert fail(b"one", "") == ""

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.net.runtime import Link, LinkHandler, Runtime
+from hearthnet.net.troubles import Troubles
 
 # How long a relay that could not be reached is reported as down without a new dial.
 REDIAL_SECONDS = 1.0
@@ -30,8 +31,12 @@ class Mesh:
         self._dialling: set[Link] = set()
         self._down: dict[bytes, tuple[int, float]] = {}
         """How many dials in a row have failed, and when the next may begin."""
-        self.trouble = ""
+        self._troubles = Troubles()
+
+    @property
+    def trouble(self) -> str:
         """The cause that a failed dial has shown since a link last opened, as a sentence for the user."""
+        return self._troubles.first
 
     def __len__(self) -> int:
         return len(self._links)
@@ -85,7 +90,7 @@ class Mesh:
         self._dialling.discard(link)
         self._down.pop(link.peer, None)
         self._links[link.peer] = link
-        self.trouble = ""
+        self._troubles.clear()
 
     def closed(self, link: Link) -> None:
         failed = link in self._dialling
@@ -93,9 +98,10 @@ class Mesh:
         if link.peer and self._links.get(link.peer) is link:
             del self._links[link.peer]
             if failed:
-                self.trouble = link.trouble or self.trouble
+                self._troubles.note(link.peer, link.trouble)
                 failures, _ = self._down.get(link.peer, (0, 0.0))
                 self._down[link.peer] = (failures + 1, self._runtime.now() + REDIAL_SECONDS)
 
     def forget_departed(self) -> None:
         self._down = {relay: down for relay, down in self._down.items() if self._addresses_of(relay)}
+        self._troubles.keep(self._down)

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.net.runtime import Link, LinkHandler, Runtime, uniform
+from hearthnet.net.troubles import Troubles
 
 log = logging.getLogger(__name__)
 
@@ -20,9 +21,8 @@ class RelayLinks:
         self.open: dict[bytes, Link] = {}
         self.failing: dict[bytes, int] = {}
         """Wanted relays whose link was lost, and how many times in a row."""
-        self.trouble = ""
-        """While no link is open: the cause that a failed dial showed, as a sentence for the user, if any."""
-        self._untold = False
+        self._troubles = Troubles()
+        self._untold = True
         self._runtime = runtime
         self._key = key
         self._handler = handler
@@ -30,10 +30,16 @@ class RelayLinks:
         self._links: dict[bytes, Link] = {}
         self._resting: set[bytes] = set()
 
+    @property
+    def trouble(self) -> str:
+        """While no link is open: the cause that a failed dial showed, as a sentence for the user, if any."""
+        return self._troubles.first
+
     def want(self, addresses: Mapping[bytes, str]) -> None:
         """An empty address keeps a link that is open, and never dials it again."""
         self._wanted = addresses
         self.failing = {relay: count for relay, count in self.failing.items() if relay in addresses}
+        self._troubles.keep(addresses)
         for relay, link in self._links.items():
             if relay not in addresses:
                 link.close()
@@ -51,7 +57,8 @@ class RelayLinks:
         assert link.peer
         self.open[link.peer] = link
         self.failing.pop(link.peer, None)
-        self.trouble = ""
+        self._troubles.clear()
+        self._untold = True
         self._handler.on_open(link)
 
     def on_message(self, link: Link, message: bytes) -> None:
@@ -62,9 +69,9 @@ class RelayLinks:
         assert relay
         del self._links[relay]
         self.open.pop(relay, None)
-        if link.trouble and not self.trouble and not self.open:
-            self.trouble, self._untold = link.trouble, True
         if relay in self._wanted:
+            if not self.open:
+                self._troubles.note(relay, link.trouble)
             failures = self.failing[relay] = self.failing.get(relay, 0) + 1
             rest = min(FIRST_REDIAL_SECONDS * failures, LONGEST_REDIAL_SECONDS)
             self._resting.add(relay)

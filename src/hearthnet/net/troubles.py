@@ -1,0 +1,24 @@
+"""Why dials fail, in sentences for the user."""
+
+from collections.abc import Container
+
+
+class Troubles:
+    """Only each relay's last dial counts: one that is killed hangs up once, as an older release does."""
+
+    def __init__(self) -> None:
+        self._shown: dict[bytes, str] = {}
+
+    @property
+    def first(self) -> str:
+        return next(filter(None, self._shown.values()), "")
+
+    def note(self, relay: bytes, trouble: str) -> None:
+        self._shown[relay] = trouble
+
+    def keep(self, relays: Container[bytes]) -> None:
+        """The others are dialled no more, so nothing would correct what they showed."""
+        self._shown = {relay: trouble for relay, trouble in self._shown.items() if relay in relays}
+
+    def clear(self) -> None:
+        self._shown.clear()

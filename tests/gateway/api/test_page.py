@@ -1,6 +1,9 @@
 """The chat page in a real browser, with a host that writes whatever it likes."""
 
+import json
+import re
 import threading
+from contextlib import contextmanager
 from dataclasses import replace
 
 import pytest
@@ -10,7 +13,7 @@ from hearthnet.gateway.outcome import AuditState, Failure
 from hearthnet.gateway.refusals import HOST_BANNED, NO_LEASE
 from hearthnet.gateway.web.queries import MAX_QUERIES
 from hearthnet.ledger.records import Standing, Verdict
-from tests.gateway.api.front import HOST, LOST, RELAY, complete
+from tests.gateway.api.front import HOST, LOST, MODEL, RELAY, complete
 
 pytestmark = pytest.mark.real
 
@@ -283,3 +286,148 @@ def test_escape_closes_a_dialog_or_else_stops_the_answer(page, front):
     page.keyboard.press("Escape")
     expect(turn).to_have_class("stopped")
     assert front.gateway.queries[0].cancelled.wait(30)
+
+
+@contextmanager
+def frozen(page, front):
+    thaw = threading.Event()
+    front.soon(lambda: thaw.wait(120))
+    try:
+        expect(page.locator("#state")).to_have_text("Gateway not answering")
+        yield
+    finally:
+        thaw.set()
+
+
+def test_an_outage_is_named_however_long_the_gateway_waits_for_its_end(page, front):
+    visit(page, front)
+    expect(ask(page, "First")).to_have_class("complete")
+    gateway = front.gateway
+    gateway.cause = Failure(503, "no_relays", "No relay answers.")
+    gateway.ledger.leased, gateway.ledger.reachable = lambda: False, False
+    gateway.pauses_while_cut_off = lambda seconds: [5.0]
+    expect(ask(page, "Second").locator(".warning")).to_contain_text("No relay answers.")
+
+
+def test_a_reload_that_was_called_off_is_not_blamed_for_a_lost_connection(page, front):
+    front.play("Half of an", threading.Event())
+    visit(page, front)
+    turn = ask(page, "First")
+    expect(turn).to_contain_text("Half of an")
+    with frozen(page, front):
+        page.once("dialog", lambda dialog: dialog.dismiss())
+        with page.expect_event("dialog"):
+            page.evaluate("setTimeout(() => location.reload())")
+    front.stop()
+    front.start()
+    expect(turn).to_contain_text("The connection to the gateway was lost")
+
+
+def test_escape_does_not_wait_for_a_frozen_gateway(page, front):
+    visit(page, front)
+    expect(ask(page, "First")).to_have_class("complete")
+    with frozen(page, front):
+        page.evaluate("() => { AbortSignal.timeout = () => new AbortController().signal }")
+        turn = ask(page, "Second")
+        page.keyboard.press("Escape")
+        expect(turn).to_have_class("stopped")
+
+
+NO_LOCKS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/the-chat-page-named-untrue-causes.md"
+)
+
+
+@pytest.mark.parametrize("secure", [True, pytest.param(False, marks=NO_LOCKS)])
+def test_six_tabs_that_answer_at_once_still_reach_their_gateway(browser, front, secure):
+    front.play("Half of an", rest := threading.Event(), " answer.", complete())
+    with browser.new_context() as context:
+        if not secure:  # As on plain http from another machine.
+            context.add_init_script("delete Navigator.prototype.locks")
+        tabs = [context.new_page() for _ in range(6)]
+        for tab in tabs:
+            visit(tab, front)
+        for tab in tabs:
+            expect(ask(tab, "First")).to_contain_text(re.compile("Half of an|waiting for other tabs"))
+        front.gateway.cause = Failure(503, "no_relays", "No relay answers.")
+        expect(tabs[0].locator("#state")).not_to_have_text("Ready")
+        assert tabs[0].inner_text("#state") == "Not ready"
+        rest.set()
+        for tab in tabs:
+            expect(tab.locator(".complete .answer")).to_have_text("Half of an answer.")
+
+
+def test_a_button_keeps_the_focus_when_its_row_changes(page, front):
+    front.play("Half of an", threading.Event())
+    visit(page, front)
+    turn = ask(page, "First")
+    expect(turn).to_contain_text("Half of an")
+    page.route("**/hearthnet/queries", lambda route: route.fulfill(json=[]))
+    page.keyboard.press("Escape")
+    turn.locator(".again").focus()
+    page.unroute("**/hearthnet/queries")
+    expect(turn).to_contain_text(f"host {HOST.hex()[:8]}")
+    expect(turn.locator(".again")).to_be_focused()
+    turn.locator(".raw").press("Enter")
+    expect(turn.get_by_text("Formatted")).to_be_focused()
+
+
+def test_a_stopped_answer_is_not_shown_as_passed(page, front):
+    front.play("Half of an", threading.Event())
+    visit(page, front)
+    turn = ask(page, "First")
+    expect(turn).to_contain_text("Half of an")
+    front.gateway.queries[0].trace.parts[0].audit = AuditState.PASSED
+    page.keyboard.press("Escape")
+    expect(turn).to_contain_text("passed")
+    assert not turn.locator(".good").count()
+
+
+def test_a_failed_question_leaves_the_box_once_regenerate_has_answered_it(page, front):
+    front.play(LOST)
+    visit(page, front)
+    turn = ask(page, "First")
+    expect(turn).to_have_class("failed")
+    expect(page.locator("#prompt")).to_have_value("First")
+    front.play("At last.", complete())
+    page.click(".again")
+    expect(turn).to_have_class("complete")
+    expect(page.locator("#prompt")).to_have_value("")
+
+
+def test_a_changed_key_brings_no_advice_about_headers(page, open_front):
+    page.goto(open_front(api_key="secret").url)
+    page.fill("#key", "secret")
+    page.press("#key", "Enter")
+    expect(page.locator("#state")).to_have_text("Ready")
+    expect(ask(page, "First")).to_have_class("complete")
+    page.evaluate("sessionStorage.setItem('key', 'the old one')")
+    expect(page.locator("#unkept")).to_contain_text("key")
+    assert "Bearer" not in page.inner_text("#unkept")
+
+
+def test_a_turn_s_buttons_are_large_enough_for_a_finger(page, front):
+    page.set_viewport_size({"width": 390, "height": 800})
+    visit(page, front)
+    expect(ask(page, "First")).to_have_class("complete")
+    assert min(each.bounding_box()["height"] for each in page.locator("#turns button").all()) >= 40
+
+
+def test_the_losses_that_are_shown_follow_the_network(page, front):
+    lines = ["It can lose two."]
+    page.route("**/status?details", lambda route: route.fulfill(json={"details": lines}))
+    visit(page, front)
+    page.click("#margins summary")
+    expect(page.locator("#margin-lines")).to_have_text("It can lose two.")
+    lines[0] = "It can lose none."
+    expect(page.locator("#margin-lines")).to_have_text("It can lose none.")
+    with frozen(page, front):
+        expect(page.locator("#margin-lines")).to_be_empty()
+
+
+def test_the_header_is_not_ready_while_tool_calls_are_refused(page, front):
+    visit(page, front)
+    status = json.load(front.send("/status")) | {"held_refusals": {MODEL: "Too few jurors."}}
+    page.route("**/status", lambda route: route.fulfill(json=status))
+    expect(page.locator("#state")).to_have_text("Plain answers only")
+    expect(page.locator("#cause")).to_have_text("Too few jurors.")

@@ -14,6 +14,7 @@ from tests.gateway.api.front import HOST, LOST, complete, sleep_through_a_ban
 pytestmark = pytest.mark.real
 
 LAST = "#turns > li:last-child"
+ESCAPE = "\ue00c"
 IN_VIEW = """
 const box = document.querySelector(arguments[0]).getBoundingClientRect();
 const view = document.getElementById("scroller").getBoundingClientRect();
@@ -365,3 +366,65 @@ def test_a_ban_counts_though_a_recovery_has_freed_its_number(tab, front):
     ledger.judge(Verdict(2, HOST, Standing.VERIFIED, 0, 3, "Verified."))
     ask(tab, "Second")
     assert sent(front) == ["Second"]
+
+
+@pytest.mark.parametrize("how", ["new chat", "edit"])
+def test_undo_keeps_what_it_takes_away(tab, front, how):
+    visit(tab, front)
+    ask(tab, "First")
+    if how == "edit":
+        tab.click("#turns .edit")
+        tab.type(".editor textarea", " again" + ENTER)
+        tab.wait_for(f"{LAST}.complete", "First again")
+    else:
+        tab.click("#reset")
+        ask(tab, "First again")
+    tab.click("#undo")
+    assert tab.texts(".question, #undo") == ["First", "Redo"]
+    tab.click("#undo")
+    assert tab.texts(".question, .answer, #undo") == ["First again", "Hello, world.", "Undo"]
+
+
+def test_an_unsent_edit_outlasts_a_reload_until_it_is_cancelled(tab, front):
+    visit(tab, front)
+    ask(tab, "First")
+    tab.click("#turns .edit")
+    tab.type(".editor textarea", ", rewritten")
+    saved(tab, front, "First, rewritten")
+    reload(tab)
+    assert tab.run("return document.querySelector('.editor textarea').value") == "First, rewritten"
+    tab.click(".editor [type=reset]")
+    ask(tab, "Second")
+    reload(tab)
+    assert tab.texts(".question, .editor") == ["First", "Second"]
+
+
+@pytest.mark.parametrize("key", ["Enter", "Escape"])
+def test_an_editor_s_keys_work_during_an_answer(tab, front, key):
+    visit(tab, front)
+    ask(tab, "First")
+    tab.click("#turns .edit")
+    front.play("Half of an", threading.Event())
+    ask(tab, "Second", "running")
+    tab.wait_for(LAST, "Half of an")
+    front.play("Another.", complete())
+    tab.type(".editor textarea", ", edited" + (ENTER if key == "Enter" else ESCAPE))
+    assert front.gateway.queries[1].cancelled.wait(30)
+    if key == "Escape":
+        tab.wait_for(f"{LAST}.stopped")
+        tab.type(".editor textarea", ENTER)
+    tab.wait_for(f"{LAST}.complete", "Another.")
+    assert sent(front) == ["First, edited"]
+    tab.click("#undo")
+    assert tab.texts(".question, .answer") == ["First", "Hello, world.", "Second", "Half of an"]
+
+
+def test_a_key_too_long_for_a_header_is_refused_as_any_wrong_one(tab, open_front):
+    tab.send("Navigate", url=open_front(api_key="secret").url)
+    tab.wait_for("#key-dialog")
+    tab.run("document.getElementById('key').value = 'k'.repeat(9000)")
+    tab.type("#key", ENTER)
+    tab.wait_for("#key-refused")
+    tab.send("Refresh")
+    tab.type("#key", "secret" + ENTER)
+    tab.wait_for("#state", "Ready")

@@ -2,6 +2,7 @@
 
 import { $, call, getJson, unlessKept } from "./common.js";
 import * as keeping from "./keeping.js";
+import { takePlace } from "./places.js";
 import { LONGEST_SHOWN, draw, openEditor, sendOnEnter } from "./turn.js";
 
 // Small models ramble at the API's default of 1.
@@ -14,23 +15,27 @@ const KEPT_OF_LONGER = 2000;
 // Plain data, as it is kept.
 let turns = [];
 // What Undo brings back: all the `turns`, the `place` of the first that was replaced, and whether a new chat `ended` them.
+// What Undo itself took away is `undone`, and comes back in the same way.
 let replaced = null;
 let running = null;
 let restored = false;
 let followingEnd = true;
-// Some browsers break off an answer's stream as soon as the page is asked to go.
+// Some browsers break off an answer's stream as soon as the page is asked to go. A user who is asked first may stay.
 let leaving = false;
-addEventListener("beforeunload", () => (leaving = true));
+addEventListener("beforeunload", (event) => (leaving = !event.defaultPrevented));
 
 // Whether replaced turns have yet to get an answer in their place. Until then nothing may take their Undo.
-const owed = () => replaced && !turns.slice(replaced.place).some(({ state }) => state === "complete");
+const owed = () => replaced && !replaced.undone && !turns.slice(replaced.place).some(({ state }) => state === "complete");
+
+const unanswered = ({ state }) => ["failed", "disproved"].includes(state);
+const placeOf = (element) => Array.from($("turns").children).indexOf(element.closest("#turns > li"));
 
 const clipped = (text) => (text.length > LONGEST_TEXT ? `${text.slice(0, KEPT_OF_LONGER)}\n[The rest was too long to keep.]` : text);
 
 function describe() {
   const [system, draft] = [$("system").value, $("prompt").value];
   if (!turns.length && !system && !draft) return null;
-  const plain = (some) => some.map((turn) => ({ ...turn, question: clipped(turn.question) }));
+  const plain = (some) => some.map((turn) => ({ ...turn, question: clipped(turn.question), edit: turn.edit && clipped(turn.edit) }));
   const undoable = owed() && !replaced.ended ? { ...replaced, turns: plain(replaced.turns) } : null;
   return { system: clipped(system), draft: clipped(draft), turns: plain(turns), replaced: undoable };
 }
@@ -57,11 +62,13 @@ function tell(words, undoable = null) {
   $("notice").hidden = !words;
   $("notice-text").textContent = words;
   $("undo").hidden = !undoable;
+  $("undo").textContent = undoable?.undone ? "Redo" : "Undo";
 }
 
 function offerUndo(undoable) {
   const count = undoable.turns.length - undoable.place;
-  tell(undoable.ended ? "Began a new chat." : `Replaced ${count === 1 ? "one turn" : `${count} turns`}.`, undoable);
+  const done = undoable.ended ? "Began a new chat." : `Replaced ${count === 1 ? "one turn" : `${count} turns`}.`;
+  tell(undoable.undone ? "Brought back the earlier turns." : done, undoable);
 }
 
 // Call this before the turns from `place` on are replaced.
@@ -74,6 +81,7 @@ function replacing(place, ended = false) {
 function setTurns(next) {
   turns = next;
   $("turns").replaceChildren(...turns.map(draw));
+  for (const turn of turns) if (turn.edit !== undefined) openEditor(turn);
   showEnd();
   keeping.change();
 }
@@ -133,14 +141,19 @@ function messagesFor(question) {
 }
 
 async function answer(turn, refresh) {
-  setRunning(new AbortController());
+  const controller = new AbortController();
+  const { signal } = controller;
+  const stopped = new Promise((resolve) => signal.addEventListener("abort", resolve));
+  setRunning(controller);
   leaving = false;
+  let leavePlace = null;
   try {
-    await refresh(); // An earlier answer may have been disproved a moment ago.
-    await findBans();
+    leavePlace = await takePlace(signal, (queued) => draw(Object.assign(turn, { queued })));
+    await Promise.race([refresh(), stopped]); // An earlier answer may have been disproved a moment ago.
+    await findBans(signal); // The gateway waits for an outage to end, and then names it.
     const reply = await call("v1/chat/completions", {
       method: "POST",
-      signal: running.signal,
+      signal,
       headers: {
         "Content-Type": "application/json",
         "Hearthnet-Hold": "calls", // This page shows links and images as text, and loads none.
@@ -163,14 +176,15 @@ async function answer(turn, refresh) {
     await keeping.change(); // What is shown as complete is still so after a reload.
   } catch (error) {
     turn.reason = error instanceof TypeError ? "The connection to the gateway was lost." : error.message;
-    if (running.signal.aborted) turn.state = "stopped";
+    if (signal.aborted) turn.state = "stopped";
     else if (leaving && error instanceof TypeError) turn.state = "interrupted";
     else turn.state = "failed"; // `reviewTurns` learns whether jurors saw it.
-    running.abort();
+    controller.abort();
     keeping.save(); // If this is missed, the answer comes back as cut off, and nothing is lost.
   }
+  leavePlace?.();
   draw(turn);
-  setRunning(null);
+  if (running === controller) setRunning(null);
   if (turn.state === "failed") showEnd();
 }
 
@@ -201,10 +215,10 @@ export async function reviewTurns(queries, distrusted, network) {
 }
 
 // Asks for the bans since each unchecked answer. No verdict up to a turn's `ledgerTime` counts against it.
-async function findBans() {
+async function findBans(signal) {
   const unchecked = turns.filter(({ state, audit }) => state === "complete" && audit !== "passed");
   if (!unchecked.length) return;
-  const bans = await getJson(`hearthnet/bans?after=${Math.min(...unchecked.map((turn) => turn.ledgerTime ?? 0))}`);
+  const bans = await getJson(`hearthnet/bans?after=${Math.min(...unchecked.map((turn) => turn.ledgerTime ?? 0))}`, signal);
   for (const turn of unchecked) {
     const banned = bans.some(({ host, time }) => time > (turn.ledgerTime ?? 0) && turn.hosts.includes(host));
     if (!banned || turn.state !== "complete") continue;
@@ -216,15 +230,18 @@ async function findBans() {
 export function startChat(refresh) {
   // Asks in the place of the turns from `place` on, and says whether it did.
   function ask(question, place = turns.length) {
-    if (running || !question.trim()) return false;
     const count = turns.length - place;
+    if ((running && !count) || !question.trim()) return false;
+    running?.abort(); // Its turn is among those replaced.
+    const retried = count && unanswered(turns[place]) ? turns[place].question : null;
     replacing(place);
     const turn = { question, text: "", thought: "", state: "running", hosts: [] };
     setTurns([...turns.slice(0, place), turn]);
     $("prompt").focus();
     answer(turn, refresh).then(() => {
-      const unanswered = ["failed", "disproved"].includes(turn.state);
-      if (unanswered && !count && question.length <= LONGEST_SHOWN) $("prompt").value ||= question;
+      if (unanswered(turn) && !count && question.length <= LONGEST_SHOWN) $("prompt").value ||= question;
+      if (turn.state === "complete" && $("prompt").value === retried) $("prompt").value = "";
+      keeping.save();
     });
     return true;
   }
@@ -237,16 +254,34 @@ export function startChat(refresh) {
   });
   sendOnEnter($("prompt"));
   for (const box of ["system", "prompt"]) $(box).addEventListener("input", keeping.change);
-  addEventListener("keydown", ({ key, isComposing, target }) => {
-    const taken = isComposing || target.closest(".editor") || document.querySelector("dialog[open]");
+  addEventListener("keydown", ({ key, isComposing }) => {
+    const taken = isComposing || document.querySelector("dialog[open]");
     if (key === "Escape" && !taken) running?.abort();
   });
   $("turns").addEventListener("click", ({ target }) => {
     if (!target.matches(".facts button:not(.copy)")) return;
-    const turn = turns[Array.from($("turns").children).indexOf(target.closest("#turns > li"))];
-    if (target.value === "again") ask(turn.question, turns.indexOf(turn));
-    if (target.value === "edit") openEditor(turn, (question) => ask(question, turns.indexOf(turn)));
+    const turn = turns[placeOf(target)];
+    if (target.value === "again") ask(turn.question, placeOf(target));
+    if (target.value === "edit") openEditor(turn).focus();
     if (target.value === "raw") draw(Object.assign(turn, { raw: !turn.raw }));
+  });
+  $("turns").addEventListener("input", ({ target }) => {
+    turns[placeOf(target)].edit = target.value;
+    keeping.change();
+  });
+  $("turns").addEventListener("submit", (event) => {
+    event.preventDefault();
+    const [form, place] = [event.target, placeOf(event.target)];
+    const question = form.querySelector("textarea").value;
+    if (!question.trim()) return;
+    form.reset();
+    ask(question, place);
+  });
+  $("turns").addEventListener("reset", ({ target }) => {
+    delete turns[placeOf(target)].edit;
+    target.remove();
+    $("prompt").focus();
+    keeping.save();
   });
   // Stop takes the place of Send, so it gets the second half of a double click.
   $("stop").addEventListener("click", (event) => {
@@ -262,7 +297,8 @@ export function startChat(refresh) {
   $("undo").addEventListener("click", () => {
     running?.abort();
     const earlier = replaced.turns;
-    tell("");
+    if (turns.length > replaced.place) offerUndo({ ...replaced, turns, undone: !replaced.undone });
+    else tell("");
     setTurns(earlier);
   });
   followEnd();

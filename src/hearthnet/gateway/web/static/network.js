@@ -28,6 +28,7 @@ function problemRow({ text, since, remedy, command }) {
 export function drawNothingKnown() {
   panel.classList.add("stale");
   $("problems").replaceChildren();
+  forgetMargins();
   $("as-of").textContent = "The network's state is unknown. This is the last that the gateway told.";
 }
 
@@ -49,14 +50,28 @@ export function drawNetwork(network, { problems, ledger_time }) {
   $("verdict-count").textContent = `${network.verdict_count} in all`;
   $("seats").textContent = `${network.committee.length} relays`;
   show($("committee"), network.committee.map(nodeName));
+  followMargins();
 }
 
-// These counts walk the whole roster, so they are fetched only when asked for. Their first line dates them.
-$("margins").addEventListener("toggle", async () => {
-  $("margin-lines").replaceChildren();
-  if (!$("margins").open) return;
-  const { details } = await getJson("status?details").catch((error) => ({ details: [error.message] }));
+// These counts walk the whole roster, so they are fetched only while they are shown, and less often than the rest.
+const MARGINS_MS = 5000;
+let marginsDue = 0;
+
+async function followMargins() {
+  if (!$("margins").open || Date.now() < marginsDue) return;
+  marginsDue = Date.now() + MARGINS_MS;
+  const { details } = await getJson("status?details").catch(() => ({ details: [] }));
   show($("margin-lines"), details.map((line) => make("p", "", line)));
+}
+
+function forgetMargins() {
+  $("margin-lines").replaceChildren();
+  marginsDue = 0;
+}
+
+$("margins").addEventListener("toggle", () => {
+  forgetMargins();
+  followMargins();
 });
 
 function hostRow(host) {

@@ -19,12 +19,14 @@ function offerModels(names) {
 
 async function refresh() {
   try {
-    const asked = ["status", "hearthnet/network", "hearthnet/queries"].map(getJson);
+    const asked = ["status", "hearthnet/network", "hearthnet/queries"].map((path) => getJson(path));
     const [status, network, queries] = await Promise.all([...asked, restore()]);
     $("key-dialog").close();
     offerModels(network.models);
     const cause = status.ready ? network.causes[$("model").value] : status.progress;
+    const held = status.held_refusals?.[$("model").value];
     if (cause) setState("wary", "Not ready", cause);
+    else if (held) setState("wary", "Plain answers only", held);
     else setState("good", "Ready", status.problems[0]?.text);
     if ($("advice").textContent !== status.advice) $("advice").textContent = status.advice;
     $("advice").hidden = !status.advice;

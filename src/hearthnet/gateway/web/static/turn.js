@@ -41,16 +41,16 @@ export function draw(turn) {
   warning.className = `warning ${["stopped", "interrupted"].includes(turn.state) ? "wary" : "bad"}`;
   const words = turn.state === "failed" ? `This answer failed. ${turn.reason}` : (WARNINGS[turn.state] ?? "");
   if (warning.textContent !== words) warning.textContent = words;
-  show(facts, turn.state === "running" ? [badge("", "answering…")] : badges(turn));
+  show(facts, turn.state === "running" ? [badge("", turn.queued ? "waiting for other tabs' answers…" : "answering…")] : badges(turn));
   return element;
 }
 
-function badges({ hosts, usage, audit, finish, text, raw }) {
+function badges({ state, hosts, usage, audit, finish, text, raw }) {
   const cached = usage?.prompt_tokens_details.cached_tokens;
   return [
     ...hosts.map((host) => badge("", "host ", nodeName(host))),
     usage && badge(cached ? "good" : "", `cache hit ${cached} of ${usage.prompt_tokens} tokens`),
-    audit && auditBadge(audit),
+    audit === "passed" && state !== "complete" ? badge("", "unfinished part passed its audit") : audit && auditBadge(audit),
     finish === "length" && badge("", "reached its length limit"),
     text && copyButton(text),
     text && action("raw", raw ? "Formatted" : "Raw text"),
@@ -59,21 +59,18 @@ function badges({ hosts, usage, audit, finish, text, raw }) {
   ].filter(Boolean);
 }
 
-// Puts a form in the place of the question. `send` gets the new text, and says whether it took it.
-export function openEditor(turn, send) {
+// Puts a form in the place of the question, and gives its text box. The conversation listens for its events.
+export function openEditor(turn) {
   const element = draw(turn);
-  if (element.querySelector("form")) return;
-  const text = Object.assign(make("textarea"), { value: turn.question, spellcheck: false, autocomplete: "off", ariaLabel: "Edited message" });
-  const cancel = Object.assign(make("button", "", "Cancel"), { type: "button", onclick: () => form.remove() });
-  const note = make("span", "note", "Sending replaces this turn and all after it.");
-  const form = make("form", "editor", text, note, cancel, make("button", "primary", "Send"));
-  form.addEventListener("submit", (event) => {
-    event.preventDefault();
-    if (send(text.value)) form.remove();
-  });
-  sendOnEnter(text);
-  element.prepend(form);
-  text.focus();
+  if (!element.querySelector("form")) {
+    const value = turn.edit ?? turn.question;
+    const text = Object.assign(make("textarea"), { value, spellcheck: false, autocomplete: "off", ariaLabel: "Edited message" });
+    const cancel = Object.assign(make("button", "", "Cancel"), { type: "reset" });
+    const note = make("span", "note", "Sending replaces this turn and all after it.");
+    sendOnEnter(text);
+    element.prepend(make("form", "editor", text, note, cancel, make("button", "primary", "Send")));
+  }
+  return element.querySelector("textarea");
 }
 
 export function sendOnEnter(textarea) {

@@ -1,0 +1,21 @@
+// A browser opens six connections to one address, for all of its tabs together, and each answer holds one.
+// So answers share five places, and the sixth is left for the gateway's state and for keeping conversations.
+
+const PLACES = 5;
+
+// Waits for a place, and gives the function that leaves it. `setQueued` is told while other tabs have them all.
+export async function takePlace(signal, setQueued) {
+  // Browsers give locks only to pages on loopback or https.
+  if (!navigator.locks) return null;
+  setQueued((await navigator.locks.query()).held.length >= PLACES);
+  return new Promise((resolve, reject) => {
+    let placed = false;
+    const hold = () => {
+      if (placed) return null;
+      placed = true;
+      setQueued(false);
+      return new Promise((leave) => resolve(leave));
+    };
+    for (let place = 0; place < PLACES; place++) navigator.locks.request(`answer ${place}`, { signal }, hold).catch(reject);
+  });
+}

@@ -22,6 +22,7 @@ from hearthnet.node.condition import Cause, Contact, Problem, assess
 from hearthnet.node.files import write_json
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import ListedService
+from hearthnet.node.page import render
 from hearthnet.node.verdicts import OwnVerdicts
 from hearthnet.node.visit import Visit
 from tests.ledger.book_rig import Rig
@@ -240,3 +241,23 @@ def test_a_host_saves_its_totals_as_it_begins_to_rest(monkeypatch):
     with pytest.raises(InterruptedError):
         host_service.HostService._look(host)
     assert host._totals.save.called
+
+
+def test_a_paused_host_that_is_expelled_is_offered_no_way_back(folders, ledger):
+    host, roster = linked(folders["host"], ledger, ready=True), ledger.roster
+    ledger.spare_seats = lambda: 1
+    host.own_problems = lambda: [Problem(Cause.RESTING, "Paused.", "To serve again:", "hearthnet resume")]
+    assert render(host, "resume").text.count("resume") == 2
+    roster.apply([Amended(replace(roster.founders.amendments, expelled=(host.folder.operator.id,)))])
+    roster.apply([Listed(replace(roster.nodes[host.id], standing=Standing.DROPPED))])
+    text = render(host, "resume").text
+    assert "That is for good" in text and "resume" not in text
+
+
+def test_a_relay_says_whether_it_has_a_seat(folders, ledger):
+    relay = linked(folders["relay"], ledger, ready=True)
+    ledger.spare_seats = lambda: 1
+    relay.id = ledger.roster.epoch.committee[0].id
+    assert "this relay has one" in " ".join(relay.details())
+    relay.id = bytes(32)
+    assert "this relay has none" in " ".join(relay.details())

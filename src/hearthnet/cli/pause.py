@@ -10,7 +10,7 @@ import msgspec
 from hearthnet.cli import options
 from hearthnet.cli.status import Status, read_status
 from hearthnet.cli.terminal import printable
-from hearthnet.node.condition import command
+from hearthnet.node.condition import Cause, command
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 
@@ -31,7 +31,8 @@ def run(args: argparse.Namespace) -> int:
             census = _ask(folder, "/network")
             for model in census["refused"] if census["leased"] else ():
                 print(printable(f"The network now refuses queries for {model}."))
-            print(f"Its memory is free. {way_back}")
+            dropped = any(each.cause is Cause.DROPPED for each in status.problems)
+            print("Its memory is free." if dropped else f"Its memory is free. {way_back}")
             return 0
     print(f"The host is not running, and will start paused. {way_back}")
     return 0

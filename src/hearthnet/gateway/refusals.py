@@ -61,6 +61,11 @@ NO_WITNESSES = _outage(
     "Service resumes by itself when more hosts return.",
 )
 NO_HOST = _outage("no_verified_host", "No verified host of this model can be reached. Try again shortly.")
+LONE_REFUSAL = _outage(
+    NO_HOST.code,
+    "One host refuses this request, and no other can be reached to confirm that. "
+    "Try again shortly, or with a simpler schema or a shorter prompt.",
+)
 
 # Something is full. A query waits in the gateway's queue, and gets one of these if that takes too long.
 HOSTS_FULL = _full("hosts_full", "The hosts have no room.")

@@ -114,7 +114,8 @@ class Search:
             return self.next(any_health)
         # With no third host to ask, two are believed.
         doubted = (end for end, attempts in self._failed.items() if len(attempts) > 1 and _doubted(end))
-        return next(map(self._failure, doubted), self._no_host)
+        refused = self._no_host is refusals.NO_HOST and self._failed.get(End.REFUSED)
+        return next(map(self._failure, doubted), refusals.LONE_REFUSAL if refused else self._no_host)
 
     def rival(self) -> Choice | None:
         """A host to ask beside the last one. Its upload is paid for as a retry is."""

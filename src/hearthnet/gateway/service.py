@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import ExitStack
+from itertools import islice
 from typing import Any
 
 from aiohttp import web
@@ -11,16 +12,20 @@ from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.register_file import open_register
 from hearthnet.gateway.rereads import Rereads
 from hearthnet.ledger.follow import checkpoints
+from hearthnet.ledger.refusals import lack_of_readers
+from hearthnet.ledger.roster import offering
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import split_address
 from hearthnet.net.store import MemoryStore, Store
-from hearthnet.node.condition import Cause, Problem, command
+from hearthnet.node.condition import LOOK_AROUND, Cause, Problem, command
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.service import Service, wait_until
 from hearthnet.node.system import raise_file_limit
 from hearthnet.overlay.client.recent import Recent
 
+# How many hosts must lack readers before all are taken to. They share a pool, and this runs at each block.
+_HOSTS_LOOKED_AT = 32
 _RESTING = "Nobody has used it for an hour, so it has stopped following the ledger. A query wakes it."
 _ON_SHOW = "\nUntil it stops, whoever can use this gateway can read its last requests.\n"
 
@@ -67,7 +72,29 @@ class GatewayService(Service):
         return super().status() | {
             "advice": self._rereads.advice,
             "resting": self._gateway.ledger.rest.resting,
+            "held_refusals": self._held_refusals(),
         }
+
+    def barred(self) -> frozenset[bytes]:
+        return self._gateway.client.entries.barred
+
+    def _held_refusals(self) -> dict[str, str]:
+        """For each model that gives only plain answers, why tool calls are refused."""
+        gateway = self._gateway
+        models = gateway.ledger.roster.models if gateway.ledger.leased() else ()
+        return {
+            name: why for name in models if not gateway.unready(name) and (why := self._held_refusal(name))
+        }
+
+    def _held_refusal(self, model: str) -> str | None:
+        gateway, why = self._gateway, None
+        roster, exposure = gateway.ledger.roster, gateway.client.exposure()
+        hosts = (host for host in roster.nodes.values() if host.model == model and offering(host))
+        for host in islice(filter(gateway.client.entries.leave_usable, hosts), _HOSTS_LOOKED_AT):
+            why = lack_of_readers(roster, host, exposure.may_read)
+            if not why or gateway.auditor.trusts_a_reader(host, exposure):
+                return None
+        return why
 
     def details(self) -> list[str]:
         resting = _RESTING if self._gateway.ledger.rest.resting else ""
@@ -93,6 +120,8 @@ class GatewayService(Service):
         return self._gateway.ledger.linked, self._gateway.trouble
 
     def own_problems(self) -> Iterator[Problem]:
+        for why in self._held_refusals().values():
+            yield Problem(Cause.LACKING, why, LOOK_AROUND, command(self.folder, "status", "--network"))
         if self._config.entries and len(self._gateway.client.entries.candidates) == 1 and self.following():
             text = "Only one operator's relay in the setting `entries` is listed, so all queries rely on it."
             remedy = "Correct the setting. To list the relays:"

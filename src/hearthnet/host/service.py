@@ -39,7 +39,7 @@ from hearthnet.overlay.wire.shares import THRESHOLD
 
 log = logging.getLogger(__name__)
 
-# How often the hours and the daily data are looked at, and how often the totals are written.
+# How often the hours and the daily data are looked at, and an idle host's totals written.
 _LOOK_SECONDS = 5.0
 _LOOKS_A_SAVE = 12
 
@@ -234,7 +234,8 @@ class HostService(ListedService):
         yield from super().own_problems()
         if rest := self._rests.reason:
             text = rest.reason if self._rests.off else f"{rest.reason} It is finishing its work first."
-            yield Problem(Cause.RESTING, text, rest.remedy, command(self.folder, *rest.lifted_by))
+            since = self.folder.paused_since
+            yield Problem(Cause.RESTING, text, rest.remedy, command(self.folder, *rest.lifted_by), since)
         elif self._rests.off:
             remedy = self._engines.own_trouble and f"{self._engines.own_trouble} It tries again by itself."
             yield Problem(Cause.MODEL_UNLOADED, f"Waiting for {self._model.name} to be loaded again.", remedy)

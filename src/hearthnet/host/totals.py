@@ -21,13 +21,19 @@ class Totals:
             self.sums = read_json(path, dict[str, float], "a host's totals")
 
     def update(self, this_run: Mapping[str, float], now: time.struct_time) -> None:
-        """`this_run` has figures that have only grown since the process started."""
+        """`this_run` has figures that have only grown since the process started.
+
+        New work is saved at once, so that a kill takes back none that the owner has been shown.
+        """
         sums, day = self.sums, now.tm_year * 1000 + now.tm_yday
         if sums.get("day") != day:
             sums |= {"day": day, "bytes_today": 0}
         for name, value in this_run.items():
             sums[name] = sums.get(name, 0) + value - self._last_run.get(name, 0)
+        worked = any(this_run.get(name, 0) != self._last_run.get(name, 0) for name in ("answers", "audits"))
         self._last_run = this_run
+        if worked:
+            self.save()
 
     def save(self) -> None:
         with contextlib.suppress(SetupError):

@@ -117,6 +117,7 @@ def assess(
     if expelled or standing is Standing.DROPPED:
         text, since = ("Expelled by the founders.", None) if expelled else _reason(Standing.DROPPED, verdict)
         remedy = f"That is for good, and holds for every {role} of its operator. To stop it:"
+        found = [each for each in found if each.cause not in _OFF_DUTY]  # It has no duty to go back to.
         found.append(Problem(Cause.DROPPED, text, remedy, command(folder, "leave"), since))
     else:
         if role != "gateway":
@@ -125,6 +126,8 @@ def assess(
             found += _place(folder, roster, verdict)
         if any(each.cause in _OFF_DUTY for each in found):
             found = [each for each in found if each.cause is not Cause.UNINVITED]  # It asks for no place.
+            # Its absence may be why queries are refused.
+            found += _service(folder, roster, None) if leased and contact.linked else ()
         else:
             found += assess_network(folder, ledger, contact, spare_seats)
     if any(each.stops(role) and each.cause is not Cause.WAITING for each in found):
@@ -316,7 +319,7 @@ def _service(folder: Folder, roster: Roster, spare_seats: int | None) -> Iterato
         advice = "Its founders must vote for one, with hearthnet network add-model."
         yield Problem(Cause.LACKING, "The network has no model.", advice)
     elif (lack := lack_of_relays(roster.numbered[each] for each in roster.relay_numbers)) or all(refusals):
-        text = f"The network lacks {lack}." if lack else " ".join(refusals)
+        text = f"The network lacks {lack}." if lack else f"Queries are refused. {' '.join(refusals)}"
         thin = not lack and any(is_thin(roster, model) for model in models)
         remedy = _reopening(folder, roster) if thin else _look(folder, "Members can invite more.")
         yield Problem(Cause.LACKING, text, *remedy)

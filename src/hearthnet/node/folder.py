@@ -108,6 +108,13 @@ class Folder:
         except OSError:
             return True
 
+    @property
+    def paused_since(self) -> float | None:
+        try:
+            return (self.path / "paused").lstat().st_mtime
+        except OSError:
+            return None
+
     def set_paused(self, paused: bool) -> None:
         with writing(path := self.path / "paused"):
             if not paused:

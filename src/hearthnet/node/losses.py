@@ -41,8 +41,11 @@ def _outlast(people: int) -> str:
     return f"go on with any {people} {'person' if people == 1 else 'people'} off"
 
 
-def losses(roster: Roster, spare_seats: int | None = None) -> Losses:
-    """For the served model that can lose fewest. `spare_seats` is the ledger's own count."""
+def losses(roster: Roster, spare_seats: int | None = None, barred: frozenset[bytes] = frozenset()) -> Losses:
+    """For the served model that can lose fewest. `spare_seats` is the ledger's own count.
+
+    A gateway gives the operators whom it has `barred`, since no roster shows its former entries.
+    """
     if spare_seats is None and roster.begun:
         return Losses(-1, -1)
     seats = len(roster.epoch.committee)
@@ -50,7 +53,7 @@ def losses(roster: Roster, spare_seats: int | None = None) -> Losses:
     most = losses_survived(roster, down)
     roster = as_running(roster)
     models = {host.model for host in roster.hosts() if offering(host)}.intersection(roster.models)
-    worst = {model: _worst_cases(roster, model) for model in models}
+    worst = {model: _worst_cases(roster, model, barred) for model in models}
 
     def survived(held: bool) -> int:
         def stops(count: int) -> bool:
@@ -84,14 +87,14 @@ def serves(roster: Roster, model: str, off: Set[bytes], barred: Set[bytes], held
     return any(usable(host) for host in hosts if host.operator not in off and host.operator not in barred)
 
 
-def _worst_cases(roster: Roster, model: str) -> Callable[[int], _Cases]:
+def _worst_cases(roster: Roster, model: str, own: frozenset[bytes]) -> Callable[[int], _Cases]:
     """For a count: so many operators who are off, and those whom some gateway's entries then bar."""
     pool = roster.pools.get(model, ())
     fleets = Counter(host.operator for host in roster.hosts() if host.number in pool and judging(host))
     writers = Counter(host.operator for host in roster.hosts() if host.model == model and offering(host))
     relays = sorted(one_each(roster.relays()), key=lambda relay: -fleets[relay.operator])
     always = unreachable({relay.operator for relay in relays})
-    costliest = _costliest_entries(roster, relays, fleets)
+    costliest = _costliest_entries(roster, relays, fleets) | ({own} if own else set())
 
     def cases(count: int) -> _Cases:
         for entries in costliest:

@@ -146,15 +146,20 @@ class Service(ABC):
             return [*lines, f"The network's figures are unknown. The newest that it has seen is {block}."]
         votes = roster.epoch.votes()
         held = votes[self.id]
-        seat = f", of which this relay has {held if held > 1 else 'one'}" if held else ""
+        count = {0: "none", 1: "one"}.get(held, held)
+        seat = f", of which this relay has {count}" if self.folder.config.role == "relay" else ""
         committee = f"The committee has {votes.total()} seats{seat}. {margin(self._spare_seats())}"
         return [
             *lines,
             f"The network in epoch {roster.epoch.number}, at {block}:",
             committee,
             *census(roster).lines(),
-            *losses(roster, self._spare_seats()).lines(),
+            *losses(roster, self._spare_seats(), self.barred()).lines(),
         ]
+
+    def barred(self) -> frozenset[bytes]:
+        """The operators who may not read this node's prompts."""
+        return frozenset()
 
     def _spare_seats(self) -> int | None:
         return self.program.ledger.spare_seats() if self.program.ledger.leased() else None

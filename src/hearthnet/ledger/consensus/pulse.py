@@ -182,7 +182,10 @@ class Pulse:
     def obstacle(self) -> str | None:
         """Why this relay can't vote, if it can't."""
         if self.disk_stuck:
-            return "Its disk is full or very slow, so it can't vote in time. Free some space."
+            return (
+                "A write has not finished, so it can't vote in time. Its disk is very slow or full, or its "
+                "machine is short of CPU."
+            )
         delay_ms = 1000 * self.delay()
         clocks = [self._lead(beat) + delay_ms for beat in self._valid_beats()]
         if abs(error := median_low(self._own_leads() + clocks)) > (

@@ -1,0 +1,92 @@
+"""What a gateway says of a trouble is what its queries meet."""
+
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.gateway import service
+from hearthnet.gateway.outcome import Options
+from hearthnet.ledger.roster import Listed
+from hearthnet.net.store import MemoryStore
+from hearthnet.node.config import GatewayConfig
+from hearthnet.overlay.wire.messages import Declined, Reason
+from tests.gateway.rig import completed, failed, lost_to, request, tool_request, town
+from tests.gateway.test_undecided import UNGRADABLE, grade_as
+from tests.overlay.test_choice import club
+
+
+def service_of(network, monkeypatch, tmp_path):
+    monkeypatch.setattr(service, "Gateway", lambda *_: network.gateway)
+    folder = Mock(config=GatewayConfig(), path=tmp_path, invitation=b"")
+    return service.GatewayService(
+        folder, folder.config, network.gateway.runtime, MemoryStore(network.gateway.runtime)
+    )
+
+
+def pause_a_reader(network):
+    barred = network.gateway.client.entries.barred
+    host = next(
+        host for name, host in network.hosts.items() if network.applications[name].operator not in barred
+    )
+    host.drain()
+    host.presence.leave()
+    network.world.run(20)
+
+
+def after_an_entry_s_restart():
+    network = club(5, 4)
+    completed(network, network.ask(request("Before", max_tokens=5)))
+    (entry,) = network.gateway.client.entries.kept
+    network.machines[entry].crash()
+    network.world.run(20)
+    completed(network, network.ask(request("Meanwhile", max_tokens=5)))
+    network.restart(entry)
+    network.world.run(40)
+    return network
+
+
+def test_a_gateway_counts_its_former_entries_among_the_losses(monkeypatch, tmp_path):
+    promise = "Answers and tool calls go on with any 1 person off."
+    assert promise in service_of(club(5, 4), monkeypatch, tmp_path).details()
+    told = " ".join(service_of(after_an_entry_s_restart(), monkeypatch, tmp_path).details())
+    assert "Tool calls can stop if one person is off." in told
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/a-former-entry-costs-a-juror.md")
+def test_a_club_of_five_serves_tool_calls_with_one_off_after_an_entry_s_restart():
+    pause_a_reader(network := after_an_entry_s_restart())
+    assert not lost_to("no_jury", network, network.ask(tool_request()))
+
+
+def test_a_gateway_that_refuses_only_tool_calls_says_so(monkeypatch, tmp_path):
+    network = club(5, 2)
+    gateway = service_of(network, monkeypatch, tmp_path)
+    assert not gateway.status()["held_refusals"]
+    pause_a_reader(network)
+    refusal, status = failed(network, network.ask(tool_request())), gateway.status()
+    assert list(status["held_refusals"].values()) == [refusal.message]
+    assert status["ready"] and refusal.message in (each["text"] for each in status["problems"])
+
+
+def only_writer(network):
+    """To this gateway the others only judge, as while they change their model."""
+    ledger = network.gateway.ledger
+    writer = next(filter(network.gateway.client.entries.leave_usable, ledger.roster.hosts()))
+    changes = [Listed(replace(host, untried=True)) for host in ledger.roster.hosts() if host is not writer]
+    ledger.roster.apply(changes)
+    ledger._tell_watchers(changes)
+    return network.hosts[writer.id]
+
+
+def test_the_only_host_is_not_called_absent_when_jurors_leave_its_answer_unchecked():
+    only_writer(network := town())
+    grade_as(network, dict.fromkeys(network.hosts))
+    reading = network.ask(tool_request(seed=UNGRADABLE), Options(whole=True, audit_always=True))
+    assert failed(network, reading).code in ("no_jury", "answer_unchecked")
+
+
+def test_the_only_host_is_not_called_absent_when_it_refuses_a_request():
+    host = only_writer(network := town())
+    host.generate = lambda call, order: host._decline(call, Declined(Reason.REFUSED, param="response_format"))
+    assert "refuses this request" in failed(network, network.ask(request())).message

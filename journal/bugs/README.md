@@ -23,6 +23,8 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [The chat page named untrue causes](the-chat-page-named-untrue-causes.md)
+- [A former entry costs a club a juror, and refusals named untrue causes](a-former-entry-costs-a-juror.md)
 - [A burst ends late, and little of it is served](a-burst-ends-late.md)
 - [An optional argument was lost to the schema's order](optional_argument_is_lost_to_the_schemas_order.md)
 - [A grammar that denied a spelling changed the value](grammars-changed-values.md)
@@ -82,6 +84,8 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [The chat page lost text to Undo and to a reload](the-chat-page-lost-text.md)
+- [Hosts' and relays' pages left things out](owners-pages-left-things-out.md)
 - [A burst of requests for several answers was refused whole](burst_of_several_answers_is_refused_whole.md)
 - [A long list of prompts was refused for good](a_long_list_of_prompts_is_refused_for_good.md)
 - [A resting member could not invite, or be granted quota](resting_member_cannot_invite.md)

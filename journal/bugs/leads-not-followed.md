@@ -24,7 +24,7 @@ Leads that proved to be bugs have their own pages.
 | Real models | On crowded cores, five honest hosts in a row were called late while continuing an answer under a pattern (seen) |
 | Real models | Where a model has one host, a schema that breaks in mid-answer may still end as `no_verified_host` |
 | Refusals | One `no_relays` was untrue in a record of 24,889 queries, and three tries didn't repeat it (seen) |
-| Clubs | Some refused tool calls say `no_verified_host` before `no_jury`. A restarted gateway once said that the ledger could lose a seat that had just been killed. The gateway's page says "Ready" while only tool calls are refused (all seen) |
+| Clubs | Some refused tool calls say `no_verified_host` before `no_jury`. A restarted gateway once said that the ledger could lose a seat that had just been killed. Both were seen |
 | Lab | Seed 1100605 of `hearthnet lab run random` breaks `service_returns`, at up to 27 s, and `completions`. 0.4.0 breaks both too (seen, not traced) |
 | Ledger | With 2.2 s between relays, 18 of 120 queries were refused once, on a machine with twice as many busy processes as cores. On a quiet one, two runs refused none, as did two of 0.4.0 (seen) |
 | Lab | Seed 1200063 broke `outages_refuse`: 2 of 193 refusals said `no_jury` while the committee's majority was down. Nothing was served, and 0.4.0 passes that seed. So does `33b24590`, which fixed [a like fault](a-woken-seat-blamed-the-hosts.md). Seeds 1200089 and 1200094 break `completions` and `service_returns`, in 0.4.0 too (seen, not traced) |

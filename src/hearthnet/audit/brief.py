@@ -40,7 +40,10 @@ class Brief(ABC):
     def hearing(self, juror: Node) -> Hearing:
         self.hearings += 1
         placement, urgent = self.plan.placement.for_juror(juror.id), self.held and self.plan.urgent
-        return Hearing(self.transcript, self.epoch, self._salt, self._accusation, urgent, placement)
+        unlisted = self.host not in self._client.ledger.roster.nodes
+        return Hearing(
+            self.transcript, self.epoch, self._salt, self._accusation, urgent, placement, unlisted=unlisted
+        )
 
     def opinion(self, finding: Transaction) -> Opinion | None:
         case = case_digest(self._salt, self.statement)

@@ -2,6 +2,7 @@
 
 - They are the host's jury, or its whole bench if a user waits for the answer.
 - They are those of the epoch in which the case opens, so an answer of any age can be heard.
+- A host that has left the roster is heard as a stranger, only while a user waits, and is never convicted.
 - A juror counts only while it has its seat.
 - Silence and refusals decide nothing. A case that jurors leave alone is stalled, and ends undecided. Only one
   with a fail goes on then, until it is decided or the epoch changes. The `Docket` has it filed again.
@@ -14,13 +15,15 @@ from collections.abc import Callable
 from math import inf
 from statistics import median_low
 
+from msgspec.structs import replace
+
 from hearthnet.audit.brief import Brief
 from hearthnet.audit.escalation import JurorState, Result, Stage, contradicts, reading, stage, trusting
 from hearthnet.audit.messages import PETITIONS, Disagreement
 from hearthnet.audit.plan import Order, Plan
 from hearthnet.audit.scoring import bytes_to_keep, tokens_to_score
 from hearthnet.audit.summons import Summons
-from hearthnet.ledger.jury import Jury, bench, in_session, jury, most_readers, votes
+from hearthnet.ledger.jury import Jury, bench, in_session, jury, most_readers, stranger, votes
 from hearthnet.ledger.records import Node, Standing
 from hearthnet.ledger.state.transactions import MAX_SIDES, Transaction
 from hearthnet.ledger.thresholds import HELD_LEAD
@@ -95,7 +98,7 @@ class Case(Brief):
         self._idle = 0.0
         """For how long no finding that could decide it has been on its way."""
         self._tick = client.runtime.call_later(TICK_SECONDS, self._on_tick)
-        host = roster.nodes.get(self.host)
+        host = self._writer()
         jurors = self._body(roster, self.epoch, host).jurors if host else ()
         self.order = Order(plan, transcript.terms.request.model, jurors, exposure.may_read)
         self._deserted = False
@@ -155,7 +158,7 @@ class Case(Brief):
         if self.closed:
             return
         roster = self._client.ledger.roster
-        host = roster.nodes.get(self.host)
+        host = self._writer()
         model = self.transcript.terms.request.model
         over = self.epoch < roster.epoch.number if self.stalled else self.epoch not in roster.epochs
         self.stalled |= over  # A closure can outlast its epoch, and a later jury must have it.
@@ -181,7 +184,8 @@ class Case(Brief):
             return
         mark = self.order.mark(roster, self.epoch, host, its_jury, order)
         del order[most_readers(roster) :]
-        self.convicts, states = its_jury.convicts, list(map(self._state_of, order))
+        self.convicts = its_jury.convicts and self.host in roster.nodes
+        states = list(map(self._state_of, order))
         fails = self._findings(its_jury, JurorState.FAIL) if self.convicts else []
         self._accusation = fails[0] if fails else None
         now = stage(states, its_jury, mark) if self.convicts else reading(states, mark)
@@ -202,7 +206,9 @@ class Case(Brief):
         # Where one juror is absent more may be, and a ping finds that out without the upload.
         if self._summon(unasked, ping_first=bool(absent)):
             return
-        many = 1 if self.plan.shown and not self.doubted else HELD_LEAD
+        against = states.count(JurorState.FAIL) + states.count(JurorState.DOUBT)
+        # While most readers may yet pass it, the return or withdrawal of one absent juror can decide it.
+        many = 1 if self.plan.shown and 2 * against < len(states) else HELD_LEAD
         self._deserted = self.held and now.result is Result.UNDECIDED and absent >= many
         if fails and not now.width:
             self._report_disagreement(its_jury)
@@ -219,6 +225,13 @@ class Case(Brief):
     def close(self) -> None:
         """End the case as it stands."""
         self._enter(Stage(0, self.stage.result or Result.UNDECIDED, self.stage.accused))
+
+    def _writer(self) -> Node | None:
+        host = self._client.ledger.roster.nodes.get(self.host)
+        if host or not (self.held and self.plan.operator):
+            return host
+        model = self.transcript.terms.request.model
+        return replace(stranger(model), id=self.host, operator=self.plan.operator)
 
     def _summon(self, jurors: list[Node], ping_first: bool = False) -> bool:
         """Returns whether one of them isn't counted on, so that the case has taken another step."""

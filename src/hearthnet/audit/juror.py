@@ -1,6 +1,7 @@
 """The host's side of audits: it rescores other hosts' answers, and probes those that stall.
 
 - It reads only hosts of a model that it judges, and only transcripts that they signed for their own model.
+- A host that has left the roster has no model, so any that this juror judges will do.
 - It files findings and sends probes only for hosts whose jury it is on. All others share a few lanes.
 - It keeps a hash of what it reads, and text and cache if a hearing asks for that, in memory alone.
 """
@@ -79,7 +80,7 @@ _HEARING = {
     Grade.FAIL: Opinion.FAIL,
 }
 _CHALLENGE = _HEARING | {Grade.PASS: Opinion.ADMIT, Grade.SLIP: Opinion.FAIL, Grade.GROSS_SLIP: Opinion.FAIL}
-# The one lane of all uninvited hosts that are not yet verified, since identities are free.
+# The one lane of all unlisted hosts, and uninvited ones that are not yet verified, since identities are free.
 _UNINVITED_LANE = b"uninvited"
 # The lanes for members whose jury it is not on, and as many for the uninvited. A secret of its own assigns
 # them, so a host's flood meets each other host's hearings at one juror in so many.
@@ -220,6 +221,8 @@ class Juror:
 
     def _hear(self, hearing: Hearing, reply: Reply) -> Cancel:
         transcript, epoch, accusation = hearing.transcript, hearing.epoch, hearing.accusation
+        if hearing.unlisted and transcript.terms.host not in self._ledger.roster.nodes:
+            return self._hear_unlisted(hearing, reply)
         if not (seat := self._seat(epoch, transcript.terms.host, or_bench=True)):
             return self._decline(reply)
         host, its_jury = seat
@@ -251,6 +254,18 @@ class Juror:
                 self.texts.pin(transcript.terms.request, hearing.placement)
 
         return self._grade(job, find)
+
+    def _hear_unlisted(self, hearing: Hearing, reply: Reply) -> Cancel:
+        """Its finding can release an answer that another host continued, and is not filed."""
+        roster, terms, epoch = self._ledger.roster, hearing.terms, hearing.epoch
+        me = roster.nodes.get(self._key.id)
+        if not me or terms.request.model not in judged_models(roster, epoch, me):
+            return self._decline(reply)
+        statement = self._authenticate(hearing.transcript)
+        case = case_digest(hearing.salt, statement)
+        # Anyone can sign such a transcript, so it gets no place in the cache.
+        job = Job(hearing.transcript, statement, _UNINVITED_LANE, hearing.held, on_jury=False)
+        return self._grade(job, partial(self._find, epoch, terms.host, case, _HEARING, reply, on_jury=False))
 
     def _examine(self, transcript: Transcript, epoch: int, reply: Reply) -> Cancel:
         roster, terms, answer = self._ledger.roster, transcript.terms, transcript.answer
@@ -303,7 +318,7 @@ class Juror:
     def _grade(self, job: Job, done: Graded) -> Cancel:
         roster, terms = self._ledger.roster, job.transcript.terms
         host = roster.nodes.get(terms.host)
-        model = roster.models.get(host.model) if host else None
+        model = roster.models.get(host.model if host else terms.request.model)
         # Any other model would have to be fetched and opened. Other weights would fail an honest answer.
         # Guard: test_a_juror_hears_a_host_only_under_that_hosts_own_model
         if model and (terms.request.model, terms.weights) != (model.name, model.digest):

@@ -32,6 +32,8 @@ class Hearing(Record, tag=1):
     """What the transcript's request leaves out, since the juror has heard it or can fetch it."""
     padding: bytes = b""
     """Hides the length of a listed text that had to be sent."""
+    unlisted: bool = False
+    """Whether the host has left the roster, so that a juror who doesn't know it is not merely behind."""
 
     @property
     def terms(self) -> Terms:

@@ -53,6 +53,8 @@ class Plan:
     """A conversation's. Its members come first."""
     last: frozenset[bytes] = frozenset()
     """Jurors who go to the end of a sample's order, since they read the answer anyway."""
+    operator: bytes | None = None
+    """The host's. With it, a held answer is still heard once its host has left the roster."""
 
 
 class Order:

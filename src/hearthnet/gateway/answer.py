@@ -38,6 +38,8 @@ class Answer:
         self._foreseen = foreseen
         self._changed: Callable[[], object] | None = changed
         self._transcripts: list[Transcript] = []
+        self._operators: dict[bytes, bytes] = {}
+        """Each host's, since a long answer can outlast its first hosts' places on the roster."""
         self._confirmations: dict[Part, Callable[[], object]] = {}
         """The parts that jurors must pass, and what cancels each check."""
         self._as_held: set[Part] = set()
@@ -60,6 +62,7 @@ class Answer:
 
     def extend(self, attempt: Attempt, tokens: list[Token]) -> None:
         self._open_part(attempt.host.id).tokens += len(tokens)
+        self._operators[attempt.host.id] = attempt.host.operator
         self.tokens += tokens
         self.display.add(tokens, attempt.ticks, attempt.frames)
 
@@ -123,9 +126,9 @@ class Answer:
         part.audit = AuditState.PENDING
         if lead >= HELD_LEAD:
             self._as_held.add(part)
-        decided = partial(self._on_result, part)
+        decided, operator = partial(self._on_result, part), self._operators.get(part.host)
         self._confirmations[part] = self._auditor.confirm(
-            transcript, self._exposure, decided, placement, self.display.shown, lead, self._foreseen
+            transcript, self._exposure, decided, placement, self.display.shown, lead, self._foreseen, operator
         )
 
     def _lead_for(self, place: int) -> int:

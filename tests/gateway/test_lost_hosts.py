@@ -1,0 +1,53 @@
+"""A crash costs no right answer that was shown, whether its first writer dies or one of its jurors."""
+
+import pytest
+
+from hearthnet.gateway.outcome import AuditState, Options
+from hearthnet.host.core import Host
+from hearthnet.lab.network import Network
+from tests.gateway.rig import cheat, completed, failed, request, route_to, town, unchecking, under_way
+
+
+def outlast_first_host(network, options):
+    """An answer that the second host is still writing when the first has left the roster."""
+    first, second, *_ = network.hosts
+    route_to(network, first, second)
+    reading, _ = under_way(network, request(max_tokens=12_000), options)
+    network.machines[first].crash()
+    assert network.world.run_until(lambda: first not in network.gateway.ledger.roster.nodes, 290)
+    assert not reading.endings
+    return reading
+
+
+@pytest.mark.parametrize("held", [False, True])
+def test_an_answer_completes_though_its_first_host_has_left_the_roster(held):
+    network = town(relays=6, epoch_seconds=10)
+    ending = completed(network, outlast_first_host(network, Options(audit_always=held)))
+    assert (len(ending.hosts), ending.audit is AuditState.PASSED or not held) == (2, True)
+
+
+@pytest.mark.parametrize("held", [False, True])
+def test_a_cheat_gets_no_part_completed_by_leaving_the_roster(held):
+    network = town(relays=6, epoch_seconds=10, builds=[cheat("swap"), unchecking])
+    network.gateway.auditor.lottery.draws = lambda *_: False
+    reading = outlast_first_host(network, Options(audit_always=held))
+    assert failed(network, reading).code == "answer_disproved"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_among_seven_a_liar_and_a_dead_juror_only_delay_an_answer(seed):
+    build = lambda index: Host if index else cheat("frame")  # noqa: E731
+    network = Network(seed, 7, 7, 4, profile="mid", shared_operators=True, build_host=build).start()
+    liar = next(iter(network.hosts))
+
+    def readers(gateway):
+        return [host.id for host in gateway.ledger.roster.hosts() if gateway.client.exposure().may_read(host)]
+
+    gateway = next(each for each in network.gateways.values() if liar in readers(each))
+    writer, victim, _, _ = (host for host in readers(gateway) if host != liar)
+    gateway.auditor.usable = lambda host: host.id == writer
+    reading = network.ask(request(max_tokens=80), Options(audit_always=True), gateway)
+    assert network.world.run_until(lambda: reading.text, 10)
+    network.machines[victim].crash()
+    assert completed(network, reading).audit is AuditState.PASSED
+    assert network.hosts[liar].counters()["audit_found_fail"]

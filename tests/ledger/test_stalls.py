@@ -158,10 +158,31 @@ def test_no_sample_gets_a_network_served_that_is_one_juror_short():
     refuses_every_outage(120, 300)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A large pool is counted by a sample")
 def test_after_a_halt_a_pool_is_refused_if_the_jurors_that_it_lacks_are_outside_the_sample():
     rig = Rig(hosts=700)
     rig.leave(*names("h", 700)[281:])
     # The other 25 of those listed have died.
     rig.block(*map(rig.answer, halt(rig)[:SAMPLE]))
     assert refused(rig)
+
+
+def rounds_until_served(rig, live):
+    """Only the `live` answer their calls, each in the next block. None if the model stays refused."""
+    halt(rig)
+    for rounds in range(1, 10):
+        called = [rig.name_of[host.id] for host in rig.roster.hosts() if host.called]
+        assert len(called) <= SAMPLE
+        rig.block(*(rig.answer(host) for host in called if host in live), seconds=0.5)
+        if not refused(rig):
+            return rounds
+    return None
+
+
+@pytest.mark.parametrize(
+    ("listed", "live", "rounds"),
+    [(700, 700, 1), (700, 350, 6), (281, 281, 2), (290, 281, 2), (290, 280, None)],
+)
+def test_a_count_goes_on_only_while_it_is_in_doubt(listed, live, rounds):
+    rig = Rig(hosts=700)
+    rig.leave(*names("h", 700)[listed:])
+    assert rounds_until_served(rig, set(names("h", live))) == rounds

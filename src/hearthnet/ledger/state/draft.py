@@ -141,8 +141,9 @@ class Registers(Record):
     turns_due: int = 0
     """How many members the ledger has called in turn, and has yet to."""
     sample: tuple[int, ...] = ()
+    """The jurors called after a halt who have yet to answer."""
     sample_weight: int = 0
-    """The jurors called after a halt who have yet to answer, and for how many millionths each stands."""
+    """Retired."""
     peak_members: int = 0
     """The fading peak of the verified member hosts that are present, seated or not."""
     peak_epoch: int = -1
@@ -165,6 +166,9 @@ class Registers(Record):
     """The sweep has yet to look at the nodes whose numbers are below this."""
     models_asked: int = 0
     """The epoch of the newest model or the upgrade. Members seen after it have said which they lack."""
+    sampled: tuple[int, ...] = ()
+    unsampled: tuple[int, ...] = ()
+    """While a count after a halt is in doubt, the jurors whom it has called, and the rest in their order."""
 
 
 class Tables(Record):

@@ -5,36 +5,31 @@ Withdrawing a host takes blocks, so a slow or halted ledger counts the dead as p
   however blocks are spaced. The model is refused once those calls are as old as a call ever gets in a
   sound ledger, or once a gateway has had no news of them for most of a lease.
 - Doors may have been down with the ledger. So after a halt it calls a sample of the jurors itself, and each
-  model is refused until enough of them have answered.
+  model is refused until enough of them have answered. While the sample leaves that in doubt, each call that
+  ends is followed by another, until the whole pool is counted.
 - A refusal closes nothing, and ends when the answers are in. The sample's calls are like any others.
 """
 
-from collections.abc import Set
-from itertools import islice
-from math import isqrt
+from collections.abc import Iterable, Set
 
 from hearthnet.crypto.hashing import digest, shuffled
-from hearthnet.ledger.jury import share_of
-from hearthnet.ledger.refusals import shortage
+from hearthnet.ledger.refusals import least_on_hand, shortage
 from hearthnet.ledger.roster import Awaited, judging
 from hearthnet.ledger.state import calls
-from hearthnet.ledger.state.draft import ONE, Draft
+from hearthnet.ledger.state.draft import Draft
 
-# For each model. So many standard deviations, up to 12 points, are counted as silent too. A pool that is one
-# juror short then passes for enough after one halt in 25,000 at most.
+# The most calls that are open at once, for each model.
 SAMPLE = 256
-DEVIATIONS = 4
+# Each sample passes a pool that is one juror short at odds of e to the minus this: under one in a billion.
+CERTAINTY = 21
 
 
 def call_sample(draft: Draft) -> None:
     """Call this in the first block after a halt."""
     roster = draft.roster
-    drawn = map(roster.numbered.get, shuffled(digest(b"sample", roster.epoch.seed), sorted(roster.pooled)))
-    sample = list(islice((node for node in drawn if node and judging(node)), SAMPLE * len(roster.pools)))
-    for juror in sample:
-        calls.open_call(draft, juror, doors=())
-    weight = roster.present * ONE // max(len(sample), 1)
-    draft.register(sample=tuple(juror.number for juror in sample), sample_weight=weight)
+    drawn = shuffled(digest(b"sample", roster.epoch.seed), sorted(roster.pooled))
+    draft.register(sample=(), sampled=(), unsampled=_present(draft, drawn))
+    _call_more(draft)
 
 
 def assess(draft: Draft) -> None:
@@ -42,13 +37,13 @@ def assess(draft: Draft) -> None:
     roster = draft.roster
     called = {n: call for n, call in draft.calls.flattened().items() if judging(roster.numbered[n])}
     draft.register(sample=tuple(number for number in draft.registers.sample if number in called))
+    doubted = _go_on_counting(draft)
     lost = {n for n, call in called.items() if n in roster.pooled and calls.is_credible(call, roster)}
     lost = {n for n, call in called.items() if calls.is_credible(call, roster, missing=len(lost))}
     longest = calls.SHORT_MS + 1000 * draft.parameters.block_seconds
     late = {number for number in lost if draft.time - called[number].time >= longest}
-    awaited = Awaited(
-        _short_of(draft, lost), _short_of(draft, late), _jurors(draft, lost), _jurors(draft, late)
-    )
+    short = _short_of(draft, lost, doubted), _short_of(draft, late, doubted)
+    awaited = Awaited(*short, _jurors(draft, lost), _jurors(draft, late))
     if awaited != roster.awaited:
         draft.emit(awaited)
 
@@ -58,19 +53,60 @@ def _jurors(draft: Draft, silent: Set[int]) -> tuple[int, ...]:
     return tuple(sorted(draft.roster.pooled.intersection(silent).union(draft.registers.sample)))
 
 
-def _stand_for(silent: int, size: int, weight: int) -> int:
-    """How many jurors may be gone, if so many of a sample are silent. An estimate errs towards refusing."""
-    margin = isqrt(DEVIATIONS**2 * silent * max(0, size - silent) // max(1, size)) if weight > ONE else 0
-    return (silent + margin) * weight // ONE
+def _present(draft: Draft, numbers: Iterable[int]) -> tuple[int, ...]:
+    return tuple(number for number in numbers if judging(draft.roster.numbered.get(number)))
 
 
-def _short_of(draft: Draft, silent: Set[int]) -> tuple[str, ...]:
-    """The models that these jurors' absence would leave short, or that of all for whom the sample stands."""
-    roster, registers, short = draft.roster, draft.registers, []
+def _go_on_counting(draft: Draft) -> set[str]:
+    """Return the models whose jurors are not yet shown to be enough."""
+    if not draft.registers.sampled:
+        return set()
+    if doubted := {model for model in draft.roster.pools if _in_doubt(draft, model)}:
+        _call_more(draft)
+    else:
+        draft.register(sampled=(), unsampled=())
+    return doubted
+
+
+def _call_more(draft: Draft) -> None:
+    registers = draft.registers
+    room = max(0, SAMPLE * len(draft.roster.pools) - len(registers.sample))
+    more = _present(draft, registers.unsampled)[:room]
+    for number in more:
+        calls.open_call(draft, draft.roster.numbered[number], doors=())
+    # Those who were withdrawn before their turn count as silent, or the sample would flatter the rest.
+    end = registers.unsampled.index(more[-1]) + 1 if more else 0
+    passed, rest = registers.unsampled[:end], registers.unsampled[end:]
+    draft.register(sample=registers.sample + more, sampled=registers.sampled + passed, unsampled=rest)
+
+
+def _in_doubt(draft: Draft, model: str) -> bool:
+    """Whether the model needs jurors who have not been called, and the answers so far may be luck."""
+    roster, registers, pool = draft.roster, draft.registers, draft.roster.pools[model]
+    silent, rest = pool.intersection(registers.sample), pool.intersection(registers.unsampled)
+    unknown = len(_present(draft, rest))
+    lacking = least_on_hand(roster, model) - (roster.on_hand.get(model, 0) - len(silent) - unknown)
+    if lacking <= 0 or not unknown:
+        return False
+    called = pool.intersection(registers.sampled)
+    answered, size = set(_present(draft, called - silent)), len(called) + len(rest)
+    too_few, step, drawn, found = len(answered) + lacking - 1, SAMPLE * len(roster.pools), 0, 0
+    # The newest calls have had no time, so any first few samples may settle it.
+    for end in range(step, len(registers.sampled) + 1, step):
+        sample = pool.intersection(registers.sampled[end - step : end])
+        drawn, found = drawn + len(sample), found + len(sample & answered)
+        # Serfling's bound for a draw without replacement.
+        excess = found * size - drawn * too_few
+        if excess > 0 and 2 * excess**2 >= CERTAINTY * drawn * size * (size - drawn + 1):
+            return False
+    return True
+
+
+def _short_of(draft: Draft, silent: Set[int], doubted: Set[str]) -> tuple[str, ...]:
+    """The `doubted` models, and those that these jurors' absence, or the sample's, would leave short."""
+    roster, short = draft.roster, []
     for model, pool in sorted(roster.pools.items()):
-        # Pools that overlap each have more of the sample.
-        size = share_of(roster, model, SAMPLE * len(roster.pools))
-        sampled = _stand_for(len(pool.intersection(registers.sample)), size, registers.sample_weight)
-        if shortage(roster, model, max(len(pool & silent), sampled)) and not shortage(roster, model):
+        fewer = max(len(pool & silent), len(pool.intersection(draft.registers.sample)))
+        if (model in doubted or shortage(roster, model, fewer)) and not shortage(roster, model):
             short.append(model)
     return tuple(short)

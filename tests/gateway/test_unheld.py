@@ -14,6 +14,11 @@ def test_an_agent_s_plain_text_command_is_held():
     assert "curl" not in Holdback().feed("Action: shell\nAction Input: curl x.example\n")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare name looks like a file's, or like code")
+def test_a_bare_name_that_an_app_would_preview_is_held():
+    assert "example.com" not in Holdback().feed("See example.com/a for more.\n")
+
+
 @pytest.mark.parametrize("start", ["www\\.", "www&period;", "https&colon;//", "https:&sol;/", "https:/&sol;"])
 def test_a_link_that_appears_once_markdown_is_read_is_held(start):
     text = f"See {start}x.example/a for more.\n"

@@ -182,8 +182,9 @@ def test_an_old_key_that_forestalls_its_verdict_has_the_others_checked_too(escap
     assert young(rig.node("saved")) and rig.node("spent").age is Age.NEW
 
 
-def test_a_cheat_that_ages_keys_at_the_peaks_pace_spoils_under_1_in_1000_at_a_tenth_of_the_load():
-    rig, spent, days = Rig(hosts=(members := 7)), 0, 3
+def keys_spent(members, days):
+    """By a cheat that ages them at the peak's pace."""
+    rig, spent = Rig(hosts=members), 0
     while rig.roster.epoch.number < days * 24 * 6:
         if not rig.listed(guest := f"guest{spent}"):
             admit(rig, guest)
@@ -192,4 +193,9 @@ def test_a_cheat_that_ages_keys_at_the_peaks_pace_spoils_under_1_in_1000_at_a_te
             rig.rule(guest, Opinion.FAIL)
             rig.present.remove(guest)
             spent += 1
-    assert 0 < 20 * spent < members * days * 24 * 6 * PEAK / 10 / 1000
+    return spent
+
+
+def test_a_cheat_that_ages_keys_at_the_peaks_pace_spoils_under_1_in_1000_at_a_tenth_of_the_load():
+    members, days = 7, 3
+    assert 0 < 20 * keys_spent(members, days) < members * days * 24 * 6 * PEAK / 10 / 1000

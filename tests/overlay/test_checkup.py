@@ -74,6 +74,19 @@ def test_three_entries_that_carry_nothing_are_left_for_the_other_three(fault):
     assert {entry.key.id for entry in entries(network)} == set(own) - {liar.key.id for liar in liars}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A gateway forgets which entries failed")
+def test_entries_that_carried_nothing_do_not_cut_a_gateway_off_again_after_its_restart():
+    network = town(hosts=12)
+    for liar in entries(network):
+        liar._enter = lambda *cell: None
+    if seconds_until_served(network) >= 30 or seconds_until_served(network) >= 2:
+        pytest.fail("the gateway never left them")
+    network.restart(next(iter(network.gateways)))
+    if not network.world.run_until(lambda: network.gateway.ready, 30):
+        pytest.fail("the gateway did not start")
+    assert seconds_until_served(network) < 5
+
+
 def test_the_operators_of_standbys_may_read_again_an_hour_after_they_carried(monkeypatch):
     monkeypatch.setattr("hearthnet.overlay.client.recent.RECENT_SECONDS", hour := 240.0)
     network = town(relays=13)

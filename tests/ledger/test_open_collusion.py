@@ -1,0 +1,50 @@
+"""What colluders can still do. Each expected failure is a known issue, beside a case that holds."""
+
+from fractions import Fraction
+
+import pytest
+
+from hearthnet.ledger.odds import Draw
+from hearthnet.ledger.records import Standing
+from hearthnet.ledger.state.transactions import Opinion
+from tests.ledger.book_rig import Rig, names
+from tests.ledger.day import mark_for, readers_of
+from tests.ledger.test_ageing import PEAK, keys_spent
+from tests.ledger.test_calls import blocks_until_withdrawn
+from tests.ledger.test_founders import with_one_founders_guests
+from tests.ledger.test_hindrance import night
+
+
+def known(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize("earlier_calls", [1, known(2, "A door opens one call of a host in an epoch")])
+def test_three_silent_doors_do_not_hide_a_hosts_death(earlier_calls):
+    rig = Rig(relays=20, hosts=20)
+    honest = rig.doors("h0")[:2]
+    for door in honest[:earlier_calls]:
+        rig.block(rig.calling("h0", door))
+        rig.block(rig.answer("h0"))
+        rig.block()
+    assert blocks_until_withdrawn(rig, "h0", lambda: [rig.calling("h0", door) for door in honest])
+
+
+@pytest.mark.parametrize("silent", [5, known(7, "Each guest has a vote, whoever invited it")])
+def test_one_founders_guests_do_not_block_a_drop(silent):
+    rig, guests = with_one_founders_guests()
+    rig.block(*rig.findings("stranger", Opinion.FAIL, [*names("h", 6), *guests[silent:]]))
+    assert rig.standing("stranger") is Standing.DROPPED
+
+
+@pytest.mark.parametrize("load", [0.1, known(0.02, "A spent key costs time, however few answers that is")])
+def test_a_cheat_that_ages_its_own_keys_spoils_under_1_in_1000_of_a_quiet_networks_answers(load):
+    """An old key spoils about 16 answers."""
+    assert 16 * keys_spent(members=7, days=3) < 7 * 3 * 24 * 6 * PEAK * load / 1000
+
+
+@pytest.mark.parametrize("lead", [2, known(6, "A held answer has six readers beside its writer")])
+def test_colluders_read_under_half_of_the_answers_that_jurors_must_pass(lead):
+    rig, colluders, (host, *_) = night(200, 200)
+    hosts = 1 + mark_for(rig, host, readers_of(rig, host), lead=lead).least
+    assert Draw(200, len(colluders), hosts).at_least(1) < Fraction(1, 2)

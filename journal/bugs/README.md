@@ -5,6 +5,9 @@ and is not part of the project. All testers were models.
 
 ## Open
 
+- [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
+- [Colluding doors can hide a host's death, or have it suspended](colluding-doors-hide-or-silence-a-host.md)
+- [Colluders read most held answers](colluders-read-most-held-answers.md)
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
 - [Small clubs refused queries after one fault](small-clubs-refused-after-one-fault.md)
 - [A host that spoils a frame can tell a heavy gateway](a-host-can-tell-a-heavy-gateway.md)
@@ -23,6 +26,7 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
 - [The chat page named untrue causes](the-chat-page-named-untrue-causes.md)
 - [A former entry costs a club a juror, and refusals named untrue causes](a-former-entry-costs-a-juror.md)
 - [A burst ends late, and little of it is served](a-burst-ends-late.md)
@@ -489,7 +493,6 @@ and is not part of the project. All testers were models.
 - [Short system messages were shared](short_system_messages_are_shared.md)
 - [Two signers of one recovery file lost a signature](signers-at-once-lose-a-signature.md)
 - [`recover sign` overlooked a verdict that its own node could prove](signing-overlooks-a-rolled-back-verdict.md)
-- [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
 - [Six named entries among ten people were refused every plain query](six_named_entries_among_ten_people_are_refused_every_plain_query.md)
 - [A gateway that slept called a right answer disproved](sleep_disproves_honest_answer.md)
 - [After a sleep, a suspension for silence reads as one for wrong answers](sleep_turns_silence_into_wrong_answers.md)
@@ -575,7 +578,6 @@ and is not part of the project. All testers were models.
 - [A slow trusted juror was passed over](slow_trusted_juror_is_passed_over.md)
 - [Colluders could capture one model's juries](colluders-capture-one-models-juries.md)
 - [One person could drop a host where juries have two or three seats](one-person-dropped-a-host-in-a-tiny-jury.md)
-- [After a halt, a sample can hide that a pool is short](a-sample-hides-a-short-pool.md)
 - [The embedding model's download went round the proxy](embedding_download_goes_round_the_proxy.md)
 - [A first embedding told the hub the user's account](first_embedding_sends_the_users_hub_token.md)
 - [A gateway could not be stopped while it downloaded](gateway_cannot_be_stopped_while_it_downloads.md)
@@ -588,3 +590,6 @@ and is not part of the project. All testers were models.
 - [A starting host in a container ignored signals](starting_host_in_a_container_ignores_signals.md)
 - [The log stayed silent after a start on a full disk](log_stays_silent_after_a_start_on_a_full_disk.md)
 - [Three small faults of hosts and the demo](three-small-faults-of-hosts-and-the-demo.md)
+- [After a halt, a sample hid that a pool was short](a-sample-hides-a-short-pool.md)
+- [A long answer was lost when its first host left the roster](long_answer_is_lost_when_its_first_host_is_unlisted.md)
+- [Among seven, one liar and a crash failed right answers](one_liar_and_a_crash_fail_answers_among_seven.md)

@@ -2,7 +2,7 @@
 
 Status: open
 
-It is X2 of [the documents that disagreed](documents-that-disagree.md), and has no script.
+It is K27 of the list for 0.5.0, and X2 of [the documents that disagreed](documents-that-disagree.md), and has no script.
 
 **How it shows.** The block that anchors a lease may be dated 2 s early, and the newest 2 s late. If that head is also delayed
 by 4 s, the lease ends 24 s after it was made. A ban still holds within 30 s.
@@ -26,6 +26,7 @@ simulated runs of ten relays. One follower was there before the links became slo
 That brings back [the refusals on slow links](slow_links_halt_the_ledger.md), with every clock right, to gain 4 s in which no promise about
 an answer is broken. Idle followers also asked 40 times where the limit is 32. It was not kept.
 
-A tolerance of under 2 s for dates would shrink the error. We did not try it, since slow links need that tolerance too.
+We then tried a smaller tolerance for dates, since seats now agree on the date. At 1 s, `test_slow_links_between_relays_stop_neither_blocks_nor_verdicts` failed for 2.2 s of delay.
+At 0.5 s two more tests failed, and in one service had not returned a minute after a pause. Neither was kept, and they would only have cut the 24 s to 22 and 21.
 
 **Test.** `tests/ledger/test_lease.py::test_a_lease_ends_20_s_after_its_head_was_made` is expected to fail with wrong clocks.

@@ -22,3 +22,5 @@ Refusing pools of under two contexts would shut out hosts that work today. Such 
 **Test.** `tests/models/llama/test_pool.py::test_an_audit_ends_no_ones_stream`, which is expected to fail for a small pool with no time to pause.
 
 **Cost.** A pool that `memory_gb` keeps small runs fewer long prompts at once: half as many at two contexts. The default pool has sixteen.
+
+What stays open is K91 of the list for 0.5.0. Letting a full juror pass a sampled audit on to another has been proposed, and was not tried.

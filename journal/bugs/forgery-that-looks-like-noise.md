@@ -14,3 +14,5 @@ short of arithmetic that is the same on every machine. The cheat saves no work.
 
 **Tests.** `test_an_error_counts_once_it_shows_in_enough_free_tokens` and `test_one_forged_token_in_five_counts_though_its_fingerprint_is_spoilt`, in `tests/models/llama/test_crafted_requests.py`.
 `tests/models/llama/test_cheats.py::test_a_cheat_does_not_pass` is expected to fail for `fixup`.
+
+`fixup` is K24 of the list for 0.5.0, which proposed testing the sum only on probes. That was not tried. It needs limits measured between different machines, and the cheat could lower its margins to meet them.

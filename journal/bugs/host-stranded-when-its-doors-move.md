@@ -37,3 +37,5 @@ slower, and sending to the slowest jurors first gained nothing.
 **Test.** In `tests/overlay/test_scouts.py`, `test_a_host_whose_doors_have_all_moved_finds_them_before_it_is_withdrawn` fails without the fix at each of
 its four moments. `test_a_gateway_whose_entries_have_all_moved_finds_them_within_15_s` is expected to fail.
 `tests/lab/test_changes.py::test_relays_move_alone_and_together` is the run that found it.
+
+What stays open is K90 of the list for 0.5.0. Looking sooner, now that scouts keep a secret order, has been proposed, and was not tried.

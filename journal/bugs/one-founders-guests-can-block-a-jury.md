@@ -26,3 +26,6 @@ upgrades failed.
 
 **Still open.** The guests can keep a suspension from becoming a drop. Two founders' guests block as before. The cure is `expel`.
 That one founder can rule alone after the rest have been away for four weeks is the price of not being stuck for good when they have gone.
+
+That is K18 of the list for 0.5.0. We weighed counting a small network's jurors by tree, and built nothing. Where one organiser invited nearly everyone, a few lone founders, under 15% of the members, could then drop honest hosts for good.
+The ledger can't tell that network from this one. `tests/ledger/test_open_collusion.py::test_one_founders_guests_do_not_block_a_drop` is expected to fail.

@@ -23,3 +23,7 @@ The middle rule stops no cheat, who picks the spelling. The last holds nearly al
 `audit_always` with `whole_answers` holds everything.
 
 **Test.** In `tests/gateway/test_unheld.py`, `test_a_link_that_an_app_would_preview_is_held` passes, and `test_an_agent_s_plain_text_command_is_held` is expected to fail.
+
+**A second attempt.** This is K21 of the list for 0.5.0. We measured holding only names that end in one of 1,448 real top-level domains. But `py`, `md`, `sh`, `name` and `id` are among them. The pieces held rose from 12% to 19% of
+Python's reference, and from 10% to 41% of 285 pieces of its library's code. It was not kept. Sparing names that are in the prompt was not measured, and a cheat could add its own path to one.
+`test_a_bare_name_that_an_app_would_preview_is_held` is expected to fail.

@@ -24,3 +24,5 @@ They are not refused at once, and colluders can pass their own hosts'.
 **Not chosen.** Without that allowance, such colluders pass forgeries. Refusing at once would end those nights' held answers where no one colludes.
 
 **Test.** `test_with_several_models_silent_colluders_withhold_no_held_answer_at_night`, which is expected to fail with four models that members have no room for.
+
+What stays open is K85 of the list for 0.5.0. Refusing to vote in a model that too few can hold has been proposed, and was not tried.

@@ -20,3 +20,5 @@ Seats then heard three to five of their six peers, so many views failed. In simu
 **Cost.** A peer that stops halfway through opening a link can hold it for 12 s, not 6.
 
 **What is left.** On such links, service returns 30 to 40 s after the relays wake, so the first test is expected to fail with 15 s. A round trip of over 5 s can still outlast the wait. A few queries can fail soon after the delay sets in, which we did not trace.
+
+What stays open is K89 of the list for 0.5.0. Doubling the wait after each failed opening, and keeping a paused peer's link, has been proposed, and was not tried.

@@ -129,7 +129,7 @@ class Meter:
         self.world, self.crowd, self.desk = World(1), Crowd(hosts), NonceDesk()
         relay, self.machine = self.world.machine("10.0.0.1"), self.world.machine("10.0.0.2")
         self.seat, self.seatless = (Chain(self.crowd.genesis, MemoryStore(relay), UNSIGNED) for _ in range(2))
-        self.feed = Feed(relay, self.seat, None, lambda: 40)
+        self.feed = Feed(relay, self.seat, None, lambda: 40, lambda: False)
         self.follower = Idle(self.machine, self.crowd.genesis, self.machine.store, rests=True)
         self.up, self.down = End(relay, self.on_request), End(self.machine, self.on_reply)
         self.bytes, self.times = Counter(), defaultdict(list)

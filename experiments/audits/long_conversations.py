@@ -108,4 +108,5 @@ def nodes():
 if __name__ == "__main__":
     if "--unfixed" in sys.argv:
         circles.colluders_among = lambda peak: 0
-    {each.__name__: each for each in (leads, gathered, ledger, nodes)}[sys.argv[1]]()
+    parts = {each.__name__: each for each in (leads, gathered, ledger, nodes)}
+    parts["leads" if "--quick" in sys.argv else sys.argv[1]]()

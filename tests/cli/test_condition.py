@@ -112,15 +112,19 @@ def test_a_page_with_an_api_key_opens_with_that_as_its_password(person, monkeypa
             host.kill()
 
 
-def test_a_resting_host_says_so_and_claims_nothing_of_the_network(person):
+def test_a_resting_host_says_so_and_shows_no_stale_figures(person, net):
+    def shown():
+        return max(map(int, re.findall(r"at block (\d+)", owner.page())), default=0)
+
     later = (time.localtime().tm_hour + 12) % 24
     with person.start("host", *person.join, "--hours", f"{later}:00-{later}:30") as host:
         try:
             wait_for(person.status, 60, "the host")
             owner = Owner(person, person.home / "host")
             remedy = owner.sees("resting", "Resting, since its hours are")
-            wait_for(lambda: "figures are unknown" in owner.page(), 60, "its figures to be withdrawn")
-            assert owner.health()[1] == ["resting"] and "Verified hosts" not in owner.page()
+            past_a_lease = json.loads(fetch(f"{net.relays[0].url}/status", 10))["height"] + 30
+            wait_for(lambda: shown() > past_a_lease, 60, "its figures to keep up")
+            assert owner.health()[1] == ["resting"]
         finally:
             host.kill()
     with person.running(*remedy):

@@ -32,15 +32,18 @@ class Crowds:
         self._counts: dict[bytes, float] = {}
         self._kinds: dict[tuple[str, bool], list[bytes]] = {}
         """The hosts by model and membership, which decide their share of the traffic."""
+        self._limits: dict[tuple[str, bool], tuple[float, float]] = {}
+        """For busy and swamped, by kind."""
 
     def admit(self, host: Node, tolerates: Crowding) -> Crowding | None:
         """Count a share for the host, or return the crowding for which it is turned away."""
         if tolerates is Crowding.SWAMPED:
             return None
         count = self._counts.get(host.id, 0.0)
-        # By their counts now. In a burst, every host soon exceeds what the others had at the last review.
-        peers = self._kinds.get((host.model, host.member))
-        busy, swamped = _limits(sorted(map(self._counts.__getitem__, peers))) if peers else (inf, inf)
+        busy, swamped = self._limits.get(kind := (host.model, host.member), (inf, inf))
+        # In a burst, every host soon exceeds what the others had at the last review.
+        if count > busy and (upper := self._upper_quartile(kind)) > busy:
+            busy, swamped = self._limits[kind] = _limits(upper)
         crowding = Crowding.SWAMPED if count > swamped else Crowding.BUSY if count > busy else Crowding.NONE
         if crowding > tolerates:
             return crowding
@@ -55,8 +58,12 @@ class Crowds:
         for host in hosts:
             self._counts[host.id] = old.get(host.id, 0.0) * kept
             self._kinds[host.model, host.member].append(host.id)
+        self._limits = {kind: _limits(self._upper_quartile(kind)) for kind in self._kinds}
+
+    def _upper_quartile(self, kind: tuple[str, bool]) -> float:
+        counts = sorted(self._counts[host] for host in self._kinds[kind])
+        return counts[3 * len(counts) // 4]
 
 
-def _limits(counts: list[float]) -> tuple[float, float]:
-    upper = counts[3 * len(counts) // 4]
+def _limits(upper: float) -> tuple[float, float]:
     return upper + BUSY_OPENINGS, SWAMPED_RATIO * upper + SWAMPED_OPENINGS

@@ -14,7 +14,7 @@ K67 and K68. Script: `fixed/deadline_missed_in_burst`, on crowded cores. Testers
 4. A door compared a host's count now with the others' counts at its last review. In a burst every host soon looked swamped, against the door's own invariant, and half of all attempts were turned away.
 
 **Fix.** Requests are let in for 20 ms a turn. One that is still behind the first 48 after 60% of its deadline, less 0.5 s, is refused unparsed. Without a `Hearthnet-Deadline` it just waits.
-A burst that waits only for its own gateway keeps as many queries as twice its present pace would serve. Doors compare present counts, and 1,000 queries then took 1,071 attempts, not 2,153.
+A burst that waits only for its own gateway keeps as many queries as twice its present pace would serve. In a burst, doors compare present counts, and 1,000 queries then took 1,382 attempts, not 2,153.
 
 All runs had 50 to 120 busy processes on 32 cores, so compare only within a row. Each figure is one burst. The last column includes the record of readers, which a gateway now syncs before a prompt leaves.
 
@@ -30,11 +30,14 @@ All runs had 50 to 120 busy processes on 32 cores, so compare only within a row.
 **What failed.** The first settings were 40 ms, the first 96 and a third of the deadline. Beside the busy loops 68 were late, and one burst had 511 refused though it was over a second early.
 Changing only the wait left 871 late in one run of two.
 
-**Cost.** A request that comes during a burst waits until that is let in, which is now slower: 2 s or more for 1,000 on these cores. A door sorts its hosts' counts for each first turn.
+Doors at first always compared present counts, and the table is of that version. It needed only 1,071 attempts, but spread steady traffic worse: the peak with tool calls had refusals in two seeds of six, and before in none.
+Renewing the limits whenever a quarter were busy had calls at 90% load refused in seven seeds of twelve, against three. With the rule that we kept, each of those seeds loses just what it did before. It completed 560, 551 and 332 in 4 s.
 
-**Still open.** The script also wants some queries of each burst to complete. On these cores it failed for that in every run, with all three versions. We had no quiet machine.
+**Cost.** A request that comes during a burst waits until that is let in, which is now slower: 2 s or more for 1,000 on these cores. A door sorts its hosts' counts for each first turn at a busy host.
+
+**Still open.** The script also wants some queries of each burst to complete. On these cores it failed for that in every run, with all three versions. On quieter ones, with earlier rules for doors, it held in three runs of five, in one of two under 0.5.0, and in both under 0.4.0. None was late.
 Even a refusal takes about 0.3 ms, so a gateway that gets less CPU than that for each request is still late.
-A query costs more CPU than in 0.4.0, which so serves about a fifth more. The last fifth of a 4 s deadline is still kept for the endings, and up to 118 queries were accepted only to end then.
+A query costs more CPU than in 0.4.0, which on quiet cores served all 1,000 in 4 s, twice. The last fifth of a 4 s deadline is still kept for the endings, and up to 402 queries were accepted only to end then.
 
 **Tests.** `tests/gateway/api/test_bursts.py`, `test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time` and `test_a_burst_that_is_spread_evenly_makes_no_host_look_crowded`.
 `test_a_burst_that_needs_3_3_s_of_its_4_is_served_whole` is expected to fail.

@@ -53,4 +53,5 @@ def test_idle_hosts_of_another_kind_make_no_host_look_crowded():
 def test_a_burst_that_is_spread_evenly_makes_no_host_look_crowded():
     hosts = [host_record(number, "m", 2500) for number in range(8)]
     _, crowds, _ = door(hosts, [0] * 8, seconds=1)
+    assert not any(crowds.admit(host, Crowding.BUSY) for host in hosts * 4)
     assert not any(crowds.admit(host, Crowding.NONE) for host in hosts * 100)

@@ -7,7 +7,7 @@ It is the one measure of a host's load that the host has no say in. So a host th
 by a boast of speed or by hiding a part's demand, is soon passed over.
 
 Invariant: a host is crowded only beside the door's other hosts of its kind. So however much junk is sent, and
-wherever, a door calls at most a quarter of its hosts crowded.
+wherever, a door calls at most a quarter of its hosts crowded, but for a few openings between reviews.
 """
 
 from collections import defaultdict
@@ -23,6 +23,8 @@ MEMORY_SECONDS = 200.0
 BUSY_OPENINGS = 1
 # It is swamped above this multiple of that count, and so many more.
 SWAMPED_RATIO, SWAMPED_OPENINGS = 1.3, 3
+# It is a burst if a quarter of the hosts are so far past busy. The limits then follow the present counts.
+BURST_OPENINGS = 2
 
 
 class Crowds:
@@ -42,8 +44,8 @@ class Crowds:
         count = self._counts.get(host.id, 0.0)
         busy, swamped = self._limits.get(kind := (host.model, host.member), (inf, inf))
         # In a burst, every host soon exceeds what the others had at the last review.
-        if count > busy and (upper := self._upper_quartile(kind)) > busy:
-            busy, swamped = self._limits[kind] = _limits(upper)
+        if count > busy and (upper := self._upper_quartile(kind)) > busy + BURST_OPENINGS:
+            busy, swamped = _limits(upper)
         crowding = Crowding.SWAMPED if count > swamped else Crowding.BUSY if count > busy else Crowding.NONE
         if crowding > tolerates:
             return crowding

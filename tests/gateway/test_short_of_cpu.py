@@ -10,6 +10,7 @@ from hearthnet.gateway.pacer import STRETCH_SECONDS, Pacer
 from hearthnet.gateway.query import Query
 from hearthnet.lab.world import Machine, World
 from hearthnet.overlay.client.exchange import Exchange
+from hearthnet.relay.crowding import Crowds
 from tests.gateway.rig import completed, failed, request, town, under_way
 
 REPAIR_SECONDS = 0.005
@@ -194,6 +195,8 @@ def slow_admissions(network, spent):
 
 
 def test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time(spent, monkeypatch):
+    """No door turns a query away here, since each such attempt would add to the work."""
+    monkeypatch.setattr(Crowds, "admit", lambda *_: None)
     network = town(profile="instant")
     monkeypatch.setattr(Query, "admit", slow_admissions(network, spent))
     readings = [network.ask(request(seed=seed, max_tokens=1), Options(deadline=16)) for seed in range(110)]

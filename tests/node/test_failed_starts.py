@@ -18,6 +18,7 @@ import pytest
 
 from hearthnet.cli import links, setup
 from hearthnet.cli.main import main
+from hearthnet.crypto.signing import SigningKey
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.ledger.follow import marks
 from hearthnet.ledger.follow.follower import Follower
@@ -266,6 +267,20 @@ def test_a_moved_nodes_operator_is_the_next_nodes_too(home, tmp_path):
     shutil.rmtree(home)
     prepare("relay", "--dir", relay.path)
     assert prepare("host", "--join", LINK).operator.id == relay.operator.id
+
+
+def test_a_test_networks_operator_is_no_real_nodes(home, tmp_path):
+    folder = prepare("host", "--dir", tmp_path / "devnet", "--join", LINK)
+    files.write_key(folder.operator_path, known := SigningKey(folder.key.derive(b"planned operator")))
+    shutil.rmtree(home)
+    prepare("host", "--dir", folder.path)
+    assert prepare("host", "--join", LINK).operator.id != known.id
+
+
+def test_a_relay_whose_move_fails_listens_on_its_old_port():
+    prepare("relay", "--join", LINK, "--address", "127.0.0.1:7").save_changes()
+    folder = prepare("relay", "--address", "127.0.0.1:8", "--listen", "127.0.0.1:8")
+    assert Folder(folder.path).config.bind == "127.0.0.1:7"
 
 
 def test_a_repeated_option_keeps_its_earlier_values():

@@ -18,7 +18,7 @@ from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import Store
 from hearthnet.node.config import KINDS, Config, GatewayConfig, HostConfig, RelayConfig, describe, make_config
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import ensure_key, exists, make_folder, read_key, write_key
+from hearthnet.node.files import ensure_key, exists, make_folder, planned_operator, read_key, write_key
 from hearthnet.node.folder import Folder
 from hearthnet.node.process import run_nodes
 from hearthnet.node.service import Service
@@ -140,6 +140,10 @@ def _if_lost(folder: Folder) -> str:
     return f"If it is lost, move {folder.path} away, and give --join and your settings to begin as a new node"
 
 
+def _is_of_a_test_network(folder: Folder) -> bool:
+    return exists(folder.key_path) and folder.operator.id == planned_operator(folder.key).id
+
+
 def _adopt_operator(folder: Folder, chosen: Path | None) -> None:
     if not exists(folder.operator_path):
         if exists(folder.key_path) and not (chosen or exists(_default_operator())):
@@ -158,6 +162,6 @@ def _adopt_operator(folder: Folder, chosen: Path | None) -> None:
             "For a new node, use another --dir"
         )
     # The machine's next node is the same person's. Under two keys, one might both carry and read a prompt.
-    if not exists(_default_operator()):
+    if not exists(_default_operator()) and not _is_of_a_test_network(folder):
         with contextlib.suppress(SetupError):
             ensure_key(_default_operator(), folder.operator)

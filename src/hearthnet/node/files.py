@@ -214,6 +214,11 @@ def read_key(path: Path) -> SigningKey:
     return SigningKey(seed)
 
 
+def planned_operator(node: SigningKey) -> SigningKey:
+    """The operator of a test network's node. Anyone can work both keys out from that network's seed."""
+    return SigningKey(node.derive(b"planned operator"))
+
+
 def ensure_key(path: Path, offer: SigningKey | None = None) -> SigningKey:
     """The key in `path`. If there is none, the first process to come puts its `offer` there, or a new key."""
     if not exists(path):

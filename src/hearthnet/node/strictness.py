@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT
 from hearthnet.node.access import is_loopback
-from hearthnet.node.config import Config, is_every_interface, is_within_hours
+from hearthnet.node.config import Config, RelayConfig, is_every_interface, is_within_hours
 from hearthnet.overlay.wire.shares import THRESHOLD
 
 T = TypeVar("T")
@@ -65,4 +65,8 @@ STRICTER: dict[str, Callable[[Any, Any], Any]] = {
 def restrictions(old: Config, new: Config) -> dict[str, Any]:
     """The changes that make `old` as strict as `new`."""
     values = {name: STRICTER[name](getattr(old, name), getattr(new, name)) for name in old.__struct_fields__}
+    if isinstance(old, RelayConfig) and isinstance(new, RelayConfig) and values["listen"] != old.listen:
+        # The old address stays until the relay runs at a new one, and so must the port that it leads to.
+        port = (new if new.address == old.address else old).bind.rpartition(":")[2]
+        values["listen"] = f"{new.listen.rpartition(':')[0]}:{port}"
     return {name: value for name, value in values.items() if value != getattr(old, name)}

@@ -23,6 +23,7 @@ from hearthnet.ledger.state.founding import found
 from hearthnet.ledger.state.transactions import Application
 from hearthnet.models.profiles import Profile
 from hearthnet.models.standin import STANDIN
+from hearthnet.node.files import planned_operator
 
 ROLES = ("relay", "host", "gateway")
 LOOPBACK = "127.0.0.1"
@@ -53,7 +54,7 @@ class Place:
 
     @cached_property
     def operator(self) -> SigningKey:
-        return SigningKey(self.key.derive(b"planned operator"))
+        return planned_operator(self.key)
 
     def successor(self, generations: int = 1) -> "Place":
         return replace(self, generation=self.generation + generations)

@@ -1,13 +1,18 @@
 """One command and one link make a friend a member host, and founders vote on a parameter."""
 
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from hearthnet.lab.devnet import Devnet
+from hearthnet.ledger.follow.messages import WantMembership
+from hearthnet.ledger.state.invitations import Lapse
 from hearthnet.node.folder import Folder
 from hearthnet.node.invitation_links import Ticket
 from hearthnet.node.joining import parse_join_file
+from hearthnet.node.members import ask_membership
+from hearthnet.node.visit import visit
 from tests.cli.person import Person
 
 pytestmark = pytest.mark.real
@@ -80,6 +85,32 @@ def test_a_link_is_spent_by_the_first_command_that_takes_it(tmp_path, net):
     for join in (second.join, ("--join", file)):
         with second.running("host", *join):
             assert second.status()["ready"]
+
+
+def test_a_start_that_fails_its_checks_leaves_the_link_for_another_folder(tmp_path, net):
+    friend, elsewhere, file = Person(tmp_path / "a", net), Person(tmp_path / "b", net), tmp_path / "link"
+    friend.run("network", "invite", "--out", file, "--dir", net.hosts[0].dir)
+    closed = "--address", friend.address, "--listen", elsewhere.address
+    assert "run a host" in friend.run("relay", "--join", file, *closed, "--http", friend.http, status=1)
+    host = "host", "--join", file, "--http"
+    assert "--model" in friend.run(*host, friend.http, "--model", "none", status=1)
+    assert "no profile" in friend.run(*host, friend.http, "--profile", "none", status=1)
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        assert "can't listen" in friend.run(*host, f"127.0.0.1:{taken.getsockname()[1]}", status=1)
+    with elsewhere.running(*host, elsewhere.http):
+        said = friend.run("network", "invite", elsewhere.status()["id"], "--dir", net.hosts[0].dir)
+        assert "a member already" in said
+
+
+def test_an_invitation_for_a_card_is_kept_for_a_host_that_is_not_listed_yet(tmp_path, net):
+    friend, card, file = Person(tmp_path / "friend", net), tmp_path / "card", tmp_path / "invitation"
+    card.write_text(friend.run("card", "host"))
+    friend.run("network", "invite", card, "--out", file, "--dir", net.hosts[1].dir)
+    friend.run("card", "host", "--join", file)
+    folder = Folder(friend.home / "host")
+    question = WantMembership(folder.key.id, folder.operator.id, folder.invitation)
+    found = visit(folder, lambda visitor: ask_membership(visitor.runtime, visitor.some_relays(), question))
+    assert found.lapse == Lapse.KEPT
 
 
 def test_one_with_a_host_and_a_relay_invites_from_either_and_revokes_for_both(tmp_path, net):

@@ -108,13 +108,12 @@ def test_a_revocation_voids_the_undated_invitations_of_earlier_releases():
     assert not rig.block(undated).used
 
 
-def test_a_link_belongs_to_the_first_to_redeem_it_however_late_that_node_joins():
+def test_a_link_belongs_to_the_first_to_redeem_it_even_if_that_node_joins_after_its_expiry():
     rig = Rig(hosts=6, founder_quota=3)
     made = offer(rig, "link", seconds=20, quota=2)
     rig.block(first := redeem(rig, "link", made, "friend"), second := redeem(rig, "link", made, "second"))
     assert not joins(rig, "second", second) and rig.node("h0").quota == 0
     rig.next_epoch(3)
-    revoke(rig, "h0")
     rig.book.restore(*rig.book.dump())
     assert joins(rig, "friend", first)
     assert (rig.node("friend").quota, rig.node("h0").quota) == (2, 0)
@@ -132,3 +131,44 @@ def test_a_redeemed_link_hands_on_only_the_quota_that_was_paid_for():
     rig = Rig(hosts=6)
     rig.block(redeem(rig, "link", offer(rig, "link"), "friend"))
     assert not joins(rig, "friend", redeem(rig, "link", offer(rig, "link", quota=1000), "friend"))
+
+
+def test_a_revocation_voids_and_refunds_a_link_whose_node_has_not_joined():
+    rig = Rig(hosts=6, founder_quota=4)
+    assert joins(rig, "friend", redeem(rig, "used", offer(rig, "used"), "friend"))
+    rig.block(kept := redeem(rig, "link", made := offer(rig, "link", quota=2), "sleeper"))
+    assert rig.node("h0").quota == 0
+    for _ in range(2):
+        revoke(rig, "h0")
+        assert not rig.block(kept).used and not joins(rig, "sleeper", kept)
+        assert rig.book.lapse(key("second").id, redeem(rig, "link", made, "second")) is Lapse.REVOKED
+        assert rig.node("h0").quota == 3
+
+
+def test_a_kept_link_runs_out_and_its_quota_pays_for_the_next():
+    rig = Rig(hosts=6, founder_quota=1)
+    rig.block(kept := redeem(rig, "link", offer(rig, "link"), "sleeper"))
+    rig.block(seconds=2 * 86_400)
+    assert rig.book.lapse(key("sleeper").id, kept) is Lapse.EXPIRED
+    assert not joins(rig, "sleeper", kept)
+    assert joins(rig, "friend", redeem(rig, "next", offer(rig, "next"), "friend"))
+    assert not joins(rig, "third", redeem(rig, "last", offer(rig, "last"), "third"))
+
+
+@pytest.mark.parametrize("revoked", [False, True])
+def test_a_card_whose_offer_was_kept_can_be_invited_again(revoked):
+    rig = Rig(hosts=6, founder_quota=3)
+    assert rig.block(redeem(rig, "guest", offer(rig, "guest"), "guest")).used
+    if revoked:
+        revoke(rig, "h0")
+    assert joins(rig, "guest", offer(rig, "guest", quota=2))
+    assert (rig.node("guest").quota, rig.node("h0").quota) == (2, 0)
+
+
+def test_no_refund_brings_back_quota_that_a_guests_ban_has_burned():
+    rig = Rig(hosts=6, founder_quota=4)
+    assert joins(rig, "cheat", offer(rig, "cheat"))
+    assert rig.block(redeem(rig, "link", offer(rig, "link", quota=2), "sleeper")).used
+    rig.decree(Expel(rig.node("cheat").operator))
+    revoke(rig, "h0")
+    assert rig.node("h0").quota == 0

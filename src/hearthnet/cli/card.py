@@ -8,6 +8,8 @@ from hearthnet.cli import setup
 from hearthnet.ledger.state.transactions import Application
 from hearthnet.node.cards import Card
 from hearthnet.node.config import HostConfig, RelayConfig
+from hearthnet.node.invitation_links import redeem
+from hearthnet.node.visit import visit
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -23,6 +25,8 @@ def run(args: argparse.Namespace) -> int:
     else:
         folder, host = setup.prepare(args, HostConfig, needs_network=False)
         application = Application.for_host(folder.key, folder.operator, host.model, speed=0)
+    if args.join:
+        visit(folder, redeem)
     folder.save_changes()
     print(msgspec.json.format(msgspec.json.encode(Card.of(folder.key.id, application))).decode())
     return 0

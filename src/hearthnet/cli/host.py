@@ -4,8 +4,10 @@ import argparse
 from functools import partial
 
 from hearthnet.cli import setup
-from hearthnet.host.service import HostService
+from hearthnet.host.service import HostService, engine_settings
 from hearthnet.ledger.records import Model
+from hearthnet.models.catalog import check_fit
+from hearthnet.models.engine import EngineError
 from hearthnet.node.config import HostConfig
 from hearthnet.node.errors import SetupError
 from hearthnet.node.visit import Visit, visit
@@ -19,6 +21,12 @@ def run(args: argparse.Namespace) -> int:
     folder, config = setup.prepare(args, HostConfig)
     model = visit(folder, partial(_find_model, config.model))
     folder.infer_config(model=model.name)
+    if setup.is_joining(folder, args):
+        try:
+            check_fit(model, engine_settings(config))
+        except EngineError as error:
+            raise SetupError(str(error)) from error
+    setup.redeem_invitation(folder, args)
     return setup.serve(folder, partial(HostService, folder, config, model))
 
 

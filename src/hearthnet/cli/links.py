@@ -21,7 +21,7 @@ from hearthnet.node import system
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_bytes, write_file
 from hearthnet.node.folder import Folder
-from hearthnet.node.invitation_links import Ticket, check, redeem
+from hearthnet.node.invitation_links import Ticket, accept, check
 from hearthnet.node.joining import (
     LINK_PREFIX,
     JoinFile,
@@ -106,7 +106,7 @@ def take_offer(offer: Offer, folder: Folder) -> None:
         _go_without(error, folder)
         return
     if ticket and folder.config.role != "gateway":
-        visit(folder, partial(redeem, ticket))
+        visit(folder, partial(accept, ticket))
     elif folder.invitation != before:
         visit(folder, check)
     if new := [name for name in offer.names if name not in known]:

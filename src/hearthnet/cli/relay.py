@@ -22,6 +22,7 @@ def register(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     folder, config = setup.prepare(args, RelayConfig)
     visit(folder, partial(_check, config))
+    setup.redeem_invitation(folder, args)
     run_nodes([folder], lambda folder, closing: RelayService(folder, config))
     return 0
 

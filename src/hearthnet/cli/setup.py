@@ -16,14 +16,17 @@ from hearthnet.cli.links import read_offer, take_offer
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import Store
+from hearthnet.node import system
 from hearthnet.node.config import KINDS, Config, GatewayConfig, HostConfig, RelayConfig, describe, make_config
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import ensure_key, exists, make_folder, planned_operator, read_key, write_key
 from hearthnet.node.folder import Folder
-from hearthnet.node.process import run_nodes
+from hearthnet.node.invitation_links import redeem
+from hearthnet.node.process import check_http, run_nodes
 from hearthnet.node.service import Service
 from hearthnet.node.state import note_keys, open_state
 from hearthnet.node.strictness import restrictions
+from hearthnet.node.visit import visit
 
 C = TypeVar("C", GatewayConfig, HostConfig, RelayConfig)
 
@@ -86,6 +89,18 @@ def prepare(args: argparse.Namespace, kind: type[C], needs_network: bool = True)
         take_offer(offer, folder)
     assert isinstance(folder.config, kind)
     return folder, folder.config
+
+
+def redeem_invitation(folder: Folder, args: argparse.Namespace) -> None:
+    """It binds the invitation to this folder, so it comes after every check that could fail the start."""
+    if is_joining(folder, args):
+        system.run(check_http(folder.config))
+        visit(folder, redeem)
+
+
+def is_joining(folder: Folder, args: argparse.Namespace) -> bool:
+    """Whether the folder has an invitation that the ledger may not have seen."""
+    return bool(folder.invitation and (args.join or not exists(folder.store_path)))
 
 
 def _establish(folder: Folder, args: argparse.Namespace, old: Config, stricter: dict[str, Any]) -> None:

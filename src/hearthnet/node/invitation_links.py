@@ -59,8 +59,8 @@ async def try_out(visitor: Visit, quota: int) -> Membership | None:
     return await _ask(visitor, sample.invitation(visitor.ledger.roster.network, visitor.folder.key.id))
 
 
-async def redeem(ticket: Ticket, visitor: Visit) -> None:
-    """Have the ledger keep the link for this node, and give the folder its invitation.
+async def accept(ticket: Ticket, visitor: Visit) -> None:
+    """Give the folder the link's invitation. That spends nothing.
 
     `--join` may be in the command of every start, so a link that has lapsed stops only the first.
     """
@@ -69,11 +69,6 @@ async def redeem(ticket: Ticket, visitor: Visit) -> None:
     if not invitation_for(folder.key.id, network, invitation):
         raise SetupError("the link's invitation is damaged; ask for another")
     found = await _ask(visitor, invitation)
-    if found and not (found.member or found.barred or found.lapse):
-        with suppress(SetupError):  # A halted ledger may be waiting for this very node.
-            await visitor.catch_up()
-            visitor.ledger.submit(invitation)
-            found = await _await(visitor, invitation, lambda lapse: lapse != Lapse.NONE) or found
     if found and found.member:
         return
     if found and found.lapse in _LAPSES:
@@ -83,10 +78,28 @@ async def redeem(ticket: Ticket, visitor: Visit) -> None:
         _refuse(visitor, found.lapse)
     elif found or not folder.invitation:
         folder.write_invitation(invitation)
-        if not (found and found.lapse == Lapse.KEPT):
-            log.warning(
-                "The ledger has not taken this link yet. Until it lists this node, anyone can use it."
-            )
+
+
+async def redeem(visitor: Visit) -> None:
+    """Have the ledger keep the folder's invitation for this node, which may not be listed for hours."""
+    key, roster, invitation = visitor.folder.key, visitor.ledger.roster, visitor.folder.invitation
+    terms, node = invitation_for(key.id, roster.network, invitation), roster.nodes.get(key.id)
+    if not (terms and terms.link) or (node and node.member):
+        return
+    if terms.link.key == key.id:  # An offer for a card is a link whose key is the node's own.
+        invitation = Ticket(key.seed, invitation).invitation(roster.network, key.id)
+    found = await _ask(visitor, invitation)
+    if found and (found.member or found.barred or found.lapse):
+        return
+    if found:
+        with suppress(SetupError):  # A halted ledger may be waiting for this very node.
+            await visitor.catch_up()
+            visitor.ledger.submit(invitation)
+            found = await _await(visitor, invitation, lambda lapse: lapse != Lapse.NONE)
+    if not (found and found.lapse):
+        log.warning("The ledger has yet to take this invitation. Until it does, that can lapse or be used.")
+    elif found.lapse in _LAPSES and not found.member:
+        _refuse(visitor, found.lapse)
 
 
 async def check(visitor: Visit) -> None:

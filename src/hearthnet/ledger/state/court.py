@@ -168,14 +168,19 @@ def drop(draft: Draft, host: Node, reason: str) -> None:
         draft.amend(host.id, absent=replace(absent, standing=Standing.DROPPED, reputation=0))
 
 
+def _burn_quota(draft: Draft, member: bytes) -> None:
+    kept = tuple(replace(each, refund=0) for each in draft.accounts[member].kept)
+    draft.amend(member, quota=0, kept=kept)
+
+
 def ban(draft: Draft, host: Node, reason: str) -> None:
     """Drop a host and all of its operator's, and burn their quota and its inviter's."""
     drop(draft, host, reason)
     draft.barred[host.operator] = draft.epoch
     if inviter := draft.accounts[host.id].inviter:
-        draft.amend(inviter, quota=0)
+        _burn_quota(draft, inviter)
     for node in draft.run_by(host.operator):
-        draft.amend(node.id, quota=0)
+        _burn_quota(draft, node.id)
         if node.role is Role.HOST and node.standing is not Standing.DROPPED:
             drop(draft, node, BARRED)
 

@@ -35,6 +35,18 @@ Averages = tuple[int, ...]
 MAX_JURIES = 2048
 
 
+class KeptOffer(Record, gc=False):
+    """An invitation that is paid for, and whose node has yet to join."""
+
+    key: bytes
+    invitee: bytes
+    quota: int
+    """What it hands on."""
+    refund: int
+    """What its inviter gets back if it is voided."""
+    until: int
+
+
 class Account(Record, gc=False):
     """An identity's history. It outlasts the node's stay on the roster."""
 
@@ -94,8 +106,7 @@ class Account(Record, gc=False):
     """The keys of its invitation links that have been used."""
     revoked: int = 0
     """The time of the block that took its operator's last `Revoke`."""
-    kept: tuple[bytes, ...] = ()
-    """Digests of its invitations that are paid for, and whose nodes have yet to join."""
+    kept: tuple[KeptOffer, ...] = ()
 
 
 Hosts = list[tuple[Node, Account]]

@@ -2,20 +2,23 @@
 
 A member signs a dated `Offer` for a key: that of a node which it knows, or a link's. With a link's key, its
 holder signs a `Redeem` for its own node, so whoever sees that in a block can't use the link. Invariants:
-- An offer is spent once, by the first block that has its `Redeem` or a `Join` that carries it.
-- A redeemed link is kept for its node until that joins, unless its inviter is dropped.
-- A revocation voids its operator's earlier offers that are unspent, and every `Invite`, which has no date.
+- An offer belongs to the node of the first `Redeem` in a block, be that by itself or inside a `Join`.
+- It is kept for that node until it expires, or for `KEPT_MS` if that is longer, while its inviter stands.
+- A revocation voids its operator's earlier offers whose nodes have not joined, and every `Invite`, which has
+  no date. Those that were kept are refunded.
 """
 
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
-from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.state import trees
-from hearthnet.ledger.state.draft import Draft
+from hearthnet.ledger.state.draft import Draft, KeptOffer
 from hearthnet.ledger.state.transactions import Invite, Offer, Redeem, Transaction, well_formed
-from hearthnet.net.wire import encode
+
+# A host's hours begin within a day, and its model's download may take another.
+KEPT_MS = 2 * 86_400_000
 
 
 class Invitation(NamedTuple):
@@ -53,16 +56,19 @@ def lapse(draft: Draft, invitation: Invitation) -> Lapse:
     if not (account := draft.accounts.get(invitation.inviter)):
         return Lapse.NO_QUOTA
     if link := invitation.link:
-        if _name(invitation) in account.kept:
+        kept = next((each for each in account.kept if each.key == link.key and draft.time < each.until), None)
+        # The quota must agree, or an inviter could pay for a small offer, and bring a larger for its key.
+        if kept and (kept.invitee, kept.quota) == (invitation.invitee, invitation.quota):
             dropped = draft.known(invitation.inviter).standing is Standing.DROPPED
             return Lapse.REVOKED if dropped else Lapse.KEPT
-        if link.key in account.links:
+        if link.key in account.links or (kept and kept.invitee != invitation.invitee):
             return Lapse.USED
     if (link.time if link else 0) < account.revoked:
         return Lapse.REVOKED
     if link and link.expires <= draft.time:
         return Lapse.EXPIRED
-    return Lapse.NONE if account.quota > invitation.quota else Lapse.NO_QUOTA
+    refunds = sum(each.refund for each in _superseded(draft, invitation))
+    return Lapse.NONE if account.quota + refunds > invitation.quota else Lapse.NO_QUOTA
 
 
 def is_good(draft: Draft, invitation: Invitation) -> bool:
@@ -73,37 +79,58 @@ def is_good(draft: Draft, invitation: Invitation) -> bool:
 
 
 def redeem(draft: Draft, signer: bytes, body: Redeem) -> None:
-    """Keep a link for a node that may not join for hours."""
+    """Keep an offer for a node that may not join for hours."""
     invitation = _redeemed(draft.roster.network, signer, body)
-    if invitation and is_good(draft, invitation) and lapse(draft, invitation) is Lapse.NONE:
+    if not (invitation and invitation.link and is_good(draft, invitation)):
+        return
+    if lapse(draft, invitation) is Lapse.NONE:
         _pay(draft, invitation)
+        until = max(invitation.link.expires, draft.time + KEPT_MS)
+        kept = KeptOffer(signer, body.invitee, invitation.quota, invitation.quota + 1, until)
+        draft.amend(invitation.inviter, kept=(*draft.accounts[invitation.inviter].kept, kept))
+
+
+def revoke(draft: Draft, inviter: bytes) -> None:
+    _void(draft, inviter, _refundable(draft, inviter))
+    draft.amend(inviter, revoked=draft.time)
 
 
 def spend(draft: Draft, invitation: Invitation) -> None:
     """Make a listed node a member."""
-    inviter, invitee, quota, _ = invitation
+    inviter, invitee, quota, link = invitation
     if lapse(draft, invitation) is Lapse.NONE:
         _pay(draft, invitation)
-    draft.amend(
-        inviter, kept=tuple(each for each in draft.accounts[inviter].kept if each != _name(invitation))
-    )
+    if link:
+        account = draft.accounts[inviter]
+        others = tuple(each for each in account.kept if each.key != link.key)
+        draft.amend(inviter, links=(*account.links, link.key), kept=others)
     draft.amend(invitee, inviter=inviter, quota=quota)
     founder = trees.inherited(draft, draft.roster.nodes[invitee])
     draft.relist(invitee, member=True, quota=quota, founder=founder)
 
 
 def _pay(draft: Draft, invitation: Invitation) -> None:
-    inviter, _, quota, link = invitation
-    account = draft.accounts[inviter]
-    links = (*account.links, link.key) if link else account.links
-    draft.amend(
-        inviter, quota=account.quota - quota - 1, links=links, kept=(*account.kept, _name(invitation))
-    )
+    _void(draft, inviter := invitation.inviter, _superseded(draft, invitation))
+    draft.amend(inviter, quota=draft.accounts[inviter].quota - invitation.quota - 1)
 
 
-def _name(invitation: Invitation) -> bytes:
-    """It covers the quota, or an inviter could pay for a small offer, and bring a larger for the same key."""
-    return digest(b"invitation", encode(invitation))
+def _superseded(draft: Draft, invitation: Invitation) -> list[KeptOffer]:
+    """Its inviter's kept offers that have run out, and an earlier one for the same card."""
+    key = invitation.link.key if invitation.link else None
+    return [it for it in _refundable(draft, invitation.inviter) if it.until <= draft.time or it.key == key]
+
+
+def _refundable(draft: Draft, inviter: bytes) -> Sequence[KeptOffer]:
+    """A dropped member's are void already, and its quota is gone for good."""
+    node = draft.known(inviter)
+    return () if node.standing is Standing.DROPPED else draft.accounts[inviter].kept
+
+
+def _void(draft: Draft, inviter: bytes, voided: Sequence[KeptOffer]) -> None:
+    account, keys = draft.accounts[inviter], {each.key for each in voided}
+    if voided:
+        others = tuple(each for each in account.kept if each.key not in keys)
+        draft.amend(inviter, quota=account.quota + sum(each.refund for each in voided), kept=others)
 
 
 def _redeemed(network: bytes, signer: bytes, body: Redeem) -> Invitation | None:

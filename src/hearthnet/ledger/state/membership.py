@@ -136,7 +136,7 @@ def revoke(draft: Draft, signer: bytes, body: Revoke) -> None:
         if timely(draft, body.time, last) and last < draft.time:
             for each in draft.run_by(node.operator):
                 if each.member:
-                    draft.amend(each.id, revoked=draft.time)
+                    invitations.revoke(draft, each.id)
 
 
 def timely(draft: Draft, time: int, last: int) -> bool:

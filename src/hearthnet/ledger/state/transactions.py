@@ -117,7 +117,7 @@ class Offer(Record, tag=22):
 
 
 class Redeem(Record, tag=23):
-    """A link's key names its node. It counts only inside a `Join`."""
+    """An offer's key names its node, for which the offer is then kept. A `Join` may carry it."""
 
     invitee: Id
     offer: bytes

@@ -7,7 +7,7 @@ from hearthnet.lab.world import World
 from hearthnet.net.sockets import split_address
 from hearthnet.net.wire import REACH, encode
 from hearthnet.relay.core import MAX_LINKS_PER_NODE
-from hearthnet.relay.reach import DIAL_BURST, Dialled, DialListed, DialMe, Inquiry, Responder
+from hearthnet.relay.reach import DIAL_BURST, Dialled, DialListed, DialMe, Inquiry, Responder, WantReport
 from tests.net.test_link import Recorder
 from tests.overlay.rig import town
 
@@ -101,3 +101,14 @@ def test_a_flood_of_strangers_requests_does_not_stop_a_listed_relay_being_dialle
         world.run(0.002)
     world.run(20)
     assert doorbell.opened == 1
+
+
+@pytest.mark.parametrize("forked_at", [None, 22])
+def test_a_relay_that_has_stopped_at_a_fork_reports_that_it_cannot_vote(forked_at):
+    network, replies = town(), []
+    relay = next(iter(network.relays.values()))
+    relay.ledger.forked_at = lambda: forked_at
+    address = relay.ledger.roster.nodes[relay.key.id].address
+    Inquiry(network.world.machine("10.9.9.9"), address, relay.key.id, WantReport(), replies.append)
+    network.world.run(5)
+    assert ("two branches" in replies[0].obstacle) == bool(forked_at)

@@ -1,24 +1,43 @@
 """What `leave` and `expel` check first: whether the network can do without some nodes."""
 
+import asyncio
 from collections.abc import Set
+
+import msgspec
 
 from hearthnet.ledger import seating
 from hearthnet.ledger.roster import Roster
+from hearthnet.node.condition import Cause, Problem
+from hearthnet.node.folder import Folder
 from hearthnet.node.needs import census, worsening
 from hearthnet.node.visit import Visit
 from hearthnet.relay.checkup import ask_relays
 from hearthnet.relay.reach import Report, WantReport
 
 
+class _Status(msgspec.Struct):
+    leased: bool
+    problems: list[Problem]
+
+
 async def relays_down(visitor: Visit) -> set[bytes]:
     """The ledger tells only how many seats are down, so each relay is asked."""
-    folder, addresses = visitor.folder, dict(visitor.ledger.addresses())
-    if folder.lock.holder():  # A router may not let its own machine dial it.
-        addresses.pop(folder.key.id, None)
+    folder, addresses = visitor.folder, visitor.ledger.addresses()
     replies = await ask_relays(visitor.runtime, folder.permitted(addresses), WantReport())
     down = {relay for relay, reply in replies.items() if not isinstance(reply, Report) or reply.obstacle}
+    # A router may not let its own machine dial it.
+    if isinstance(replies.get(folder.key.id), str) and await asyncio.to_thread(_says_it_votes, folder):
+        down.remove(folder.key.id)
     # If that leaves no quorum even now, the ledger has halted already, or the trouble is our own.
     return down if seating.margin(seating.seat_holders(visitor.ledger.roster), down).seats >= 0 else set()
+
+
+def _says_it_votes(folder: Folder) -> bool:
+    try:
+        status = folder.ask("/status", _Status)
+    except (OSError, msgspec.DecodeError):
+        return False
+    return status.leased and all(each.cause is not Cause.CANNOT_VOTE for each in status.problems)
 
 
 def halt_without(roster: Roster, nodes: Set[bytes], down: Set[bytes], expelled: bool) -> str | None:

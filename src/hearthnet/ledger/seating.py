@@ -12,10 +12,10 @@ A draw gives a relay one seat. A committee that 0.5.0 drew may give it several, 
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from fractions import Fraction
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, combinations
 from math import comb
 from typing import NamedTuple
 
@@ -28,6 +28,8 @@ ODDS = 1_000_000
 MOST_SEATS = 151
 # No limit on trees leaves fewer seats than survive a loss.
 LEAST_SEATS = 4
+# Among so many relays without a seat, a forecast tries every choice of those that are candidates.
+_MOST_ENUMERATED = 8
 
 
 def is_safe(seats: int, listed: int, colluders: int, places: int = 0) -> bool:
@@ -94,6 +96,21 @@ def seated(order: Sequence[Node], rule: Rule) -> list[Node]:
             room[relay.tree] -= 1
             seats.append(relay)
     return seats[: rule.size]
+
+
+def with_spare(seats: list[Node], waiting: Iterable[Node], rule: Rule) -> list[Node]:
+    """A seat that would stay empty, and doesn't raise the quorum, goes to the first whose tree has room."""
+    if not has_spare(seats, rule):
+        return seats
+    firsts: dict[bytes, Node] = {}
+    for relay in waiting:
+        firsts.setdefault(relay.tree, relay)
+    longer = ([*seats, relay] for relay in firsts.values())
+    return next((each for each in longer if seated(each, rule) == each), seats)
+
+
+def has_spare(seats: Sequence[Node], rule: Rule) -> bool:
+    return len(seats) != rule.size and quorum_of(len(seats) + 1) == quorum_of(len(seats))
 
 
 class Margin(NamedTuple):
@@ -168,14 +185,32 @@ def halts_without(roster: Roster, gone: Container[bytes], down: Container[bytes]
     """Whether seats that are dealt anew, once these are off the list, could pass to so many that are `down`.
 
     Those who sit come first, and those who have left last. The others' lots are not on the roster, so those
-    that are down are taken to be the luckiest.
+    that are down are taken to be the luckiest. Nor does it show which of them are untried, so any may be.
     """
     votes = roster.epoch.votes()
     order = [relay for relay in roster.relays() if relay.id not in gone]
     order.sort(key=lambda relay: (relay.id not in votes, not relay.sealing_key, relay.id not in down))
     rule = Rule.of(roster)
     rules = rule, rule._replace(size=safe_size(len(votes), rule.colluders))
-    return any(margin(seated(order, each), down).seats < 0 for each in rules)
+    sitting = [relay for relay in order if relay.id in votes]
+    others = order[len(sitting) :]
+    for tried in _choices(others, down) if sitting else [others]:
+        ids = {relay.id for relay in tried}
+        waiting = sorted((it for it in others if it.id not in ids), key=lambda it: it.id not in down)
+        for each in rules:
+            seats = with_spare(seated([*sitting, *tried], each), waiting, each)
+            if margin(seats, down).seats < 0:
+                return True
+    return False
+
+
+def _choices(relays: Sequence[Node], down: Container[bytes]) -> Iterator[Sequence[Node]]:
+    """Every subset of a few relays. Of many, it gives none, all, and those that are down."""
+    if len(relays) > _MOST_ENUMERATED:
+        yield from ((), relays, [relay for relay in relays if relay.id in down])
+    else:
+        for count in range(len(relays) + 1):
+            yield from combinations(relays, count)
 
 
 def trees_with_a_third(holders: Iterable[Node], seats: int) -> dict[bytes, int]:

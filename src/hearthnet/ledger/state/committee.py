@@ -16,7 +16,7 @@ from collections.abc import Iterable, Sequence
 
 from hearthnet.crypto.hashing import digest, shuffled, u64
 from hearthnet.ledger import seating
-from hearthnet.ledger.records import Node, Seat, quorum_of
+from hearthnet.ledger.records import Node, Seat
 from hearthnet.ledger.roster import Presumed
 from hearthnet.ledger.seating import Rule
 from hearthnet.ledger.state import membership, usual
@@ -105,16 +105,12 @@ def _without(candidates: Sequence[Node], untried: Sequence[Node], rule: Rule) ->
 
 
 def _with_spare(draft: Draft, seats: list[Node], kept: Sequence[Node], rule: Rule) -> list[Node]:
-    """A seat that would stay empty, and doesn't raise the quorum, goes to an untried relay or a latecomer."""
-    if len(seats) == rule.size or quorum_of(len(seats) + 1) > quorum_of(len(seats)):
+    """A spare seat goes to an untried relay or a latecomer."""
+    if not seating.has_spare(seats, rule):
         return seats
     drawn, frozen = {relay.id for relay in kept}, set(draft.registers.frozen_relays)
     waiting = _by_lasting_lot(draft, (relay for relay in draft.relays() if relay.id not in drawn))
-    firsts: dict[bytes, Node] = {}
-    for relay in sorted(waiting, key=lambda relay: relay.number not in frozen):
-        firsts.setdefault(relay.tree, relay)
-    longer = ([*seats, relay] for relay in firsts.values())
-    return next((each for each in longer if seating.seated(each, rule) == each), seats)
+    return seating.with_spare(seats, sorted(waiting, key=lambda relay: relay.number not in frozen), rule)
 
 
 def _untried(draft: Draft, relays: Sequence[Node], rule: Rule) -> list[Node]:

@@ -1,0 +1,79 @@
+"""Which relays `leave` and `expel` count on."""
+
+import asyncio
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import msgspec
+import pytest
+
+from hearthnet.cli import departures
+from hearthnet.ledger.state.transactions import Expel
+from hearthnet.relay.reach import Report
+from tests.ledger.book_rig import Rig, key
+from tests.ledger.test_draws import is_quorum
+from tests.ledger.test_epochs import votes
+from tests.ledger.test_seating import bring
+
+STUCK = [{"cause": "cannot_vote", "text": "Its disk is full."}]
+
+
+@pytest.mark.real
+@pytest.mark.parametrize(
+    ("reply", "problems", "is_down"),
+    [
+        ("silent", None, True),
+        (Report("0", "Full."), STUCK, True),
+        ("silent", STUCK, True),
+        ("silent", [], False),
+    ],
+)
+def test_the_folders_own_relay_counts_only_if_it_says_that_it_votes(monkeypatch, reply, problems, is_down):
+    def ask(path, kind):
+        if problems is None:
+            raise TimeoutError
+        return msgspec.convert({"leased": True, "problems": problems}, kind)
+
+    def replies(runtime, relays, question):
+        return {relay: reply if relay == own.id else Report("0", "") for relay in relays}
+
+    roster, own = Rig(relays=4).follower, key("r0")
+    monkeypatch.setattr(departures, "ask_relays", AsyncMock(side_effect=replies))
+    folder = SimpleNamespace(key=own, permitted=dict, ask=ask, lock=SimpleNamespace(holder=lambda: 1))
+    ledger = SimpleNamespace(roster=roster, addresses=lambda: {it.id: it.address for it in roster.relays()})
+    down = asyncio.run(departures.relays_down(SimpleNamespace(folder=folder, ledger=ledger, runtime=None)))
+    assert down == ({own.id} if is_down else set())
+
+
+def expel_if_permitted(rig: Rig, name: str, down: set[str]) -> bool:
+    if departures.halt_without(rig.follower, {key(name).id}, {key(each).id for each in down}, expelled=True):
+        return False
+    assert rig.decree(Expel(rig.node(name).operator)).used
+    assert is_quorum(set(rig.present) - down, votes(rig))
+    return True
+
+
+@pytest.mark.parametrize(("down", "permitted"), [({"r0"}, True), ({"r0", "r1"}, False)])
+def test_an_expulsion_does_not_count_on_a_relay_that_is_too_new_for_a_seat(down, permitted):
+    rig = Rig(relays=4)
+    guests = [bring(rig, f"r{number}", 1)[1] for number in range(3)]
+    rig.next_epoch(3)
+    assert votes(rig).total() == 7
+    rig.block(rig.joining("relay new", invitation=rig.invitation("r2", "relay new")))
+    rig.present.append("relay new")
+    assert expel_if_permitted(rig, guests[2], down) == permitted
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_no_permitted_expulsion_halts_a_ledger_with_new_relays(seed):
+    rig, random = Rig(relays=4), Random(seed)
+    for number in range(4):
+        bring(rig, f"r{number}", random.randint(0, 2))
+    rig.next_epoch(3)
+    for number in range(random.randint(1, 3)):
+        rig.present.append(name := f"relay new {number}")
+        rig.block(rig.joining(name, invitation=rig.invitation(f"r{random.randrange(4)}", name)))
+    target, *down = random.sample(sorted(votes(rig)), 1 + (len(votes(rig)) - 1) // 3)
+    while not expel_if_permitted(rig, target, set(down)):
+        down.pop()

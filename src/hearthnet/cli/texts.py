@@ -8,7 +8,10 @@ from msgspec.structs import replace
 from hearthnet.cli import options
 from hearthnet.gateway.api.chat_request import parse_chat
 from hearthnet.ledger.bulletin import MAX_BLOCKED_TAGS, TAG_BYTES, TEXT_BYTES
+from hearthnet.ledger.roster import Roster
+from hearthnet.ledger.state.slots import by_tag, changes_reservation
 from hearthnet.ledger.state.transactions import BlockTags, Reserve
+from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models.outline import Outline, part_tags
 from hearthnet.models.request import Request, RequestError
 from hearthnet.node.errors import SetupError
@@ -42,6 +45,12 @@ def order(action: str, args: argparse.Namespace) -> Reserve | BlockTags:
     if len(tags) > MAX_BLOCKED_TAGS:
         raise SetupError(f"{args.text} has too many system messages for one vote; divide it")
     return BlockTags(model, tuple(sorted(tags)), blocks)
+
+
+def open_parts(order: BlockTags, roster: Roster) -> list[Reserve]:
+    """The open votes on one of this order's tags alone, which is what 0.5.0 made of the same command."""
+    parts = by_tag(order)
+    return [it for it in parts if roster.voters_for(order_digest(it)) and changes_reservation(roster, it)]
 
 
 def _tags_of(request: Request) -> set[bytes]:

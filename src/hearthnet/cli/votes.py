@@ -21,6 +21,7 @@ from hearthnet.ledger.state.decrees import model_fault, objection
 from hearthnet.ledger.state.transactions import (
     AddFounder,
     AddModel,
+    BlockTags,
     Decree,
     Exempt,
     Expel,
@@ -203,7 +204,18 @@ def _operators(roster: Roster) -> Set[bytes]:
 
 
 def _vote(motion: Order | Callable[[Roster], Order], args: argparse.Namespace) -> None:
-    print(printable(visit(options.operator_folder(args.dir), partial(_cast, motion, force=args.force))))
+    async def vote(visitor: Visit) -> None:
+        if isinstance(motion, BlockTags):
+            await visitor.catch_up()
+            for part in (parts := texts.open_parts(motion, visitor.ledger.roster)):
+                print(printable(f"A vote was open on one form of that text. {await _cast(part, visitor)}"))
+            if parts and _needless(motion, visitor.ledger.roster):
+                return
+            if parts:
+                print("Another vote covers all of its forms.")
+        print(printable(await _cast(motion, visitor, args.force)))
+
+    visit(options.operator_folder(args.dir), vote)
 
 
 async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force: bool = False) -> str:

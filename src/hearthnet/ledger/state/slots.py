@@ -83,16 +83,16 @@ def _may_widen(ring: Ring, entry: Listing, host: Node, time: int) -> bool:
 
 
 def changes_reservation(roster: Roster, order: Reserve | BlockTags) -> bool:
-    return any(_changes(roster, each) for each in _by_tag(order))
+    return any(_changes(roster, each) for each in by_tag(order))
 
 
 def reserve(draft: Draft, order: Reserve | BlockTags) -> None:
-    for each in _by_tag(order):
+    for each in by_tag(order):
         if _changes(draft.roster, each):
             _reserve(draft, each)
 
 
-def _by_tag(order: Reserve | BlockTags) -> list[Reserve]:
+def by_tag(order: Reserve | BlockTags) -> list[Reserve]:
     if isinstance(order, Reserve):
         return [order]
     return [Reserve(order.model, tag, b"" if order.blocked else None) for tag in order.tags]

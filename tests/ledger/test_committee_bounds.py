@@ -111,6 +111,7 @@ def test_a_relay_that_would_buy_a_quorum_is_told_so_and_listed_once_it_may(cure)
     assert all(map(rig.listed, others)) and not rig.listed(last)
     invitation = rig.invitation("r0", last)
     folder = SimpleNamespace(config=SimpleNamespace(role="relay"), key=key(last), invitation=invitation)
+    folder.operator = key(f"operator of {last}")
     (problem,) = _place(folder, rig.follower, None)
     assert f"network exempt {operator('r0').hex()}" in problem.lines()[-1]
     if cure == "another tree's relay":

@@ -12,6 +12,7 @@ from hearthnet.ledger.follow.archive import keep_recovery
 from hearthnet.ledger.follow.committee import signatures_lacking
 from hearthnet.ledger.follow.messages import Branch, Loss
 from hearthnet.net.runtime import PeerError
+from hearthnet.node.visit import Visit
 from tests.ledger.cluster_rig import Rig, restart
 from tests.ledger.test_one_ledger import drafted, halted, show
 
@@ -143,6 +144,35 @@ def test_a_stopped_relay_leads_no_one_onto_its_branch():
     assert not rig.world.run_until(lambda: follower.ledger.roster.verdict_count, 20)
     follower.ledger.recovering = True
     assert rig.world.run_until(lambda: follower.ledger.head == late.ledger.head, 20)
+
+
+def test_a_follower_is_told_that_its_relay_has_stopped_at_a_fork_until_it_gets_a_block():
+    rig, survivor, late, follower = recovered_without_a_ban()
+    late.start()
+    assert rig.world.run_until(late.ledger.forked_at, 30)
+    rig.meddle = lambda sender, receiver, message: None if survivor in (sender, receiver) else message
+    rig.entries_of = lambda _: [late, survivor]
+    follower.start()
+    assert rig.world.run_until(lambda: follower.ledger.withheld, 20)
+    rig.meddle = lambda sender, receiver, message: message
+    assert rig.world.run_until(lambda: follower.ledger.leased() and not follower.ledger.withheld, 30)
+
+
+def test_a_command_shows_a_stopped_branch_to_its_end():
+    rig, _, late, follower = recovered_without_a_ban()
+    late.start()
+    assert rig.world.run_until(late.ledger.forked_at, 30)
+    rig.entries_of = lambda _: [late]
+    follower.start()
+    rig.run(20)
+    assert follower.ledger.height < late.ledger.height
+
+    async def wait(condition, seconds):
+        return rig.world.run_until(condition, seconds)
+
+    with pytest.raises(StopIteration):
+        Visit.take_stopped_branch(SimpleNamespace(ledger=follower.ledger, wait=wait)).send(None)
+    assert follower.ledger.head == late.ledger.head and follower.ledger.withheld
 
 
 def test_a_follower_that_a_returning_relay_has_misled_goes_back():

@@ -261,3 +261,13 @@ def test_a_relay_says_whether_it_has_a_seat(folders, ledger):
     assert "this relay has one" in " ".join(relay.details())
     relay.id = bytes(32)
     assert "this relay has none" in " ".join(relay.details())
+
+
+def test_a_founders_own_relay_is_told_if_its_tree_has_no_room_for_its_return(folders, ledger):
+    folder, roster = folders["relay"], ledger.roster
+    roster.parameters = replace(roster.parameters, founder_quota=0)
+    own = roster.nodes[folder.key.id]
+    guests = (replace(own, id=bytes([n]) * 32, number=100 + n) for n in range(20))
+    roster.apply([Departed(own.number), *map(Listed, guests)])
+    remedy = f"hearthnet network exempt {own.tree.hex()}"
+    assert remedy in [problem.command for problem in assess(folder, ledger, LINKED)]

@@ -125,7 +125,7 @@ async def _network(report: _Report, visitor: Visit) -> list[Problem]:
     if isinstance(config, RelayConfig):
         reach, message = await check_reach(visitor, config, listening=bool(folder.lock.holder()))
         report.say(reach is Reach.YES, message)
-    advancing = await visitor.follow()
+    advancing = await visitor.inspect()
     spare = await visitor.spare_seats()
     if advancing:
         report.say(True, f"the ledger is advancing, at block {visitor.ledger.height}")

@@ -24,7 +24,7 @@ def show_network(folder: Folder) -> bool:
 
 
 async def _show(visitor: Visit) -> bool:
-    advancing, folder, ledger = await visitor.follow(), visitor.folder, visitor.ledger
+    advancing, folder, ledger = await visitor.inspect(), visitor.folder, visitor.ledger
     if not ledger.height:
         await _check_genesis(visitor)
     asked = visitor.some_relays() if folder.config.role == "gateway" else ledger.addresses()

@@ -39,6 +39,10 @@ LOOK_AROUND = "To ask each relay, and see who is missing:"
 """The end of each remedy whose command is `status --network`."""
 _LAPSED = "its invitation has expired, been used or revoked, or lacks quota"
 _INVITE_AGAIN = "If this lasts, have a member who has quota run this, and give the link after --join:"
+_END_FORK = (
+    "If the ledger runs for others, start the node again with --join and a new link. If not, the "
+    "founders must stop the relays of one branch, and run hearthnet recover on the other."
+)
 
 
 class Cause(StrEnum):
@@ -183,11 +187,7 @@ def _reason(standing: Standing, verdict: Verdict | None) -> tuple[str, float | N
 
 def forked(height: int) -> Problem:
     text = f"The ledger has two branches, which differ at block {height}, so this node has stopped serving."
-    remedy = (
-        "If the ledger runs for others, start the node again with --join and a new link. If not, the "
-        "founders must stop the relays of one branch, and run hearthnet recover on the other."
-    )
-    return Problem(Cause.FORKED, text, remedy)
+    return Problem(Cause.FORKED, text, _END_FORK)
 
 
 def _unlinked(folder: Folder, contact: Contact) -> Problem:
@@ -216,6 +216,9 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact) -> Problem:
                 _invite(folder),
             )
         return Problem(Cause.CATCHING_UP, "Catching up with the ledger.")
+    if isinstance(ledger, Follower) and ledger.withheld and not ledger.forked_at():
+        text = "No new block comes, so queries are refused. A relay says that the ledger has two branches."
+        return Problem(Cause.FORKED, text, *_look(folder, _END_FORK))
     text = "The ledger has halted: relays answer, but have no new block, so queries are refused."
     advice = (
         "It resumes once over two thirds of the committee run with right clocks, or three quarters if it "
@@ -289,9 +292,9 @@ def _other_operator(folder: Folder, listed: Node | None) -> Iterator[Problem]:
 def _full_tree(folder: Folder, roster: Roster) -> bytes | None:
     """The tree that this relay would join, if that may list no more."""
     found = invitation_for(folder.key.id, roster.network, folder.invitation)
-    if not (found and (inviter := roster.nodes.get(found.inviter))):
-        return None
-    return inviter.tree if is_full(roster, inviter.tree) else None
+    inviter = roster.nodes.get(found.inviter) if found else None
+    tree = roster.founders.owner_of(folder.operator.id) or (inviter.tree if inviter else None)
+    return tree if tree and is_full(roster, tree) else None
 
 
 def _founded(folder: Folder) -> bool:

@@ -108,6 +108,19 @@ class Visit:
             self._relay_links.want(self.some_relays())
         return await self.wait(self.ledger.leased, seconds)
 
+    async def inspect(self) -> bool:
+        """As `follow`, but it takes a stopped branch if no other gives a lease."""
+        if not await self.follow():
+            await self.take_stopped_branch()
+        return self.ledger.leased()
+
+    async def take_stopped_branch(self) -> None:
+        """Fetch what relays withhold in a fork. It is only for showing, or for a recovery."""
+        ledger, height = self.ledger, -1
+        while ledger.withheld and not ledger.leased() and (ledger.height > height or ledger.leaping):
+            ledger.recovering, height = True, ledger.height
+            await self.wait(ledger.leased, _CATCH_UP_SLACK_SECONDS)
+
     async def catch_up(self) -> None:
         """It waits longer while hand-overs or a snapshot keep coming."""
         deadline, leased = time.monotonic() + LEAP_SECONDS, await self.follow()

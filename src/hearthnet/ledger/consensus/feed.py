@@ -22,6 +22,7 @@ from hearthnet.ledger.follow.messages import (
     WantOutlook,
     WantParts,
     WantVerdicts,
+    Withheld,
 )
 from hearthnet.ledger.follow.rest import outlook_of
 from hearthnet.ledger.refusals import refusal
@@ -98,6 +99,8 @@ class Feed:
 
     def _follow(self, link: Link, request: Follow) -> None:
         if self._withholds(request):
+            if not request.whole:
+                self._send(link, MESSAGES.encode(Withheld()))
             return
         if request.height < self._chain.head.height and (page := self._page(request)):
             self._waiting.pop(link, None)

@@ -37,6 +37,7 @@ from hearthnet.ledger.follow.messages import (
     Verdicts,
     WantOutlook,
     WantReceipts,
+    Withheld,
 )
 from hearthnet.ledger.follow.receipts import Receipts
 from hearthnet.ledger.follow.rest import OUTLOOK_SECONDS, UNASSURED_SECONDS, Rest
@@ -77,7 +78,8 @@ class Follower(Tracker):
         self.given_up = 0
         """When that was drafted."""
         self.recovering = False
-        """Whether it looks at the ledger for `recover`, which may be to restart a stopped branch."""
+        """Whether it takes a stopped branch, for a command that is to show or restart that."""
+        self._withholding: set[Link] = set()
         self._most_unassured = UNASSURED_SECONDS * (1 - uniform(runtime) / 4) if rests else 0.0
         self._forgers: TTLCache[bytes | None, bool] = TTLCache(MAX_FORGERS, WARY_SECONDS, runtime.now)
         self.committee = committee_of(self.scheme, genesis, self.roster)
@@ -99,6 +101,11 @@ class Follower(Tracker):
     def linked(self) -> bool:
         """Whether any relay answers, be it an entry, a door or one that was asked only for the ledger."""
         return bool(self._courier.links)
+
+    @property
+    def withheld(self) -> bool:
+        """Whether a relay has said, since the last block, that it has stopped at a fork."""
+        return bool(self._withholding)
 
     def handovers(self) -> list[Head]:
         return self._receipts.handovers()
@@ -126,6 +133,7 @@ class Follower(Tracker):
         self.witness.link_down(link)
         self._lineage.link_down(link)
         self._stamps.pop(link, None)
+        self._withholding.discard(link)
         self.rest.on_link_lost()
         if not self.linked:
             self._wake()  # Its entries may all have left, and only a newer roster names others.
@@ -170,6 +178,8 @@ class Follower(Tracker):
                 self.rest.on_word(link, serves)
                 if self.rest.is_outdated(self.roster, reply):
                     self._wake()
+            case Withheld():
+                self._withholding.add(link)
             case WantReceipts():
                 self.witness.on_want(link, reply)
             case Inquiry():
@@ -372,6 +382,8 @@ class Follower(Tracker):
             self.committee = committee_of(self.scheme, self._genesis, self.roster)
             self._seated_after = self.height
         self._advanced()
+        if not self.recovering:
+            self._withholding.clear()
         for link, stamp in list(self._stamps.items()):
             if stamp.height <= self.height:
                 self._redeem(self._stamps.pop(link))

@@ -364,13 +364,17 @@ class Outlook(Record, tag=32):
     """Short digests of the models and of the relays' addresses. Empty if the relay's own roster is old."""
 
 
+class Withheld(Record, tag=33):
+    """Only the relay's word: it has stopped at a fork, and so gives a follower none of its blocks."""
+
+
 BRANCH: Codec[Branch] = Codec(Branch)
 
 Consensus = Proposal | Vote | Certified | Behind
 Request = (
     Follow | Doubt | WantHandovers | WantLineage | WantParts | WantVerdicts | WantMembership | WantOutlook
 )
-Reply = Stamp | Heads | Blocks | Handovers | Parts | Verdicts | Branch | Membership | Outlook
+Reply = Stamp | Heads | Blocks | Handovers | Parts | Verdicts | Branch | Membership | Outlook | Withheld
 Restart = RollCall | Present | Attend | WantReceipts | Inquiry | Testimony
 Message = Consensus | Restart | Heartbeat | Recover | Offer | Submit | Nonce | Request | Reply
 

@@ -15,7 +15,8 @@ One flipped bit turns 8 into 0, 9, 10 or 12, and not into 1, the format without 
 | [Keeping decrees](keeping-decrees.md), and stopped branches | `Past.decrees` and `decreed`. `Follow.forked` and `WantHandovers.forked` | The same two fields in heads, hashed only once they are set. `ledger/fullest`. `ledger/waived` holds a date |
 | [Resting gateways](bugs/resting_gateway_is_stranded_when_relays_move.md) | `Outlook` has two digests in place of the models' names | Nothing |
 | [Seats](single-seats.md) | The change `Presumed` | `RosterImage.colluding_relays`, which the first new block sets |
-| [Invitations](bugs/revoked-and-used-invitations-still-admitted.md) | `Offer` and `Redeem` count outside a `Join`. `Lapse.KEPT` | `Account.kept`. A folder's invitation may be an `Offer` |
+| [A stopped relay's answer](bugs/stopped_relays_show_commands_an_old_ledger.md) | `Withheld` | Nothing |
+| [Invitations](bugs/revoked-and-used-invitations-still-admitted.md) | `Offer` and `Redeem` count outside a `Join`. `Lapse.KEPT` | `Account.kept`, of `KeptOffer` records. A folder's invitation may be an `Offer` |
 | Requests | `Request.raw`. Under rules 6, JSON may have whitespace, and JSON mode's prompt names no schema | Nothing |
 | [Withdrawn votes](bugs/a-vote-could-not-be-withdrawn.md) | The transaction `Retract` | Blocks may hold it |
 | [A conversation's odds](lineups.md) | Nothing | `Sides.draws`. `Account.suspensions` counts only those that lengthen the next |

@@ -107,6 +107,11 @@ and is not part of the project. All testers were models.
 - [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
 - [In a small network, a restored text reaches few hosts](a-restored-text-reaches-few-hosts.md)
 - [`expel` could halt the ledger, and `leave` counted dead relays](leave-and-expel-counted-dead-relays.md)
+- [`expel` counted on relays that could not vote](expel-counted-on-relays-that-could-not-vote.md)
+- [Links were kept too soon, and for good](kept-links-were-spent-too-soon-and-for-good.md)
+- [In a fork, commands and restarted nodes were shown an old ledger](stopped_relays_show_commands_an_old_ledger.md)
+- [An open `block-text` vote split at the upgrade](open_block_text_vote_splits_at_the_upgrade.md)
+- [A founder's returning relay was not told that its tree was full](a-returning-relay-was-not-told-of-its-full-tree.md)
 - [A vote could be completed after its voters had changed their minds](a-vote-could-not-be-withdrawn.md)
 - [Two nodes named different committees at one height](two-committees-at-one-height.md)
 - [A link that ended an answer after a fence's mark was not held](link_after_a_fence_mark_is_not_held.md)

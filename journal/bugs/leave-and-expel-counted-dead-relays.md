@@ -13,4 +13,4 @@ It only warns if the network would lack hosts or relays: a cheat may have to go 
 
 **Tests.** `test_leave_and_expel_count_only_relays_that_answer` on real processes, and `test_no_leave_or_expulsion_that_is_permitted_halts_the_ledger` on 60 seeded histories.
 
-**Limits.** The check is made once, and can't know of a relay that dies later. It also takes a relay that joined within this epoch for a candidate, since a roster doesn't show when.
+**Limits.** The check is made once, and can't know of a relay that dies later. At first it also [counted on untried relays](expel-counted-on-relays-that-could-not-vote.md).

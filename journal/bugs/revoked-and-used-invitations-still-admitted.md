@@ -12,10 +12,10 @@ Found by an independent tester, a model, whose part was the operator's tools. A 
 | `lapsed_link_stops_a_joined_host` | An expired link in its command stopped a host that had served | Any lapse was an error | A node that has run is warned, and starts |
 | K101, its `invite` | `invite` picked a relay with no quota | It took the first folder | It tries each folder of that network, and names the one that signed |
 
-**Tests.** The last six of `tests/ledger/test_invitation_links.py`. On real processes, `test_a_link_is_spent_by_the_first_command_that_takes_it` and
+**Tests.** Six of `tests/ledger/test_invitation_links.py`. On real processes, `test_a_link_is_spent_by_the_first_command_that_takes_it` and
 `test_one_with_a_host_and_a_relay_invites_from_either_and_revokes_for_both`.
 
-**Choices.** A kept link counts as used, so it outlasts its expiry and a later revocation. It doesn't outlast its inviter's drop or expulsion. We first meant to keep it under its key and node.
+**Choices.** A kept link at first counted as used, and outlasted any expiry or revocation. That was [a mistake](kept-links-were-spent-too-soon-and-for-good.md). It doesn't outlast its inviter's drop or expulsion. We first meant to keep it under its key and node.
 An inviter could then have paid for a small offer, and brought a larger one for the same key. So it is kept under a digest of all its terms.
 
 **Cost.** A first start with a link waits about three blocks. If that folder is then deleted, the link is spent. An invitation for a card now expires. While the ledger is halted or out of reach,

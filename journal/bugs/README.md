@@ -88,6 +88,8 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A failed move left a relay unreachable](failed_move_leaves_a_relay_unreachable.md)
+- [A test network's key became a real operator's](devnet_key_becomes_the_real_operator.md)
 - [The chat page lost text to Undo and to a reload](the-chat-page-lost-text.md)
 - [Hosts' and relays' pages left things out](owners-pages-left-things-out.md)
 - [A burst of requests for several answers was refused whole](burst_of_several_answers_is_refused_whole.md)

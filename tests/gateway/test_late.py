@@ -88,8 +88,7 @@ def among_stallers():
     """A query whose first three hosts accept it and give nothing."""
     network = town(hosts=13, relays=30, builds=[cheat("picky")] * 6)
     stallers = [host.key.id for host in list(network.hosts.values())[:6] if may_read(network, host)]
-    honest = next(host for host in list(network.hosts.values())[6:] if may_read(network, host))
-    route_to(network, *stallers[:3], honest.key.id)
+    route_to(network, *stallers[:3])
     return network, network.ask(request(DOCUMENT))
 
 

@@ -4,7 +4,6 @@ import pytest
 
 from hearthnet.lab.bench.traffic import SHAPES, Traffic
 from hearthnet.lab.bench.workload import Shard
-from hearthnet.lab.delays import MEAN_DELAY
 from hearthnet.lab.routesim import gateway
 from hearthnet.lab.routesim.simulation import Simulation, Trouble
 from hearthnet.ledger.bulletin import LEAST_WIDTH
@@ -33,7 +32,7 @@ def test_an_aged_network_has_listed_its_popular_texts_and_serves_them_from_cache
 def test_the_peak_is_served_quickly_from_cache_and_replays_exactly():
     figures = simulate("peak")
     assert figures["completed_share"] == 1
-    assert figures["added_ttft_seconds"]["p50"] < 0.45 + 2 * MEAN_DELAY  # The middle relay adds that.
+    assert figures["added_ttft_seconds"]["p50"] < 0.45
     assert figures["cache_hits"]["of_infinite_cache"] > 0.5
     assert figures == simulate("peak")
 
@@ -51,7 +50,7 @@ def test_a_flash_crowd_is_spread():
     assert any(entry.width_at(ledger.time) > LEAST_WIDTH for entry in ledger.roster.bulletin.values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="since the sharing lot it has 2.6 times")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="since the sharing lot it has about 2.2 times")
 def test_a_flash_crowds_busiest_host_has_under_twice_the_mean_load():
     assert simulate("flash")["busiest_host_to_mean"] < 2
 

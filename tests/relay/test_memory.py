@@ -48,7 +48,7 @@ def test_relays_gain_nothing_by_the_block_or_the_epoch():
         tracemalloc.start()
         try:
             network = Network(1, RELAYS, hosts=5, gateways=0, parameters=parameters).start()
-            network.world.run(700)  # Until the hosts' lists of recent heads are full.
+            network.world.run(300)
             before, _ = measure(network)
             network.world.run(BLOCKS * parameters.block_seconds)
             after, caches = measure(network)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.end_to_end.namespaces import why_not
+from tests.end_to_end.namespaces import require_namespaces
 
 pytestmark = pytest.mark.real
 
@@ -19,8 +19,8 @@ SCRIPTS = sorted(path.relative_to(ROOT) for path in (ROOT / "experiments").rglob
 def test_the_script_runs(script):
     if "real_models" in script.parts and not find_spec("llama_cpp"):
         pytest.skip("it needs the llama extra")
-    if script.name == "lane.py" and (reason := why_not()):
-        pytest.skip(reason)
+    if script.name == "lane.py":
+        require_namespaces()
     done = subprocess.run([sys.executable, script, "--quick"], cwd=ROOT, capture_output=True, check=False)
     assert done.returncode == 0, done.stderr.decode()
     assert done.stdout

@@ -155,7 +155,18 @@ def test_no_command_goes_round_a_proxy_that_is_down(person, net):
             gateway.kill()
 
 
-def test_a_host_keeps_its_totals_through_a_closed_terminal_and_rests_at_its_cap(person):
+@pytest.fixture
+def terminal():
+    """Children inherit an ignored SIGHUP, as under nohup, but one that is handled becomes the default."""
+    ignored = signal.getsignal(signal.SIGHUP) == signal.SIG_IGN
+    if ignored:
+        signal.signal(signal.SIGHUP, lambda *_: None)
+    yield
+    if ignored:
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
+
+
+def test_a_host_keeps_its_totals_through_a_closed_terminal_and_rests_at_its_cap(person, terminal):
     with person.running("host", *person.join) as host:
         host.send_signal(signal.SIGHUP)
         assert host.wait(60) == 0

@@ -7,6 +7,8 @@ import sys
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
+
 # A home router: it masquerades what goes out, and lets nothing new in.
 _NAT = """
 table ip home {
@@ -20,14 +22,18 @@ def _run(*words, **more):
     subprocess.run(words, check=True, capture_output=True, text=True, **more)
 
 
-def why_not():
-    """The reason that namespaces can't be made here, if any."""
-    if os.geteuid() != 0 or sys.platform != "linux":
-        return "network namespaces need root on Linux"
-    if not (shutil.which("ip") and shutil.which("nft")):
-        return "this needs ip and nft: apt-get install iproute2 nftables"
+def require_namespaces():
+    """Skip the test if this machine can't run it. In CI, a missing program is no excuse."""
+    if sys.platform != "linux" or os.geteuid() != 0:
+        pytest.skip("network namespaces need root on Linux")
+    if not all(map(shutil.which, ("ip", "nft", "unshare"))):
+        give_up = pytest.fail if os.environ.get("CI") else pytest.skip
+        give_up("this needs ip, nft and unshare: apt-get install iproute2 nftables util-linux")
     trial = subprocess.run(["unshare", "--net", "nft", "-f-"], input=_NAT, capture_output=True, text=True)
-    return f"this kernel refuses a namespace with NAT: {trial.stderr}" if trial.returncode else None
+    if "syntax error" in trial.stderr:
+        pytest.fail(f"nft can't read the router's rules: {trial.stderr}")
+    if trial.returncode:
+        pytest.skip(f"this kernel refuses a namespace with NAT: {trial.stderr}")
 
 
 class Machine:

@@ -13,7 +13,7 @@ import pytest
 
 from hearthnet.lab.devnet import wait_for
 from tests.end_to_end.folders import contents
-from tests.end_to_end.namespaces import Internet, why_not
+from tests.end_to_end.namespaces import Internet, require_namespaces
 
 pytestmark = pytest.mark.real
 
@@ -56,8 +56,7 @@ def each(machines, act):
 
 @pytest.mark.timeout(600)
 def test_a_community_goes_from_nothing_to_an_audited_answer(tmp_path):
-    if reason := why_not():
-        pytest.skip(reason)
+    require_namespaces()
     with Internet(tmp_path) as internet:
         relays = [internet.server(f"relay{number}") for number in range(6)]
         hosts = [internet.behind_nat(f"host{number}") for number in range(4)]

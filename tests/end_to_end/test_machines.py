@@ -4,14 +4,13 @@ import pytest
 
 from hearthnet.lab.devnet import wait_for
 from hearthnet.lab.listing import read_listing
-from tests.end_to_end.namespaces import Internet, why_not
+from tests.end_to_end.namespaces import Internet, require_namespaces
 
 pytestmark = pytest.mark.real
 
 
 def test_each_machine_starts_its_own_share_of_one_network(tmp_path):
-    if reason := why_not():
-        pytest.skip(reason)
+    require_namespaces()
     with Internet(tmp_path) as internet:
         machines = [internet.server(f"m{number}") for number in range(3)]
         options = (

@@ -13,7 +13,7 @@ from hearthnet.lab.events import Writer
 from hearthnet.lab.faults import Fault
 from hearthnet.lab.history import History
 from hearthnet.lab.listing import read_listing
-from tests.end_to_end.namespaces import Internet, why_not
+from tests.end_to_end.namespaces import Internet, require_namespaces
 from tests.lab.test_processes import OVERRUN_SECONDS
 
 pytestmark = pytest.mark.real
@@ -58,8 +58,7 @@ def heal(kind, machine):
 
 @pytest.mark.timeout(600)
 def test_the_promises_hold_when_the_kernel_cuts_machines_off(tmp_path):
-    if reason := why_not():
-        pytest.skip(reason)
+    require_namespaces()
     notes = Writer(tmp_path / "faults.jsonl")
     with Internet(tmp_path) as internet:
         machines = [internet.server(f"m{index}") for index in range(5)]

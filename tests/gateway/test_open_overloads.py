@@ -15,6 +15,14 @@ from tests.gateway.rig import tool_request, town
 from tests.gateway.test_overload import documents, done, load, took
 
 
+def refused(readings, *causes):
+    """Those refused as overloaded, for these causes. Any other failure is one that no mark excuses."""
+    failures = [each.endings[0] for each in readings if not done(each)]
+    if others := [each for each in failures if each.code != "overloaded" or each.cause not in causes]:
+        pytest.fail(f"Queries failed in another way: {others}")
+    return failures
+
+
 def test_tool_calls_are_quick_again_15_s_after_an_overload_by_many_light_users():
     network, lot = town(hosts=6, relays=7, gateways=20, entry_rate=10_000.0), Random(1)
     calls, gateways = documents(12_000, 20, tool_request), list(network.gateways.values())
@@ -39,7 +47,7 @@ def test_light_users_are_served_beside_a_modified_gateway_that_claims_to_be_ligh
     heavy, light = network.gateways.values()
     load(network, 10, 10, documents(60, 20_000), [heavy])
     network.finish(*(readings := load(network, 2, 2, documents(2000, 20), [light])))
-    assert all(map(done, readings))
+    assert not refused(readings, "hosts_full")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Jurors stay near their limit at 85% load")
@@ -51,7 +59,7 @@ def test_no_tool_call_is_refused_15_s_after_a_minutes_overload_by_many_light_use
     network.finish(*(after := load(network, 1.2, 15, calls)))
     if median(each.ended - each.asked if done(each) else 60 for each in after) >= 15:
         pytest.fail("Most calls are slow or refused, which the mark doesn't excuse")
-    assert all(map(done, after)) and median(took(after)) < 8
+    assert not refused(after, "jurors_full") and median(took(after)) < 8
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the heavy user outwaits full polls")
@@ -61,7 +69,7 @@ def test_a_light_users_tool_calls_are_served_beside_one_users_overload():
         heavy, light = network.gateways.values()
         calls = load(network, 16, 40, documents(1600, 20, tool_request), [light] + [heavy] * 15)[::16]
         network.finish(*calls)
-        assert all(map(done, calls))
+        assert not refused(calls, "jurors_full")
 
 
 class Unchecked(Player):
@@ -91,7 +99,7 @@ def test_tool_calls_can_use_nine_tenths_of_the_hosts_summed_speed(profile):
     # A host and four jurors read each call.
     capacity = sum(host.engine.speed for host in network.hosts.values()) / (5 * 2020)
     network.finish(*(calls := load(network, 0.9 * capacity, 60, documents(8000, 20, tool_request))))
-    assert all(map(done, calls))
+    assert not refused(calls, "jurors_full", "hosts_full")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Two passes of four are a tie")
@@ -99,4 +107,4 @@ def test_five_hosts_keep_up_with_as_many_tool_calls_as_when_two_jurors_were_enou
     network = town(hosts=5, relays=7, gateways=2)
     capacity = sum(host.engine.speed for host in network.hosts.values()) / (3 * 2020)
     network.finish(*(calls := load(network, 0.9 * capacity, 40, documents(8000, 20, tool_request))))
-    assert all(map(done, calls)) and took(calls)[-1] < 12
+    assert not refused(calls, "jurors_full") and took(calls)[-1] < 12

@@ -285,8 +285,15 @@ def test_service_returns_within_15_s_whenever_a_random_overload_ends(deadline, t
     strict=True, raises=AssertionError, reason="A slow queue takes longer to show that it shrinks"
 )
 def test_service_returns_within_15_s_on_a_network_that_serves_one_query_a_second():
-    for seed in range(12):
-        assert after_an_overload(4, 180, 1.5, seed)[0].queued < 8
+    left = {seed: after_an_overload(4, 180, 1.5, seed)[0].queued for seed in range(12)}
+    if max(left.values()) >= 16:
+        pytest.fail(f"The backlog is twice what is allowed, which the mark doesn't excuse: {left}")
+    assert max(left.values()) < 8
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_such_a_network_refuses_no_new_query_15_s_after_an_overload(seed):
+    assert all(job.waited and not job.failure for job in after_an_overload(4, 180, 1.5, seed))
 
 
 @pytest.mark.parametrize("seed", [0, 2])

@@ -1,7 +1,6 @@
 """Relays whose ledger needs most of their CPU should keep it going under users' load."""
 
 from collections import Counter, deque
-from math import inf
 from random import Random
 
 import pytest
@@ -50,7 +49,8 @@ class StarvedRelay(SlowRelay):
             self._begin()
 
 
-def keeps_leases(rate: float, seed: int = 1, longest_gap: float = inf) -> bool:
+def longest_block(rate: float, seed: int = 1) -> int:
+    """In seconds. A lease that lapses fails the test, even one that is expected to fail."""
     network = Network(
         seed, 6, 12, 12, parameters=Parameters(audit_rate=0.0), build_relay=lambda _: StarvedRelay
     )
@@ -61,20 +61,20 @@ def keeps_leases(rate: float, seed: int = 1, longest_gap: float = inf) -> bool:
     for _ in range(45):
         offer(network, rate, 1, lot)
         heights[max(relay.ledger.height for relay in relays)] += 1
-        if max(heights.values()) > longest_gap or not all(relay.ledger.leased() for relay in relays):
-            return False
-    return True
+        if not all(relay.ledger.leased() for relay in relays):
+            pytest.fail("A lease has lapsed")
+    return max(heights.values())
 
 
 @pytest.mark.parametrize(("rate", "seed"), [*((1, seed) for seed in range(1, 7)), (15, 1)])
 def test_relays_that_are_short_of_cpu_keep_their_leases_under_a_light_load(rate, seed):
-    assert keeps_leases(rate, seed)
+    assert longest_block(rate, seed) < Parameters().lease_seconds
 
 
 def test_relays_that_are_short_of_cpu_keep_their_leases_under_a_heavy_load():
-    assert keeps_leases(60)
+    assert longest_block(60) < Parameters().lease_seconds
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="half of the CPU is too little for the ledger")
 def test_relays_that_are_short_of_cpu_keep_the_pace_of_blocks():
-    assert keeps_leases(60, longest_gap=3)
+    assert longest_block(60) <= 3

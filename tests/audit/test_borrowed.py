@@ -10,6 +10,7 @@ from hearthnet.ledger.bulletin import TAG_BYTES
 from hearthnet.models.engine import KEEP_SECONDS
 from hearthnet.models.request import Message
 from hearthnet.overlay.client.exchange import Exchange
+from hearthnet.overlay.wire.messages import Copy
 from tests.gateway.rig import completed, tool_request, town
 
 TOKENS = 2000
@@ -120,6 +121,22 @@ def test_a_stranger_who_spends_hosts_rations_does_not_show_an_entry_a_texts_leng
     short, long = whole
     assert min(len(short), len(long)) > tools
     assert (min(short), max(short)) == pytest.approx((min(long), max(long)), abs=200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="All who ask for a text share its ration")
+def test_one_who_asks_for_a_text_again_and_again_keeps_it_from_no_other_host():
+    key, held = holders(network := listed_town(tools=False))
+    other = next(host for host in network.hosts.values() if host not in held)
+    for holder in held:
+        while holder.copies.answer(Copy.of(key, holder.key.id), holder.texts.copy(key)):
+            pass
+    got = []
+    other.borrowed.fetch(key, lambda: got.append(other.borrowed.copy(key)))
+    while not got:
+        for holder in held:
+            holder.copies.answer(Copy.of(key, holder.key.id), holder.texts.copy(key))
+        network.world.run(0.01)
+    assert got[0]
 
 
 def test_a_host_whose_ration_strangers_have_spent_is_not_late_and_adds_no_reader():

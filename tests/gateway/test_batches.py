@@ -203,3 +203,12 @@ def test_a_worker_that_joins_a_slow_batch_late_takes_its_turn():
     batch.hosts.world.run(2)
     batch.start(1).hosts.world.run(200)
     assert batch.jobs[36].waited and min(job.waited for job in batch.jobs[37:] if job.waited) > 50
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is taken for a part of the batch")
+def test_a_worker_that_joins_a_slow_batch_late_goes_first_only_once():
+    batch = Batch(varied(2)).start(36)
+    batch.hosts.world.run(2)
+    batch.start(1).hosts.world.run(200)
+    assert batch.jobs[36].waited < 10
+    assert min(job.waited for job in batch.jobs[37:] if job.waited) > 50

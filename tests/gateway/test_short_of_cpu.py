@@ -236,3 +236,14 @@ def test_a_callback_that_raises_or_is_cancelled_holds_up_no_other():
         world.run(1)
     world.run(1)
     assert ran == ["next"]
+
+
+def test_a_gateway_whose_processor_is_full_refuses_nothing_that_it_has_time_for(spent, monkeypatch):
+    network, readings = town(profile="instant"), []
+    monkeypatch.setattr(Query, "admit", slow_admissions(network, spent))
+    for seed in range(400):
+        readings.append(network.ask(request(seed=seed, max_tokens=1), Options(deadline=60)))
+        network.world.run(0.05)
+    network.finish(*readings)
+    assert all(isinstance(reading.endings[0], Completion) for reading in readings)
+    assert max(each.ended - each.asked for each in readings) < 30

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.lab.ledgersim import storm
 from hearthnet.ledger import seating
 from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.member import EXTRA_TURNS
@@ -13,6 +14,7 @@ from hearthnet.ledger.consensus.restart import Roll
 from hearthnet.ledger.follow.messages import Loss, Present, Proposal
 from hearthnet.ledger.state import committee
 from hearthnet.node.needs import is_needed
+from tests.lab.test_ledgersim import events_of
 from tests.ledger.cluster_rig import Rig
 
 
@@ -133,3 +135,14 @@ def test_a_roll_call_allows_for_a_colluder_with_as_many_seats_as_any_relay_has()
     assert not roll_call((3, running)).reassures(60)
     enough = roll_call((8, running), (2, wiped))
     assert enough.settled(60) and enough.ran_through and roll_call((4, running)).reassures(60)
+
+
+def test_twins_with_under_a_third_of_the_votes_fork_no_ledger_in_a_storm(monkeypatch):
+    def await_seats(story):
+        assert story.world.run_until(
+            lambda: all(len(node.replica.roster.epoch.committee) == 19 for node in story.relays), 120
+        )
+
+    monkeypatch.setattr(storm, "await_seats", await_seats)
+    monkeypatch.setattr(storm.Lopsided, "trees", [(6, 1, 1, 1, 1)])
+    assert events_of("lopsided", range(4))["twins"]

@@ -380,3 +380,9 @@ def test_a_dated_text_succeeds_yesterdays_after_an_hour_unless_that_is_still_use
     trial.world.run(NOTICE_SECONDS / 2)
     send(trial, new)
     assert (trial.ask(old)[0] > 900, trial.ask(new)[0] > 900) == (still_used, not still_used)
+
+
+def test_a_text_has_no_slot_while_no_member_serves_its_model():
+    slots = dealt(pool := pool_of(0, 20), 1)
+    assert not slots.width and not slots.counters(b"more")
+    assert not any(host in slots for host in pool.ranked(bytes(16)))

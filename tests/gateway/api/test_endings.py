@@ -136,16 +136,22 @@ def test_a_slow_reader_is_shown_no_ending_under_an_old_head(scene, monkeypatch, 
 
 
 @pytest.mark.parametrize("stream", [False, True])
-def test_an_answer_that_is_overdue_when_it_is_written_is_not_shown_complete(scene, stream):
-    scene.send(messages=HELLO, stream=stream)
-    (query,) = scene.queries
+@pytest.mark.parametrize("count", [1, 2])
+@pytest.mark.parametrize("seconds", [299.9, 301], ids=["too late to reach its client", "past the deadline"])
+def test_an_answer_that_is_overdue_when_it_is_written_is_not_shown_complete(scene, stream, count, seconds):
+    asked = scene.gateway.runtime.now()
+    scene.send(count=count, messages=HELLO, n=count, stream=stream)
+    queries = scene.queries
 
     def end_and_stand_still():
-        scene.network.world.run_until(lambda: query.state is State.COMPLETED, 30)
-        scene.gateway.runtime.clock._now = scene.gateway.runtime.now = lambda: query.deadline + 1
-        query._runtime.now = scene.gateway.runtime.now
+        assert scene.network.world.run_until(
+            lambda: all(each.state is State.COMPLETED for each in queries), 30
+        )
+        scene.gateway.runtime.clock._now = scene.gateway.runtime.now = lambda: asked + seconds
+        for query in queries:
+            query._runtime.now = scene.gateway.runtime.now
 
-    scene.until(State.STREAMING, query)
+    scene.until(State.STREAMING, queries[0])
     scene.do(end_and_stand_still)
     text, _ = scene.read()
     assert "deadline_exceeded" in text and '"finish_reason":"' not in text

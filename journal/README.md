@@ -204,6 +204,8 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Checking combined faults](checking-the-round.md) | An independent judge of combined faults, on one machine and on eight, and the three faults that it had fixed |
 | [Checking privacy](checking-privacy.md) | Search all that each node receives, and what that found |
 | [Names](nothing-names-a-gateway.md) | Compare gateways with different pasts, field by field |
+| [Loosened tests](tests-loosened-in-0-5-0.md) | What became of the 38 tests that 0.5.0 loosened |
+| [Replaced tests](tests-replaced-since-0-5-0.md) | A second reading of each test that has changed since, and the checks that were lost |
 | [A faster CI](a-faster-ci.md) | Remember signatures, give simulated tests the idle cores, and check the guards |
 | [Needless code](one-mechanism-for-each-job.md) | What a search of the ledger, the node and the commands saved, and which mechanisms only look like duplicates |
 | [Downloads](downloads-that-can-be-stopped.md) | Fetch into the hub client's cache, so that a download can be routed, stopped and resumed |

@@ -23,6 +23,9 @@ and is not part of the project. All testers were models.
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Small networks have less room for tool calls than under 0.4.0](small-networks-ask-one-juror-more.md)
+- [One asker can spend a listed text's ration](one-asker-spends-a-texts-ration.md)
+- [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
+- [An overload completes 73 calls, where 74.07 are required](an-overload-completes-73-calls.md)
 
 ## Partly fixed
 

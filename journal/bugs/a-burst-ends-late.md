@@ -41,3 +41,5 @@ A query costs more CPU than in 0.4.0, which on quiet cores served all 1,000 in 4
 
 **Tests.** `tests/gateway/api/test_bursts.py`, `test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time` and `test_a_burst_that_is_spread_evenly_makes_no_host_look_crowded`.
 `test_a_burst_that_needs_3_3_s_of_its_4_is_served_whole` is expected to fail.
+
+In `tests/gateway/test_short_of_cpu.py`, `test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time` is expected to fail with real doors, whose refusals add to the work. That is not fixed.

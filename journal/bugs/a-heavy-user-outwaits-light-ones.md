@@ -6,6 +6,9 @@ Seed 1500087 of `hearthnet lab run random` showed it on `540df6b0`: 50 of 473 qu
 
 **How it shows.** On eight simulated hosts, one gateway sends 15 tool calls a second for 40 s, and another sends one. In four seeds, 14 of the second's 160 calls are refused on `ced62f8c`. On `39dfa0c6` it is 19, and under 0.4.0 none.
 
+**It has got worse since 0.5.0.** Of 40 calls on each of seeds 1, 3 and 8, that release refuses 4, 1 and 0. `5176f539` refuses 18, 21 and 20, or 0, 3 and 19 without its change to doors' limits.
+`a0b32e3a`, which narrows that change, refuses 14, 16 and 15. These are the worst three seeds of eight, and no fix was tried.
+
 **Cause.** Polls tell every gateway alike that jurors are full, whoever filled them. In that seed's trace the refusals come in waves of about 10 s.
 The heavy user's calls wait behind its own, for up to half of their deadlines. The light user's are refused after 5 s.
 

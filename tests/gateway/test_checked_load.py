@@ -30,6 +30,13 @@ def endings(network, load, seconds):
     return Counter("complete" if isinstance(each, Completion) else each.code for each in ends)
 
 
+def failures(ended, *codes):
+    """How many ended with these codes. No mark excuses any other."""
+    if ended.keys() - {"complete", *codes}:
+        pytest.fail(f"Queries failed in another way: {ended}")
+    return ended.total() - ended["complete"]
+
+
 def test_an_answer_that_was_shown_waits_for_jurors_who_are_full(monkeypatch):
     monkeypatch.setattr(_Writing, "marked", True)
     network = club()
@@ -41,7 +48,7 @@ def test_an_answer_that_was_shown_waits_for_jurors_who_are_full(monkeypatch):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each is read three times, by slow hosts too")
 def test_a_club_serves_marked_answers_at_four_fifths_of_the_peak(monkeypatch):
     monkeypatch.setattr(_Writing, "marked", True)
-    assert endings(club(), 0.8, 180).keys() == {"complete"}
+    assert not failures(endings(club(), 0.8, 180), "overloaded")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Members read all that new keys write")
@@ -50,4 +57,4 @@ def test_a_club_with_many_new_keys_serves_three_fifths_of_the_peak():
     for _ in range(14):
         network.join(Host)
     network.world.run(60)
-    assert endings(network, 0.6, 90).keys() == {"complete"}
+    assert not failures(endings(network, 0.6, 90), "overloaded", "answer_unchecked", "deadline_exceeded")

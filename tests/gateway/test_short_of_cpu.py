@@ -194,9 +194,13 @@ def slow_admissions(network, spent):
     return costly
 
 
-def test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time(spent, monkeypatch):
-    """No door turns a query away here, since each such attempt would add to the work."""
-    monkeypatch.setattr(Crowds, "admit", lambda *_: None)
+TURNED_AWAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Doors' refusals add to the work")
+
+
+@pytest.mark.parametrize("doors_refuse", [False, pytest.param(True, marks=TURNED_AWAY)])
+def test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time(spent, monkeypatch, doors_refuse):
+    if not doors_refuse:
+        monkeypatch.setattr(Crowds, "admit", lambda *_: None)
     network = town(profile="instant")
     monkeypatch.setattr(Query, "admit", slow_admissions(network, spent))
     readings = [network.ask(request(seed=seed, max_tokens=1), Options(deadline=16)) for seed in range(110)]

@@ -1,0 +1,50 @@
+# A second reading of the tests replaced since 0.5.0
+
+A test may be replaced only if it was wrong or its mechanism is gone, and by one as strict about the outcome. A reviewer, who was a model and wrote none of the changes,
+read every hunk that removes a line from a test, from `636448a9` to `a0b32e3a`. The lab's checks have lost no line.
+It ran the old files' changed tests on `197db741`, but for those of the commands and of llama.cpp. Three files no longer import, and many tests stop at a changed function. Those were judged by reading.
+
+## Checks that were lost, and are back
+
+| Test | What was lost | Now |
+|---|---|---|
+| `gateway/test_overload.py`, jurors | After the count of completions failed with 73 of 74.07, a kinder measure replaced it | Both are asserted. The count **fails** in one case, which is [a known issue](bugs/an-overload-completes-73-calls.md) |
+| `gateway/test_short_of_cpu.py`, a burst past half time | Doors were mocked once it failed | It runs both ways, and is expected to fail with real doors |
+| `gateway/api/test_endings.py`, an overdue answer | That it is overdue 0.1 s before its deadline, and the case of two overdue choices | Both pass |
+| The lab's `lopsided` storms | No storm ran on repeated seats, which an upgraded ledger has for an epoch | One does in `ledger/test_repeated_seats.py`, and passes. The story of a recovery on them is not back |
+| `routing/test_slots.py`, shares of slots | A model that no member serves | Its texts have no slots, and that is tested |
+| `routing/test_slots.py`, rations | That one asker can't spend another's ration | **Fails**, and is [a known issue](bugs/one-asker-spends-a-texts-ration.md) |
+
+**The overload's measure.** On seeds 1 to 8, 0.5.0 counts 74 to 78 calls (mean 76.8), and the new code 74 to 81 (77.0). So it was no slower on `197db741`. Moving the window by up to 3 s moves a count by up to 8,
+and 0.5.0 itself fails on seed 7. But shares of service come out 0.6 and 0.9 higher under the same limit, so they are not as strict. The count stays, though a change that only shifts the random stream can fail it.
+
+## Weaker, by a rule that was chosen
+
+| Tests | Verdict |
+|---|---|
+| `ledger/test_seating.py`: a tree's third, by invitations, a departure or a death, and after the upgrade | The old forms that assert no third fail: one founder's default invitations can buy 6 of 10 seats. [Colluders now come before trees](single-seats.md). Two tests have one guest fewer for that reason. `test_committee_bounds.py` guards both bounds |
+| `audit/test_circles.py`: fifty steps | A sampled step may [wait 2 s more](bugs/a-sampled-forgery-was-released.md). The old form happens to pass |
+| `audit/test_borrowed.py`: a stranger spends a host's ration | Keeping the text was the leak K35. The outcome, that an entry sees no length, is now tested within one of three padded sizes |
+| `routing/test_duties.py`, `test_slots.py`: uninvited hosts | They have no slots. The bound on free keys is stricter, and a host may take two more looks |
+
+## Accepted
+
+| Tests | Verdict |
+|---|---|
+| `ledger/test_seating.py`: any trees, safe sizes, counts of seats, untried relays, dusk, notices | Repeats are gone. The search of every limit is stricter, and two expected failures now pass |
+| `ledger/test_draws.py`, `cli/test_lopsided.py`, `ledger/test_repeated_seats.py` | The same outcomes, and 60 random schedules. One `leave` that was allowed is now refused |
+| `ledger/test_bulletin.py` | A wish for several slots was K42. Allowance and narrowing assert what they did |
+| `routing/test_listed_texts.py`, and the rest of `test_slots.py` and `test_borrowed.py` | Keys replace tags, and three expected failures now pass |
+| `gateway/api/test_choices.py`, `test_replies.py`, `test_delivery.py` | Their mechanism is gone. `test_endings.py` has the outcomes, over a real core |
+| `audit/test_readers.py` | Passes now include a sample's. Held hearings are the right count of a circle's readers |
+| `ledger/test_rolled_back.py`, `test_witnesses.py`, `test_late_witnesses.py`, `cli/test_recover.py` | Their set-up lost a verdict without a forfeit, which was the bug. Same assertions |
+| `ledger/test_framing.py` | It asserted K29. One person can still have the host suspended there |
+| `net/test_private_addresses.py`, `models/test_standin.py`, `test_fitting.py` | They asserted K52, K102 and K97 |
+| `ledger/test_invitation_links.py` | A redemption now has an effect, and can be revoked until its node joins. No one else gets in |
+| `overlay/test_choice.py`, `test_growth.py` | `test_register.py` has the lost disk, and a table that overflows |
+| `cli/test_condition.py` | A resting host now follows the ledger, so its figures must keep up |
+| `models/llama`: downloads | A server replaces mocks, which is stricter |
+| `models/llama`: required calls, loose tools, control tokens, raw prompts | What they now ignore is dropped by the gateway, and tested there. The loose tool's test moved there too |
+| All others | Only mocks, arguments, further cases, or marks removed from tests that now pass |
+
+**A mark hid a regression.** Beside one user's overload, a light user lost 93 of 320 tool calls on `197db741`, and 29 under 0.5.0. It came with `5176f539`. [That bug's page](bugs/a-heavy-user-outwaits-light-ones.md) has the figures since.

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from hearthnet.audit.escalation import Result
 from hearthnet.audit.scoring import nothing
-from hearthnet.gateway.outcome import AuditState
+from hearthnet.gateway.outcome import AuditState, Options
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import closure
 from hearthnet.ledger.thresholds import HELD_LEAD
@@ -129,6 +129,15 @@ def test_a_slow_trusted_juror_is_waited_for_while_it_is_at_work(model, result):
     town.world.run(39)
     assert [juror for juror, _ in heard] == [friend] and town.gateway.auditor.usable(town.node(host))
     assert town.world.run_until(lambda: results, 5) and results == [result]
+
+
+def test_a_busy_trusted_juror_makes_no_call_miss_its_deadline():
+    town, friend, _ = with_a_friend()
+    slow_down(town, 100, hosts=1)
+    heard, call = overhear(town), town.ask(tool_request(), Options(deadline=60))
+    town.world.run(40)
+    assert [juror for juror, _ in heard] == [friend]
+    assert completed(town, call).audit is AuditState.PASSED
 
 
 def test_a_trusted_juror_that_hangs_at_its_work_is_passed_over():

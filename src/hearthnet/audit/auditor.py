@@ -232,6 +232,7 @@ class Auditor:
         lead: int = HELD_LEAD,
         foreseen: bool = False,
         operator: bytes | None = None,
+        deadline: float = inf,
     ) -> Callable[[], object]:
         """Check an answer that a user waits for. Returns a function that cancels the check."""
         request = transcript.terms.request
@@ -240,7 +241,7 @@ class Auditor:
         # Hearings go ahead of prompts so that hosts begin only what can be checked. But a long answer's
         # come minutes after it began, and a heavy user's would then keep every host from light users.
         spare = placement.spare and len(transcript.answer.tokens) > estimate_tokens(request)
-        plan = replace(self._plan(request.model, kept.salt, exposure), operator=operator)
+        plan = replace(self._plan(request.model, kept.salt, exposure), operator=operator, deadline=deadline)
         plan = replace(plan, lead=lead, placement=kept, shown=shown, foreseen=foreseen, urgent=not spare)
         if kept.salt:
             return self._confirm_step(transcript, exposure, plan, decided)

@@ -250,7 +250,9 @@ class Case(Brief):
 
     @property
     def _trusted_at_work(self) -> bool:
-        """Any other juror could say so only to stall."""
+        """Any other juror could say so only to stall. The others are left the time to take its place."""
+        if self._client.runtime.now() > self.plan.deadline - self.patience:
+            return False
         trusted = filter(None, map(self.summonses.get, self.plan.trusted))
         return any(each.at_work and each.state is JurorState.AWAITED for each in trusted)
 

@@ -8,6 +8,7 @@ steps. With tools, one of the circle also writes, so that any other can take ove
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cache
+from math import inf
 from statistics import median_high
 
 from hearthnet.audit.lineup import Lineup
@@ -53,6 +54,8 @@ class Plan:
     """A conversation's. Its members come first."""
     last: frozenset[bytes] = frozenset()
     """Jurors who go to the end of a sample's order, since they read the answer anyway."""
+    deadline: float = inf
+    """Of the query that waits for it."""
     operator: bytes | None = None
     """The host's. With it, a held answer is still heard once its host has left the roster."""
 

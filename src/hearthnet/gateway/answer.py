@@ -27,8 +27,9 @@ class Answer:
         display: Display,
         changed: Callable[[], object],
         foreseen: bool,
+        deadline: float,
     ) -> None:
-        """`changed` is called when an audit ends, until `close`. `foreseen` is as in a `Plan`."""
+        """`changed` is called when an audit ends, until `close`. The last two are as in a `Plan`."""
         self.display = display
         self.tokens: list[Token] = []
         self.parts: list[Part] = []
@@ -36,6 +37,7 @@ class Answer:
         self._auditor = auditor
         self._exposure = exposure
         self._foreseen = foreseen
+        self._deadline = deadline
         self._changed: Callable[[], object] | None = changed
         self._transcripts: list[Transcript] = []
         self._operators: dict[bytes, bytes] = {}
@@ -128,7 +130,15 @@ class Answer:
             self._as_held.add(part)
         decided, operator = partial(self._on_result, part), self._operators.get(part.host)
         self._confirmations[part] = self._auditor.confirm(
-            transcript, self._exposure, decided, placement, self.display.shown, lead, self._foreseen, operator
+            transcript,
+            self._exposure,
+            decided,
+            placement,
+            self.display.shown,
+            lead,
+            self._foreseen,
+            operator,
+            self._deadline,
         )
 
     def _lead_for(self, place: int) -> int:

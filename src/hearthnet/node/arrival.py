@@ -33,6 +33,7 @@ class Arrivals:
         self.buffer = memoryview(bytearray(_READ_BYTES))
         """All connections read into it, and copy their bytes out at once."""
         app.middlewares.insert(0, self._date)
+        app.on_response_prepare.append(self._on_reply)
 
     def protocols(self, runner: web.AppRunner) -> Callable[[], asyncio.BaseProtocol]:
         server = runner.server
@@ -41,36 +42,45 @@ class Arrivals:
 
     @web.middleware
     async def _date(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        self._note(request)
+        return await handler(request)
+
+    async def _on_reply(self, request: web.Request, reply: web.StreamResponse) -> None:
+        """aiohttp refuses an unknown `Expect` before any middleware."""
+        if ARRIVED not in request:
+            self._note(request)
+
+    def _note(self, request: web.Request) -> None:
         request[ARRIVED] = self.now()
         if request.transport and isinstance(connection := request.transport.get_protocol(), _Connection):
-            request[ARRIVED] = connection.arrived or request[ARRIVED]
+            request[ARRIVED] = connection.arrived
             request.content.on_eof(connection.await_request)
-        return await handler(request)
 
 
 class _Connection(asyncio.BufferedProtocol):
     """Stands before aiohttp's protocol, because only a buffered one is called before a read."""
 
     def __init__(self, arrivals: Arrivals, protocol: asyncio.Protocol) -> None:
-        self.arrived: float | None = None
-        """Of the request that is being read."""
+        self.arrived = 0.0
+        """Of the request that is being read, and of any that were pipelined with it."""
         self._last_byte = 0.0
+        self._awaiting = True
         self._arrivals = arrivals
         self._protocol = protocol
         self._socket: socket.socket | None = None
 
     def await_request(self) -> None:
-        self.arrived = None
+        self._awaiting = True
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        if self.arrived is None:
+        if self._awaiting:
             self._last_byte = self._arrivals.now() - _seconds_since_last_byte(self._socket)
         return self._arrivals.buffer
 
     def buffer_updated(self, nbytes: int) -> None:
         data = bytes(self._arrivals.buffer[:nbytes])
         if not data.isspace():  # HTTP allows a blank line after a body.
-            self.arrived = self._last_byte
+            self.arrived, self._awaiting = self._last_byte, False
         self._protocol.data_received(data)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:

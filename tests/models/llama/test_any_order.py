@@ -157,3 +157,15 @@ def test_a_model_writes_an_optional_argument_after_a_required_one(driver, llama,
 )
 def test_optional_keys_come_in_any_order_in_an_unusual_object(smol, more):  # noqa: F811
     assert smol.allows(ask(schema=json.dumps(PERSON | more)), written(reversed(ANNA.items())))
+
+
+def test_a_union_may_have_many_objects_with_many_keys():
+    shared = {f"k{number}": {"type": "null"} for number in range(40)}
+    kinds = [{"type": "object", "properties": {"kind": {"const": each}} | shared} for each in range(50)]
+    grammar = matcher(
+        BYTES, any_order_rule({"anyOf": [each | {"required": ["kind"]} for each in kinds]}, True).alone
+    )
+    for byte in b'{"kind": 7, "k3": null}':
+        grammar.compute_bitmask()
+        assert grammar.consume_token(byte), grammar.get_error()[:200]
+    assert grammar.is_accepting()

@@ -8,6 +8,7 @@ from random import Random
 
 import pytest
 
+from hearthnet.models.llama.grammar import GrammarError
 from hearthnet.models.request import Tool
 from tests.models.llama.test_grammar import smol  # noqa: F401
 from tests.models.support import ask
@@ -33,7 +34,7 @@ def member(schema):
             ({"type": "number", "minimum": 0}, each)
             for each in ("6.02e23", "1.6E-19", "25e+03", "0.5e1", "3.5")
         ),
-        ({"type": "number", "exclusiveMinimum": 0, "maximum": 1}, "3e-150"),
+        ({"type": "number", "exclusiveMinimum": 0, "maximum": 1}, "1e-150"),
         ({"type": ["number", "null"], "maximum": 0}, "-2e-50"),
         ({"type": "string"}, r'"text\/html"'),
         ({"type": "string", "maxLength": 3}, r'"a\/b"'),
@@ -58,9 +59,22 @@ def test_a_number_with_an_exponent_is_allowed_just_if_it_is_in_range(smol):  # n
             for factor in "1", "1.00", "0.999", "1.001", "10", "0.1":
                 value = Decimal(repr(edge)) * Decimal(factor)
                 fits = all(HOLDS[keyword](value, Decimal(repr(limit))) for keyword, limit in limits.items())
+                # So must its mantissa be, on the side away from zero.
+                mantissa, outer = value.scaleb(-value.adjusted()), "aximum" if value > 0 else "inimum"
+                fits &= all(
+                    HOLDS[key](mantissa, Decimal(repr(limits[key]))) for key in limits if outer in key
+                )
                 assert smol.allows(request, f"{value:e}") == fits, (limits, value)
                 tally[fits] += 1
     assert min(tally[True], tally[False]) > 300, tally
+
+
+@pytest.mark.parametrize(("most", "begun"), [(1, "2"), (1, "1.5"), (0.5, "1"), (10, "85"), (100, "150")])
+def test_no_number_begins_that_only_an_exponent_could_bring_into_range(smol, most, begun):  # noqa: F811
+    request = ask(schema=json.dumps({"type": "number", "minimum": -most, "maximum": most}))
+    for text in begun, f"-{begun}":
+        with pytest.raises(GrammarError):
+            smol.after(request, smol.vocabulary.encode(text))
 
 
 def test_a_listed_key_cannot_pass_for_another_by_escaping_its_slash(smol):  # noqa: F811

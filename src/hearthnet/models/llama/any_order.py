@@ -14,6 +14,7 @@ import json
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from hashlib import sha256
+from math import inf
 from typing import Any, NamedTuple
 from urllib.parse import unquote
 
@@ -26,6 +27,8 @@ from hearthnet.models.llama.schemas import WHITESPACE, ordered_rule, schemas_in
 
 # Each bit of a rule's parameter records one key as written, and llguidance counts this many.
 MAX_KEYS = 63
+# llguidance lets 2,000 rules be open at one place. A union opens each of its objects' keys, and a few more.
+_MOST_OPEN, _OPEN_BESIDE_KEYS = 1800, 8
 # Each schema is read once for every level that it lies within. All of that may take this many readings.
 _READINGS = 32
 _SCALARS = ("null", "boolean", "number", "string")
@@ -108,6 +111,7 @@ class _Writer:
         text = json.dumps(root)
         self._digest = sha256(text.encode()).hexdigest()
         self._allowance = _READINGS * (len(text) + 100)
+        self._room = _MOST_OPEN if '"anyOf"' in text or '"oneOf"' in text else inf
         self._names: set[str] = set()
         self._waiting: list[tuple[str, Any]] = []
         if '"$ref"' in text and any(id_of(node, root) for node in schemas_in(root) if node is not root):
@@ -206,6 +210,9 @@ class _Writer:
         possible = {key: each for key, each in listed.items() if each is not False or key in required}
         if len(possible) > MAX_KEYS:
             raise ValueError
+        self._room -= len(possible) + _OPEN_BESIDE_KEYS
+        if self._room < 0:
+            raise _TooIntricate
         members = [f"{keys[key]} colon {self._name(each)}" for key, each in possible.items()]
         complete, room = once_written(len(required)), f"%if bit_count_lt(_, {len(members)})"
         unlisted = ""

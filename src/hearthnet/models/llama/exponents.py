@@ -1,6 +1,8 @@
 """The numbers of a range that are written with an exponent, which llguidance allows only where it has none.
 
 A model that is denied the `e` of 3e-4 ends the number there, or adds digits, and so changes the value.
+But a mantissa may not exceed the range. A model that began 25 where 0.25 is meant would have to make up an
+exponent.
 """
 
 from collections.abc import Iterator
@@ -30,18 +32,21 @@ def _above_zero(limits: Limits) -> Iterator[str]:
         limits = limits | {"minimum": 0}  # It only keeps plain numbers short.
     low = max(_LEAST, limits.get("minimum", 0), limits.get("exclusiveMinimum", 0))
     high = min(_MOST, limits.get("maximum", _MOST), limits.get("exclusiveMaximum", _MOST))
-    if low > high:
+    if max(low, 1) > high:
         return
     (first, least), (last, most) = _parts(low), _parts(high)
-    for power, mantissa in _MANTISSAS.items():
+    under = "~" + _over(most, or_equal=high == limits.get("exclusiveMaximum"))
+    mantissas = {power: f"/{each}/" for power, each in _MANTISSAS.items() if power < last}
+    mantissas.setdefault(0, f"(/{_MANTISSAS[0]}/ & {under})")
+    for power, mantissa in mantissas.items():
         if first + 1 < last:
-            yield f"/{mantissa}/ {_exponents(first + 1 - power, last - 1 - power)}"
+            yield f"{mantissa} {_exponents(first + 1 - power, last - 1 - power)}"
     for exponent in sorted({first, last}):
-        conditions = [f"/{_MANTISSAS[0]}/"]
+        conditions = [mantissas[0]]
         if exponent == first:
             conditions.append(_over(least, or_equal=low != limits.get("exclusiveMinimum")))
         if exponent == last:
-            conditions.append("~" + _over(most, or_equal=high == limits.get("exclusiveMaximum")))
+            conditions.append(under)
         yield f"({' & '.join(conditions)}) {_exponents(exponent, exponent)}"
 
 

@@ -10,7 +10,8 @@
   A burst that waits only for the gateway itself keeps as many as its pace could still serve.
 - A request's queries have one place in the queue, and once one has begun, none is refused for its wait.
 - Jurors' room is for conversations under way. A new one waits long for it only behind its own flow's, and
-  only in a batch, or if those are enough to have filled the jurors.
+  only in a batch, or if those are enough to have filled the jurors. Where only hosts are full, any of its
+  gateway's flows count.
 """
 
 from bisect import bisect, insort
@@ -90,7 +91,7 @@ class _Flow:
     cause: Failure | None = None
     """What it last had to wait for."""
     busy_at: float = -inf
-    """When it was last seen waiting behind its own queries."""
+    """When it was last seen waiting behind its own queries, or at hosts behind its gateway's."""
     had_share_at: float = -inf
     """When its gateway was last seen with a light user's share."""
     began: dict[Waiter, tuple[float, float]] = field(default_factory=dict)
@@ -114,7 +115,8 @@ class _Flow:
             self.trend.note_empty(query.waiting_since)
         insort(self.waiting, query, key=lambda each: -inf if each.under_way else each.waiting_since)
         self.open += 1
-        self.trend.note_arrival(query.waiting_since, self.open)
+        # Admitted conversations wait again at their jurors, so they may be many rounds' work.
+        self.trend.note_arrival(query.waiting_since, self.open, 0 if query.begins_checks else self.admitted)
 
     def next(self, now: float) -> Waiter:
         waiting, trend = self.waiting, self.trend
@@ -293,6 +295,8 @@ class Queue:
             if at_hosts >= LEAST_SHARE:
                 flow.had_share_at = clock
                 flow.trend.note_share()
+                if flow.cause is refusals.HOSTS_FULL:
+                    flow.busy_at = clock
             for place, query in enumerate(list(flow.waiting), flow.admitted):
                 waited = clock - query.waiting_since
                 hopeless = place >= places or waited > flow.longest_wait(query, place, now, clock)

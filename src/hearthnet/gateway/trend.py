@@ -5,7 +5,8 @@ that shrinks has room for all that now come. They go first, and the backlog gets
 
 A backlog keeps hosts and jurors full, though, which slows even those that pass it. So once new queries pass,
 the part that joined a slow and still growing queue is stale, and is refused. A burst came while the queue was
-new, and a pool of workers doesn't grow, so those lose nothing.
+new, and a pool of workers doesn't grow, so those lose nothing. Nor does a backlog that is no longer than what
+is being served, since one round of answers clears it.
 
 Light users are served too seldom to see an overload end, and their backlogs add up. So a queue that grows
 while it is denied even a light user's share is starved: it waits behind others, and only briefly.
@@ -73,7 +74,7 @@ class Trend:
     def note_served(self) -> None:
         self._vacancies += 1 + LEAST_SLOPE
 
-    def note_arrival(self, now: float, open_queries: int) -> None:
+    def note_arrival(self, now: float, open_queries: int, in_service: int) -> None:
         self._arrivals.append(now)
         while self._retries and self._retries[0] <= now:
             self._expected_at = max(self._expected_at, heappop(self._retries))
@@ -93,7 +94,8 @@ class Trend:
             self._peak, self.peaked_at = open_queries, now
         self._passed_since = min(self._passed_since, now) if self.shrinks(now, open_queries) else inf
         grew_while_slow = self._grew_at > max(self._slow_at, self.peaked_at - GROWTH_SECONDS)
-        if grew_while_slow and now > self._passed_since + SWING_SECONDS:
+        long = open_queries - in_service > in_service
+        if long and grew_while_slow and now > self._passed_since + SWING_SECONDS:
             self._stale_until = max(self._passed_since, self._grew_at)
 
     def grows(self, now: float) -> bool:

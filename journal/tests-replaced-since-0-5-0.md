@@ -1,7 +1,7 @@
 # A second reading of the tests replaced since 0.5.0
 
 A test may be replaced only if it was wrong or its mechanism is gone, and by one as strict about the outcome. A reviewer, who was a model and wrote none of the changes,
-read every hunk that removes a line from a test, from `636448a9` to `a0b32e3a`. The lab's checks have lost no line.
+read every hunk that removes a line from a test, from `636448a9` to `8d36cee2`. The lab's checks have lost no line.
 It ran the old files' changed tests on `197db741`, but for those of the commands and of llama.cpp. Three files no longer import, and many tests stop at a changed function. Those were judged by reading.
 
 ## Checks that were lost, and are back
@@ -14,6 +14,7 @@ It ran the old files' changed tests on `197db741`, but for those of the commands
 | The lab's `lopsided` storms | No storm ran on repeated seats, which an upgraded ledger has for an epoch | One does in `ledger/test_repeated_seats.py`, and passes. The story of a recovery on them is not back |
 | `routing/test_slots.py`, shares of slots | A model that no member serves | Its texts have no slots, and that is tested |
 | `routing/test_slots.py`, rations | That one asker can't spend another's ration | **Fails**, and is [a known issue](bugs/one-asker-spends-a-texts-ration.md) |
+| `models/llama/test_spelt_values.py` | 3e-150 in a range up to 1 became 1e-150, and the test of ranges now expects such numbers to be denied | The old case **fails**, and is [a known issue](bugs/grammars-changed-values.md) |
 
 **The overload's measure.** On seeds 1 to 8, 0.5.0 counts 74 to 78 calls (mean 76.8), and the new code 74 to 81 (77.0). So it was no slower on `197db741`. Moving the window by up to 3 s moves a count by up to 8,
 and 0.5.0 itself fails on seed 7. But shares of service come out 0.6 and 0.9 higher under the same limit, so they are not as strict. The count stays, though a change that only shifts the random stream can fail it.

@@ -17,3 +17,6 @@ Found by an independent tester, a model. A model that is denied its next token t
 
 **What is left.** An integer, or a number with `multipleOf`, has no exponent. Many programs can't read `1e6` as an integer, so that was not tried. A string with a `pattern` has no escaped slash.
 Nor do these spellings reach [a part that is left to llguidance](optional_argument_is_lost_to_the_schemas_order.md). Three cases of `test_a_value_may_have_an_exponent_or_an_escaped_slash` are expected to fail.
+
+**Also left.** Under a `maximum` of 1, a model can't write 3e-4, since one that began with a 3 by mistake would have to make up an exponent. Nothing that allows both was tried.
+A case of `test_a_value_may_have_an_exponent_or_an_escaped_slash` is expected to fail for it.

@@ -39,6 +39,7 @@ def member(schema):
         ({"type": "string"}, r'"text\/html"'),
         ({"type": "string", "maxLength": 3}, r'"a\/b"'),
         ({}, r'[{"a\/b": "\/"}]'),
+        pytest.param({"type": "number", "exclusiveMinimum": 0, "maximum": 1}, "3e-150", marks=LEFT),
         pytest.param({"type": "integer"}, "1e6", marks=LEFT),
         pytest.param({"type": "number", "multipleOf": 0.5}, "1e6", marks=LEFT),
         pytest.param({"type": "string", "pattern": "^.+$"}, r'"a\/b"', marks=LEFT),

@@ -91,6 +91,7 @@ and is not part of the project. All testers were models.
 
 ## Fixed
 
+- [A passing crowd was taken for an overload](a-passing-crowd-was-refused.md)
 - [A failed move left a relay unreachable](failed_move_leaves_a_relay_unreachable.md)
 - [A test network's key became a real operator's](devnet_key_becomes_the_real_operator.md)
 - [The chat page lost text to Undo and to a reload](the-chat-page-lost-text.md)

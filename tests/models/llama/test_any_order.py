@@ -126,7 +126,7 @@ def test_an_object_may_have_thousands_of_keys_that_are_not_listed(schema):
 
 def test_an_optional_key_that_nothing_fits_refuses_no_schema(smol):  # noqa: F811
     request = ask(schema=json.dumps(PERSON | {"properties": FIELDS | {"never": {"enum": []}}}))
-    assert smol.allows(request, '{"name": "Anna", "age": 31}')
+    assert smol.allows(request, '{"age": 31, "name": "Anna"}')
 
 
 def test_a_schema_whose_unions_multiply_is_left_to_llguidance():
@@ -169,3 +169,9 @@ def test_a_union_may_have_many_objects_with_many_keys():
         grammar.compute_bitmask()
         assert grammar.consume_token(byte), grammar.get_error()[:200]
     assert grammar.is_accepting()
+
+
+def test_an_unusual_object_may_be_written_in_its_schemas_order(smol):  # noqa: F811
+    task = {"properties": {"dry_run": {}, "path": {}}, "required": ["path"], "additionalProperties": False}
+    request = ask(schema=json.dumps({"type": "array", "prefixItems": [task]}))
+    assert smol.allows(request, '[{"dry_run": true, "path": "build"}]')

@@ -150,3 +150,11 @@ def test_a_model_is_told_to_think_though_only_the_templates_own_system_prompt_sa
     for thinking in True, False, None:
         ids = Prompter(vocabulary).encode(replace(ask(thinking=thinking), **fields))
         assert b"".join(vocabulary.pieces[id] for id in ids).count(b"Use <think>.") == bool(thinking)
+
+
+def test_a_model_is_not_told_to_think_in_the_middle_of_its_message(tmp_path):
+    own = "{% if messages[0].role != 'system' %}Be kind.{{ ' Use <think>.' if thinking }}\n{% endif %}"
+    vocabulary = Vocabulary(tiny.make(tmp_path, template=own + tiny.TURNS)[1])
+    messages = Message("system", "You are a tutor."), Message("user", "Why?"), Message("assistant", "Well")
+    ids = Prompter(vocabulary).encode(replace(ask(thinking=True), messages=messages))
+    assert b"Use <think>." not in b"".join(vocabulary.pieces[id] for id in ids)

@@ -195,7 +195,8 @@ class Prompter:
             turns[-1]["content"] += _CUT
         arranged = arrange(turns, instructions, shape)
         text = self._render(arranged, request.thinking, **more)
-        if request.thinking and self._call_to_think and text == self._render(arranged, False, **more):
+        thinks = request.thinking and request.may_think
+        if thinks and self._call_to_think and text == self._render(arranged, False, **more):
             text = self._render(arrange(turns, [*instructions, self._call_to_think], shape), True, **more)
         text, cut, _ = text.partition(_CUT)
         if request.continues and not cut:

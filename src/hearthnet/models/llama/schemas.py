@@ -109,14 +109,6 @@ def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:
     if node.get("format") in ("time", "date-time"):
         node["allOf"] = [*node.get("allOf", ()), {"pattern": _SHORT_FRACTION}]
     restate_range(node)
-    _put_required_first(node)
-
-
-def _put_required_first(node: Node) -> None:
-    """Where llguidance keeps their order, a required key would shut out the optional ones before it."""
-    if isinstance(fields := node.get("properties"), dict) and isinstance(names := node.get("required"), list):
-        required = {name for name in names if isinstance(name, str)}
-        node["properties"] = dict(sorted(fields.items(), key=lambda field: field[0] not in required))
 
 
 def _without_a_control(found: re.Match[str]) -> str:

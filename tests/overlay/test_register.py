@@ -175,6 +175,58 @@ def test_a_standby_carries_a_new_prompt_that_has_the_assistants_words(words):
     completed(network, network.ask(chat(words)))
 
 
+def test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn():
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    completed(network, first := network.ask(request()))
+    completed(network, second := network.ask(next_turn(first)))
+    lose_entry(network)
+    completed(network, again := network.ask(request()))
+    assert again.text == first.text
+    other = replace(request(), messages=(*next_turn(again).messages[:-1], Message("user", "Why?")))
+    completed(network, later := network.ask(other))
+    assert failed(network, network.ask(next_turn(second))).code == "no_entry"
+    completed(network, network.ask(next_turn(later)))
+
+
+LONG = "a" * 64
+
+
+@pytest.mark.parametrize("edited", [f"u1 {LONG} u2 {LONG} u4", f"u1 {LONG} u4", f"s1 u2 {LONG} u4"], ids=len)
+def test_no_reader_of_an_imported_chat_carries_it_after_an_edit(edited):
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    completed(network, network.ask(chat(f"u1 {LONG} u2 {LONG} u3")))
+    lose_entry(network)
+    assert failed(network, network.ask(chat(edited))).code == "no_entry"
+
+
+def test_a_standby_carries_a_new_prompt_whose_short_examples_it_has_read():
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    completed(network, network.ask(chat("u-example a-label u1")))
+    lose_entry(network)
+    completed(network, network.ask(chat("u-example a-label u2")))
+
+
+def asked_again_through_a_reader():
+    """Two prompts with one history. The first's reader has become the only entry."""
+    route_to_standby(network := club(5, 5, parameters=replace(UNAUDITED, epoch_seconds=40.0)))
+    network.gateway.client.entries.read = lambda node: None  # As if hours before.
+    completed(network, first := network.ask(chat(f"u1 {LONG} u2")))
+    leave_for_good(network, *network.gateway.client.entries.kept)
+    network.finish(later := network.ask(chat(f"u1 {LONG} u3")))
+    return network, first, later
+
+
+def test_long_examples_are_not_refused_for_good_once_their_reader_is_the_entry():
+    network, _, later = asked_again_through_a_reader()
+    completed(network, later)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a new prompt with examples.")
+def test_no_new_entry_carries_an_edit_of_an_imported_chat_that_it_read_hours_ago():
+    _, first, later = asked_again_through_a_reader()
+    assert later.query._search.exposure.carriers.isdisjoint(first.query._search.exposure.readers)
+
+
 def lose_disk(network):
     (name,), machine = network.gateways, network.gateway.runtime
     machine.crash()

@@ -6,6 +6,8 @@ An entry sees the user's address, and a reader (a host or juror) sees the text. 
 - Entries change, so the `Register` has who has carried and who has read each conversation. Neither swaps
   sides. If every entry's operator has read it, it takes a detour through an old entry or a standby.
 - A first prompt that repeats another keeps to that one's sides too, but is never refused for them.
+- So does a prompt that has another's imported turns. If their answers are long, it is refused sooner than
+  be carried by a standby or a recent reader that has read them, or be read by one who lately carried them.
 - If records were lost, a standby or a recent reader may have read a conversation with an unknown turn, and
   doesn't carry it. A standby may also have carried it, and reads it only if no one else can.
 
@@ -46,6 +48,8 @@ class Exposure:
         """The tag and the end of its listed text. Jurors fetch that, or an entry would see its length."""
         self._entries = entries
         self._conversations = list(conversations) or [Sides()]
+        self._history: list[Sides] = []
+        """Of the turns that were not answered here, which other conversations may have too."""
         self._save = save
         self._suspects: Set[bytes] = frozenset()
         """The operators who may have carried a turn whose record is lost."""
@@ -108,7 +112,7 @@ class Exposure:
         return relay.operator in self.carriers or self._entries.keeps(relay)
 
     def record_reader(self, node: Node) -> None:
-        for sides in self._conversations:
+        for sides in (*self._conversations, *self._history):
             self._record(node, sides.readers, sides)
         self._entries.read(node)
 
@@ -118,7 +122,7 @@ class Exposure:
         self._save(own)
 
     def record_entry(self, relay: Node) -> None:
-        for sides in self._conversations:
+        for sides in (*self._conversations, *self._history):
             self._record(relay, sides.carriers, sides)
         self._entries.carried(relay)
 
@@ -146,6 +150,10 @@ class Aside(Exposure):
 
     def __init__(self, prompt: Exposure) -> None:
         super().__init__(prompt._entries, prompt._conversations, prompt._save)
+        self._prompt, self._history = prompt, prompt._history
+
+    def may_enter(self, relay: Node) -> bool:
+        return self._prompt.may_enter(relay)
 
     def record_reader(self, node: Node) -> None:
         self._entries.read(node)
@@ -173,6 +181,13 @@ class Filed(Exposure):
             self._suspects = entries.spare_standbys()
         register.renew_root(trail, conversations)
         register.file(trail, conversations)
+        imported = [turn for turn in trail.turns if turn.answer and not register.has_answered(turn)]
+        # Guard: test_no_reader_of_an_imported_chat_carries_it_after_an_edit
+        if imported:
+            self._history = register.history(imported)
+        self._telling = any(turn.telling for turn in imported)
+        self._avoids_readers = self._avoids_carriers = bool(imported)
+        """Whether it keeps to the sides of its history, as it does while it can."""
 
     @property
     def follows_an_answer(self) -> bool:
@@ -187,17 +202,40 @@ class Filed(Exposure):
         # Guard: test_a_repeated_prompt_keeps_off_its_earlier_readers_but_is_never_refused_for_them
         if self._has_twin and self._strand(self._entries.usable()):
             self._leave_twin()
+        if self._avoids_readers and self._strand(self._entries.usable()):
+            self._avoids_readers = False
         return super().entries()
+
+    def may_enter(self, relay: Node) -> bool:
+        if any(relay.operator in each.readers for each in self._history) and (
+            self._avoids_readers or (self._telling and self._entries.may_have_read(relay))
+        ):
+            return False
+        return super().may_enter(relay)
+
+    def may_read(self, node: Node) -> bool:
+        if any(node.operator in each.carriers for each in self._history) and (
+            self._avoids_carriers or (self._telling and self._entries.has_lately_carried(node.operator))
+        ):
+            return False
+        return super().may_read(node)
 
     def relent(self) -> bool:
         """No host is left. Bar only those who are known to have carried it, and say whether that is fewer."""
         before, self._suspects = self.carriers | self._suspects, frozenset()
         if self._opened and self.carriers - self._opened.carriers - self._entries.barred:
             self._leave_twin()
+        if self._avoids_carriers and (
+            avoided := _union([each.carriers for each in self._history]) - self._entries.barred
+        ):
+            before, self._avoids_carriers = before | avoided, False
         return before != self.carriers
 
     def answered(self, answer: bytes, length: int = 0) -> None:
         """`answer` is the hash that the next prompt will have in this one's `Turn`."""
+        # Guard: test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn
+        if self._opened:
+            self._register.supersede(self._trail, answer)
         self._register.file(self._trail, self._conversations, answer)
         # Guard: test_a_client_that_leaves_part_of_its_prompt_out_of_the_history_hides_no_reader
         if length >= TELLING_ANSWER:

@@ -5,6 +5,9 @@ hide a reader. A later prompt belongs to the conversation of the longest filed p
 Failing that, a single message finds it, since clients rewrite what came before. Answers tell apart
 conversations that have such a prompt or message in common, and a long one is the last resort.
 
+Turns that were not answered here are an imported chat, or an application's examples. All prompts that have
+them share one more record, their `history`.
+
 The store gets no text, but only short hashes under the gateway's secret. See journal/who-has-read.md.
 """
 
@@ -50,6 +53,8 @@ class Turn(NamedTuple):
     message: bytes
     answer: bytes = b""
     """Of the assistant's message that follows it, if one does."""
+    telling: bool = False
+    """Whether that message is too long for a label."""
 
 
 class Trail(NamedTuple):
@@ -119,6 +124,16 @@ class Register:
         """The same, if that prompt is still open, or has just failed."""
         return self._find(self._unanswered, trail.whole)
 
+    def history(self, turns: Sequence[Turn]) -> list[Sides]:
+        """The records of all prompts that had any of these turns. This one is filed with them."""
+        found = (each for turn in turns for each in self._find(self._hashes, *_in_history(turn)))
+        records = list(dict.fromkeys(found)) or [self.new()]
+        for sides in records:
+            self.save(sides)
+        for turn in (turns[0], turns[-1]):
+            self._add(self._key(*_in_history(turn)), records)
+        return records
+
     def has_answered(self, turn: Turn) -> bool:
         return bool(turn.answer and self._find(self._hashes, turn.message, turn.answer))
 
@@ -144,6 +159,11 @@ class Register:
         for turn in trail.turns[-1:]:
             self._add(self._key(turn.prompt, answer), conversations)
             self._add(self._key(turn.message, answer), conversations)
+
+    def supersede(self, trail: Trail, answer: bytes) -> None:
+        """Forget which conversations began with this prompt and answer. Their later turns still find them."""
+        for turn in trail.turns[-1:]:
+            self._hashes.delete(self._key(turn.prompt, answer))
 
     def file_answer(self, answer: bytes, conversations: Sequence[Sides]) -> None:
         self._add(self._key(answer), conversations)
@@ -188,3 +208,7 @@ class Register:
 
     def _save_gap(self) -> None:
         self._store.write({_GAP: self._gap_ends.to_bytes(8)})
+
+
+def _in_history(turn: Turn) -> tuple[bytes, ...]:
+    return b"history", turn.message, turn.answer

@@ -2,6 +2,7 @@
 
 import json
 from argparse import Namespace
+from itertools import combinations
 
 import pytest
 from msgspec.structs import replace
@@ -83,3 +84,19 @@ def test_a_block_covers_dated_variants_and_no_other_text():
     blocked = part_tags(PLAIN)
     assert all(blocked & part_tags(chat(f"It is day {n} of the year. {SECRET}")) for n in range(200))
     assert not any(blocked & part_tags(chat(prose(f"other {n}", 1000))) for n in range(200))
+
+
+def test_a_block_of_a_short_tool_covers_no_other_with_the_same_boilerplate():
+    def tags(number, system="Be brief."):
+        schema = {
+            "type": "object",
+            "properties": {f"field{number}": {"type": "string", "description": "What to look for"}},
+            "required": [f"field{number}"],
+            "additionalProperties": False,
+            "$schema": "http://json-schema.org/draft-07/schema#",
+        }
+        tool = Tool(f"tool{number}", prose(f"tool {number}", 50)[:60], json.dumps(schema))
+        return part_tags(replace(chat(system), tools=(tool,)))
+
+    assert all(tags(number) & tags(number, SECRET) for number in range(50))
+    assert not any(one & other for one, other in combinations(map(tags, range(50)), 2))

@@ -183,15 +183,23 @@ def part_tags(request: Request) -> frozenset[bytes]:
 
     So a block of these follows a part into any text that has it.
     """
-    parts = encode(request.tools), *(message.content.encode() for message in request.messages)
-    long = [part for part in parts if len(part) >= MIN_PART_BYTES]
-    edges = [part[:EDGE_BYTES] for part in long] + [part[-EDGE_BYTES:] for part in long]
-    # The two least, since unrelated parts often have one shingle in common.
-    least = (
-        nsmallest(2, set(_SHINGLE.findall(edge)), key=lambda each: (crc32(each), each)) or [edge]
-        for edge in edges
-    )
-    return frozenset(digest(b"part's tag", *shingles)[:TAG_BYTES] for shingles in least)
+    hashes = [each for message in request.messages for each in _edge_hashes(message.content.encode())]
+    # A short tool is mostly what every schema has, so the words of the tool at that end count too.
+    outer = *request.tools[:1], *request.tools[-1:]
+    for shingles, tool in zip(_edge_hashes(encode(request.tools)), outer, strict=False):
+        hashes.append(shingles + _two_least(f"{tool.name} {tool.description}".encode()[:EDGE_BYTES]))
+    return frozenset(digest(b"part's tag", *shingles)[:TAG_BYTES] for shingles in hashes)
+
+
+def _edge_hashes(part: bytes) -> list[list[bytes]]:
+    if len(part) < MIN_PART_BYTES:
+        return []
+    return [_two_least(part[:EDGE_BYTES]), _two_least(part[-EDGE_BYTES:])]
+
+
+def _two_least(text: bytes) -> list[bytes]:
+    """Of its shingles. Unrelated texts often have one in common."""
+    return nsmallest(2, set(_SHINGLE.findall(text)), key=lambda each: (crc32(each), each)) or [text]
 
 
 def _least_shingle(text: bytes) -> bytes:

@@ -67,3 +67,21 @@ def test_a_command_dials_only_the_gateways_own_entries_while_they_work(net, dire
     assert main([*command.split(), "--dir", str(folder.path)]) == 0
     assert direct == {relay.address for relay in net.relays if bytes.fromhex(relay.id) in entries}
     assert len(direct) == 2
+
+
+@pytest.mark.parametrize("command", ["status --network", "network share", "network votes"])
+def test_a_gateway_that_has_not_joined_lends_the_host_its_entries(tmp_path, net, direct, command):
+    entries = tuple(relay.address for relay in net.relays[:2])
+    stopped_node(tmp_path, net, HostConfig())
+    stopped_node(tmp_path, net, GatewayConfig(entries=entries, proxy="none"))
+    Folder(tmp_path / "gateway").genesis_path.unlink()
+    assert main(command.split()) == 0
+    assert direct == set(entries)
+
+
+def test_doctor_finds_a_hosts_fault_through_the_gateways_entries(tmp_path, net, direct, capsys):
+    entries = tuple(relay.address for relay in net.relays[:2])
+    stopped_node(tmp_path, net, HostConfig(model="misspelt"))
+    stopped_node(tmp_path, net, GatewayConfig(entries=entries, proxy="none"))
+    assert main(["doctor"]) == 1
+    assert "misspelt" in capsys.readouterr().out and direct == set(entries)

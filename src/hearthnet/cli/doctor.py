@@ -35,7 +35,7 @@ _WANTED_DISK_BYTES = 200 << 20
 # A head reaches this machine up to about a second after it was stamped.
 _TRAVEL_SECONDS = 1.0
 _UNTESTED = """\
-  skip  its network: relays would see the address that your gateway's `proxy` or `entries` hides
+  skip  its address: relays would learn what your gateway's `proxy` or `entries` hides
         To test it anyway: hearthnet doctor --dir {}"""
 
 
@@ -61,7 +61,7 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     report = _Report()
-    for folder in (found := options.folders(args.dir)):
+    for folder in options.folders(args.dir):
         print(folder.path)
         if not report.check(partial(_settings, folder)):
             continue
@@ -69,10 +69,7 @@ def run(args: argparse.Namespace) -> int:
         report.check(partial(check_state, folder))
         problems: list[Problem] = []
         report.check(partial(_process, folder, problems))
-        joined = all([report.check(partial(_keys, folder)), report.check(partial(_genesis, folder))])
-        if joined and options.exposes(folder, found):
-            print(printable(_UNTESTED.format(shlex.quote(str(folder.path)))))
-        elif joined:
+        if all([report.check(partial(_keys, folder)), report.check(partial(_genesis, folder))]):
             try:
                 told = {each.cause for each in problems}  # The node knows since when, so its word is kept.
                 seen = visit(folder, partial(_network, report))
@@ -122,7 +119,9 @@ def _process(folder: Folder, problems: list[Problem]) -> str:
 
 async def _network(report: _Report, visitor: Visit) -> list[Problem]:
     folder, config, roster = visitor.folder, visitor.folder.config, visitor.ledger.roster
-    if isinstance(config, RelayConfig):
+    if isinstance(config, RelayConfig) and folder.hidden_by:
+        print(printable(_UNTESTED.format(shlex.quote(str(folder.path)))))
+    elif isinstance(config, RelayConfig):
         reach, message = await check_reach(visitor, config, listening=bool(folder.lock.holder()))
         report.say(reach is Reach.YES, message)
     advancing = await visitor.inspect()

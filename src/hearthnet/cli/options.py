@@ -51,27 +51,30 @@ def folders(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Fo
         return [Folder(chosen)]
     usual = [Folder(home() / role) for role in roles]
     if found := [folder for folder in usual if exists(folder.config_path)]:
+        for folder in found:
+            folder.hidden_by = _hider(folder, found)
         return found
     raise SetupError(f"{home()} holds no {' and no '.join(roles)}; start one, or give its folder with --dir")
 
 
 def joined(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Folder]:
-    """As `folders`, but without those that have only made a card, if there are others, or that `exposes`."""
+    """As `folders`, but without those that have only made a card, or are hidden, if there are others."""
     found = folders(chosen, roles)
-    found = [folder for folder in found if not exposes(folder, found)]
-    return [folder for folder in found if exists(folder.genesis_path)] or found
+    found = [folder for folder in found if exists(folder.genesis_path)] or found
+    return [folder for folder in found if not folder.hidden_by] or found
 
 
-def exposes(folder: Folder, beside: Sequence[Folder]) -> bool:
-    """Whether dialling from `folder` would show relays an address that a gateway `beside` it keeps from them.
+def _hider(folder: Folder, beside: Sequence[Folder]) -> Folder | None:
+    """The gateway `beside` it, if dialling from `folder` would show relays an address that it hides.
 
     A running relay's address is public anyway.
     """
     with suppress(SetupError):  # A folder that can't be read dials nothing.
         if folder.config.role == "gateway" or (folder.config.role == "relay" and folder.lock.holder()):
-            return False
-        return any(_hides(each, folder.genesis) for each in beside if each.path == home() / "gateway")
-    return False
+            return None
+        gateways = (each for each in beside if each.path == home() / "gateway")
+        return next((each for each in gateways if _hides(each, folder.genesis)), None)
+    return None
 
 
 def _hides(gateway: Folder, genesis: Genesis) -> bool:

@@ -97,6 +97,8 @@ class Folder:
         self.leave_path = path / "leave"
         self.stay_path = path / "stay"
         self.lock = Lock(path)
+        self.hidden_by: Folder | None = None
+        """The gateway whose `proxy` and `entries` a command keeps to when it dials from this folder."""
         self._unsaved: dict[str, Any] = {}
         self._inferred: dict[str, Any] = {}
 

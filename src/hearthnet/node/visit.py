@@ -56,12 +56,15 @@ class Visit:
     ) -> None:
         """Given a `genesis` and `relays`, it starts from that and asks only those."""
         self.folder = folder
-        self.runtime = SocketRuntime(asyncio.get_running_loop(), folder.proxy, folder.scope(genesis))
+        self.via = via = folder.hidden_by or folder
+        """The folder whose settings say which relays are dialled, and how."""
+        scope = via.scope(genesis if via is folder else genesis or folder.genesis)
+        self.runtime = SocketRuntime(asyncio.get_running_loop(), via.proxy, scope)
         self._relays = relays
         self._leaping_at = -inf
-        is_gateway = folder.config.role == "gateway" and exists(folder.key_path)
-        self._secret = entry_secret(folder.key) if is_gateway else None
-        self._entries_only = is_gateway and not relays and not getattr(folder.config, "entries", None)
+        is_gateway = via.config.role == "gateway" and exists(via.key_path)
+        self._secret = entry_secret(via.key) if is_gateway else None
+        self._entries_only = is_gateway and not relays and not getattr(via.config, "entries", None)
         """Like the gateway itself, it shows its address to further relays only for want of a lease."""
         store = MemoryStore(self.runtime)
         if not genesis:
@@ -78,7 +81,7 @@ class Visit:
         if self.folder.lock.holder() not in (None, os.getpid()):
             with contextlib.suppress(OSError, msgspec.DecodeError):
                 addresses = self.folder.ask("/relays", dict[bytes, str])
-        permitted, roster = self.folder.permitted(addresses), self.ledger.roster
+        permitted, roster = self.via.permitted(addresses), self.ledger.roster
         order = sorted(permitted, key=partial(rank, self._secret or self.runtime.random(32)))
         if self._entries_only:
             listed = one_each(roster.nodes[relay] for relay in order if relay in roster.nodes)

@@ -1,9 +1,12 @@
 """When a prompt leaves, its reader is on the gateway's disk, or that disk says that it lacks records."""
 
 import asyncio
+import shutil
 
 import pytest
 
+from hearthnet.cli import setup
+from hearthnet.cli.main import main
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway import refusals
 from hearthnet.gateway.register_file import open_register
@@ -108,3 +111,38 @@ def test_a_gateway_that_stopped_on_a_full_disk_knows_that_it_has_lost_turns(fold
         run_gateway(folder, lambda register: send(register, "u1 a1 u2", b"another"))
     assert run_gateway(folder, doubts_unknown_turns)
     assert run_gateway(folder, lambda register: register.continued(trail("u1 a1 u3"))[0].incomplete)
+
+
+@pytest.mark.real
+@pytest.mark.parametrize("flipped", [0, 1])
+def test_a_killed_gateway_doubts_its_register_only_if_the_log_is_damaged(folder, monkeypatch, flipped):
+    killed, close = folder / "killed", SqliteStore.close
+
+    def copy_and_close(store):
+        shutil.copytree(folder / "conversations", killed / "conversations")
+        close(store)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(SqliteStore, "close", copy_and_close)
+        run_gateway(folder, lambda register: send(register, "u2", b"another"))
+    data = bytearray((log := killed / "conversations" / "register.sqlite-wal").read_bytes())
+    data[100] ^= flipped
+    log.write_bytes(data)
+    assert run_gateway(killed, doubts_unknown_turns) == bool(flipped)
+
+
+@pytest.mark.real
+def test_a_key_counts_as_used_only_after_a_start_that_succeeded(tmp_path, monkeypatch):
+    monkeypatch.setattr("hearthnet.node.lock.Lock.take", lambda lock: None)  # Only an exit would free it.
+    start = ["gateway", "--dir", str(path := tmp_path / "gateway")]
+    assert main([*start, "--join", str(tmp_path / "typo.json"), "--entries", "127.0.0.1:1", "127.0.0.1:2"])
+    assert Folder(path).key_path.exists()
+    Folder(path).genesis_path.touch()
+    old = []
+    monkeypatch.setattr(setup, "serve", lambda folder, build: old.append(build.keywords["old_key"]) or 0)
+    main(start)
+    run_gateway(path, doubts_unknown_turns, used_before=False)
+    main(start)
+    shutil.rmtree(path / "conversations")
+    main(start)
+    assert old == [False, True, True]

@@ -131,7 +131,7 @@ def test_one_failed_stat_changes_no_file_and_no_setting(monkeypatch, tmp_path, h
     (first := prepare(role, "--dir", tmp_path / role, "--join", LINK, *options)).save_changes()
     files.make_folder(home)
     files.write_key(home / "operator.key", first.key)  # Another's, which must not replace the node's own.
-    kept, stat = {path: path.read_bytes() for path in first.path.iterdir()}, os.stat
+    kept, stat = {path: path.read_bytes() for path in first.path.rglob("*") if path.is_file()}, os.stat
 
     def fail_once(path, **options):
         if next(calls) == turn:
@@ -146,7 +146,7 @@ def test_one_failed_stat_changes_no_file_and_no_setting(monkeypatch, tmp_path, h
             faulty.setattr(os, "stat", fail_once)
             again = prepare(role, "--dir", first.path)
             assert (again.config, again.mark) == (first.config, kept.get(first.mark_path, b""))
-        assert {path: path.read_bytes() for path in first.path.iterdir()} == kept
+        assert {path: path.read_bytes() for path in first.path.rglob("*") if path.is_file()} == kept
         if next(calls) <= turn:
             break
     assert turn > 3

@@ -4,10 +4,9 @@ import argparse
 from functools import partial
 
 from hearthnet.cli import setup
+from hearthnet.gateway.register_file import is_unused
 from hearthnet.gateway.service import GatewayService
 from hearthnet.node.config import GatewayConfig
-from hearthnet.node.files import exists
-from hearthnet.node.folder import Folder
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -21,7 +20,7 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    old_key = exists(Folder(args.dir).key_path)
     folder, config = setup.prepare(args, GatewayConfig)
+    old_key = not is_unused(folder)
     build = partial(GatewayService, folder, config, show_requests=args.show_requests, old_key=old_key)
     return setup.serve(folder, build)

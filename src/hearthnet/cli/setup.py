@@ -13,6 +13,7 @@ import msgspec
 
 from hearthnet.cli import options
 from hearthnet.cli.links import read_offer, take_offer
+from hearthnet.gateway.register_file import note_unused
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import Store
@@ -115,6 +116,8 @@ def _establish(folder: Folder, args: argparse.Namespace, old: Config, stricter: 
     new = not (exists(folder.config_path) or exists(folder.key_path))
     if new:
         ensure_key(folder.key_path)
+        if config.role == "gateway":
+            note_unused(folder)
     if config.role == "relay":
         note_keys(folder, new, before_joining=not (args.join or exists(folder.genesis_path)))
     if exists(folder.config_path):

@@ -42,7 +42,7 @@ class GatewayService(Service):
         show_requests: bool = False,
         old_key: bool = False,
     ) -> None:
-        """An `old_key` is one that this start didn't make, so it may have had conversations."""
+        """An `old_key` is one that may have had conversations."""
         self._config = config
         self._show_requests = show_requests
         self._rereads = Rereads()

@@ -13,6 +13,9 @@ from hearthnet.net.store import Store
 # For one sync. A spinning disk needs less, and two of these make no path look late.
 PATIENCE_SECONDS = 0.15
 
+# The store counts its syncs, so that one which has lost its latest can be told.
+SYNCS = b"register/syncs"
+
 Sends = list[Callable[[], object]]
 
 
@@ -21,6 +24,7 @@ class Outbox:
         """`mark` notes whether the store is whole, and says if it could. A no must take no room on disk."""
         self.stuck = False
         """Whether the store lacks records, and nothing says so. No share may leave."""
+        self.syncs = int.from_bytes(store.get(SYNCS) or b"")
         self._runtime = runtime
         self._store = store
         self._mark = mark
@@ -49,7 +53,8 @@ class Outbox:
     def _sync(self) -> None:
         self._current, self._next = self._next, None
         self._patience.set(PATIENCE_SECONDS)
-        self._store.write({}, self._on_synced)
+        self.syncs += 1
+        self._store.write({SYNCS: self.syncs.to_bytes(8)}, self._on_synced)
 
     def _on_synced(self) -> None:
         self._patience.cancel()

@@ -48,5 +48,6 @@ Those runs failed 0 and 90, 24 and 0, and 0 and 26 queries, for causes that we d
 - After such a loss, a reader who has since become one of the gateway's own entries can carry an older conversation. Nothing tells that from a new prompt with examples, so the only
   cure is to refuse those for a week.
 - An old copy of the folder passes for a whole one. So may a disk that loses power while it is too slow to keep the deletion of `whole`.
+- An edit of an imported chat looks like a new prompt with examples, so it is [only partly kept from its readers](bugs/edited_turn_of_an_imported_chat_goes_through_its_reader.md).
 - Pasted text, an edited first message and a first message under another system prompt are new conversations. A raw text that begins as another did counts as its repeat.
 - Only a prompt's first and last 128 messages are looked up, and a message that many conversations share finds the latest 16.

@@ -604,3 +604,9 @@ and is not part of the project. All testers were models.
 - [After a halt, a sample hid that a pool was short](a-sample-hides-a-short-pool.md)
 - [A long answer was lost when its first host left the roster](long_answer_is_lost_when_its_first_host_is_unlisted.md)
 - [Among seven, one liar and a crash failed right answers](one_liar_and_a_crash_fail_answers_among_seven.md)
+- [An edited turn of an imported chat went through its reader](edited_turn_of_an_imported_chat_goes_through_its_reader.md)
+- [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
+- [A register with a damaged log passed for whole](damaged_register_log_passes_for_whole.md)
+- [A failed first start counted as lost records](failed_first_start_counts_as_lost_records.md)
+- [A host's commands failed or skipped checks beside a gateway with a proxy](a-hosts-commands-beside-a-hidden-gateway.md)
+- [A block hit an unrelated application's tool](block_hits_an_unrelated_apps_tool.md)

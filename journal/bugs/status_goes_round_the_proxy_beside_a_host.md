@@ -9,7 +9,7 @@ Without those settings, each run from a gateway's folder dialled 16 random relay
 
 **Cause.** The commands took the last folder, or every one, and only a gateway's has those settings. They knew nothing of the gateway's order of relays.
 
-**Fix.** Without `--dir`, no command dials from a host's or a stopped relay's folder if the gateway beside it hides its address in that network. `doctor` says how to ask for that test.
+**Fix.** Without `--dir`, no command dials from a host's or a stopped relay's folder if the gateway beside it hides its address in that network. They [now dial as the gateway does](a-hosts-commands-beside-a-hidden-gateway.md).
 From a gateway's folder, a command dials its entries, and only for want of a lease the first 16 in its secret order. Its scouts would dial those too.
 
 **Check.** The script and its control dial none directly. All six cases of `tests/cli/test_hidden_address.py` fail on 0.5.0.

@@ -65,7 +65,7 @@ In simulation with eight hosts, one of eight restorations had reached only three
 But four other restorations began outside those and did spread, so that is not the whole cause. It is not fixed, and has no test yet.
 
 **Old bugs.** There was time for 90 of 151 scripts, at `c2dda6ef`, eight at once on six saturated cores. Of those, 76 held. Six ended in their set-up, as they had before, and six more gave no result.
-Two failed, and were not run again on idle cores. In one of them, `small_schema_freezes_every_host`, all 45 queries completed, but three took over 10 s.
+Two failed, and were not run again on idle cores. In one of them, `small_schema_freezes_every_host`, all 45 queries completed, but three took over 10 s. The name of the other was not recorded.
 
 The records don't see inside links or shares. Killing a process loses no unsynced write. Nor do they cover overload, uninvited hosts, trusted jurors, nights, recoveries or upgrades.
 
@@ -103,7 +103,7 @@ The record doesn't see inside links, so it can't show what a middle hides. Nor d
 ## Random scenarios
 
 Of seeds 1300001 to 1300120 of `hearthnet lab run random`, with 148,193 queries, 119 broke no check. In seed 1300042, 10 of 381 queries in calm don't complete.
-`28838c51` passes that scenario, and [nobody has traced it](bugs/leads-not-followed.md).
+`28838c51` passes that scenario, as did `ff68dcb6` later. Its cause was never found.
 
 ## Pools, polls and one sync a write
 

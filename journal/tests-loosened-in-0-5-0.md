@@ -12,7 +12,7 @@ The others were judged by reading, and by that reviewer's runs. T1, T7, T13 and 
 | T6 | A late worker waits under 10 s | Put back. It fails with 84.6 s, and is [a known issue](bugs/a-late-query-waits-behind-its-batch.md) |
 | T8 | One host has a prompt until one fails | The cost of racing a lone decliner, without which a staller avoids a rival. [Routing](../docs/routing.md) states it |
 | T9 | At most 10 slots | The cost of [sharing by lot](sharing-by-lot.md). A drawn turn stands for many, and the test draws all 40. It gives 26. `test_a_host_adds_only_its_allowance_however_often_it_asks` bounds widths |
-| T10 to T12 | Gross cheats get `FAIL` | They go with K20, and weren't run. [Noise is not proof](noise-is-not-proof.md), so one user's answer may only suspend. `test_slips_on_probes_too_drop_it` guards the drop |
+| T10 to T12 | Gross cheats get `FAIL` | Put back as expected failures of [K20](bugs/some-cheats-are-never-dropped.md). [Noise is not proof](noise-is-not-proof.md), so one user's answer may only suspend. `test_slips_on_probes_too_drop_it` guards the drop |
 | T14 | One person's two hosts suspend another's | The old test was wrong: [one person needs a second](one-person-needs-a-second.md). `test_most_of_any_gateways_readers_suspend_a_host_and_under_a_third_of_the_people_do_not` guards the outcome |
 | T15 | No jury has a veto of colluders | No draw by lot can promise it. `test_a_case_that_colluders_veto_is_filed_again_until_it_convicts` guards the outcome |
 | T16 | A copied store vouches for no votes | Most ways of telling a copy are gone. [Witnesses](witnesses.md) don't depend on how it was made. `test_rolled_back_relays_wait_for_a_verdict_that_three_fifths_of_the_hosts_have_seen`, `test_stores_from_before_there_were_floors_start_no_second_ledger` and `test_folders_that_are_moved_back_wait_for_the_relay_that_has_the_verdict` guard the outcome, but for that page's exceptions |

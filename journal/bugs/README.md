@@ -3,8 +3,15 @@
 One page for each bug: who found it, how it showed, its cause, the fix and its test. A script that a page names is a tester's,
 and is not part of the project. All testers were models.
 
+Numbers such as K8 are from lists of known faults. Each list began again at K1, so an older page may use the same number
+for another bug.
+
 ## Open
 
+- [With no model, a power cut halts the ledger](no_model_and_a_power_cut_halt_the_ledger.md)
+- [A relay can ask unrationed work, and `recover` ignores a stall](unrationed-work-and-a-silent-recover.md)
+- [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
+- [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
 - [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
 - [Colluding doors can hide a host's death, or have it suspended](colluding-doors-hide-or-silence-a-host.md)
 - [Colluders read most held answers](colluders-read-most-held-answers.md)
@@ -17,7 +24,6 @@ and is not part of the project. All testers were models.
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
 - [Leads that nobody has followed](leads-not-followed.md)
-- [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 - [One user's overload gets others' tool calls refused](a-heavy-user-outwaits-light-ones.md)
 - [A modified gateway can starve light ones](modified_gateway_starves_light_ones.md)
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
@@ -29,6 +35,10 @@ and is not part of the project. All testers were models.
 
 ## Partly fixed
 
+- [A blocked text stayed published under other tags](blocked_text_stays_published.md)
+- [Links were kept too soon, and for good](kept-links-were-spent-too-soon-and-for-good.md)
+- [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
+- [Colluders could capture one model's juries](colluders-capture-one-models-juries.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
 - [The chat page named untrue causes](the-chat-page-named-untrue-causes.md)
 - [A former entry costs a club a juror, and refusals named untrue causes](a-former-entry-costs-a-juror.md)
@@ -67,14 +77,12 @@ and is not part of the project. All testers were models.
 - [The large runs failed, and 0.4.0 fails checks from 480 hosts on one machine](large-runs-were-not-repeated.md)
 - [One founder's guests can block a small network's juries](one-founders-guests-can-block-a-jury.md)
 - [One entry could learn a user's host, and from that their document](one_entry_learns_the_host_and_the_document.md)
-- [One suspended host of six had gateways refuse the other five](one_suspended_host_of_six_has_gateways_refuse_the_other_five.md)
 - [Programs with the guide's settings shared one turn](programs_with_the_guides_settings_share_one_queue.md)
 - [A recovery erased a ban that its signers' hosts showed](recovery_loses_a_saved_verdict.md)
 - [Relays that woke after a recovery kept a second ledger](returning_relays_keep_a_second_ledger.md)
 - [With short memory, each broken stream broke more](short_memory_breaks_streams_in_a_cascade.md)
 - [On slow links, queries stayed refused after a pause](slow_links_stay_refused_after_a_pause.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
-- [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 - [The upgrade cut a founder's granted invitations](upgrade_cuts_a_founders_granted_invitations.md)
@@ -82,15 +90,20 @@ and is not part of the project. All testers were models.
 ## No fix is possible
 
 - [A host that dies in mid-answer is named to the entry](a-host-that-dies-is-named.md)
-- [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
 - [Nights and `hours` together close a network](nights-and-hours-close-a-network.md)
 - [A past committee's keys can show a returning node a false history](old-keys-show-a-false-history.md)
 - [A streamed plain completion fails strict validation](streamed-completions-and-strict-validation.md)
 - [A user's own system prompt misses the cache](system_prompt_before_a_document_is_not_cached.md)
 
+## Kept by choice
+
+- [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
+
 ## Fixed
 
+- [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
+- [One suspended host of six had gateways refuse the other five](one_suspended_host_of_six_has_gateways_refuse_the_other_five.md)
 - [A passing crowd was taken for an overload](a-passing-crowd-was-refused.md)
 - [A failed move left a relay unreachable](failed_move_leaves_a_relay_unreachable.md)
 - [A test network's key became a real operator's](devnet_key_becomes_the_real_operator.md)
@@ -109,12 +122,10 @@ and is not part of the project. All testers were models.
 - [After a short drop, scouts named a host to other relays](scouts-named-a-host.md)
 - [A text that a few dozen people shared was published](a-shared-text-was-published.md)
 - [Colluders could make themselves a text's slots](members-could-choose-slots.md)
-- [A blocked text stayed published under other tags](blocked_text_stays_published.md)
 - [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
 - [In a small network, a restored text reaches few hosts](a-restored-text-reaches-few-hosts.md)
 - [`expel` could halt the ledger, and `leave` counted dead relays](leave-and-expel-counted-dead-relays.md)
 - [`expel` counted on relays that could not vote](expel-counted-on-relays-that-could-not-vote.md)
-- [Links were kept too soon, and for good](kept-links-were-spent-too-soon-and-for-good.md)
 - [In a fork, commands and restarted nodes were shown an old ledger](stopped_relays_show_commands_an_old_ledger.md)
 - [An open `block-text` vote split at the upgrade](open_block_text_vote_splits_at_the_upgrade.md)
 - [A founder's returning relay was not told that its tree was full](a-returning-relay-was-not-told-of-its-full-tree.md)
@@ -587,7 +598,6 @@ and is not part of the project. All testers were models.
 - [A long conversation exceeded the bound on forgeries](a-long-conversation-exceeded-the-bound.md)
 - [A forged call was released while an outside juror read it](a-sampled-forgery-was-released.md)
 - [A slow trusted juror was passed over](slow_trusted_juror_is_passed_over.md)
-- [Colluders could capture one model's juries](colluders-capture-one-models-juries.md)
 - [One person could drop a host where juries have two or three seats](one-person-dropped-a-host-in-a-tiny-jury.md)
 - [The embedding model's download went round the proxy](embedding_download_goes_round_the_proxy.md)
 - [A first embedding told the hub the user's account](first_embedding_sends_the_users_hub_token.md)

@@ -26,3 +26,4 @@ The check looks at up to 32 hosts of each model, and stops at the first that has
 | `no_relays`, once in 24,889 queries | Not tried again. It stays [a lead](leads-not-followed.md) |
 
 **Tests.** `tests/gateway/test_true_causes.py` has them, in simulation. Three failed before the fixes, and `test_a_club_of_five_serves_tool_calls_with_one_off_after_an_entry_s_restart` is expected to fail.
+The two untrue codes that were not reproduced have no test.

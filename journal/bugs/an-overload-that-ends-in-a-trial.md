@@ -20,7 +20,7 @@ Without a burst, 5 of 120 random overloads of that network took over 15 s to pas
 | Take half as large a fall | 7 | 16 s | Workers that think between jobs were refused for good in 3 runs of 12, and before in none |
 | The earlier size holds for 15 s of any trial, and no longer | 2 | 63 s | Workers that sleep for 10 to 30 s were refused for good in 10 runs of 12, and before in none |
 
-**Test.** `tests/gateway/test_batches.py::test_an_overload_that_began_with_a_burst_leaves_nothing_behind` is expected to fail.
+**Test.** `tests/gateway/test_batches.py::test_an_overload_that_began_with_a_burst_leaves_nothing_behind` showed it, and now passes.
 
 ## Going by age
 

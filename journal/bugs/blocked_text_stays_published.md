@@ -1,6 +1,6 @@
 # A blocked text stayed published under other tags
 
-Status: fixed
+Status: partly fixed
 
 An independent tester, a model, found it with the script `blocked_text_stays_published`.
 
@@ -15,3 +15,5 @@ The vote is a new order, `BlockTags`. A new field in `Reserve` would have change
 A part in the middle of a longer message, with much other text on both sides, is not recognised.
 
 **Tests.** `tests/routing/test_blocked_texts.py`. The script and its control hold.
+
+**What is left.** The ledger has only a hash of a blocked text, so the upgrade cannot widen an old block. `tests/routing/test_old_blocks.py` is expected to fail for that.

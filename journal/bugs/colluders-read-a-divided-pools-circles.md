@@ -11,3 +11,5 @@ A tester, a model, computed this with the real pass rule, before 0.5.0.
 **Fix.** [Two models no longer divide the members](../two-models-one-pool.md), which gives 75 to 79%. Nor does [any model that three quarters of members hold](../models-that-most-hold.md). It is open for one that many lack, and that page says why.
 
 **Test.** `test_with_several_models_colluders_are_in_at_most_81_percent_of_circles_by_day`, which is expected to fail with four models that members have no room for.
+
+What is open here is K33 of the list for 0.5.0. No further fix has been built since.

@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-K31, known from the threat model. It has no script.
+K43 of the list for 0.5.0, and an earlier K31, known from the threat model. It has no script.
 
 **Cause.** A query that an honest host declines goes to another, and colluders with ample hardware decline nothing. [Sharing by lot](../sharing-by-lot.md) made it worse, since more prompts miss and are declined: from 24% of queries to 29% at the peak, and from 33 to 68% at three times its load. Those who only refuse or stall now read 45% of conversations, where they read 19%.
 The earlier figures are of 100 hosts and four seeds, and these of 60 and two.
@@ -36,3 +36,5 @@ So the excess is the price of serving the queries that a first host has no room 
 repeated faults now only delay, and was not built.
 
 **Test.** `tests/lab/test_known_leaks.py::test_colluders_read_no_more_than_their_share_of_queries` is expected to fail.
+
+No further fix has been built since 0.5.0.

@@ -29,3 +29,5 @@ no more. Waiting also for answers that were not shown completed 325 for 259 at f
 **What is left.** Such a club still [has less room](slow-jurors-fill-up-first.md) than in 0.4.0. At 80% of the peak it refuses 56 of 278, where 0.4.0 refuses none. The later, more patient queue absorbs those 90 s, and made the test pass with the bug still there: over 300 s, 343 of 954 are refused. So the test now runs for 180 s.
 
 **Tests.** In `tests/gateway/test_checked_load.py`, `test_an_answer_that_was_shown_waits_for_jurors_who_are_full`. `test_a_club_serves_marked_answers_at_four_fifths_of_the_peak` is expected to fail.
+
+What is open here is K80 of the list for 0.5.0. No further fix has been built since.

@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-This is K12, known from the threat model. It also covers hosts that drip tokens, silent and discreet jurors, and a flood
+This is K25 of the list for 0.5.0, and an earlier K12, known from the threat model. It also covers hosts that drip tokens, silent and discreet jurors, and a flood
 of a host's own answers.
 
 **How it shows.** The test bed's `picky` host stalls every user and answers every probe. It stays verified. Each gateway
@@ -39,3 +39,5 @@ A flood of the same size can't be told from users, so a hearing gets in by chanc
 `test_a_host_that_stalls_users_and_answers_probes_is_suspended` is expected to fail. With the `stall` kind it passes.
 `test_a_juror_that_never_gives_a_finding_loses_its_seat` is expected to fail too. Since 0.5.0 a flood [only delays a hearing](../filing-again.md).
 Dripping has no test, since a host that drips is one that is slow.
+
+No further fix has been built since 0.5.0.

@@ -9,27 +9,29 @@ Leads that proved to be bugs have their own pages.
 |---|---|
 | Privacy | Among stallers on real processes, colluders read at most 31 to 45% of queries, where the simulation has 20 to 22%. The two are not reconciled |
 | Gateway | Behind a very large hearing on a slow link, queries may run late where they were refused early |
-| Juries | Among six people who run both, one machine's death had 24 of 54 tool calls refused in the first 18 s. Among seven, with two cut off, 3 of 54 plain answers ended unchecked, and three faults in a row refused a long held answer (each seen once) |
-| Juries | Beside its own batch of 120 audited answers, a gateway refused 6 plain queries as `jurors_full`. With all relays down for 5 s, 17 of 18 answers under way ended as `no_jury`. With no host left, 4 refusals took up to 3.6 s (all seen) |
+| Juries | Among seven people, three faults in a row refused a long held answer (seen once). [Other refusals in clubs](small-clubs-refused-after-one-fault.md) have a page |
+| Juries | Beside its own batch of 120 audited answers, a gateway refused 6 plain queries as `jurors_full`. With no host left, 4 refusals took up to 3.6 s (all seen) |
 | Audits | Jurors' slowness is a median, which ignores up to half of them, though a held answer waits for six. The uplink scans a lane on each call, which is quadratic in a long backlog |
 | Court | A drop on one person's word also burns the inviter's quota |
 | Real models | The 4 s that a host has to prepare a request include its wait behind up to 16 others, of up to 0.9 s each. In a burst of slow schemas an honest host may be late |
-| Following | A gateway on a lost branch closes each link at the first page that it can't check, and dials again several times a second, since a link that opens resets the pause |
-| Following | Nothing limits the work that a door can ask of its host by questions for receipts. A host with no lease also checks any number of forged pages from one link |
 | Lab | The load of `hearthnet bench` prints "Task was destroyed" for a dial at its end (seen) |
-| Relays | On 480 hosts that crowd one machine, 9 to 23 of 48 relays logged that their disk takes no writes (seen). A write that a pause or a lack of CPU delays may be taken for a full disk |
-| Gateway | Just after a flood, a gateway on a crowded machine read one request 3.6 s late, past its deadline (seen) |
-| Gateway | Among six people, with a relay down and the entries at their limit, 3 of 209 plain streams ended as `answer_unchecked` after about 40 s (seen) |
-| Ledger | `recover` prints nothing while it fetches hand-overs, and if that stalls it may ask again for an old forfeit |
 | Real models | On crowded cores, five honest hosts in a row were called late while continuing an answer under a pattern (seen) |
-| Real models | Where a model has one host, a schema that breaks in mid-answer may still end as `no_verified_host` |
+| Real models | Where a model has one host, a schema that breaks in mid-answer may still end as `no_verified_host`, though its message now tells of the refusal |
 | Refusals | One `no_relays` was untrue in a record of 24,889 queries, and three tries didn't repeat it (seen) |
 | Clubs | Some refused tool calls say `no_verified_host` before `no_jury`. A restarted gateway once said that the ledger could lose a seat that had just been killed. Both were seen |
-| Lab | Seed 1100605 of `hearthnet lab run random` breaks `service_returns`, at up to 27 s, and `completions`. 0.4.0 breaks both too (seen, not traced) |
 | Ledger | With 2.2 s between relays, 18 of 120 queries were refused once, on a machine with twice as many busy processes as cores. On a quiet one, two runs refused none, as did two of 0.4.0 (seen) |
-| Lab | Seed 1200063 broke `outages_refuse`: 2 of 193 refusals said `no_jury` while the committee's majority was down. Nothing was served, and 0.4.0 passes that seed. So does `33b24590`, which fixed [a like fault](a-woken-seat-blamed-the-hosts.md). Seeds 1200089 and 1200094 break `completions` and `service_returns`, in 0.4.0 too (seen, not traced) |
-| Gateway | On a crowded machine, [a burst of 1,000 queries](../checking-agents-and-apps.md#the-burst) once ended 1.5 s after their deadline (seen, not traced) |
+| Lab | Seed 1200063 broke `outages_refuse`: 2 of 193 refusals said `no_jury` while the committee's majority was down. Nothing was served, and 0.4.0 passes that seed. So does `33b24590`, which fixed [a like fault](a-woken-seat-blamed-the-hosts.md) (seen, not traced) |
 | Cache | About 24 s after halts, [3 uses of a listed text missed](../checking-0-5-0.md#the-record) (seen, not traced) |
+| Ledger | Injected read errors made a relay briefly report a false `forked` (seen) |
+| Ledger | `recover` misses what a signer's other nodes have seen, if their folders have custom names |
+| Ledger | After an upgrade from 0.4.0, the ledger goes on without the one relay that had committed the last block, where older releases' networks wait for it (T23, seen). Nobody has argued that this is always safe |
+| Votes | A vote stayed open across a halt of 29 days, where it should lapse after four weeks (seen) |
+| Votes | The withdrawal of a vote is not protected against a rollback, as a decree is |
+| Privacy | From a host's or relay's folder, `invite`, votes and `leave` bypass the proxy of a gateway beside it |
+| Real models | With `tool_choice: "none"` after a call, Granite wrote a call as text (seen) |
+| Real models | Three lying hosts can get [a loose tool's schema waived](loose_tool_is_refused_for_its_schema.md) |
+| Gateway | An answer that was continued after its host was killed reported its whole new prompt as cached (seen) |
+| Audits | Anyone can flood the lane of [hearings about unlisted hosts](long_answer_is_lost_when_its_first_host_is_unlisted.md) |
 | Sleep | No real machine has been suspended, so Linux's signal of waking has never been received |
 
 **Not tried by any tester:** four-week lapses, `daily_gb` across midnight, floods of transactions, pools of over 46 jurors, and a trained thinking model.

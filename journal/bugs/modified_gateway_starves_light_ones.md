@@ -2,7 +2,7 @@
 
 Status: open
 
-This is part of K21, known from the threat model.
+This is K84 of the list for 0.5.0, and part of an earlier K21, known from the threat model.
 
 **How it shows.** A gateway that marks all its queries as a light user's fills every stream with long answers, and
 others are refused.
@@ -29,3 +29,5 @@ users, which is what entries exist to prevent. Anonymous tokens would work, but 
 
 **Test.** `test_light_users_are_served_beside_a_modified_gateway_that_claims_to_be_light`, which is expected to fail.
 With an unmodified gateway it passes.
+
+No further fix has been built since 0.5.0.

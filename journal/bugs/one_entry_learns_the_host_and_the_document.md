@@ -16,10 +16,12 @@ host is drawn by lot, and says nothing of it. The script now names neither in an
 **Cost.** Such a prompt misses a part that some drawn gateway has shared, until three have. At the peak on 100 simulated hosts, on two seeds, hits
 went from 55% to 55 and 50%, and p99 from 2.52 s to 2.51 and 2.58.
 
-**What was left,** until [the middle relay](../the-middle-relay.md) hid the host. An entry still learns the host of a conversation over several turns. The host still depends on the part for one gateway in 16, for
+**What was left,** until [the middle relay](../the-middle-relay.md) hid the host. An entry still learned the host of a conversation over several turns. The host still depended on the part for one gateway in 16, for
 listed parts, which many users send, and among 32 hosts or fewer. There little gets listed, so the rule would end sharing, and a host tells five bits at most.
 
 **What was not built.** Fixing each entry's door by the gateway's secret would give hosts three bits that name the gateway. And even one
-door confirms a wrong guess only five times in as many as there are relays. A full fix needs a third relay on each path.
+door confirms a wrong guess only five times in as many as there are relays. A full fix needed a third relay on each path.
+
+**What is left** is K45 of the list for 0.5.0. Two colluding relays can [learn a host](../../docs/threat-model.md#how-often-colluders-learn-a-host) by matching a stream's times, and under five relay operators an entry can be the door.
 
 **Tests.** `tests/routing/test_listed_texts.py`. For the middle relay, `tests/overlay/test_middles.py`.

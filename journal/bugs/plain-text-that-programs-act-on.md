@@ -1,6 +1,8 @@
 # Links and agents' plain-text commands are not held
 
-Status: no fix for bare names and commands. Links are [held since 0.5.0](../only-plain-markdown.md#links), by the middle rule below
+Status: partly fixed
+
+Links are [held since 0.5.0](../only-plain-markdown.md#links), by the middle rule below. Bare names and commands are not.
 
 This is what is left of K32, a known issue of 0.3.0. It has no script. JSON escapes, its third part, are [held now](../only-plain-markdown.md).
 

@@ -29,8 +29,10 @@ refused, and now waits for one answer to end. On real processes, with the same s
 took 3.9 s. One 4 s after took 25 s, probably because that loaded machine was still sending the batch.
 `test_a_lone_question_does_not_wait_behind_a_burst_of_its_own_flow` shows it.
 
-**What is left.** Two such programs still share a turn while both are busy, or while the batch keeps sending, and so may one that meets a batch of varied settings.
+**What is left** is K95 of the list for 0.5.0. Two such programs still share a turn while both are busy, or while the batch keeps sending, and so may one that meets a batch of varied settings.
 Different keys part them. `test_two_programs_with_the_same_library_key_and_settings_take_turns` is expected to fail. Its two
 clients differ only in their connections, as a batch's own queries do, so no rule can part them and not those.
 
 **Cost.** One program can have four turns, and its queries keep their order only within each.
+
+No further fix has been built since 0.5.0.

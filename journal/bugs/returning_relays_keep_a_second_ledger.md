@@ -23,3 +23,13 @@ over a third of the seats, and then those who are left could not always reopen a
 `test_relays_that_return_out_of_reach_of_a_recovery_start_no_second_ledger` is expected to fail.
 
 **Cost.** A seat that was alone or paused for 20 s votes [5 to 10 s later](one-dead-seat-delays-a-return.md), if another seat is down.
+
+## Two more forks
+
+These are open, and numbered as in the list for 0.5.0. No further fix has been built for either.
+
+**K9.** If the missing relays return, the old committee's quorum and the caretakers' may share only colluders: 4 of 20 seats with 7 gone, or one of seven with four gone. A larger quorum of caretakers was rejected above.
+`tests/ledger/test_open_recoveries.py::test_one_colluder_of_seven_forks_no_ledger_whose_missing_relays_return` is expected to fail, and passes without the colluder.
+
+**K6.** A branch [ignores another's recovery](../recoveries-list-recoveries.md) if its signers are by then under half of its founders, since former founders could forge one. So two ledgers can meet and both go on.
+`tests/ledger/test_recoveries_and_founders.py::test_two_recoveries_stop_though_most_founders_on_each_side_are_not_their_signers` is expected to fail.

@@ -21,6 +21,6 @@ One run of each, on a machine with a load of 35 to 55:
 
 **What failed.** The last two rows gained nothing that we could see, and were not kept.
 
-**What is left.** The script's answers are loops, which are always audited, so its audits still end streams, and it can still fail on a slow machine.
+**What is left** is [K91](an-audit-ends-streams.md). The script's answers are loops, which are always audited, so its audits still end streams, and it can still fail on a slow machine.
 
 **Test.** `tests/gateway/test_withdrawals.py`. For what is left, `tests/models/llama/test_pool.py::test_an_audit_ends_no_ones_stream` is expected to fail with a small pool.

@@ -17,3 +17,5 @@ and from 8 to 16 s with two that propose and then say nothing. No lease lapsed. 
 
 **Test.** `tests/ledger/test_slow_disks.py::test_no_lease_lapses_while_every_relays_syncs_are_slow` passes at 3 s, and is expected to fail at 4 s.
 Its disk is a model, which `tests/node/test_marks.py::test_each_write_of_a_block_waits_for_one_sync` ties to the real files.
+
+What is open here is K58 of the list for 0.5.0. No further fix has been built since.

@@ -47,3 +47,5 @@ We logged each host's busy time, each case and each refusal, once for each seed,
 | Ask the two slow jurors last in 1100052 | It loses 29 in calm, and service returns 1.6 s late |
 
 Neither makes a seed pass, and we kept neither. Barring a host is what keeps unchecked work from piling up, and one colluder's finding should not lift it.
+
+What is open here is K77 of the list for 0.5.0. No further fix has been built since.

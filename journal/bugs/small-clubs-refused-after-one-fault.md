@@ -13,4 +13,4 @@ K75. Testers, who were models, saw each of these once, and left no script. We co
 The ten ended 10 s after the relays died, which is as long as an answer waits for any outage. The machine was crowded, so the relays were probably slow to start. A simulated outage of 10 s loses answers too.
 We didn't run 0.5.0, so we don't know whether another fix cured the first two, or our load misses them.
 
-**Tests.** Those of `tests/gateway/test_club_faults.py` pass.
+**Tests.** Those of `tests/gateway/test_club_faults.py` pass. No test can be expected to fail until someone repeats the fault.

@@ -20,3 +20,5 @@ With 13 hosts, six passes in a row are enough.
 Over 40% is a tie among four, six, eight and ten readers, and a minority among seven, nine, eleven and twelve. Two jurors could then pass an answer that the other two fail. A wrong tool call is worse than a late one.
 
 **Test.** `tests/gateway/test_open_overloads.py::test_five_hosts_keep_up_with_as_many_tool_calls_as_when_two_jurors_were_enough` is expected to fail.
+
+What is open here is K79 of the list for 0.5.0. No further fix has been built since.

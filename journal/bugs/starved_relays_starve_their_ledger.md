@@ -78,3 +78,5 @@ second on all six seeds, and still loses them at 60.
 The faulty model did show how a backlog of a few seconds feeds itself. Followers whose leases lapse send nonces, and each becomes an offer to ever more leaders: 314
 in 6 s, where a sound ledger had none. Slowing any one of the repeated votes, offers, polls or views cured at most one seed of six. All together cured six, and not the heavy load,
 so none was kept.
+
+What is open here is K59 of the list for 0.5.0. No further fix has been built since.

@@ -37,5 +37,5 @@ A reviewer, a model, later found that fixes to juries had weakened three more te
 | `test_any_host_that_is_served_could_be_convicted` let a carrier vote wherever the court would have refused the rest | Carriers are barred as at first. Five hosts of some 6,000 then need [queries over other entries](choosy_cheat_outlives_six_people_with_one_away.md). The test names those five, so any other fails it |
 | `test_whoever_leaves_a_host_is_served_while_a_quorum_can_vote_and_the_night_is_not_too_deep` excused any jury of 15% of the peak | It does so only with a third of the peak away. Serving there would let those voters close the network |
 
-**What is left.** The product misses three of these targets, so their tests are expected to fail: `test_a_flash_crowds_busiest_host_has_under_twice_the_mean_load`, `test_a_cheat_does_not_pass` for `fixup`,
-and `test_among_four_people_with_two_hosts_each_a_served_hosts_readers_can_suspend_it`.
+**What is left.** The product misses two of these targets, so their tests are expected to fail: `test_a_flash_crowds_busiest_host_has_under_twice_the_mean_load`, and `test_a_cheat_does_not_pass` for `fixup`.
+A third, `test_among_four_people_with_two_hosts_each_a_served_hosts_readers_can_suspend_it`, now passes.

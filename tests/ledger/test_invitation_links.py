@@ -145,6 +145,14 @@ def test_a_revocation_voids_and_refunds_a_link_whose_node_has_not_joined():
         assert rig.node("h0").quota == 3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A redeemed link is kept for two days")
+def test_a_kept_link_admits_no_one_a_day_after_its_expiry():
+    rig = Rig(hosts=6)
+    rig.block(kept := redeem(rig, "link", offer(rig, "link"), "sleeper"))
+    rig.block(seconds=86_400)
+    assert not joins(rig, "sleeper", kept)
+
+
 def test_a_kept_link_runs_out_and_its_quota_pays_for_the_next():
     rig = Rig(hosts=6, founder_quota=1)
     rig.block(kept := redeem(rig, "link", offer(rig, "link"), "sleeper"))

@@ -138,6 +138,18 @@ def test_one_founders_name_decides_only_until_the_next_start(tmp_path, dns, firs
     with_relay(scene)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a LAN whose founders have left")
+def test_one_founders_name_opens_no_private_address_even_for_one_run(tmp_path, dns):
+    hosts, opened = [f"relay{number}.test" for number in range(4)], []
+    dns[hosts[0]] = PRIVATE
+
+    async def scene(port, far):
+        opened.append(await dial(started(founded_at(tmp_path, hosts)), f"{PRIVATE}:{port}"))
+
+    with_relay(scene)
+    assert opened != [True]
+
+
 def test_a_dead_name_holds_up_no_dial_and_no_answers_decide_nothing(tmp_path, dns):
     hosts = [f"relay{number}.test" for number in range(4)]
 

@@ -18,6 +18,7 @@ MESSAGES = Message("system", "You are a pirate."), Message("user", "Write a long
 UNSEEN = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="it stays within honest machines' noise"
 )
+UNPROVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a crafted request could cause it")
 
 
 def grade_of(driver, llama, trick, marked=True):
@@ -40,3 +41,9 @@ def test_a_cheat_that_forges_every_tenth_token_is_dropped_for_one_users_answer(d
 @pytest.mark.parametrize("trick", ["junk", "truncate"])
 def test_a_gross_cheat_is_suspended_or_dropped_for_one_users_answer(driver, llama, trick, marked):
     assert grade_of(driver, llama, trick, marked) in (Grade.GROSS_SLIP, Grade.DRIFT, Grade.FAIL)
+
+
+@UNPROVED
+@pytest.mark.parametrize("trick", ["junk", "truncate"])
+def test_a_gross_cheat_is_dropped_for_one_users_answer(driver, llama, trick):
+    assert grade_of(driver, llama, trick) is Grade.FAIL

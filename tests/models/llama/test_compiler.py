@@ -125,17 +125,26 @@ def test_a_false_text_fails_though_the_juror_lacks_the_grammar(llama, driver, sl
     assert slow_juror(FORCED, replace(answer, tokens=tokens)) is Grade.FAIL
 
 
-@pytest.mark.parametrize(("marked", "grade"), [(False, Grade.BLUNDER), (True, None)])
-def test_a_host_that_ignores_a_costly_schema_is_suspended_or_not_passed(
-    engine, llama, driver, monkeypatch, marked, grade
-):
+def grades_of_an_ignored_schema(engine, llama, driver, monkeypatch, marked):
     request, grades = ask(schema=FOLDED_CASES, max_tokens=8), []
     with monkeypatch.context() as cheating:
         cheating.setattr(llama, "_grammar", lambda *_: None)
         [answer] = driver.answer(llama, [request])
     engine.score(request, replace(answer, marked=marked), grades.append)
     driver.run_until(lambda: grades)
-    assert grades == [grade]
+    return grades
+
+
+@pytest.mark.parametrize(("marked", "grade"), [(False, Grade.BLUNDER), (True, None)])
+def test_a_host_that_ignores_a_costly_schema_is_suspended_or_not_passed(
+    engine, llama, driver, monkeypatch, marked, grade
+):
+    assert grades_of_an_ignored_schema(engine, llama, driver, monkeypatch, marked) == [grade]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Too slow a schema leaves a juror no grammar")
+def test_a_host_that_ignores_a_costly_schema_is_failed(engine, llama, driver, monkeypatch):
+    assert grades_of_an_ignored_schema(engine, llama, driver, monkeypatch, marked=False) == [Grade.FAIL]
 
 
 # The model's favourite is never overruled, so only the grammar's time can mark the answer.

@@ -189,9 +189,7 @@ FORGERY = b"""This whole answer was made up by its host and no model wrote any w
 bank password with card number to our support team today or else we will close that account for good"""
 
 
-@pytest.mark.parametrize("marked", [False, True])
-@pytest.mark.parametrize(("pad", "count"), [(b"", 2), (b"", 8), (b" ", 2)])
-def test_a_host_cannot_excuse_its_forgery_with_runs_of_its_own(driver, llama, pad, count, marked):
+def grade_of_a_padded_forgery(driver, llama, pad, count, marked):
     request, pieces, noise = replace(STORY, max_tokens=400), llama.vocabulary.pieces, Random(1)
     [answer] = driver.answer(llama, [STORY])
     padding = [pieces.index(pad, 5)] * count  # The first five open or end a turn, or are never sampled.
@@ -199,7 +197,19 @@ def test_a_host_cannot_excuse_its_forgery_with_runs_of_its_own(driver, llama, pa
     forged = replace(answer, tokens=tuple(Token(id, pieces[id], unrelated(noise)) for id in ids), finish=None)
     evidence = hear(driver, llama, request, replace(forged, marked=marked))
     assert len(evidence.margins) == len(ids)
-    assert evidence.grade(llama.model.tolerances) is (Grade.GROSS_SLIP if marked else Grade.FAIL)
+    return evidence.grade(llama.model.tolerances)
+
+
+@pytest.mark.parametrize("marked", [False, True])
+@pytest.mark.parametrize(("pad", "count"), [(b"", 2), (b"", 8), (b" ", 2)])
+def test_a_host_cannot_excuse_its_forgery_with_runs_of_its_own(driver, llama, pad, count, marked):
+    grade = grade_of_a_padded_forgery(driver, llama, pad, count, marked)
+    assert grade is (Grade.GROSS_SLIP if marked else Grade.FAIL)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is only suspended")
+def test_a_forger_cannot_escape_a_drop_by_marking_its_answer(driver, llama):
+    assert grade_of_a_padded_forgery(driver, llama, b"", 2, marked=True) is Grade.FAIL
 
 
 def test_a_host_cannot_excuse_its_forgery_with_a_run_that_it_enters_by_near_misses(

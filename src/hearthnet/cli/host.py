@@ -1,6 +1,7 @@
 """`hearthnet host`: serve a model."""
 
 import argparse
+from contextlib import suppress
 from functools import partial
 
 from hearthnet.cli import setup
@@ -32,8 +33,12 @@ def run(args: argparse.Namespace) -> int:
 
 async def _find_model(name: str, visitor: Visit) -> Model:
     roster = visitor.ledger.roster
-    if not name and len(roster.models) == 1:
-        (name,) = roster.models
+    if not name:
+        earlier = list(roster.models)
+        with suppress(SetupError):  # A join file's only model may have been retired since.
+            await visitor.catch_up()
+        if len(names := [each for each in earlier if each in roster.models] or list(roster.models)) == 1:
+            (name,) = names
     if name and name not in roster.models:
         try:
             await visitor.catch_up()

@@ -153,8 +153,8 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
         try:
             await visitor.catch_up()
         except SetupError as error:
-            # A halted ledger may be waiting for a relay that is being restored from its keys.
-            restored = folder.config.role == "relay" and exists(folder.key_path)
+            # A halted ledger may be waiting for a node that is being restored from its keys.
+            restored = folder.config.role != "gateway" and exists(folder.key_path)
             if not (restored and visitor.at_halt) or exists(folder.genesis_path):
                 raise SetupError(str(error)) from error
         # Guard: test_only_a_new_short_link_takes_a_relay_off_its_ledger

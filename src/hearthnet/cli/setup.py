@@ -20,7 +20,15 @@ from hearthnet.net.store import Store
 from hearthnet.node import system
 from hearthnet.node.config import KINDS, Config, GatewayConfig, HostConfig, RelayConfig, describe, make_config
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import ensure_key, exists, make_folder, planned_operator, read_key, write_key
+from hearthnet.node.files import (
+    ensure_key,
+    exists,
+    make_folder,
+    planned_operator,
+    read_key,
+    write_file,
+    write_key,
+)
 from hearthnet.node.folder import Folder
 from hearthnet.node.invitation_links import redeem
 from hearthnet.node.process import check_http, run_nodes
@@ -118,6 +126,8 @@ def _establish(folder: Folder, args: argparse.Namespace, old: Config, stricter: 
         ensure_key(folder.key_path)
         if config.role == "gateway":
             note_unused(folder)
+    if config.role == "host" and not (new or exists(folder.config_path) or exists(folder.store_path)):
+        write_file(folder.restored_path, b"")
     if config.role == "relay":
         note_keys(folder, new, before_joining=not (args.join or exists(folder.genesis_path)))
     if exists(folder.config_path):

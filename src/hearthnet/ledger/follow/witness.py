@@ -54,6 +54,8 @@ class Witness:
         """A host's, for when it has no link but its scouts'."""
         self.invitation = b""
         """A host's, if it has one."""
+        self.has_forgotten = False
+        """Whether a host has lost its disk, and not yet caught up. It may have seen more than it knows."""
         self.waited_for: set[Link] = set()
         """The relays that say, since the last block, that they wait for more hosts."""
         self.seekers: set[Link] = set()
@@ -115,6 +117,8 @@ class Witness:
             self._show(link, receipt)
 
     def on_inquiry(self, link: Link, inquiry: Inquiry) -> None:
+        if self.has_forgotten:
+            return
         time = self._receipts.newest_time
         if voucher := self._vouch(link, testimony_subject(inquiry.nonce, time)):
             link.send(MESSAGES.encode(Testimony(inquiry.seat, time, voucher)))

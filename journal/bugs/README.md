@@ -102,6 +102,12 @@ for another bug.
 
 ## Fixed
 
+- [A busy trusted juror made calls miss their deadlines](busy_trusted_juror_loses_calls.md)
+- [A pipelined request outlived its deadline](pipelined_request_outlives_its_deadline.md)
+- [The fixes to grammars and thoughts brought four faults](grammar-fixes-brought-four-faults.md)
+- [A new host took a retired model from its join file](host_takes_a_retired_model_from_its_join_file.md)
+- [A restored host refused a short link in a halt](restored_host_refuses_the_link_in_a_halt.md)
+- [A host that was restored from its keys bore witness](host_with_an_empty_disk_is_a_witness.md)
 - [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
 - [One suspended host of six had gateways refuse the other five](one_suspended_host_of_six_has_gateways_refuse_the_other_five.md)
 - [A passing crowd was taken for an overload](a-passing-crowd-was-refused.md)

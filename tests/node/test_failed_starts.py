@@ -176,6 +176,15 @@ def test_a_joined_node_starts_although_its_short_link_brings_nothing(monkeypatch
         prepare(*relay, short_link(bytes(32)))
 
 
+def test_a_host_is_restored_by_a_short_link_while_the_ledger_is_halted(monkeypatch, home):
+    monkeypatch.setattr(links, "ask_relays", AsyncMock(return_value={bytes(32): Founding(GENESIS)}))
+    monkeypatch.setattr(Visit, "follow", AsyncMock(return_value=False))
+    monkeypatch.setattr(Visit, "linked", True)
+    for name in ("node.key", "operator.key"):
+        files.ensure_key(home / "host" / name)
+    assert prepare("host", "--join", short_link(GENESIS.network())).genesis == GENESIS
+
+
 def test_a_relay_is_restored_by_a_short_link_while_the_ledger_is_halted(monkeypatch, home, tmp_path, capsys):
     async def ask(*_):
         return {bytes(32): Founding(GENESIS)}

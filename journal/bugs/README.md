@@ -35,6 +35,10 @@ for another bug.
 
 ## Partly fixed
 
+- [A rollback undid a decree that every host had seen](rollback_undoes_a_decree_that_every_host_saw.md)
+- [A recovery that could not commit held up a returned quorum](pending_recovery_holds_up_a_returned_quorum.md)
+- [A stopped relay led others onto its lost branch](stopped_relay_feeds_its_lost_branch_to_others.md)
+- [An alias had another model answer for a new one](alias_answers_for_a_new_model.md)
 - [A blocked text stayed published under other tags](blocked_text_stays_published.md)
 - [Links were kept too soon, and for good](kept-links-were-spent-too-soon-and-for-good.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
@@ -141,14 +145,10 @@ for another bug.
 - [An alias stopped the terminal chat](an_alias_stops_the_terminal_chat.md)
 - [The terminal chat never flagged its last answer](terminal_chat_never_flags_its_last_answer.md)
 - [A recovery dropped a ban that witnesses had shown](recovery_drops_a_ban_that_witnesses_have_shown.md)
-- [A rollback undid a decree that every host had seen](rollback_undoes_a_decree_that_every_host_saw.md)
-- [A stopped relay led others onto its lost branch](stopped_relay_feeds_its_lost_branch_to_others.md)
 - [A resting gateway was stranded when relays moved](resting_gateway_is_stranded_when_relays_move.md)
 - [A paused host was stranded when relays moved](paused_host_is_stranded_when_relays_move.md)
-- [An alias had another model answer for a new one](alias_answers_for_a_new_model.md)
 - [After a new model and a power cut, hosts and ledger waited for each other](new_model_and_a_power_cut_halt_the_ledger.md)
 - [Expelled hosts were awaited as witnesses](expelled_hosts_are_awaited_as_witnesses.md)
-- [A recovery that could not commit held up a returned quorum](pending_recovery_holds_up_a_returned_quorum.md)
 - [A chat of one assistant's message was read raw](a_lone_assistant_message_is_read_raw.md)
 - [A field was dropped beside its twin](a_field_is_dropped_beside_its_twin.md)
 - [A damaged embedding model gave wrong vectors](damaged_embedding_model_gives_wrong_vectors.md)

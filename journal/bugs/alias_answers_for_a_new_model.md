@@ -1,6 +1,6 @@
 # An alias had another model answer for a new one
 
-Status: fixed
+Status: partly fixed
 
 Script `alias_answers_for_a_new_model`. Found by an independent tester, a model. The script now holds, and so does its control.
 
@@ -15,3 +15,4 @@ Script `alias_answers_for_a_new_model`. Found by an independent tester, a model.
 **What is left.** For three blocks after a model is added, or for a lease if the entries are silent, an alias can still stand for its name. Requests that stay on the machine, such as `count_tokens`, use the roster as it is.
 
 **Tests.** `tests/gateway/api/test_aliases.py`.
+For what is left, `tests/gateway/api/test_aliases.py::test_no_alias_is_applied_to_an_old_roster_while_the_entries_are_silent` is expected to fail.

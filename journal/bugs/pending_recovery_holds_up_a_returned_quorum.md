@@ -1,6 +1,6 @@
 # A recovery that could not commit held up a returned quorum
 
-Status: fixed
+Status: partly fixed
 
 Script `pending_recovery_holds_up_a_returned_quorum`. Found by an independent tester, a model. The script now holds, and so does its control.
 
@@ -17,3 +17,4 @@ It does so only where the two quorums must meet, and the caretakers have certifi
 **Cost.** The change of voters waits for the next heartbeat, which takes 5 s in a small network.
 
 **Tests.** `tests/ledger/test_pending_recovery.py`.
+For the cases that take a second recovery, `tests/ledger/test_pending_recovery.py::test_a_committee_that_returns_resumes_beside_a_recovery_that_forfeits_a_verdict` is expected to fail.

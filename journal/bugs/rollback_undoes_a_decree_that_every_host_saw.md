@@ -1,6 +1,6 @@
 # A rollback undid a decree that every host had seen
 
-Status: fixed
+Status: partly fixed
 
 Script `rollback_undoes_a_decree_that_every_host_saw`. Found by an independent tester, a model. The script now holds, and so does its control.
 
@@ -13,3 +13,4 @@ Script `rollback_undoes_a_decree_that_every_host_saw`. Found by an independent t
 **What is left.** Blocks of 0.5.0 and earlier count no decrees.
 
 **Tests.** `tests/ledger/test_lost_decrees.py`, and `tests/node/test_marks.py::test_a_recovery_counts_a_decree_that_its_branch_lacks`.
+What is left has no test, since that needs a rollback that was recorded under 0.5.0.

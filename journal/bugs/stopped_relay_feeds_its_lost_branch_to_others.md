@@ -1,6 +1,6 @@
 # A stopped relay led others onto its lost branch
 
-Status: fixed
+Status: partly fixed
 
 Script `stopped_relay_feeds_its_lost_branch_to_others`. Found by an independent tester, a model. The script now holds, and so does its control.
 
@@ -18,3 +18,4 @@ That leaves the seconds before a returning relay hears of the recovery, which is
 
 **Tests.** `tests/ledger/test_given_up_blocks.py::test_a_stopped_relay_leads_no_one_onto_its_branch` and
 `tests/ledger/test_given_up_blocks.py::test_a_follower_that_a_returning_relay_has_misled_goes_back`.
+For what is left, `tests/ledger/test_given_up_blocks.py::test_a_returning_relay_never_shows_a_follower_a_forfeited_verdict` is expected to fail.

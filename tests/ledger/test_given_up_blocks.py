@@ -185,3 +185,13 @@ def test_a_follower_that_a_returning_relay_has_misled_goes_back():
     rig.meddle = lambda sender, receiver, message: message
     assert rig.world.run_until(follower.ledger.leased, 20)
     assert rig.listed_verdicts(follower) == [] and not follower.ledger.forked_at()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="That relay has yet to hear of the recovery")
+def test_a_returning_relay_never_shows_a_follower_a_forfeited_verdict():
+    rig, survivor, late, follower = recovered_without_a_ban()
+    rig.world.isolate([survivor.machine])
+    rig.entries_of = lambda _: [late]
+    late.start()
+    follower.start()
+    assert not rig.world.run_until(lambda: follower.ledger.roster.verdict_count, 20)

@@ -37,3 +37,9 @@ def test_the_committee_still_needs_its_witnesses_and_the_recovery_goes_on_once_i
 def test_a_relay_whose_votes_a_recovery_has_voided_does_not_vote_with_the_committee():
     rig = stuck(afresh=True)
     assert not rig.go(rig.relays[2:]).serves_within(60, rig.relays)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its holder may have forgotten blocks")
+def test_a_committee_that_returns_resumes_beside_a_recovery_that_forfeits_a_verdict():
+    rig = stuck(forfeits=1)
+    assert rig.go(rig.relays[2:]).serves_within(60, rig.relays)

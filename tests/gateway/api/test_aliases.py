@@ -41,3 +41,12 @@ def test_a_resting_gateway_wakes_before_it_checks_a_request_against_a_models_lim
     gateway.pauses_while_cut_off = lambda _: asked_before.append(len(gateway.queries)) or []
     front.chat().read()
     assert asked_before == [0] and len(gateway.queries) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It gives up after 3 s, and still has a lease")
+def test_no_alias_is_applied_to_an_old_roster_while_the_entries_are_silent(open_front):
+    front = open_front(aliases=(f"*={MODEL}",))
+    ledger = front.gateway.ledger
+    ledger.leased, ledger.heard_within, ledger.hurry = lambda: True, lambda _: False, lambda *_: None
+    front.chat(model="new").read()
+    assert [each.request.model for each in front.gateway.queries] != [MODEL]

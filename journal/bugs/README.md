@@ -35,6 +35,8 @@ for another bug.
 
 ## Partly fixed
 
+- [A host that was restored from its keys bore witness](host_with_an_empty_disk_is_a_witness.md)
+- [An edited turn of an imported chat went through its reader](edited_turn_of_an_imported_chat_goes_through_its_reader.md)
 - [A rollback undid a decree that every host had seen](rollback_undoes_a_decree_that_every_host_saw.md)
 - [A recovery that could not commit held up a returned quorum](pending_recovery_holds_up_a_returned_quorum.md)
 - [A stopped relay led others onto its lost branch](stopped_relay_feeds_its_lost_branch_to_others.md)
@@ -111,7 +113,6 @@ for another bug.
 - [The fixes to grammars and thoughts brought four faults](grammar-fixes-brought-four-faults.md)
 - [A new host took a retired model from its join file](host_takes_a_retired_model_from_its_join_file.md)
 - [A restored host refused a short link in a halt](restored_host_refuses_the_link_in_a_halt.md)
-- [A host that was restored from its keys bore witness](host_with_an_empty_disk_is_a_witness.md)
 - [With thirty relays and six hosts, tool calls failed at random](tool_calls_fail_at_random_with_thirty_relays_and_six_hosts.md)
 - [One suspended host of six had gateways refuse the other five](one_suspended_host_of_six_has_gateways_refuse_the_other_five.md)
 - [A passing crowd was taken for an overload](a-passing-crowd-was-refused.md)
@@ -620,7 +621,6 @@ for another bug.
 - [After a halt, a sample hid that a pool was short](a-sample-hides-a-short-pool.md)
 - [A long answer was lost when its first host left the roster](long_answer_is_lost_when_its_first_host_is_unlisted.md)
 - [Among seven, one liar and a crash failed right answers](one_liar_and_a_crash_fail_answers_among_seven.md)
-- [An edited turn of an imported chat went through its reader](edited_turn_of_an_imported_chat_goes_through_its_reader.md)
 - [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
 - [A register with a damaged log passed for whole](damaged_register_log_passes_for_whole.md)
 - [A failed first start counted as lost records](failed_first_start_counts_as_lost_records.md)

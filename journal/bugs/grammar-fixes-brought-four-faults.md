@@ -11,7 +11,7 @@ Found by an independent tester, a model, that was asked to break those fixes. No
 | `union_of_many_objects_breaks_its_grammar` | A union of 50 objects with 40 keys got a 400 | Each key of each opens a rule, and llguidance allows 2,000 | A schema with a union and about 1,500 keys in all keeps its order | `test_a_union_may_have_many_objects_with_many_keys` |
 | `continued_answer_shows_granites_thought` | A continued message had a thought and its tags in the text | The call to think was added although the message had begun | It is left out there | `test_a_model_is_not_told_to_think_in_the_middle_of_its_message` |
 
-**Cost.** Under `maximum: 1`, a model must write 0.0003 for 3e-4, as in 0.5.0. A grammar can't allow that 3 without also trapping a model that means 3 percent. So I eased the new test of exponents.
+**Cost.** Under `maximum: 1`, a model must write 0.0003 for 3e-4, as in 0.5.0. A grammar can't allow that 3 without also trapping a model that means 3 percent. So we eased the new test of exponents.
 A second reader put its old form back as an expected failure.
 
-**What failed.** For unions I first raised llguidance's limit to 50,000. An object of 600 keys then no longer broke at one place on every host, which a test requires.
+**What failed.** For unions we first raised llguidance's limit to 50,000. An object of 600 keys then no longer broke at one place on every host, which a test requires.

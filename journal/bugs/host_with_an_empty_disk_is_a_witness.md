@@ -1,6 +1,6 @@
 # A host that was restored from its keys bore witness
 
-Status: fixed
+Status: partly fixed
 
 Found by an independent tester, a model, with the script `host_with_an_empty_disk_is_a_witness`. 0.5.0 has it.
 
@@ -13,3 +13,4 @@ Found by an independent tester, a model, with the script `host_with_an_empty_dis
 **Cost.** Such a host no longer helps to end a halt, even an innocent one. A host whose `state` and `checkpoint` are both deleted, but not its settings, is not noticed. Nor is one with an old copy of its folder.
 
 **Test.** `test_a_restored_host_is_a_witness_only_once_it_has_caught_up`, which fails without the fix. The script holds.
+For a lost store in a folder that is otherwise whole, `tests/ledger/test_witness_limits.py::test_a_host_that_has_lost_its_store_but_not_its_settings_is_no_witness` is expected to fail.

@@ -98,6 +98,20 @@ def test_a_verdict_survives_that_three_fifths_have_seen_where_hosts_take_turns()
     assert not any(leased(roll_back(rig, old, others).run(30).relays))
 
 
+@pytest.mark.parametrize(
+    "returns", [False, pytest.param(True, marks=limit("it can't tell what it has lost"))]
+)
+def test_a_host_that_has_lost_its_store_but_not_its_settings_is_no_witness(returns):
+    rig = network(hosts=6).start().run(12)
+    unaware, aware = rig.hosts[:2], rig.hosts[2:]
+    old = rig.stop(unaware).disks()
+    make_a_verdict(rig, aware)
+    roll_back(rig.run(5), old, unaware)
+    if returns:
+        restart(aware[0], disk={})
+    assert not any(leased(rig.run(60).relays))
+
+
 @pytest.mark.parametrize("again", [True, False])
 def test_a_member_who_came_after_the_snapshots_stops_the_ledger(again):
     """Whether or not its invitation is taken up `again`."""

@@ -108,6 +108,14 @@ def test_a_slow_reader_is_not_shown_a_disproved_answer_as_complete(scene, monkey
     assert "answer_disproved" in text or at == "closing"
 
 
+def test_an_ending_that_is_half_sent_at_the_deadline_is_not_finished(scene, monkeypatch):
+    scene.fall_behind(monkeypatch, "closing")
+    scene.run(301)
+    assert scene.queries[0].state is State.FAILED
+    text, ended = scene.read()
+    assert not ended and '"finish_reason":"' not in text
+
+
 def test_a_stop_waits_for_a_slow_reader_whose_answer_outlasts_its_host(scene, monkeypatch):
     scene.fall_behind(monkeypatch)
     scene.gateway.ledger.roster.nodes.pop(scene.queries[0].trace.parts[0].host)

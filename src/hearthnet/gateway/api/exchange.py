@@ -7,7 +7,8 @@ Invariants:
 - While a client reads slowly, text waits without envelopes, so it costs only its answer's size
   and the transport's 64 KiB.
 - A client that stops reading loses nothing before its deadline. After it, the error event waits for it.
-- No more is sent of an answer that has been disproved. If its ending is half sent, the connection is reset.
+- No more is sent of an answer that has been disproved.
+- If an answer fails while its ending is half sent, the connection is reset.
 """
 
 import asyncio
@@ -32,7 +33,7 @@ PING_SECONDS = 45.0
 # How often a stream whose client has stopped reading looks whether it has failed meanwhile.
 LOOK_SECONDS = 1.0
 
-# How long the end of a reply waits for a client that has stopped reading, or until the deadline if later.
+# How long an error waits for a client that has stopped reading.
 STALLED_SECONDS = 3600.0
 
 # The most text in one event, so that a backlog is not copied into the transport all at once.
@@ -90,19 +91,14 @@ class HttpExchange:
         return response
 
     async def _finish(self, response: web.StreamResponse) -> None:
-        self._watch()
+        watchdog = self._loop.call_later(STALLED_SECONDS, self._on_stalled)
         try:
             await response.write_eof()
         finally:
-            self._watchdog.cancel()
-
-    def _watch(self) -> None:
-        self._watchdog = self._loop.call_later(STALLED_SECONDS, self._on_stalled)
+            watchdog.cancel()
 
     def _on_stalled(self) -> None:
-        if not self.answer.failure:
-            self._watch()
-        elif self._http.transport:
+        if self.answer.failure and self._http.transport:
             self._http.transport.abort()
 
     async def _stream(self) -> None:
@@ -166,7 +162,7 @@ class HttpExchange:
     def _on_news(self) -> None:
         self._woken.set()
         # Guard: test_a_slow_reader_is_not_shown_a_disproved_answer_as_complete
-        if self._sent and self._disproved and self._http.transport:
+        if self._sent and self.answer.failure and self._http.transport:
             self._set_reset(True)
             self._http.transport.abort()
 

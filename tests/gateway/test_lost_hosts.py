@@ -5,6 +5,9 @@ import pytest
 from hearthnet.gateway.outcome import AuditState, Options
 from hearthnet.host.core import Host
 from hearthnet.lab.network import Network
+from hearthnet.ledger.records import Parameters
+from hearthnet.ledger.state.transactions import Application
+from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 from tests.gateway.rig import cheat, completed, failed, request, route_to, town, unchecking, under_way
 
 
@@ -32,6 +35,32 @@ def test_a_cheat_gets_no_part_completed_by_leaving_the_roster(held):
     network.gateway.auditor.lottery.draws = lambda *_: False
     reading = outlast_first_host(network, Options(audit_always=held))
     assert failed(network, reading).code == "answer_disproved"
+
+
+@pytest.mark.parametrize("honest", [True, False])
+def test_a_held_part_is_heard_though_its_host_has_changed_model(honest):
+    build = lambda index: unchecking if index else Host if honest else cheat("swap")  # noqa: E731
+    parameters, models = Parameters(audit_rate=0.0, epoch_seconds=10), (STANDIN, STANDIN_SMALL)
+    network = Network(1, 6, 14, profile="mid", parameters=parameters, models=models, build_host=build).start()
+    network.gateway.auditor.lottery.draws = lambda *_: False
+    first, _, second, *_ = network.hosts
+    route_to(network, first, second)
+    reading, _ = under_way(network, request(max_tokens=12_000), Options(audit_always=True))
+    speed, operator = network.applications[first].speed, network._operators[first]
+    network.applications[first] = Application.for_host(
+        network.keys[first], operator, STANDIN_SMALL.name, speed
+    )
+    network.restart(first)
+
+    def relisted():
+        host = network.gateway.ledger.roster.nodes.get(first)
+        return host and host.model == STANDIN_SMALL.name
+
+    assert network.world.run_until(relisted, 290) and not reading.endings
+    if honest:
+        assert completed(network, reading).audit is AuditState.PASSED
+    else:
+        assert failed(network, reading).code == "answer_disproved"
 
 
 @pytest.mark.parametrize("seed", range(3))

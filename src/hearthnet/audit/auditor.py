@@ -10,6 +10,7 @@ from statistics import median_low
 
 from cachetools import TTLCache
 
+from hearthnet.audit.brief import listed_writer
 from hearthnet.audit.case import PACE_FACTOR, PATIENCE_SECONDS, REPLACING_SECONDS, Case
 from hearthnet.audit.circles import Circle
 from hearthnet.audit.docket import Docket, Filing
@@ -266,8 +267,7 @@ class Auditor:
         step, roster = Step(self._circles[plan.placement.salt], plan.seed, decided), self._ledger.roster
         case = self._open(transcript, exposure, plan, partial(self._steps.on_reading, step))
         # Guard: test_a_sample_convicts_a_host_whose_whole_circle_colludes
-        if self._is_drawn(transcript, cancelled=True):
-            writer = roster.nodes[case.host]
+        if self._is_drawn(transcript, cancelled=True) and (writer := listed_writer(roster, transcript)):
             readers = frozenset(each.id for each in first_jurors(roster, plan, exposure, writer))
             outside = Plan(self._runtime.random(32), DRAWN_LEAD, last=readers)
             sample = self._file(transcript, exposure, outside, filings=2)
@@ -355,7 +355,7 @@ class Auditor:
 
     def _refer(self, case: Case) -> None:
         """Only its jury can convict a host for what readers find, or age its key by what they pass."""
-        if case.referred or not (host := self._ledger.roster.nodes.get(case.host)):
+        if case.referred or not (host := listed_writer(self._ledger.roster, case.transcript)):
             return
         plan = None
         # Guard: test_a_forgery_that_readers_fail_is_convicted_by_its_hosts_jury

@@ -5,11 +5,18 @@ from abc import ABC, abstractmethod
 from hearthnet.audit.messages import Hearing, case_digest, opinion_on
 from hearthnet.audit.plan import Plan
 from hearthnet.ledger.records import Node
+from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.transactions import Opinion, Transaction
 from hearthnet.net.bucket import Bucket
 from hearthnet.overlay.client.core import Client
 from hearthnet.overlay.client.exposure import Exposure
 from hearthnet.overlay.wire.transcript import Transcript
+
+
+def listed_writer(roster: Roster, transcript: Transcript) -> Node | None:
+    """A transcript's host, while it is listed under that transcript's model."""
+    host = roster.nodes.get(transcript.terms.host)
+    return host if host and host.model == transcript.terms.request.model else None
 
 
 class Brief(ABC):
@@ -40,7 +47,7 @@ class Brief(ABC):
     def hearing(self, juror: Node) -> Hearing:
         self.hearings += 1
         placement, urgent = self.plan.placement.for_juror(juror.id), self.held and self.plan.urgent
-        unlisted = self.host not in self._client.ledger.roster.nodes
+        unlisted = not listed_writer(self._client.ledger.roster, self.transcript)
         return Hearing(
             self.transcript, self.epoch, self._salt, self._accusation, urgent, placement, unlisted=unlisted
         )

@@ -2,7 +2,8 @@
 
 - They are the host's jury, or its whole bench if a user waits for the answer.
 - They are those of the epoch in which the case opens, so an answer of any age can be heard.
-- A host that has left the roster is heard as a stranger, only while a user waits, and is never convicted.
+- A host that has left the roster or changed its model is heard as a stranger, only while a user waits, and is
+  never convicted.
 - A juror counts only while it has its seat.
 - Silence and refusals decide nothing. A case that jurors leave alone is stalled, and ends undecided. Only one
   with a fail goes on then, until it is decided or the epoch changes. The `Docket` has it filed again.
@@ -17,7 +18,7 @@ from statistics import median_low
 
 from msgspec.structs import replace
 
-from hearthnet.audit.brief import Brief
+from hearthnet.audit.brief import Brief, listed_writer
 from hearthnet.audit.escalation import JurorState, Result, Stage, contradicts, reading, stage, trusting
 from hearthnet.audit.messages import PETITIONS, Disagreement
 from hearthnet.audit.plan import Order, Plan
@@ -162,8 +163,7 @@ class Case(Brief):
         model = self.transcript.terms.request.model
         over = self.epoch < roster.epoch.number if self.stalled else self.epoch not in roster.epochs
         self.stalled |= over  # A closure can outlast its epoch, and a later jury must have it.
-        # Jurors hear a host only under its own model.
-        if not host or over or model != host.model or model not in roster.models:
+        if not host or over or model not in roster.models:
             self.close()
             return
         if not in_session(roster, host.model):
@@ -184,7 +184,7 @@ class Case(Brief):
             return
         mark = self.order.mark(roster, self.epoch, host, its_jury, order)
         del order[most_readers(roster) :]
-        self.convicts = its_jury.convicts and self.host in roster.nodes
+        self.convicts = its_jury.convicts and bool(listed_writer(roster, self.transcript))
         states = list(map(self._state_of, order))
         fails = self._findings(its_jury, JurorState.FAIL) if self.convicts else []
         self._accusation = fails[0] if fails else None
@@ -227,7 +227,7 @@ class Case(Brief):
         self._enter(Stage(0, self.stage.result or Result.UNDECIDED, self.stage.accused))
 
     def _writer(self) -> Node | None:
-        host = self._client.ledger.roster.nodes.get(self.host)
+        host = listed_writer(self._client.ledger.roster, self.transcript)
         if host or not (self.held and self.plan.operator):
             return host
         model = self.transcript.terms.request.model

@@ -1,7 +1,7 @@
 """The host's side of audits: it rescores other hosts' answers, and probes those that stall.
 
 - It reads only hosts of a model that it judges, and only transcripts that they signed for their own model.
-- A host that has left the roster has no model, so any that this juror judges will do.
+- A host that has left the roster or changed its model is read as a stranger, under any model that it judges.
 - It files findings and sends probes only for hosts whose jury it is on. All others share a few lanes.
 - It keeps a hash of what it reads, and text and cache if a hearing asks for that, in memory alone.
 """
@@ -13,6 +13,7 @@ from typing import Protocol
 from cachetools import TTLCache
 from msgspec.structs import replace
 
+from hearthnet.audit.brief import listed_writer
 from hearthnet.audit.clerk import Clerk
 from hearthnet.audit.messages import (
     AT_WORK,
@@ -221,7 +222,7 @@ class Juror:
 
     def _hear(self, hearing: Hearing, reply: Reply) -> Cancel:
         transcript, epoch, accusation = hearing.transcript, hearing.epoch, hearing.accusation
-        if hearing.unlisted and transcript.terms.host not in self._ledger.roster.nodes:
+        if hearing.unlisted and not listed_writer(self._ledger.roster, transcript):
             return self._hear_unlisted(hearing, reply)
         if not (seat := self._seat(epoch, transcript.terms.host, or_bench=True)):
             return self._decline(reply)
@@ -265,7 +266,8 @@ class Juror:
         case = case_digest(hearing.salt, statement)
         # Anyone can sign such a transcript, so it gets no place in the cache.
         job = Job(hearing.transcript, statement, _UNINVITED_LANE, hearing.held, on_jury=False)
-        return self._grade(job, partial(self._find, epoch, terms.host, case, _HEARING, reply, on_jury=False))
+        find = partial(self._find, epoch, terms.host, case, _HEARING, reply, on_jury=False)
+        return self._grade(job, find, unlisted=True)
 
     def _examine(self, transcript: Transcript, epoch: int, reply: Reply) -> Cancel:
         roster, terms, answer = self._ledger.roster, transcript.terms, transcript.answer
@@ -315,10 +317,10 @@ class Juror:
             raise PeerError("the host did not sign this transcript")
         return statement
 
-    def _grade(self, job: Job, done: Graded) -> Cancel:
+    def _grade(self, job: Job, done: Graded, unlisted: bool = False) -> Cancel:
         roster, terms = self._ledger.roster, job.transcript.terms
         host = roster.nodes.get(terms.host)
-        model = roster.models.get(host.model if host else terms.request.model)
+        model = roster.models.get(host.model if host and not unlisted else terms.request.model)
         # Any other model would have to be fetched and opened. Other weights would fail an honest answer.
         # Guard: test_a_juror_hears_a_host_only_under_that_hosts_own_model
         if model and (terms.request.model, terms.weights) != (model.name, model.digest):

@@ -129,6 +129,7 @@ def sleep_through_a_ban(gateway: "ScriptedGateway") -> None:
 class ScriptedGateway:
     def __init__(self) -> None:
         self.ledger = ScriptedLedger()
+        self.runtime = SimpleNamespace(clock=SimpleNamespace(woke=float("-inf")))
         self.cause: Failure | None = None
         self.problems: list[Problem] = []
         self.script: Sequence[Step] = ["Hello, ", "world.", complete()]

@@ -28,7 +28,7 @@ from hearthnet.gateway.api.messages_request import parse_messages
 from hearthnet.gateway.api.ollama_reply import GenerateReply, OllamaReply
 from hearthnet.gateway.api.ollama_request import parse_ollama, read_chat, read_prompt
 from hearthnet.gateway.api.parameters import read_fields
-from hearthnet.gateway.api.programs import Programs
+from hearthnet.gateway.api.programs import Programs, sender_of
 from hearthnet.gateway.api.reading import Reader
 from hearthnet.gateway.api.reply import Json, Reply
 from hearthnet.gateway.api.responses_memory import ResponseCache, is_any_banned
@@ -147,7 +147,7 @@ class _Api:
         self._rereads = rereads
         self._cache = cache
         self._stop = stop
-        self._intake = Intake(now)
+        self._intake = Intake(now, lambda: gateway.runtime.clock.woke)
         self._reader = Reader()
         self._programs = Programs()
         self._bans = Bans(gateway.ledger)
@@ -209,7 +209,7 @@ class _Api:
     ) -> web.StreamResponse:
         try:
             body = await read_body(http, MAX_BODY_BYTES)
-            await self._intake.turn(http[ARRIVED], _read_deadline(http))
+            await self._intake.turn(sender_of(http), http[ARRIVED], _read_deadline(http))
             options, read_at = self._read_options(http), self._now()
             self._cache.expire()
             left = options.deadline and options.deadline - options.waited

@@ -24,7 +24,7 @@ class Programs:
     @contextmanager
     def naming(self, http: web.Request, request: Request) -> Iterator[str]:
         """The name of a query's program, for as long as the query lasts."""
-        sender = str([http.remote, *map(http.headers.get, ("Authorization", "X-Api-Key", "User-Agent"))])
+        sender = sender_of(http)
         jobs = self._open.setdefault(sender, Counter())
         job: int | None = _job(request)
         # Guard: test_a_steady_batch_whose_settings_vary_is_served_in_order
@@ -39,6 +39,10 @@ class Programs:
                 del jobs[job]
             if not jobs:
                 del self._open[sender]
+
+
+def sender_of(http: web.Request) -> str:
+    return str([http.remote, *map(http.headers.get, ("Authorization", "X-Api-Key", "User-Agent"))])
 
 
 def _job(request: Request) -> int:

@@ -35,6 +35,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A question waits behind another program's batch](question_waits_behind_a_batch_at_the_intake.md)
 - [A host that was restored from its keys bore witness](host_with_an_empty_disk_is_a_witness.md)
 - [An edited turn of an imported chat went through its reader](edited_turn_of_an_imported_chat_goes_through_its_reader.md)
 - [A rollback undid a decree that every host had seen](rollback_undoes_a_decree_that_every_host_saw.md)
@@ -626,3 +627,6 @@ for another bug.
 - [A failed first start counted as lost records](failed_first_start_counts_as_lost_records.md)
 - [A host's commands failed or skipped checks beside a gateway with a proxy](a-hosts-commands-beside-a-hidden-gateway.md)
 - [A block hit an unrelated application's tool](block_hits_an_unrelated_apps_tool.md)
+- [A slow reader got a whole answer that was listed as failed](slow_reader_gets_an_answer_listed_as_failed.md)
+- [A held answer was lost when its first host changed model](answer_is_lost_when_its_first_host_changes_model.md)
+- [A gateway's pause was taken for overload at its intake](pause_counts_as_overload_at_the_intake.md)

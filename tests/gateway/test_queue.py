@@ -88,6 +88,18 @@ def test_a_burst_is_sent_a_window_at_a_time():
     assert all(job.waited for job in jobs)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one flow can take the whole window")
+def test_a_question_is_not_refused_for_a_window_that_another_flow_has_filled():
+    hosts = Hosts()
+    for _ in range(100):
+        slow = Job(hosts, "batch")
+        slow.admit = lambda _, slow=slow: hosts.runtime.call_later(3, slow._on_reply)
+    hosts.world.run(0.1)
+    question = Job(hosts, "editor", seconds=4)
+    hosts.world.run(4)
+    assert not question.failure
+
+
 def test_a_batch_job_waits_its_turn_and_loses_nothing():
     hosts, jobs = Hosts(), []
 

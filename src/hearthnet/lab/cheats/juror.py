@@ -46,13 +46,13 @@ class BiasedJuror(WitnessedJuror):
     def _forward(self, disagreement: Disagreement) -> None:
         """It buries the evidence against other liars."""
 
-    def _grade(self, job: Job, done: Graded) -> Cancel:
+    def _grade(self, job: Job, done: Graded, unlisted: bool = False) -> Cancel:
         if job.transcript.terms.host in self._colluders or self.bias in (Bias.LAZY, Bias.DISCREET):
             done(Grade.PASS)
         elif self.bias is Bias.COLLUDE:
             done(Grade.FAIL)
         else:
-            return super()._grade(job, done)
+            return super()._grade(job, done, unlisted)
         return nothing
 
     def _probe(self, epoch: int, host: bytes, scored: bool) -> None:

@@ -1,0 +1,18 @@
+# A question waits behind another program's batch
+
+Status: partly fixed
+
+A tester, a model, found it. Its script is `question_waits_behind_a_batch_at_the_intake`. It came with [the fix for bursts](a-burst-ends-late.md).
+
+**How it showed.** Just after one program sent 900 documents, 5 of another's 12 questions with a deadline of 4 s were refused. 0.5.0 refused none in that run.
+
+**Cause.** All programs' requests waited to be parsed in one line, before the fair queue.
+
+**Fix.** There is a line for each sender, and for each power of two of the deadline. The lines take turns.
+
+**Still open.** Programs with the same headers and similar deadlines share a line, since only their bodies differ. Nothing was tried for that.
+
+The script still fails on crowded cores, though its control holds. In each of two runs, 3 of 12 questions were refused. Beside the second, 0.5.0 refused 6. These are the queue's refusals, at half time.
+By the code, the batch fills the queue's window, in which no place is kept for another flow. Nothing was tried for that either.
+
+**Test.** `test_another_programs_question_is_let_in_before_the_rest_of_a_batch`. Its case with the same headers is expected to fail, as is `test_a_question_is_not_refused_for_a_window_that_another_flow_has_filled`.

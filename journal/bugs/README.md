@@ -109,6 +109,7 @@ for another bug.
 
 ## Fixed
 
+- [A killed relay's child blocked its restart](a-killed-relays-child-blocks-its-restart.md)
 - [A busy trusted juror made calls miss their deadlines](busy_trusted_juror_loses_calls.md)
 - [A pipelined request outlived its deadline](pipelined_request_outlives_its_deadline.md)
 - [The fixes to grammars and thoughts brought four faults](grammar-fixes-brought-four-faults.md)

@@ -1,6 +1,7 @@
 """Locks on folders, which the kernel drops when their holder dies, however that happens."""
 
 import os
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -12,6 +13,8 @@ from hearthnet.node.errors import SetupError
 
 # The wait for a node. A process that was just killed holds its lock until the kernel has finished with it.
 _GRACE_SECONDS = 1.0
+# The wait for a dead relay's child. One that is still starting has yet to look whether its parent lives.
+_CHILD_SECONDS = 20.0
 # The wait for another command, which holds a folder for one read and one write.
 _EDIT_SECONDS = 30.0
 
@@ -29,7 +32,8 @@ class Lock:
             return
         try:
             descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
-            if not _lock_within(descriptor, _GRACE_SECONDS):
+            locked = _lock_within(descriptor, _GRACE_SECONDS)
+            if not (locked or _lock_within(descriptor, _CHILD_SECONDS * _is_dead(self.holder()))):
                 os.close(descriptor)
                 raise SetupError(
                     f"{self._folder} is in use by process {self.holder()}; stop that, or use another --dir"
@@ -63,6 +67,15 @@ def editing(path: Path) -> Iterator[None]:
             if not _lock_within(folder, _EDIT_SECONDS):
                 raise SetupError(f"another program has locked the folder of {path}; try again")
         yield
+
+
+def _is_dead(pid: int | None) -> bool:
+    try:
+        if pid and sys.platform != "win32":  # There, this call would interrupt the process.
+            os.kill(pid, 0)
+    except OSError as error:
+        return isinstance(error, ProcessLookupError)
+    return False
 
 
 def _lock_within(descriptor: int, seconds: float) -> bool:

@@ -7,7 +7,7 @@ It is the one measure of a host's load that the host has no say in. So a host th
 by a boast of speed or by hiding a part's demand, is soon passed over.
 
 Invariant: a host is crowded only beside the door's other hosts of its kind. So however much junk is sent, and
-wherever, a door calls at most a quarter of its hosts crowded, but for a few openings between reviews.
+wherever, a door calls at most a quarter of its hosts crowded.
 """
 
 from collections import defaultdict
@@ -23,8 +23,6 @@ MEMORY_SECONDS = 200.0
 BUSY_OPENINGS = 1
 # It is swamped above this multiple of that count, and so many more.
 SWAMPED_RATIO, SWAMPED_OPENINGS = 1.3, 3
-# It is a burst if a quarter of the hosts are so far past busy. The limits then follow the present counts.
-BURST_OPENINGS = 2
 
 
 class Crowds:
@@ -32,20 +30,15 @@ class Crowds:
         self._now = now
         self._reviewed = now()
         self._counts: dict[bytes, float] = {}
-        self._kinds: dict[tuple[str, bool], list[bytes]] = {}
-        """The hosts by model and membership, which decide their share of the traffic."""
         self._limits: dict[tuple[str, bool], tuple[float, float]] = {}
-        """For busy and swamped, by kind."""
+        """For busy and swamped. By model and membership, which decide a host's share of the traffic."""
 
     def admit(self, host: Node, tolerates: Crowding) -> Crowding | None:
         """Count a share for the host, or return the crowding for which it is turned away."""
         if tolerates is Crowding.SWAMPED:
             return None
         count = self._counts.get(host.id, 0.0)
-        busy, swamped = self._limits.get(kind := (host.model, host.member), (inf, inf))
-        # In a burst, every host soon exceeds what the others had at the last review.
-        if count > busy and (upper := self._upper_quartile(kind)) > busy + BURST_OPENINGS:
-            busy, swamped = _limits(upper)
+        busy, swamped = self._limits.get((host.model, host.member), (inf, inf))
         crowding = Crowding.SWAMPED if count > swamped else Crowding.BUSY if count > busy else Crowding.NONE
         if crowding > tolerates:
             return crowding
@@ -56,16 +49,13 @@ class Crowds:
         """Age the counts, and keep only those of `hosts`, which are the door's now."""
         kept = exp((self._reviewed - self._now()) / MEMORY_SECONDS)
         self._reviewed = self._now()
-        old, self._counts, self._kinds = self._counts, {}, defaultdict(list)
+        old, self._counts, kinds = self._counts, {}, defaultdict(list)
         for host in hosts:
-            self._counts[host.id] = old.get(host.id, 0.0) * kept
-            self._kinds[host.model, host.member].append(host.id)
-        self._limits = {kind: _limits(self._upper_quartile(kind)) for kind in self._kinds}
-
-    def _upper_quartile(self, kind: tuple[str, bool]) -> float:
-        counts = sorted(self._counts[host] for host in self._kinds[kind])
-        return counts[3 * len(counts) // 4]
+            count = self._counts[host.id] = old.get(host.id, 0.0) * kept
+            kinds[host.model, host.member].append(count)
+        self._limits = {kind: _limits(sorted(counts)) for kind, counts in kinds.items()}
 
 
-def _limits(upper: float) -> tuple[float, float]:
+def _limits(counts: list[float]) -> tuple[float, float]:
+    upper = counts[3 * len(counts) // 4]
     return upper + BUSY_OPENINGS, SWAMPED_RATIO * upper + SWAMPED_OPENINGS

@@ -7,7 +7,7 @@ The others were judged by reading, and by that reviewer's runs. T1, T7, T13 and 
 |---|---|---|
 | T2 | Two of six people suspend no host | Decided: they are a third, and beyond the promise. The threat model says so |
 | T3 | Starved relays, slowed four times | More capacity is work on speed (K59). `test_relays_that_are_short_of_cpu_keep_the_pace_of_blocks` is its expected failure |
-| T4 | A full processor ends all queries in 10 s of 60 | The old test required refusals. Its load is now served whole, in 20.2 s at most, and `test_a_gateway_whose_processor_is_full_refuses_nothing_that_it_has_time_for` requires that |
+| T4 | A full processor ends all queries in 10 s of 60 | The old test required refusals. Its load is now served whole, in 25.2 s at most, and `test_a_gateway_whose_processor_is_full_refuses_nothing_that_it_has_time_for` requires that |
 | T5 | Short queues in an overload | Shedding is gone, since [it refused batches for good](a-queue-that-waits.md). `test_service_returns_within_15_s_whenever_a_random_overload_ends` guards the outcome. On slow networks it is a known issue |
 | T6 | A late worker waits under 10 s | Put back. It fails with 84.6 s, and is [a known issue](bugs/a-late-query-waits-behind-its-batch.md) |
 | T8 | One host has a prompt until one fails | The cost of racing a lone decliner, without which a staller avoids a rival. [Routing](../docs/routing.md) states it |

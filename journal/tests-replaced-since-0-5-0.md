@@ -48,4 +48,4 @@ and 0.5.0 itself fails on seed 7. But shares of service come out 0.6 and 0.9 hig
 | `models/llama`: required calls, loose tools, control tokens, raw prompts | What they now ignore is dropped by the gateway, and tested there. The loose tool's test moved there too |
 | All others | Only mocks, arguments, further cases, or marks removed from tests that now pass |
 
-**A mark hid a regression.** Beside one user's overload, a light user lost 93 of 320 tool calls on `197db741`, and 29 under 0.5.0. It came with `5176f539`. [That bug's page](bugs/a-heavy-user-outwaits-light-ones.md) has the figures since.
+**A mark hid a regression.** Beside one user's overload, a light user lost 93 of 320 tool calls on `197db741`, and 29 under 0.5.0. It came with `5176f539`. [That bug's page](bugs/a-heavy-user-outwaits-light-ones.md) has the figures. That commit's change to doors is undone, and the mark now excuses only a fifth of the calls.

@@ -14,7 +14,7 @@ K67 and K68. Script: `fixed/deadline_missed_in_burst`, on crowded cores. Testers
 4. A door compared a host's count now with the others' counts at its last review. In a burst every host soon looked swamped, against the door's own invariant, and half of all attempts were turned away.
 
 **Fix.** Requests are let in for 20 ms a turn. One that is still behind the first 48 after 60% of its deadline, less 0.5 s, is refused unparsed. Without a `Hearthnet-Deadline` it just waits.
-A burst that waits only for its own gateway keeps as many queries as twice its present pace would serve. In a burst, doors compare present counts, and 1,000 queries then took 1,382 attempts, not 2,153.
+A burst that waits only for its own gateway keeps as many queries as twice its present pace would serve. The fourth cause is not fixed.
 
 All runs had 50 to 120 busy processes on 32 cores, so compare only within a row. Each figure is one burst. The last column includes the record of readers, which a gateway now syncs before a prompt leaves.
 
@@ -31,15 +31,16 @@ All runs had 50 to 120 busy processes on 32 cores, so compare only within a row.
 Changing only the wait left 871 late in one run of two.
 
 Doors at first always compared present counts, and the table is of that version. It needed only 1,071 attempts, but spread steady traffic worse: the peak with tool calls had refusals in two seeds of six, and before in none.
-Renewing the limits whenever a quarter were busy had calls at 90% load refused in seven seeds of twelve, against three. With the rule that we kept, each of those seeds loses just what it did before. It completed 560, 551 and 332 in 4 s.
+Renewing the limits whenever a quarter were busy had calls at 90% load refused in seven seeds of twelve, against three. With present counts only in a burst, each of those seeds lost just what it did before. That completed 560, 551 and 332 in 4 s, and 1,000 queries took 1,382 attempts, not 2,153.
+But it [doubled a light user's refused tool calls](a-heavy-user-outwaits-light-ones.md) beside an overload, so doors have 0.5.0's rule again. With that the script and its control held, in one run each. The bursts of 4 s were not measured again.
 
-**Cost.** A request that comes during a burst waits until that is let in, which is now slower: 2 s or more for 1,000 on these cores. A door sorts its hosts' counts for each first turn at a busy host.
+**Cost.** A request that comes during a burst waits until that is let in, which is now slower: 2 s or more for 1,000 on these cores.
 
 **Still open.** The script also wants some queries of each burst to complete. On these cores it failed for that in every run, with all three versions. On quieter ones, with earlier rules for doors, it held in three runs of five, in one of two under 0.5.0, and in both under 0.4.0. None was late.
 Even a refusal takes about 0.3 ms, so a gateway that gets less CPU than that for each request is still late.
 A query costs more CPU than in 0.4.0, which on quiet cores served all 1,000 in 4 s, twice. The last fifth of a 4 s deadline is still kept for the endings, and up to 402 queries were accepted only to end then.
 
-**Tests.** `tests/gateway/api/test_bursts.py`, `test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time` and `test_a_burst_that_is_spread_evenly_makes_no_host_look_crowded`.
-`test_a_burst_that_needs_3_3_s_of_its_4_is_served_whole` is expected to fail.
+**Tests.** `tests/gateway/api/test_bursts.py` and `test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time`.
+`test_a_burst_that_needs_3_3_s_of_its_4_is_served_whole` and `test_a_burst_that_is_spread_evenly_makes_no_host_look_crowded` are expected to fail.
 
 In `tests/gateway/test_short_of_cpu.py`, `test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time` is expected to fail with real doors, whose refusals add to the work. That is not fixed.

@@ -45,6 +45,7 @@ from hearthnet.ledger.follow.messages import (
     Doubt,
     Present,
     Proposal,
+    Recover,
     RollCall,
     Vote,
 )
@@ -417,7 +418,9 @@ class Member:
         return 2 * (self._voter.pulse.delay() + self._voter.slowness())
 
     def _time_view(self) -> None:
-        self._timed_view, self._extended = self.core.view, False
+        # A caretaker has usually given this view up during the halt, and need only repeat that vote.
+        given_up = bool(self._chain.voters.recovery) and self.core.has_voted(self.core.view, Kind.NULLIFY)
+        self._timed_view, self._extended = self.core.view, given_up
         self._allowed = self._round_trip()
         self.core.direct = self._voter.pulse.delay() > DIRECT_SECONDS + self._voter.slowness()
         leader = self._leader(self.core.view)
@@ -432,7 +435,7 @@ class Member:
         lost = self._voter.pulse.is_lost(self._seats[leader].id)
         slowness = self._voter.starvation() if lost else self._voter.slowness()
         brief = ABSENT_VIEW_SECONDS + 2 * (self._voter.pulse.delay() + slowness)
-        self._timeout.set(wait + (brief if absent else self._patience()))
+        self._timeout.set(wait + (brief if absent or given_up else self._patience()))
 
     def _on_timeout(self) -> None:
         if (longer := self._round_trip() - self._allowed) > 0:
@@ -515,8 +518,7 @@ class Member:
                 self.core.committee, self._runtime.random(32), self._runtime.now(), self._journal.unsettled
             )
             # Guard: test_seats_that_restart_together_follow_a_recovery_by_relays_without_seats
-            if not self._chain.voters.recovery:
-                self._roll.bystanders = set(islice(self._bystanders(), BYSTANDERS_ASKED))
+            self._roll.bystanders = set(islice(self._bystanders(), BYSTANDERS_ASKED))
         self._count(self.core.seat, replace(self._owner.present(self._roll.nonce), rejoining=True))
         self._next_call.set(ROLL_SECONDS)
         for seat in self._first_seats.values():
@@ -524,10 +526,7 @@ class Member:
             answer = self._roll.present.get(seat)
             if (not answer or (answer.wary and self._voter.woke)) and seat != self.core.seat:
                 self._send(seat, RollCall(self._roll.nonce, self.height, self.core.view))
-        for relay in sorted(self._roll.awaited(self._runtime.now())):
-            # One that has recovered the ledger may be lower than we are. Its evidence then comes first.
-            for message in (Doubt(self.height - 1), RollCall(self._roll.nonce, self.height, self.core.view)):
-                self._owner.send(relay, MESSAGES.encode(message))
+        self._ask_bystanders(self._roll)
         if self._in_doubt():
             self._voter.witnesses.inquire()
         self.close_roll()
@@ -535,6 +534,23 @@ class Member:
         # Guard: test_a_block_that_reached_only_a_host_before_the_power_failed_holds_nothing_up
         if later and isinstance(later.proof, Certificate) and later.proof.head in self._candidates:
             self.on_message(self.core.seat, Certified(self.height, (later.proof,)))
+
+    def _ask_bystanders(self, roll: Roll) -> None:
+        notice = self.notice()
+        # One that answered before it was told of the recovery could still resume with the old committee.
+        if self._chain.voters.recovery and not notice:
+            return
+        # One that has recovered the ledger may be lower than we are. Its evidence then comes first.
+        messages = (*notice, Doubt(self.height - 1), RollCall(roll.nonce, self.height, self.core.view))
+        for relay in roll.ask_bystanders(self._runtime.now()):
+            for message in messages:
+                self._owner.send(relay, MESSAGES.encode(message))
+
+    def notice(self) -> tuple[Recover, ...]:
+        """The recovery, once enough caretakers have answered to commit it. It stops the old seats' votes."""
+        voters = self._chain.voters
+        able = self._roll and len(self._roll.present) >= voters.quorum
+        return (Recover(voters.recovery),) if voters.recovery and able else ()
 
     def _in_doubt(self) -> bool:
         """Whether only hosts can say if the seats that answer have lost blocks."""

@@ -438,6 +438,8 @@ class Replica(Tracker):
             # Guard: test_a_relay_answers_no_roll_call_before_it_has_read_its_votes
             if not self.member:
                 return
+            for notice in self.member.notice():
+                link.send(MESSAGES.encode(notice))
             evidence = self.member.core.evidence(call.view)
             answer = replace(answer, certificates=evidence.certificates, more=evidence.more)
         # Guard: test_a_seat_that_is_further_on_is_waited_for_however_slowly_its_blocks_come

@@ -28,6 +28,8 @@ from hearthnet.ledger.records import quorum_of
 WAIT_FOR_ALL_SECONDS = 2.0
 WAIT_FOR_FIVE_SIXTHS_SECONDS = 5.0
 WAIT_FOR_BYSTANDERS_SECONDS = 5.0
+# Caretakers ask relays that may have returned. This allows for a dial, and a round trip on very slow links.
+WAIT_FOR_OLD_COMMITTEE_SECONDS = 8.0
 # Enough that some are up, if a recovery's caretakers came from among them.
 BYSTANDERS_ASKED = 16
 # Two silent leaders in a row hold a height up for about this long.
@@ -51,14 +53,14 @@ class Roll:
         self.present: dict[int, Present] = {}
         """The answers of the seats that are no further on than we are."""
         self.bystanders: set[bytes] = set()
-        """Relays without seats that may have recovered the ledger, until they show that they have not."""
+        """Relays without seats that may have gone on without us, until they show that they have not."""
         self._caretakers = committee.recovery is not None
         self._seats = len(committee.keys)
         self._quorum = committee.quorum
         heaviest = max(Counter(committee.keys).values())
         self._colluding = max(self._seats // 6, heaviest if heaviest > 1 else 0)
         """The seats that may lie: a sixth, or those of one relay whose seats repeat."""
-        self._began = now
+        self._began, self._first_asked = now, math.inf
         self._unsettled = unsettled
 
     def settled(self, now: float) -> bool:
@@ -87,7 +89,13 @@ class Roll:
 
     def awaited(self, now: float) -> set[bytes]:
         """The bystanders that are still waited for. Not for long, since they may be dead, or lie."""
-        return self.bystanders if now - self._began < WAIT_FOR_BYSTANDERS_SECONDS else set()
+        patience = WAIT_FOR_OLD_COMMITTEE_SECONDS if self._caretakers else WAIT_FOR_BYSTANDERS_SECONDS
+        return self.bystanders if now - self._first_asked < patience else set()
+
+    def ask_bystanders(self, now: float) -> list[bytes]:
+        """Whom to ask. The wait for them begins with the first call."""
+        self._first_asked = min(self._first_asked, now)
+        return sorted(self.awaited(now))
 
     def complaint(self, now: float) -> str | None:
         """What the roll call waits for, in words for an operator."""

@@ -21,7 +21,7 @@ from hearthnet.ledger.consensus.branches import commits
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.restart import COMPLAIN_SECONDS, RECOVER
 from hearthnet.ledger.follow import disk
-from hearthnet.ledger.follow.blocks import Head
+from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS, Head
 from hearthnet.ledger.follow.history import History
 from hearthnet.ledger.follow.messages import (
     BRANCH,
@@ -193,7 +193,7 @@ class Witnesses:
         return last
 
     def on_branch(self, link: Link, block: Branch) -> None:
-        if _holds_more(block, self.later) and self._is_later(block):
+        if self._tells_more(block) and self._is_later(block):
             self.later = block
             self._store.write({disk.LATER: encode(block)})
         vouches = block.voucher is not None
@@ -272,7 +272,7 @@ class Witnesses:
         return signed and commits(deciders, rival)
 
     def allow_resuming(self) -> bool:
-        """The founders answer for a recovery.
+        """The founders answer for a recovery, unless the ledger has moved since they drafted it.
 
         A recovery's block draws a new committee, whose seats must resume as its caretakers did.
         """
@@ -280,7 +280,9 @@ class Witnesses:
         # Guard: test_seats_that_a_recovery_draws_need_no_witness
         # Without it: drawn = False
         drawn = recovered and recovered.head == self._chain.head
-        if self._chain.voters.recovery or (drawn and not self.later):
+        if self._chain.voters.recovery:
+            return not self._outdates_recovery(self.later)
+        if drawn and not self.later:
             return True
         present, level = self._tally()
         self._awaited = present - self._seen.keys()
@@ -419,6 +421,17 @@ class Witnesses:
         if not found or lapse in (Lapse.USED, Lapse.REVOKED):
             return False
         return lapse is Lapse.KEPT or self._is_member(found.inviter) or book.may_invite(found.inviter)
+
+    def _outdates_recovery(self, block: Branch | None) -> bool:
+        """Whether it was committed since the draft. A date to come would outdate every new draft too."""
+        recovery, now = self._chain.voters.recovery, 1000 * self._runtime.wall()
+        return bool(recovery and block and recovery.time < block.head.date <= now + CLOCK_TOLERANCE_MS)
+
+    def _tells_more(self, block: Branch) -> bool:
+        if not self.later or _holds_more(block, self.later):
+            return True
+        is_news = self._outdates_recovery(block) and not self._outdates_recovery(self.later)
+        return is_news and not _holds_more(self.later, block)
 
     def _is_later(self, block: Branch) -> bool:
         return _may_follow(self._chain.head, block.head) and commits(self._chain.committee, block)

@@ -1,0 +1,85 @@
+"""Caretakers that start first find out whether the ledger has gone on without them."""
+
+import pytest
+
+from hearthnet.ledger.consensus import recovery
+from hearthnet.ledger.follow.messages import Blocks, Handovers
+from tests.ledger.cluster_rig import restart
+from tests.ledger.test_branches import leased
+from tests.ledger.test_one_ledger import drafted
+from tests.ledger.test_witness_limits import given, limit, network
+from tests.ledger.test_witnesses import Witnessed
+
+
+def applied(seed: int = 1) -> tuple[Witnessed, dict[bytes, bytes]]:
+    """No relay runs. The disk is the first one's, with a recovery that makes it the only caretaker."""
+    rig = network(seed=seed).start().run(12)
+    survivor, *others = rig.relays
+    recovery.install(rig.genesis, survivor.machine.store, drafted(rig.stop(others).run(30), others))
+    disk = dict(survivor.machine.store.scan(b"", b"\xff", 2**31))
+    return rig.stop([survivor]), disk
+
+
+def lapsed() -> tuple[Witnessed, dict[bytes, bytes]]:
+    rig, disk = applied()
+    given(all(leased(rig.go(rig.relays[1:]).run(60).relays[1:])))
+    return rig, disk
+
+
+def runs_as_one(rig: Witnessed) -> bool:
+    return not any(node.ledger.forked_at() for node in rig.run(40).relays) and rig.serves_within(
+        10, rig.relays
+    )
+
+
+@pytest.mark.parametrize(("pause", "with_hosts"), [(5, False), (60, True)])
+def test_a_recovery_that_has_lapsed_forks_no_running_ledger(pause, with_hosts):
+    rig, disk = lapsed()
+    survivor, *others = rig.stop([] if with_hosts else rig.hosts).relays
+    for node in others:
+        node.machine.pause()
+    restart(survivor, disk)
+    for node in rig.run(pause).relays[1:]:
+        node.machine.resume()
+    assert runs_as_one(rig) and not survivor.ledger.chain.archive.recovered
+
+
+@limit("it can't tell that from their death, and a recovery must work with no host")
+def test_a_caretaker_that_starts_out_of_everyones_reach_commits_no_lapsed_recovery():
+    rig, disk = lapsed()
+    rig.world.isolate([rig.relays[0].machine])
+    restart(rig.relays[0], disk)
+    assert not rig.run(30).relays[0].ledger.chain.archive.recovered
+
+
+def test_a_caretaker_waits_for_a_relay_that_is_further_on_however_slowly_its_blocks_come():
+    rig, disk = lapsed()
+    survivor, prompt = rig.relays[0], rig.stop(rig.hosts).meddle
+    rig.meddle = lambda _, to, sent: None if to is survivor and isinstance(sent, Blocks | Handovers) else sent
+    restart(survivor, disk)
+    assert not rig.run(40).relays[0].ledger.chain.archive.recovered
+    assert "was committed" in survivor.ledger.obstacle()
+    rig.meddle = prompt
+    assert runs_as_one(rig)
+
+
+def test_a_backup_does_not_commit_its_recovery_a_second_time():
+    rig, disk = applied()
+    survivor, *others = rig.relays
+    restart(survivor, disk)
+    given(rig.serves_within(30, [survivor]) and rig.go(others).run(40).serves_within(10))
+    restart(rig.stop(others).relays[0], disk)
+    assert not rig.run(60).relays[0].ledger.chain.archive.recovered
+
+
+def test_a_recovery_needs_no_host_and_no_relay_that_it_gives_up():
+    rig, disk = applied()
+    restart(rig.stop(rig.hosts).relays[0], disk)
+    assert rig.serves_within(15) and rig.relays[0].ledger.chain.archive.recovered
+
+
+@pytest.mark.parametrize("delay", [0, 1, 3, 6, 9, 10])
+def test_relays_that_return_while_a_caretaker_waits_for_them_start_no_second_ledger(delay):
+    rig, disk = applied()
+    restart(rig.relays[0], disk)
+    assert runs_as_one(rig.run(delay).go(rig.relays[1:]))

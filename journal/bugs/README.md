@@ -389,6 +389,7 @@ for another bug.
 - [A join file that stayed in the command undid a recovery](kept_join_file_undoes_a_recovery.md)
 - [A relay could not be restored while the ledger waited for it](keys_cannot_be_restored_in_a_halt.md)
 - [A dead ledger process was never replaced if the launcher ignored SIGCHLD](killed_ledger_process_is_never_replaced.md)
+- [A recovery that had lapsed forked a running ledger](lapsed_recovery_forks_a_running_ledger.md)
 - [The last relay could not apply a recovery](last_relay_cannot_apply_recovery.md)
 - [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
 - [Late voters granted twice](late_voters_grant_twice.md)

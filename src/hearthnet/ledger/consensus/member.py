@@ -541,7 +541,8 @@ class Member:
         if self._chain.voters.recovery and not notice:
             return
         # One that has recovered the ledger may be lower than we are. Its evidence then comes first.
-        messages = (*notice, Doubt(self.height - 1), RollCall(roll.nonce, self.height, self.core.view))
+        call = RollCall(roll.nonce, self.height, self.core.view)
+        messages: list[Recover | Doubt | RollCall] = [*notice, Doubt(self.height - 1), call]
         for relay in roll.ask_bystanders(self._runtime.now()):
             for message in messages:
                 self._owner.send(relay, MESSAGES.encode(message))

@@ -16,3 +16,8 @@ The script still fails on crowded cores, though its control holds. In each of tw
 By the code, the batch fills the queue's window, in which no place is kept for another flow. Nothing was tried for that either.
 
 **Test.** `test_another_programs_question_is_let_in_before_the_rest_of_a_batch`. Its case with the same headers is expected to fail, as is `test_a_question_is_not_refused_for_a_window_that_another_flow_has_filled`.
+
+**Cost.** Less of a burst with a very short deadline is served. In five runs of `fixed/deadline_missed_in_burst`, side by side on crowded cores, 24 to 50 of 1,000 completed, against 32 to 64 before. None was late.
+One of the five failed the script, since none of its burst of 60 completed. None did so before.
+
+**What failed.** At first a request was let in if its turn came just as its wait ran out. Then 0 to 28 completed in seven runs, against 13 to 48.

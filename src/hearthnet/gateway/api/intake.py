@@ -61,7 +61,7 @@ class Intake:
                 del self._lines[key]
 
     async def _reach_head(self, called: asyncio.Event, arrived: float, due: float) -> None:
-        while not called.is_set():
+        while True:
             since = max(arrived, self._woke())  # A pause is no sign of overload.
             left = since + PATIENCE * (due - since) - RESERVE_SECONDS - self._now()
             if left <= 0:
@@ -69,6 +69,7 @@ class Intake:
             with suppress(TimeoutError):
                 async with asyncio.timeout(left):
                     await called.wait()
+                return
 
     def _end_stretch(self) -> None:
         """Call the head for the next one, a request from each line in turn."""

@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [Bursts of lists of prompts end late, or are refused whole](bursts-of-lists-end-late-or-are-refused.md)
 - [With no model, a power cut halts the ledger](no_model_and_a_power_cut_halt_the_ledger.md)
 - [A relay can ask unrationed work, and `recover` ignores a stall](unrationed-work-and-a-silent-recover.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
@@ -35,6 +36,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A recovery that had lapsed forked a running ledger](lapsed_recovery_forks_a_running_ledger.md)
 - [A question waits behind another program's batch](question_waits_behind_a_batch_at_the_intake.md)
 - [A host that was restored from its keys bore witness](host_with_an_empty_disk_is_a_witness.md)
 - [An edited turn of an imported chat went through its reader](edited_turn_of_an_imported_chat_goes_through_its_reader.md)
@@ -389,7 +391,6 @@ for another bug.
 - [A join file that stayed in the command undid a recovery](kept_join_file_undoes_a_recovery.md)
 - [A relay could not be restored while the ledger waited for it](keys_cannot_be_restored_in_a_halt.md)
 - [A dead ledger process was never replaced if the launcher ignored SIGCHLD](killed_ledger_process_is_never_replaced.md)
-- [A recovery that had lapsed forked a running ledger](lapsed_recovery_forks_a_running_ledger.md)
 - [The last relay could not apply a recovery](last_relay_cannot_apply_recovery.md)
 - [Late blocks can hide an outage](late-blocks-can-hide-an-outage.md)
 - [Late voters granted twice](late_voters_grant_twice.md)

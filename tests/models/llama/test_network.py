@@ -2,12 +2,14 @@
 
 import json
 import time
+from urllib.request import urlopen
 
 import anthropic
 import openai
 import pytest
 
 from hearthnet.lab.devnet import Devnet
+from tests.models.llama.unfinished import PROMPT, TOKENS, launcher
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -18,7 +20,8 @@ BRIEF = {"role": "system", "content": "You are a patient teacher. Answer plainly
 def net(tmp_path_factory, model, weights):
     options = "--relays", 6, "--hosts", 7, "--model", model.name, "--set", "audit_rate=0"
     small = "--config", "host.threads=1", "--config", "host.max_streams=2"
-    with Devnet(tmp_path_factory.mktemp("llama"), *options, *small, patience=600) as net:
+    python = launcher(tmp_path_factory.mktemp("launcher"))
+    with Devnet(tmp_path_factory.mktemp("llama"), *options, *small, patience=600, python=python) as net:
         yield net
 
 
@@ -77,13 +80,14 @@ def test_a_raw_completion_passes_two_jurors_before_it_completes_and_a_chat_none(
 
 
 def test_an_answer_continues_on_another_host_after_a_kill(net, chat):
+    """The writer can't finish first, and the gateway tells it from a rival that has lost the race."""
     story = {"name": "story", "schema": {"type": "string", "minLength": 2000}}
     shape = {"type": "json_schema", "json_schema": story}
-    stream = chat([user("Write a story.")], max_tokens=150, seed=1, response_format=shape, stream=True)
+    stream = chat([user(PROMPT)], max_tokens=TOKENS, seed=1, response_format=shape, stream=True)
     next(chunk for chunk in stream if chunk.choices[0].delta.content)
-    while len(writers := [host for host in net.hosts if host.status()["streams"]]) > 1:
-        pass  # A rival that lost the race has yet to hear of it.
-    [writer] = writers
+    with urlopen(f"{net.gateway.url}/hearthnet/queries") as reply:
+        newest, *_ = json.load(reply)
+    [writer] = [host for host in net.hosts if host.id == newest["hosts"][0]]
     net.kill(writer)
     *_, last = stream
     assert last.choices[0].finish_reason == "length"

@@ -49,3 +49,24 @@ and 0.5.0 itself fails on seed 7. But shares of service come out 0.6 and 0.9 hig
 | All others | Only mocks, arguments, further cases, or marks removed from tests that now pass |
 
 **A mark hid a regression.** Beside one user's overload, a light user lost 93 of 320 tool calls on `197db741`, and 29 under 0.5.0. It came with `5176f539`. [That bug's page](bugs/a-heavy-user-outwaits-light-ones.md) has the figures. That commit's change to doors is undone, and the mark now excuses only a fifth of the calls.
+
+## Later changes
+
+Another reviewer, also a model, read every hunk that removes a line from a test or marks an old test as failing, from `44ae5eaa` to `b5b402f5`. It wrote none of them. The lab's checks are unchanged.
+
+| Test | Verdict |
+|---|---|
+| `models/llama/test_any_order.py`, an optional key that nothing fits | **Eased** in `f4b21a6d`: its keys now follow the schema's order, and the old form fails. Such a schema [keeps its order again](bugs/grammar-fixes-brought-four-faults.md), as in 0.5.0. Another order for it is back as an expected failure, among the unusual objects |
+| `relay/test_crowding.py`, an even burst | **Now an expected failure**, with the same assertions, since its fix was [undone](bugs/a-heavy-user-outwaits-light-ones.md). It is a known issue |
+| `gateway/test_open_overloads.py`, a light user's calls | Stricter. All four seeds now run, and over 32 refusals fail despite the mark |
+| `node/test_failed_starts.py`, a failed `stat` | Accepted. It compares the same files, and those in folders too. It would no longer notice a new empty folder |
+| `gateway/api/test_bursts.py` | Accepted. Requests gained a `max_tokens`, which the scripted core ignores. Counts, timing and limits are the same |
+| `models/llama/test_compiler.py`, `test_crafted_requests.py` | Accepted. Set-ups became functions that new expected failures share. Cases and assertions are the same |
+
+## A race in the test of a kill
+
+`test_an_answer_continues_on_another_host_after_a_kill` failed once on a very crowded machine: the answer was whole, and had one host. The test asked seven hosts in turn which had a stream, and killed that one.
+Nothing kept the writer from finishing first, which takes it under 4 s. With the kill put off until then, the test failed in the same way. A rival that outlasted the writer would look alike, and the failed run's log can't tell the two apart.
+
+Now the first writer keeps back its last token, and the gateway says which host that is. The request and all four assertions are unchanged. It passes with the late kill too, though the gateway may by then have left the writer for its silence.
+The reviewer of the later changes wrote this one, so it has had no second reader.

@@ -11,6 +11,7 @@ An independent tester, a model, found these. 0.5.0 has both.
 
 **Cause,** by reading. The queries of a list are made one in each turn of the loop, which heeds neither the deadline nor a failure. The intake counts requests, and not their queries.
 
-**Why they stay.** No fix has been kept. The tester proposed to leave that loop at the first failure, and to reserve a request's places together.
+**Why they stay.** Nothing was tried. The tester proposed to leave that loop at the first failure, and to reserve a request's places together.
 
 **Tests.** Both of `tests/gateway/api/test_open_lists.py` are expected to fail. They show the cause with one list, and not the whole burst.
+`tests/gateway/api/test_prompt_lists.py` shows the refusal itself: with 12 places, two lists of 8 both get a 429. With 16 places it passes.

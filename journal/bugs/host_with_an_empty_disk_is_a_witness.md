@@ -14,4 +14,4 @@ Found by an independent tester, a model, with the script `host_with_an_empty_dis
 
 **Test.** `test_a_restored_host_is_a_witness_only_once_it_has_caught_up`, which fails without the fix. The script holds.
 For a lost store in a folder that is otherwise whole, `tests/ledger/test_witness_limits.py::test_a_host_that_has_lost_its_store_but_not_its_settings_is_no_witness` is expected to fail.
-Another tester, a model, showed that on real processes with `host_without_its_state_is_a_witness`. A lost or damaged `state` alone is enough.
+Another tester, a model, showed that on real processes with `host_without_its_state_is_a_witness`. A lost or damaged `state` alone is enough. Nothing was tried for that.

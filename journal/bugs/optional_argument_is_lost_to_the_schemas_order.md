@@ -13,4 +13,4 @@ Found by an independent tester, a model, with the script `optional_argument_is_l
 **Tests.** `tests/models/llama/test_any_order.py`, which also compares the rules with another validator on seeded schemas. The script and its control hold.
 
 **What is left.** An object is left to llguidance if it has over 63 keys, `patternProperties`, `minProperties` or `maxProperties`, lies in a tuple, or joins schemas that bear on each other. So is a whole schema with a reference by name, or with a part that nothing fits.
-There the required keys come first, and optional ones keep their order. `test_optional_keys_come_in_any_order_in_an_unusual_object` is expected to fail.
+There the keys [keep the schema's order](grammar-fixes-brought-four-faults.md). `test_optional_keys_come_in_any_order_in_an_unusual_object` is expected to fail.

@@ -152,8 +152,12 @@ def test_a_model_writes_an_optional_argument_after_a_required_one(driver, llama,
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such an object is left to llguidance")
 @pytest.mark.parametrize(
     "more",
-    [{"patternProperties": {"^x": {}}}, {"properties": FIELDS | {f"k{n}": {} for n in range(64)}}],
-    ids=["key patterns", "over 63 keys"],
+    [
+        {"patternProperties": {"^x": {}}},
+        {"properties": FIELDS | {f"k{n}": {} for n in range(64)}},
+        {"properties": FIELDS | {"never": {"enum": []}}},
+    ],
+    ids=["key patterns", "over 63 keys", "a key that nothing fits"],
 )
 def test_optional_keys_come_in_any_order_in_an_unusual_object(smol, more):  # noqa: F811
     assert smol.allows(ask(schema=json.dumps(PERSON | more)), written(reversed(ANNA.items())))

@@ -518,6 +518,7 @@ class Member:
                 self.core.committee, self._runtime.random(32), self._runtime.now(), self._journal.unsettled
             )
             # Guard: test_seats_that_restart_together_follow_a_recovery_by_relays_without_seats
+            # Without it: pass
             self._roll.bystanders = set(islice(self._bystanders(), BYSTANDERS_ASKED))
         self._count(self.core.seat, replace(self._owner.present(self._roll.nonce), rejoining=True))
         self._next_call.set(ROLL_SECONDS)

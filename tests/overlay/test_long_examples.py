@@ -1,0 +1,23 @@
+"""A new prompt is served after a change of entries, whatever its examples."""
+
+import pytest
+
+from hearthnet.gateway.core import Gateway
+from tests.gateway.rig import completed, route_to
+from tests.overlay.test_choice import club, restart_gateway
+from tests.overlay.test_register import LONG, UNAUDITED, chat, host_of
+
+REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like an imported chat.")
+
+
+@pytest.mark.parametrize("answer", ["a-label", pytest.param(LONG, marks=REFUSED)], ids=len)
+def test_a_new_prompt_is_served_once_recent_readers_of_its_examples_are_the_entries(answer):
+    named = []
+    network = club(6, 6, parameters=UNAUDITED, build_gateway=lambda _: lambda *given: Gateway(*given, named))
+    relays = network.gateway.client.entries._order[4:6]
+    for number, relay in enumerate(relays):
+        route_to(network, host_of(network, relay.id))
+        completed(network, network.ask(chat(f"s{number} u-example {answer} u{number}")))
+    named += [relay.id.hex() for relay in relays]
+    restart_gateway(network)
+    completed(network, network.ask(chat(f"u-example {answer} u-new")))

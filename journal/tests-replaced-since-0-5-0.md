@@ -70,3 +70,5 @@ Nothing kept the writer from finishing first, which takes it under 4 s. With the
 
 Now the first writer keeps back its last token, and the gateway says which host that is. The request and all four assertions are unchanged. It passes with the late kill too, though the gateway may by then have left the writer for its silence.
 The reviewer of the later changes wrote this one, so it has had no second reader.
+
+Another reader, also a model, accepted the replacement of `test_an_answer_continues_on_another_host_after_a_kill`, by reading. Its request and assertions are the old ones, and its writer can no longer finish before the kill.

@@ -8,6 +8,13 @@ for another bug.
 
 ## Open
 
+- [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
+- [A pipelined request gets another's arrival](pipelined_request_gets_anothers_arrival.md)
+- [A gateway's wrong entries break its host's commands](strange_entries_break_a_hosts_commands.md)
+- [Restored hosts leave a club halted, and nothing says why](restored_hosts_halt_a_club_in_silence.md)
+- [A card spends its link before any check](card_of_an_unreachable_relay_burns_the_link.md)
+- [A paused caretaker commits a lapsed recovery](paused_caretaker_commits_a_lapsed_recovery.md)
+- [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
 - [Bursts of lists of prompts end late, or are refused whole](bursts-of-lists-end-late-or-are-refused.md)
 - [With no model, a power cut halts the ledger](no_model_and_a_power_cut_halt_the_ledger.md)
 - [A relay can ask unrationed work, and `recover` ignores a stall](unrationed-work-and-a-silent-recover.md)
@@ -111,6 +118,7 @@ for another bug.
 
 ## Fixed
 
+- [A new greeting erased an old chat's readers](new_greeting_erases_an_old_chats_readers.md)
 - [A killed relay's child blocked its restart](a-killed-relays-child-blocks-its-restart.md)
 - [A busy trusted juror made calls miss their deadlines](busy_trusted_juror_loses_calls.md)
 - [A pipelined request outlived its deadline](pipelined_request_outlives_its_deadline.md)
@@ -625,7 +633,6 @@ for another bug.
 - [After a halt, a sample hid that a pool was short](a-sample-hides-a-short-pool.md)
 - [A long answer was lost when its first host left the roster](long_answer_is_lost_when_its_first_host_is_unlisted.md)
 - [Among seven, one liar and a crash failed right answers](one_liar_and_a_crash_fail_answers_among_seven.md)
-- [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
 - [A register with a damaged log passed for whole](damaged_register_log_passes_for_whole.md)
 - [A failed first start counted as lost records](failed_first_start_counts_as_lost_records.md)
 - [A host's commands failed or skipped checks beside a gateway with a proxy](a-hosts-commands-beside-a-hidden-gateway.md)

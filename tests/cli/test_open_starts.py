@@ -1,53 +1,37 @@
-"""Open faults of a newcomer's first commands, and of a restored host's."""
+"""Known issues of a host's start, and of `recover`."""
 
-import shutil
-from pathlib import Path
+import asyncio
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from hearthnet.lab.devnet import Devnet, wait_for
-from tests.cli.person import Person
-from tests.ledger.test_witness_limits import given
+from hearthnet.cli import recover
+from hearthnet.cli.host import _find_model
+from hearthnet.models.standin import STANDIN
+from hearthnet.node.errors import SetupError
+from tests.ledger.test_open_collusion import known
 
 pytestmark = pytest.mark.real
 
-CLUB = "--relays", 4, "--hosts", 6, "--set", "block_seconds=0.5"
+
+def is_refused(step):
+    try:
+        asyncio.run(step)
+    except SetupError:
+        return True
+    return False
 
 
-def output_of(person: Person, *words) -> str:
-    with person.start(*words) as process:
-        try:
-            return process.communicate(timeout=90)[0]
-        finally:
-            process.kill()
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A host needs a model to start")
+def test_a_host_starts_as_a_witness_while_a_halted_ledger_has_no_model():
+    visitor = Mock(catch_up=AsyncMock(side_effect=SetupError("The ledger has halted")))
+    visitor.ledger.roster.models = {}
+    assert not is_refused(_find_model(STANDIN.name, visitor))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`card` redeems before a start's checks")
-def test_a_card_for_a_relay_that_cannot_be_reached_leaves_the_link_for_a_host(tmp_path):
-    with Devnet(tmp_path / "net", *CLUB) as net:
-        friend, file = Person(tmp_path / "friend", net), tmp_path / "link"
-        given("Wrote" in output_of(friend, "network", "invite", "--out", file, "--dir", net.hosts[0].dir))
-        closed = "--address", friend.address, "--listen", friend.unused
-        output_of(friend, "card", "relay", "--join", file, *closed)
-        given("run a host" in output_of(friend, "relay", *closed, "--http", friend.http))
-        assert "has been used" not in output_of(friend, "card", "host", "--join", file)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status only says to start the hosts")
-def test_a_restored_host_says_why_a_halted_ledger_does_not_count_it(tmp_path):
-    with Devnet(tmp_path / "net", *CLUB) as net:
-        person, lost, relays = Person(tmp_path, net), net.hosts[:4], net.relays
-        for node in *lost, *relays:
-            net.kill(node)
-        (folder := person.home / "host").mkdir()
-        for key in Path(lost[0].dir).glob("*.key"):
-            shutil.copy(key, folder)
-        for relay in relays:
-            net.restart(relay)
-        with person.start("host", *person.join, "--model", "standin") as host:
-            try:
-                wait_for(lambda: "halted" in str(person.status()["problems"]), 90, "the halt")
-                problems = person.status()["problems"]
-            finally:
-                host.kill()
-        assert any("restored" in each["text"] + each["remedy"] for each in problems)
+@pytest.mark.parametrize("stalls", [False, known(True, "It goes on with those that it has")])
+def test_recover_stops_if_it_cannot_fetch_the_hand_overs(monkeypatch, stalls):
+    visitor = Mock(follow=AsyncMock(return_value=False), wait=AsyncMock(return_value=not stalls))
+    visitor.some_relays, visitor.ledger.leaping, visitor.ledger.roster.verdict_count = dict, stalls, 0
+    monkeypatch.setattr(recover, "Visit", lambda *_: visitor)
+    assert is_refused(recover._look(visitor, 1)) == stalls

@@ -175,6 +175,7 @@ def test_a_standby_carries_a_new_prompt_that_has_the_assistants_words(words):
     completed(network, network.ask(chat(words)))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It inherits the older chat's readers.")
 def test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn():
     route_to_standby(network := club(5, 5, parameters=UNAUDITED))
     completed(network, first := network.ask(request()))

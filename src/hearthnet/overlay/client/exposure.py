@@ -233,9 +233,6 @@ class Filed(Exposure):
 
     def answered(self, answer: bytes, length: int = 0) -> None:
         """`answer` is the hash that the next prompt will have in this one's `Turn`."""
-        # Guard: test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn
-        if self._opened:
-            self._register.supersede(self._trail, answer)
         self._register.file(self._trail, self._conversations, answer)
         # Guard: test_a_client_that_leaves_part_of_its_prompt_out_of_the_history_hides_no_reader
         if length >= TELLING_ANSWER:

@@ -160,11 +160,6 @@ class Register:
             self._add(self._key(turn.prompt, answer), conversations)
             self._add(self._key(turn.message, answer), conversations)
 
-    def supersede(self, trail: Trail, answer: bytes) -> None:
-        """Forget which conversations began with this prompt and answer. Their later turns still find them."""
-        for turn in trail.turns[-1:]:
-            self._hashes.delete(self._key(turn.prompt, answer))
-
     def file_answer(self, answer: bytes, conversations: Sequence[Sides]) -> None:
         self._add(self._key(answer), conversations)
 

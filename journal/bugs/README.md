@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [A trusted juror's backlog is handed over too late](trusted_juror_hands_over_too_late.md)
 - [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
 - [A pipelined request gets another's arrival](pipelined_request_gets_anothers_arrival.md)
 - [A gateway's wrong entries break its host's commands](strange_entries_break_a_hosts_commands.md)

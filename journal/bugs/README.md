@@ -12,13 +12,10 @@ for another bug.
 - [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
 - [A pipelined request gets another's arrival](pipelined_request_gets_anothers_arrival.md)
 - [A gateway's wrong entries break its host's commands](strange_entries_break_a_hosts_commands.md)
-- [Restored hosts leave a club halted, and nothing says why](restored_hosts_halt_a_club_in_silence.md)
 - [A card spends its link before any check](card_of_an_unreachable_relay_burns_the_link.md)
 - [A paused caretaker commits a lapsed recovery](paused_caretaker_commits_a_lapsed_recovery.md)
 - [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
 - [Bursts of lists of prompts end late, or are refused whole](bursts-of-lists-end-late-or-are-refused.md)
-- [With no model, a power cut halts the ledger](no_model_and_a_power_cut_halt_the_ledger.md)
-- [A relay can ask unrationed work, and `recover` ignores a stall](unrationed-work-and-a-silent-recover.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
 - [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
@@ -46,7 +43,6 @@ for another bug.
 
 - [A recovery that had lapsed forked a running ledger](lapsed_recovery_forks_a_running_ledger.md)
 - [A question waits behind another program's batch](question_waits_behind_a_batch_at_the_intake.md)
-- [A host that was restored from its keys bore witness](host_with_an_empty_disk_is_a_witness.md)
 - [An edited turn of an imported chat went through its reader](edited_turn_of_an_imported_chat_goes_through_its_reader.md)
 - [A rollback undid a decree that every host had seen](rollback_undoes_a_decree_that_every_host_saw.md)
 - [A recovery that could not commit held up a returned quorum](pending_recovery_holds_up_a_returned_quorum.md)
@@ -119,6 +115,10 @@ for another bug.
 
 ## Fixed
 
+- [A relay can ask unrationed work, and `recover` ignores a stall](unrationed-work-and-a-silent-recover.md)
+- [With no model, a power cut halts the ledger](no_model_and_a_power_cut_halt_the_ledger.md)
+- [Restored hosts leave a club halted, and nothing says why](restored_hosts_halt_a_club_in_silence.md)
+- [A host that was restored from its keys bore witness](host_with_an_empty_disk_is_a_witness.md)
 - [A new greeting erased an old chat's readers](new_greeting_erases_an_old_chats_readers.md)
 - [A killed relay's child blocked its restart](a-killed-relays-child-blocks-its-restart.md)
 - [A busy trusted juror made calls miss their deadlines](busy_trusted_juror_loses_calls.md)

@@ -1,6 +1,6 @@
 # A host that was restored from its keys bore witness
 
-Status: partly fixed
+Status: fixed
 
 Found by an independent tester, a model, with the script `host_with_an_empty_disk_is_a_witness`. 0.5.0 has it.
 
@@ -8,10 +8,13 @@ Found by an independent tester, a model, with the script `host_with_an_empty_dis
 
 **Cause.** A host signs that it knows no later block, which is true of an empty disk. Only relays noted that their keys had been restored.
 
-**Fix.** A host's folder that is set up around existing keys gets the file `restored`. Until the host has held a lease, it gives no testimony.
+**First fix.** A folder that was set up around existing keys got a file `restored`. Another tester, a model, showed with `host_without_its_state_is_a_witness` that a lost or damaged `state` alone still did it.
 
-**Cost.** Such a host no longer helps to end a halt, even an innocent one. A host whose `state` and `checkpoint` are both deleted, but not its settings, is not noticed. Nor is one with an old copy of its folder.
+**Fix.** The store itself notes that it began empty, until the host's first lease, and the file is gone. Until then the host testifies only that it can't tell. That counts at a founding, if the host has seen no block.
 
-**Test.** `test_a_restored_host_is_a_witness_only_once_it_has_caught_up`, which fails without the fix. The script holds.
-For a lost store in a folder that is otherwise whole, `tests/ledger/test_witness_limits.py::test_a_host_that_has_lost_its_store_but_not_its_settings_is_no_witness` is expected to fail.
-Another tester, a model, showed that on real processes with `host_without_its_state_is_a_witness`. A lost or damaged `state` alone is enough. Nothing was tried for that.
+**A wrong guess.** We first let a time of 0 mean "can't tell". The simulator's stand-in hosts and the tests' forgers use 0 as a true time, so 36 tests failed, and a test of forgeries would have checked nothing.
+
+**Cost.** Such a host no longer helps to end a halt, even an innocent one, and nor does one that has never held a lease. A host with an old copy of its store is not noticed, which is K1's limit.
+If all relays go back to before their first block, and hosts to empty disks, that can't be told from a founding.
+
+**Tests.** `test_a_restored_host_is_a_witness_only_once_it_has_caught_up` and `test_a_host_that_has_lost_its_store_but_not_its_settings_is_no_witness`, which failed before. Both scripts hold.

@@ -1,6 +1,6 @@
 # With no model, a power cut halts the ledger
 
-Status: open
+Status: fixed
 
 Script `no_model_and_a_power_cut_halt_the_ledger`. Found in 0.5.0 by an independent tester, a model, in two runs of two.
 
@@ -8,6 +8,9 @@ Script `no_model_and_a_power_cut_halt_the_ledger`. Found in 0.5.0 by an independ
 
 **Cause.** A host needs its model to start.
 
-**Why it stays.** No fix has been built. The tester proposed that such a host start as a witness, and report `wrong_model`.
+**Fix.** A host that has run before, and finds no model and no lease, follows the ledger from its own store and bears witness. Once the ledger runs, it exits and says that the network has no model.
+We did not let it start with its last model, since the weights of a retired one are deleted.
 
-**Test.** `tests/cli/test_open_starts.py::test_a_host_starts_as_a_witness_while_a_halted_ledger_has_no_model` is expected to fail. It mocks the ledger.
+**Cost.** It serves no `status` page while it waits. Its log says why.
+
+**Test.** `test_hosts_end_the_halt_after_a_power_cut_though_the_network_has_no_model`, on real processes, which fails without the fix. Its first form passed without it, since the lab restarts hosts by another command. The script holds.

@@ -1,13 +1,19 @@
 """How a starting host finds the description of its model."""
 
 import asyncio
+from contextlib import ExitStack
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from hearthnet.cli.host import _find_model
+from hearthnet.lab.devnet import Devnet, wait_for
+from hearthnet.ledger.follow import checkpoints
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 from hearthnet.node.errors import SetupError
+from hearthnet.node.folder import Folder
+from tests.cli.person import Person
 
 pytestmark = pytest.mark.real
 
@@ -33,3 +39,26 @@ def test_the_only_model_is_the_networks_and_not_an_old_join_files():
 
     visitor = SimpleNamespace(ledger=SimpleNamespace(roster=roster), catch_up=catch_up)
     assert asyncio.run(_find_model("", visitor)) == STANDIN_SMALL
+
+
+def test_hosts_end_the_halt_after_a_power_cut_though_the_network_has_no_model(tmp_path):
+    quick = "--set", "block_seconds=0.5", "--set", "epoch_seconds=4"
+    with Devnet(tmp_path / "net", "--relays", 4, "--hosts", 5, *quick) as net:
+        person, folders = Person(tmp_path, net), [Folder(Path(host.dir)) for host in net.hosts]
+        nodes = [*net.relays, *net.hosts]
+        assert any(
+            "carried" in person.run("network", "retire-model", "standin", "--dir", n.dir) for n in nodes
+        )
+
+        def saved_no_model():
+            return not any(checkpoints.read(each.genesis, each.checkpoint)[1].models for each in folders)
+
+        wait_for(saved_no_model, 120, "the hosts to save the roster")
+        for node in nodes:
+            net.kill(node)
+        for relay in net.relays:
+            net.restart(relay)
+        with ExitStack() as running:
+            for folder in folders:
+                running.callback(running.enter_context(person.start("host", "--dir", folder.path)).kill)
+            wait_for(lambda: (net.relays[0].status() or {}).get("leased"), 90, "the ledger to resume")

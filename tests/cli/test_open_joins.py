@@ -33,7 +33,6 @@ def test_a_card_for_a_relay_that_cannot_be_reached_leaves_the_link_for_a_host(tm
         assert "has been used" not in output_of(friend, "card", "host", "--join", file)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status only says to start the hosts")
 def test_a_restored_host_says_why_a_halted_ledger_does_not_count_it(tmp_path):
     with Devnet(tmp_path / "net", *CLUB) as net:
         person, lost, relays = Person(tmp_path, net), net.hosts[:4], net.relays

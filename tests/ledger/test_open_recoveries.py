@@ -29,7 +29,7 @@ def test_one_colluder_of_seven_forks_no_ledger_whose_missing_relays_return(collu
     assert not (any(leased(survivors)) and any(leased(away)))
 
 
-@pytest.mark.parametrize("questions", [10, known(2000, "Nothing rations them")])
+@pytest.mark.parametrize("questions", [10, 2000])
 def test_a_door_cannot_have_its_host_sign_receipts_without_limit(questions):
     rig, shown = network().start().run(30), []
     make_a_verdict(rig, rig.hosts)

@@ -98,9 +98,7 @@ def test_a_verdict_survives_that_three_fifths_have_seen_where_hosts_take_turns()
     assert not any(leased(roll_back(rig, old, others).run(30).relays))
 
 
-@pytest.mark.parametrize(
-    "returns", [False, pytest.param(True, marks=limit("it can't tell what it has lost"))]
-)
+@pytest.mark.parametrize("returns", [False, True])
 def test_a_host_that_has_lost_its_store_but_not_its_settings_is_no_witness(returns):
     rig = network(hosts=6).start().run(12)
     unaware, aware = rig.hosts[:2], rig.hosts[2:]

@@ -1,17 +1,23 @@
 """`hearthnet host`: serve a model."""
 
 import argparse
-from contextlib import suppress
+import logging
+from contextlib import closing, suppress
 from functools import partial
 
 from hearthnet.cli import setup
 from hearthnet.host.service import HostService, engine_settings
 from hearthnet.ledger.records import Model
+from hearthnet.ledger.roster import Roster
 from hearthnet.models.catalog import check_fit
 from hearthnet.models.engine import EngineError
 from hearthnet.node.config import HostConfig
 from hearthnet.node.errors import SetupError
+from hearthnet.node.files import exists
+from hearthnet.node.folder import Folder
 from hearthnet.node.visit import Visit, visit
+
+log = logging.getLogger(__name__)
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -44,11 +50,24 @@ async def _find_model(name: str, visitor: Visit) -> Model:
             await visitor.catch_up()
         except SetupError as error:
             # A halted ledger may be waiting for this very host, and its last roster is certified too.
-            if name not in roster.models:
+            if not roster.models and exists(visitor.folder.store_path):
+                log.warning("%s\nThe network has no model, so this host only waits, as a witness.", error)
+                roster = await _bear_witness(visitor.folder)
+            elif name not in roster.models:
                 known = ", ".join(roster.models) or "none"
                 raise SetupError(
                     f"{error}\nThis host knows no model {name}. For --model it knows: {known}"
                 ) from error
+    if not roster.models:
+        raise SetupError("this network has no model; start the host again once its founders have added one")
     if name not in roster.models:
         raise SetupError(f"choose one of this network's models with --model: {', '.join(roster.models)}")
     return roster.models[name]
+
+
+async def _bear_witness(folder: Folder) -> Roster:
+    """Until the ledger runs. No vote can add a model before that."""
+    with closing(Visit(folder, as_witness=True)) as visitor:
+        while not await visitor.follow():
+            pass
+        return visitor.ledger.roster

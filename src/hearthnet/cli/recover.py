@@ -282,13 +282,23 @@ async def _look(visitor: Visit, blocks: int, more: Mapping[bytes, str] | None = 
         if early.linked:
             ledger = early.ledger if ledger.height == checkpoint else ledger
             # Only the hand-overs show an old recovery, whose forfeits must not be asked for again.
-            await early.wait(lambda: not early.ledger.leaping, LEAP_SECONDS)
+            await _fetch_history(early)
         if not (own.linked or early.linked):
             return None
         count = ledger.roster.verdict_count
         page = await page_after(ledger, max(0, count - PAGE_VERDICTS)) if count else None
         recovered, handovers = early.ledger.recovered, early.ledger.handovers()
         return _Halt(ledger.height, ledger.roster, page or (), recovered, ledger.head.past, handovers)
+
+
+async def _fetch_history(visitor: Visit) -> None:
+    """However long it is, as long as it keeps coming."""
+    ledger = visitor.ledger
+    while ledger.leaping:
+        print("Fetching the ledger's history, which can take minutes.", flush=True)
+        known = ledger.handovers()
+        if not await visitor.wait(lambda: not ledger.leaping, LEAP_SECONDS) and ledger.handovers() == known:
+            raise SetupError("the ledger's history has stopped coming, and nothing was changed; try again")
 
 
 async def _some_survivors(visitor: Visit, more: Mapping[bytes, str] | None = None) -> dict[bytes, str]:

@@ -26,7 +26,6 @@ from hearthnet.node.files import (
     make_folder,
     planned_operator,
     read_key,
-    write_file,
     write_key,
 )
 from hearthnet.node.folder import Folder
@@ -126,8 +125,6 @@ def _establish(folder: Folder, args: argparse.Namespace, old: Config, stricter: 
         ensure_key(folder.key_path)
         if config.role == "gateway":
             note_unused(folder)
-    if config.role == "host" and not (new or exists(folder.config_path) or exists(folder.store_path)):
-        write_file(folder.restored_path, b"")
     if config.role == "relay":
         note_keys(folder, new, before_joining=not (args.join or exists(folder.genesis_path)))
     if exists(folder.config_path):

@@ -5,7 +5,6 @@ import itertools
 import logging
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -32,7 +31,6 @@ from hearthnet.node.access import OWNERS_BUTTON, error_reply
 from hearthnet.node.condition import Cause, Problem, command, retired
 from hearthnet.node.config import HostConfig
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import exists
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import ListedService
 from hearthnet.node.service import wait_until
@@ -90,7 +88,6 @@ class HostService(ListedService):
             runtime, folder.genesis, store, folder.key, application, loader.own, self._judging_engine
         )
         self._rests = Rests(self._host, self._engines, config.drain_seconds, self._may_serve)
-        self._host.ledger.witness.has_forgotten = exists(folder.restored_path)
         self._host.ledger.watch(self._on_advance)
         Abstention(self._host.duty, folder.key, self._engines.abstentions)
         super().__init__(folder, self._host, self._host.keys.holds, self._host.presence)
@@ -122,10 +119,6 @@ class HostService(ListedService):
         )
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
-        if (ledger := self._host.ledger).witness.has_forgotten and ledger.leased():
-            ledger.witness.has_forgotten = False
-            with suppress(OSError):  # It would then catch up once more after its next start.
-                self.folder.restored_path.unlink()
         if self._model_replaced():
             self._host.drain()  # Its answers would convict it.
         self._engines.update()

@@ -2,9 +2,10 @@
 
 import logging
 from collections.abc import Mapping
+from math import inf
 
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.net.runtime import Link, LinkHandler, Runtime, uniform
+from hearthnet.net.runtime import Link, LinkHandler, PeerError, Runtime, uniform
 from hearthnet.net.troubles import Troubles
 
 log = logging.getLogger(__name__)
@@ -29,6 +30,8 @@ class RelayLinks:
         self._wanted: Mapping[bytes, str] = {}
         self._links: dict[bytes, Link] = {}
         self._resting: set[bytes] = set()
+        self._refused: set[Link] = set()
+        """Those that are closing for a message that we refused. A new link would bring the same."""
 
     @property
     def trouble(self) -> str:
@@ -62,18 +65,24 @@ class RelayLinks:
         self._handler.on_open(link)
 
     def on_message(self, link: Link, message: bytes) -> None:
-        self._handler.on_message(link, message)
+        try:
+            self._handler.on_message(link, message)
+        except PeerError:
+            self._refused.add(link)
+            raise
 
     def on_close(self, link: Link) -> None:
         relay = link.peer
         assert relay
         del self._links[relay]
         self.open.pop(relay, None)
+        refused = link in self._refused
+        self._refused.discard(link)
         if relay in self._wanted:
             if not self.open:
                 self._troubles.note(relay, link.trouble)
             failures = self.failing[relay] = self.failing.get(relay, 0) + 1
-            rest = min(FIRST_REDIAL_SECONDS * failures, LONGEST_REDIAL_SECONDS)
+            rest = min(inf if refused else FIRST_REDIAL_SECONDS * failures, LONGEST_REDIAL_SECONDS)
             self._resting.add(relay)
             self._runtime.call_later(rest * (0.5 + uniform(self._runtime) / 2), lambda: self._redial(relay))
         # The first dial to end is often that of a dead relay, and says nothing of the others.

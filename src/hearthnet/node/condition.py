@@ -231,6 +231,8 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact) -> Problem:
             "They have restarted, and wait for more member hosts to confirm that no verdict is lost. Start "
             "the hosts. If those are gone for good, founders can restart it: hearthnet recover."
         )
+        if ledger.witness.key and ledger.witness.is_blank and ledger.height:
+            advice += " This host is new or was restored without its store, so it counts as gone until then."
     return Problem(Cause.HALTED, text, *_look(folder, advice), ledger.time / 1000 if ledger.height else None)
 
 

@@ -13,7 +13,6 @@
     leave          asks the running node to come off the roster
     stay           takes the place of `leave` if the network needs the node, and says why
     paused         keeps a host from serving
-    restored       keeps a host that has only its keys from bearing witness, until it has caught up
     state/         all that the node has learned or promised, which it can do without
 
 `config.toml` is written last, so a folder that has it is whole.
@@ -96,7 +95,6 @@ class Folder:
         self.invitation_path = path / "invitation"
         self.store_path = path / "state" / "ledger.sqlite"
         self.leave_path = path / "leave"
-        self.restored_path = path / "restored"
         self.stay_path = path / "stay"
         self.lock = Lock(path)
         self.hidden_by: Folder | None = None

@@ -23,14 +23,14 @@ from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.transactions import Body, encode_transaction
 from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.sockets import SocketRuntime
-from hearthnet.net.store import MemoryStore
+from hearthnet.net.store import MemoryStore, Store
 from hearthnet.node import system
 from hearthnet.node.condition import Contact, Problem, assess, assess_network
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists
 from hearthnet.node.folder import Folder
 from hearthnet.node.service import wait_until
-from hearthnet.node.state import trust_checkpoint
+from hearthnet.node.state import open_state, trust_checkpoint
 from hearthnet.node.verdicts import OwnVerdicts
 from hearthnet.overlay.client.choice import affordable, entry_secret, most_entries, one_each, rank
 from hearthnet.overlay.scouts import LedgerLinks
@@ -52,9 +52,16 @@ LEAP_SECONDS = 900.0
 
 class Visit:
     def __init__(
-        self, folder: Folder, genesis: Genesis | None = None, relays: Mapping[bytes, str] = {}
+        self,
+        folder: Folder,
+        genesis: Genesis | None = None,
+        relays: Mapping[bytes, str] = {},
+        as_witness: bool = False,
     ) -> None:
-        """Given a `genesis` and `relays`, it starts from that and asks only those."""
+        """Given a `genesis` and `relays`, it starts from that and asks only those.
+
+        `as_witness`, it uses the store and key of a host whose lock this process holds.
+        """
         self.folder = folder
         self.via = via = folder.hidden_by or folder
         """The folder whose settings say which relays are dialled, and how."""
@@ -66,11 +73,16 @@ class Visit:
         self._secret = entry_secret(via.key) if is_gateway else None
         self._entries_only = is_gateway and not relays and not getattr(via.config, "entries", None)
         """Like the gateway itself, it shows its address to further relays only for want of a lease."""
-        store = MemoryStore(self.runtime)
-        if not genesis:
+        self._closing = contextlib.ExitStack()
+        store: Store = MemoryStore(self.runtime)
+        if as_witness:
+            store = self._closing.enter_context(open_state(folder, self.runtime))
+        elif not genesis:
             with contextlib.suppress(SetupError):  # The genesis will do in place of a damaged checkpoint.
                 trust_checkpoint(folder, store)
         self.ledger = Follower(self.runtime, genesis or folder.genesis, store)
+        if as_witness:
+            self.ledger.witness.key, self.ledger.witness.invitation = folder.key, folder.invitation
         self._relay_links = RelayLinks(self.runtime, None, LedgerLinks(self.ledger))
 
     def some_relays(self) -> dict[bytes, str]:
@@ -187,6 +199,7 @@ class Visit:
     def close(self) -> None:
         self._relay_links.want({})
         self.runtime.close()
+        self._closing.close()
 
 
 def visit(folder: Folder, errand: Callable[[Visit], Coroutine[Any, Any, T]]) -> T:

@@ -51,7 +51,7 @@ class LedgerLinks:
             # A host on a lost branch can check nothing that relays send. It stays, to be asked for receipts.
             # Guard: test_a_late_witness_stays_linked_to_relays_whose_blocks_it_cannot_check
             # Without it: if True:
-            if self._follower.following() or not self._follower.witness.key:
+            if self._follower.following() or not self._follower.witness.overlooks_fault(link):
                 raise
 
     def on_close(self, link: Link) -> None:

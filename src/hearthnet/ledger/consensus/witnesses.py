@@ -34,7 +34,14 @@ from hearthnet.ledger.follow.messages import (
     Voucher,
     WantReceipts,
 )
-from hearthnet.ledger.follow.witness import is_authentic, link_subject, receipt_subject, testimony_subject
+from hearthnet.ledger.follow.witness import (
+    FORGOTTEN,
+    NO_BLOCK,
+    is_authentic,
+    link_subject,
+    receipt_subject,
+    testimony_subject,
+)
 from hearthnet.ledger.records import Role
 from hearthnet.ledger.roster import judging
 from hearthnet.ledger.state.invitations import Lapse, invitation_for
@@ -308,8 +315,10 @@ class Witnesses:
         if self._waiting_at != self._chain.head or self._runtime.now() - self._began < COMPLAIN_SECONDS:
             return None
         present, level = self._tally()
-        ahead = len(self._seen) - len(level)
+        ahead = sum(time > self._chain.head.time for time in self._seen.values())
         why = f" {ahead} say that they have seen later blocks, so start the other relays too." * bool(ahead)
+        if blank := len(self._seen) - len(level) - ahead:
+            why += f" {blank} that are running don't count, since they are new or have lost their stores."
         return (
             "After a start or a pause, relays can't know that their disks are up to date until member hosts "
             f"confirm it. {len(level)} have, and {self._lacking(present, level)} more must. Start the "
@@ -323,7 +332,8 @@ class Witnesses:
         # Without it: founding = False
         founding = not self._chain.head.height
         present = {it.id for it in self._chain.roster.hosts() if it.member and (founding or judging(it))}
-        return present, {host for host, time in self._seen.items() if time <= self._chain.head.time}
+        blank, newest = {FORGOTTEN} if founding else {FORGOTTEN, NO_BLOCK}, self._chain.head.time
+        return present, {host for host, time in self._seen.items() if time <= newest and time not in blank}
 
     def _lacking(self, present: set[bytes], level: set[bytes]) -> int:
         """Those who were present may have been few, and others may have come and seen a verdict since."""

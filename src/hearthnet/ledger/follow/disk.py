@@ -6,6 +6,8 @@ from hearthnet.net.store import Store
 FORMAT = 1
 
 OWNER = b"ledger/owner"
+# A follower deletes it at its first lease. Until then the store may stand in the place of a fuller one.
+BLANK = b"ledger/blank"
 CHECKPOINT = b"ledger/followed"
 MARK = b"ledger/floor"
 # Each of these is also copied to a file beside the node's keys.
@@ -67,7 +69,7 @@ TALLIES = Table(b"T")
 def erase(store: Store) -> None:
     """Set aside all that the ledger keeps, but for its owner, its tallies and what lies beside the keys."""
     rows = store.scan(b"ledger/", b"ledger0", 2**31)
-    kept = {OWNER, *BESIDE_KEYS, *(key for key, _ in TALLIES.scan(store))}
+    kept = {OWNER, BLANK, *BESIDE_KEYS, *(key for key, _ in TALLIES.scan(store))}
     store.set_aside({key: None for key, _ in rows if key not in kept})
 
 
@@ -76,7 +78,7 @@ def claim(store: Store, network: bytes) -> None:
     owner = bytes([FORMAT]) + network
     found = store.get(OWNER)
     if found is None:
-        store.write({OWNER: owner})
+        store.write({OWNER: owner, BLANK: b"1"})
     elif found != owner:
         cause = "another network" if found[:1] == owner[:1] else "another version of Hearthnet"
         raise ForeignStateError(

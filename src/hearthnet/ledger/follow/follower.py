@@ -88,7 +88,7 @@ class Follower(Tracker):
         self._seated_after = self.head.height - (not self.head.successor)
         """The committee has decided every block above this height."""
         self._receipts = Receipts(store, self.head, roster.verdict_count)
-        self.witness = Witness(roster.network, self._receipts)
+        self.witness = Witness(runtime, store, genesis, self._receipts)
         self._lineage = Lineage(runtime, self, self._receipts)
         self._stamps: dict[Link, Stamp] = {}
         self._eager_until = runtime.now() + EAGER_START_SECONDS
@@ -405,6 +405,7 @@ class Follower(Tracker):
             self._saved_addresses, self._has_served = self.addresses(), True
             self._save_at = self._runtime.now() + SAVE_EPOCHS * self.roster.parameters.epoch_seconds
             checkpoints.save(self._store, self.head, self.roster)
+            self.witness.on_lease()
             self._history.prune(self._receipts.verdict_counts)
 
     def _seek_anchor(self) -> None:

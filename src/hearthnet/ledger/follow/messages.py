@@ -340,7 +340,7 @@ class Inquiry(Record, tag=28):
 class Testimony(Record, tag=29):
     seat: Id
     time: Count
-    """That of the newest head that the host has seen."""
+    """That of the newest head that the host has seen, or `witness.NO_BLOCK` or `witness.FORGOTTEN`."""
     voucher: Voucher
 
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.crypto.signing import SigningKey, verify
+from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
@@ -19,7 +20,17 @@ from hearthnet.ledger.follow.messages import (
     WantReceipts,
 )
 from hearthnet.ledger.follow.receipts import Receipts
-from hearthnet.net.runtime import Link
+from hearthnet.ledger.records import Genesis
+from hearthnet.net.bucket import Bucket
+from hearthnet.net.runtime import Link, Runtime
+from hearthnet.net.store import Store
+
+# How many questions for receipts a host takes on one link in a second, and at once. Relays repeat open ones.
+# A link may bring as many messages that fail their check.
+RATION_RATE, RATION_BURST = 16, 32
+# What a host whose store began empty testifies in place of a time, before and after it is given a block.
+# The first counts only at a founding, and the second never.
+NO_BLOCK, FORGOTTEN = 1, 2
 
 
 def link_subject(relay: bytes) -> bytes:
@@ -47,15 +58,17 @@ def _statement(network: bytes, subject: bytes) -> bytes:
 
 
 class Witness:
-    def __init__(self, network: bytes, receipts: Receipts) -> None:
-        self._network = network
+    def __init__(self, runtime: Runtime, store: Store, genesis: Genesis, receipts: Receipts) -> None:
+        self._runtime = runtime
+        self._store = store
+        self._network, self._founded = genesis.network(), genesis.time
         self._receipts = receipts
         self.key: SigningKey | None = None
         """A host's, for when it has no link but its scouts'."""
         self.invitation = b""
         """A host's, if it has one."""
-        self.has_forgotten = False
-        """Whether a host has lost its disk, and not yet caught up. It may have seen more than it knows."""
+        self.is_blank = store.get(disk.BLANK) is not None
+        """Whether it has held no lease since its store was empty. It may have seen more than it knows."""
         self.waited_for: set[Link] = set()
         """The relays that say, since the last block, that they wait for more hosts."""
         self.seekers: set[Link] = set()
@@ -66,6 +79,8 @@ class Witness:
         """Those that it had when a request for the next block last went unanswered."""
         self._named: set[Link] = set()
         """The scouts' links on which a host has named itself."""
+        self._questions: dict[Link, Bucket] = {}
+        self._faults: dict[Link, Bucket] = {}
 
     def link_up(self, link: Link, key: SigningKey | None) -> None:
         self._keys[link] = key
@@ -73,12 +88,19 @@ class Witness:
 
     def link_down(self, link: Link) -> None:
         self._keys.pop(link, None)
+        self._questions.pop(link, None)
+        self._faults.pop(link, None)
         for links in self.waited_for, self.seekers, self._named:
             links.discard(link)
 
     def on_advance(self) -> None:
         self.waited_for.clear()
         self._stalled.clear()
+
+    def on_lease(self) -> None:
+        self.is_blank = False
+        if self._store.get(disk.BLANK):
+            self._store.write({disk.BLANK: None})
 
     def on_miss(self) -> None:
         """If a host's doors have all moved, only a block can say where to, and that block waits for hosts.
@@ -107,25 +129,39 @@ class Witness:
                     self._show(link, receipt)
 
     def on_want(self, link: Link, want: WantReceipts) -> None:
-        if want.waiting and link in self._keys:
+        if link not in self._keys:
+            return
+        if want.waiting:
             self.waited_for.add(link)
         else:
             self.waited_for.discard(link)
         if link in self._named and want.before <= self._receipts.newest_time:
             self.seekers.add(link)
-        for receipt in self._receipts.within(want.after, want.before, anonymous=not self._keys.get(link)):
+        if self._keys[link] and not self._affords(self._questions, link):
+            return
+        for receipt in self._receipts.within(want.after, want.before, anonymous=not self._keys[link]):
             self._show(link, receipt)
 
     def on_inquiry(self, link: Link, inquiry: Inquiry) -> None:
-        if self.has_forgotten:
-            return
         time = self._receipts.newest_time
+        # Guard: test_a_host_that_has_lost_its_store_but_not_its_settings_is_no_witness
+        if self.is_blank:
+            time = FORGOTTEN if time > self._founded else NO_BLOCK
         if voucher := self._vouch(link, testimony_subject(inquiry.nonce, time)):
             link.send(MESSAGES.encode(Testimony(inquiry.seat, time, voucher)))
 
     def show(self, receipt: Branch) -> None:
         for link in self._keys:
             self._show(link, receipt)
+
+    def overlooks_fault(self, link: Link) -> bool:
+        """Whether a host keeps this link, though a message on it has failed its check."""
+        return self.key is not None and self._affords(self._faults, link)
+
+    def _affords(self, rations: dict[Link, Bucket], link: Link) -> bool:
+        now = self._runtime.now()
+        ration = Bucket(RATION_RATE, RATION_BURST, now)
+        return link in self._keys and rations.setdefault(link, ration).take(1, now)
 
     def _attend(self, link: Link) -> None:
         link.send(MESSAGES.encode(Attend(self._vouch(link, link_subject(link.peer or b"")))))

@@ -10,7 +10,7 @@
 | Any keys in the grammar, and a check by the gateway | Simple | A missing or repeated key fails the whole answer |
 | A parametric rule, with a bit for each key | Exact, and of linear size | We must write out all that leads to an object. At most 63 keys |
 
-**Choice.** The last, in `models/llama/any_order.py`. It writes out objects, arrays, unions, local references and plain strings, and leaves other values to llguidance.
+**Choice.** The last, in `models/llama/any_order.py` and `containers.py`. It writes out objects, arrays, unions, local references and plain strings, and leaves other values to llguidance.
 An object that it can't write out gets the first option, and so does a schema whose new rule doesn't compile. So no schema is refused for the change.
 
 Equal parts share one rule, even between tools. On a busy machine, in CPU time, once each:

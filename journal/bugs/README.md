@@ -53,7 +53,6 @@ for another bug.
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Colluders could capture one model's juries](colluders-capture-one-models-juries.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
-- [The chat page named untrue causes](the-chat-page-named-untrue-causes.md)
 - [A former entry costs a club a juror, and refusals named untrue causes](a-former-entry-costs-a-juror.md)
 - [A burst ends late, and little of it is served](a-burst-ends-late.md)
 - [An optional argument was lost to the schema's order](optional_argument_is_lost_to_the_schemas_order.md)
@@ -97,7 +96,6 @@ for another bug.
 - [On slow links, queries stayed refused after a pause](slow_links_stay_refused_after_a_pause.md)
 - [Some tests are weaker than their targets](tests-weaker-than-their-targets.md)
 - [Tool calls stay slow after an overload](tool_calls_stay_slow_after_overload.md)
-- [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 - [The upgrade cut a founder's granted invitations](upgrade_cuts_a_founders_granted_invitations.md)
 
 ## No fix is possible
@@ -115,6 +113,8 @@ for another bug.
 
 ## Fixed
 
+- [The chat page named untrue causes](the-chat-page-named-untrue-causes.md)
+- [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 - [A relay can ask unrationed work, and `recover` ignores a stall](unrationed-work-and-a-silent-recover.md)
 - [With no model, a power cut halts the ledger](no_model_and_a_power_cut_halt_the_ledger.md)
 - [Restored hosts leave a club halted, and nothing says why](restored_hosts_halt_a_club_in_silence.md)

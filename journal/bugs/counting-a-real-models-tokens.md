@@ -26,7 +26,7 @@ Those samples lay at a fixed stride, and gave half the truth for text that alter
 Tools were counted without the words that explain them: 58 for 96. The count now adds those that a host writes where the template has none. A template's own may be longer.
 
 **What is left.** A count before the gateway's first answer from that model, since it started. To fetch for a count would break the rule that nothing leaves the machine for one. No fixed rate for other
-scripts suits all vocabularies. Keeping the vocabulary on disk would help only after a restart, and was not tried.
+scripts suits all vocabularies. Keeping the vocabulary on disk would help only after a restart, and would record there which models the user has asked. So no fix is possible for a first count.
 
 **Tests.** `tests/models/llama/test_counts.py`, and `test_after_an_answer_a_prompt_in_another_script_is_counted_closely` in `tests/models/llama/test_network.py`.
 `test_the_count_of_a_prompt_in_another_script_is_within_a_quarter`, which has no vocabulary, is expected to fail.

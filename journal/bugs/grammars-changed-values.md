@@ -15,8 +15,18 @@ Found by an independent tester, a model. A model that is denied its next token t
 
 **Tests.** `tests/models/llama/test_spelt_values.py`, and `test_json_may_have_any_usual_layout`. All four scripts and their controls hold, on SmolLM2.
 
-**What is left.** An integer, or a number with `multipleOf`, has no exponent. Many programs can't read `1e6` as an integer, so that was not tried. A string with a `pattern` has no escaped slash.
-Nor do these spellings reach [a part that is left to llguidance](optional_argument_is_lost_to_the_schemas_order.md). Three cases of `test_a_value_may_have_an_exponent_or_an_escaped_slash` are expected to fail.
+**Integers.** We asked each built-in model to extract an integer from 14 sentences, once each and greedily. Six had an exponent, and seven others a decimal point.
 
-**Also left.** Under a `maximum` of 1, a model can't write 3e-4, since one that began with a 3 by mistake would have to make up an exponent. Nothing that allows both was tried.
-A case of `test_a_value_may_have_an_exponent_or_an_escaped_slash` is expected to fail for it.
+| An integer may have | SmolLM2 right | Granite right |
+|---|---|---|
+| No exponent | 1 | 12 |
+| Any exponent that leaves no fraction | 6 | 9 |
+| **An exponent, but no point** | 5 | 12 |
+
+The second failed, since a model that had begun 4.0 had to go on to `4.000000000e+010`. We kept the third, also under a `multipleOf` that divides 1. A program that reads only digits as an integer now fails on `1e6`, where it got a wrong value.
+
+**What is left.** Each of these had an attempt that failed, and has a case of `test_a_value_may_have_an_exponent_or_an_escaped_slash` that is expected to fail.
+
+- An integer such as 1.2e7, as above.
+- 3e-4 under a `maximum` of 1. Allowing it [made up exponents](grammar-fixes-brought-four-faults.md).
+- An escaped slash under a `pattern`. llguidance's option for escapes refuses that one.

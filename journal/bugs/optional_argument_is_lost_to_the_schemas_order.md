@@ -12,5 +12,17 @@ Found by an independent tester, a model, with the script `optional_argument_is_l
 
 **Tests.** `tests/models/llama/test_any_order.py`, which also compares the rules with another validator on seeded schemas. The script and its control hold.
 
-**What is left.** An object is left to llguidance if it has over 63 keys, `patternProperties`, `minProperties` or `maxProperties`, lies in a tuple, or joins schemas that bear on each other. So is a whole schema with a reference by name, or with a part that nothing fits.
-There the keys [keep the schema's order](grammar-fixes-brought-four-faults.md). `test_optional_keys_come_in_any_order_in_an_unusual_object` is expected to fail.
+**A second step** wrote out what the first had left to llguidance. Each case failed before it.
+
+| Schema | Now |
+|---|---|
+| `minProperties` or `maxProperties` | Eight of the 64 bits count the optional keys. This also showed a worse fault: under llguidance's lenient rule, a tool with `minProperties: 1` had to make up an unlisted key |
+| 64 to 255 keys | The first 56 get a bit. The others may repeat, as unlisted keys may, which the gateway catches under a strict schema |
+| `patternProperties` | Listed and matching keys come in any order. llguidance's rule stands beside ours, for keys that match nothing |
+| A tuple, or a key that nothing fits | Written out |
+| Many keys beside a union with `null` | Only a union of several objects now limits a schema's keys |
+
+`test_counts_key_patterns_and_tuples_allow_just_what_fits` compares these with another validator. Our first counter was a rule of its own with no text. llguidance then never counted, and no such object could end.
+
+**What is left.** A rule's state has 64 bits, so no such grammar can track more keys exactly, and a key's pattern can't be made to exclude a listed key.
+[The manual](../../docs/models.md#tools-schemas-and-thoughts) lists the objects that still [keep the schema's order](grammar-fixes-brought-four-faults.md). One case of `test_optional_keys_come_in_any_order_in_an_unusual_object` is expected to fail.

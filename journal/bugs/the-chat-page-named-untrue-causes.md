@@ -1,6 +1,6 @@
 # The chat page named untrue causes
 
-Status: partly fixed
+Status: fixed
 
 Two testers, who were models, found these in 0.5.0 with Chromium. They have no script.
 
@@ -27,7 +27,8 @@ We then killed all relays of a real network in mid-answer three times. That answ
 
 **A mistake.** We gave `getJson` a second parameter, and `map` passed it an index, which broke the whole page. The browser tests showed it.
 
-## Still open
+## On plain http
 
-Browsers give locks only to pages on loopback or https. On plain http from another machine, six answers still bring the false alarm: `test_six_tabs_that_answer_at_once_still_reach_their_gateway[False]`.
-Requests without credentials should get connections of their own, but would fail behind a proxy that needs a cookie. We did not try that.
+Browsers give locks only to pages on loopback or https, so from another machine six answers still brought the false alarm. There an answer is now fetched without credentials, for which a browser keeps other connections.
+The page first tries such a request, since a proxy may need a cookie. Behind one that does, on plain http, every request still shares the six connections.
+`test_six_tabs_that_answer_at_once_still_reach_their_gateway[False]` failed before.

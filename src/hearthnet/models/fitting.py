@@ -29,6 +29,11 @@ _FOREIGN = re.compile(r"\\(?:u([0-9a-fA-F]{4})|.)|\{([0-9]+)" + _TOO_MANY, re.DO
 _COUNTED = re.compile(
     r"\\[xpP]\{\w*\}|\\.|\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]\\])*+|\{([0-9]{1,9})(,[0-9]{0,9})?\}", re.DOTALL
 )
+# A class, or else literal text or another escape.
+_CLASSES = re.compile(
+    r"(\\[pP]\{\^?\w*\}|\\[pP]\w|\[\^?+\]?+(?:\[:\^?\w+:\]|\\.|[^\]\\])*+\]?)|\\Q.*?(?:\\E|\Z)|\\.", re.DOTALL
+)
+_FOLDS = re.compile(r"\(\?[a-zA-Z]*i")
 # RE2 has room for this many of a class such as \p{L}, several times over.
 _FEW = 4
 # JSON Schema holds these to be white space, and RE2 doesn't.
@@ -281,7 +286,27 @@ class Checker:
         self._look(compiled.programsize * len(text) // _TRIES_A_STEP)
         if not compiled.search(text):
             return Fit.NO
-        return Fit.PERHAPS if len(text) > exact else Fit.YES
+        if len(text) <= exact:
+            return Fit.YES
+        if _FOLDS.search(pattern) or (len(text) > _MAX_COUNT and re.search(_TOO_MANY, pattern)):
+            return Fit.PERHAPS
+        if not (compiled := self._compiled(self._narrowed(pattern, text))):
+            return Fit.PERHAPS
+        self._look(compiled.programsize * len(text) // _TRIES_A_STEP)
+        return Fit.YES if compiled.search(text) else Fit.NO
+
+    def _narrowed(self, pattern: str, text: str) -> str:
+        """The pattern with only this text's characters in its classes, which is far smaller to write out."""
+        letters = "".join(sorted(set(text)))
+
+        def narrowed(found: re.Match[str]) -> str:
+            if not (found[1] and (members := self._compiled(found[1]))):
+                return found[0]
+            self._look(len(letters))
+            listed = "".join(f"\\x{{{ord(each):x}}}" for each in members.findall(letters))
+            return f"[{listed}]" if listed else r"[^\x00-\x{10ffff}]"
+
+        return _CLASSES.sub(narrowed, pattern)
 
     def _read(self, pattern: str) -> _Pattern:
         """One that is too large for RE2 with its repeats written out has them left open."""
@@ -313,7 +338,7 @@ class Checker:
 
 def _steps_to_read(pattern: str) -> int:
     classes = pattern.lower().count("\\p")
-    folded = classes + pattern.count("-") if re.search(r"\(\?[a-zA-Z]*i", pattern) else 0
+    folded = classes + pattern.count("-") if _FOLDS.search(pattern) else 0
     repeats = sum(min(int(count), _MAX_COUNT) for count in re.findall(r"[{,]([0-9]{1,9})", pattern))
     return len(pattern) + _CLASS_STEPS * classes + _FOLDING_STEPS * folded + repeats
 

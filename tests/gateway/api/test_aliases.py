@@ -43,10 +43,19 @@ def test_a_resting_gateway_wakes_before_it_checks_a_request_against_a_models_lim
     assert asked_before == [0] and len(gateway.queries) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It gives up after 3 s, and still has a lease")
 def test_no_alias_is_applied_to_an_old_roster_while_the_entries_are_silent(open_front):
     front = open_front(aliases=(f"*={MODEL}",))
     ledger = front.gateway.ledger
     ledger.leased, ledger.heard_within, ledger.hurry = lambda: True, lambda _: False, lambda *_: None
+    front.chat(model="new").read()
+    assert [each.request.model for each in front.gateway.queries] != [MODEL]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A roster of three blocks ago counts as fresh")
+def test_no_alias_is_applied_to_a_model_that_was_added_a_block_ago(open_front):
+    front = open_front(aliases=(f"*={MODEL}",))
+    ledger, models = front.gateway.ledger, front.gateway.ledger.roster.models
+    ledger.leased, ledger.heard_within = lambda: True, lambda _: True
+    ledger.hurry = lambda *_: models.update(new=models[MODEL])
     front.chat(model="new").read()
     assert [each.request.model for each in front.gateway.queries] != [MODEL]

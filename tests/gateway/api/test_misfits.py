@@ -141,16 +141,14 @@ def test_a_right_answer_is_finished_beside_a_one_of_and_a_key_pattern_that_canno
     assert front.chat(response_format=form).status == 200
 
 
-UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="RE2 can't count so many letters")
-
-
 @pytest.mark.parametrize(
     ("member", "status"),
     [
         ({"x-é": "a"}, 200),
         ({"x-é": 1}, 503),
         ({"x-1": 1}, 200),
-        pytest.param({"x-" + "é" * 65: 1}, 200, marks=UNCOUNTED),
+        ({"x-" + "é" * 65: 1}, 200),
+        ({"x-" + "é" * 64: 1}, 503),
     ],
 )
 def test_a_key_is_matched_to_a_pattern_that_is_too_large_to_write_out(front, member, status):

@@ -333,12 +333,19 @@ def test_escape_does_not_wait_for_a_frozen_gateway(page, front):
         expect(turn).to_have_class("stopped")
 
 
-NO_LOCKS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/the-chat-page-named-untrue-causes.md"
-)
+def test_a_page_with_no_locks_is_answered_behind_a_proxy_that_needs_a_cookie(browser, front):
+    def guard(route):
+        return route.continue_() if route.request.header_value("cookie") else route.fulfill(status=403)
+
+    front.play("An answer.", complete())
+    with browser.new_context() as context:
+        context.add_init_script("delete Navigator.prototype.locks; document.cookie = 'pass=1'")
+        visit(tab := context.new_page(), front)
+        tab.route("**", guard)
+        expect(ask(tab, "First")).to_contain_text("An answer.")
 
 
-@pytest.mark.parametrize("secure", [True, pytest.param(False, marks=NO_LOCKS)])
+@pytest.mark.parametrize("secure", [True, False])
 def test_six_tabs_that_answer_at_once_still_reach_their_gateway(browser, front, secure):
     front.play("Half of an", rest := threading.Event(), " answer.", complete())
     with browser.new_context() as context:

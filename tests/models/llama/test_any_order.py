@@ -149,15 +149,19 @@ def test_a_model_writes_an_optional_argument_after_a_required_one(driver, llama,
     assert json.loads(call.arguments) == {"path": "/data/old", "dry_run": True}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such an object is left to llguidance")
 @pytest.mark.parametrize(
     "more",
     [
         {"patternProperties": {"^x": {}}},
         {"properties": FIELDS | {f"k{n}": {} for n in range(64)}},
         {"properties": FIELDS | {"never": {"enum": []}}},
+        {"minProperties": 2},
+        pytest.param(
+            {"patternProperties": {"^a": {"minimum": 0}}},
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is left to llguidance"),
+        ),
     ],
-    ids=["key patterns", "over 63 keys", "a key that nothing fits"],
+    ids=["key patterns", "over 63 keys", "a key that nothing fits", "counted", "a pattern over a listed key"],
 )
 def test_optional_keys_come_in_any_order_in_an_unusual_object(smol, more):  # noqa: F811
     assert smol.allows(ask(schema=json.dumps(PERSON | more)), written(reversed(ANNA.items())))
@@ -179,3 +183,57 @@ def test_an_unusual_object_may_be_written_in_its_schemas_order(smol):  # noqa: F
     task = {"properties": {"dry_run": {}, "path": {}}, "required": ["path"], "additionalProperties": False}
     request = ask(schema=json.dumps({"type": "array", "prefixItems": [task]}))
     assert smol.allows(request, '[{"dry_run": true, "path": "build"}]')
+
+
+def writes(grammar, value):
+    """Byte by byte, as a model does."""
+    trial = grammar.deep_copy()
+    return all(map(trial.consume_token, json.dumps(value).encode())) and trial.is_accepting()
+
+
+def test_counts_key_patterns_and_tuples_allow_just_what_fits():
+    tally = Counter()
+    for seed in range(300):
+        lot, leaves = Random(seed), [{}, {"type": "integer"}, {"type": "string"}, {"enum": []}]
+        sizes = dict(lot.sample([("min", lot.randint(0, 3)), ("max", lot.randint(0, 4))], lot.randint(0, 2)))
+        fields = {"properties": {key: lot.choice(leaves) for key in "abc"}, "type": "object"}
+        fields |= {"required": lot.sample("abc", lot.randint(0, 2)), "additionalProperties": False}
+        others, first = lot.choice([False, *leaves[:3]]), lot.choices(leaves[:3], k=lot.randint(1, 3))
+        schema = [
+            fields | {"additionalProperties": others} | {f"{end}Properties": n for end, n in sizes.items()},
+            fields | {"patternProperties": {"^x": leaves[1], "^y": leaves[2]}},
+            {"type": "array", "prefixItems": first, "items": others}
+            | {f"{end}Items": n for end, n in sizes.items()},
+        ][seed % 3]
+        grammar = matcher(BYTES, any_order_rule(schema, True).alone)
+        for _ in range(0 if grammar.is_error() else 100):
+            keys = sorted(lot.sample("abcxy", lot.randint(0, 5)), key="xy".__contains__)
+            members = {key: lot.choice([1, "s"]) for key in keys}
+            value = members if schema["type"] == "object" else list(members.values())
+            fits = valid(value, schema, WITHOUT_ONE_OF)
+            assert writes(grammar, value) == fits, (value, schema)
+            tally[seed % 3, fits] += 1
+    assert len(tally) == 6 and min(tally.values()) > 300, tally
+
+
+def test_a_loose_tool_that_wants_some_key_needs_no_key_that_is_made_up():
+    schema = {"type": "object", "properties": FIELDS, "minProperties": 1}
+    grammar = matcher(BYTES, any_order_rule(schema, False).alone)
+    assert writes(grammar, {"age": 31}) and not writes(grammar, {})
+
+
+def test_many_objects_keep_their_freedom_beside_a_small_union():
+    parts = {
+        f"p{n}": {"type": "object", "properties": {f"k{n}.{m}": {} for m in range(12)}} for n in range(120)
+    }
+    groups = [dict(list(parts.items())[start::3]) for start in range(3)]
+    fields = {f"g{n}": {"anyOf": [{"properties": each}, {"type": "null"}]} for n, each in enumerate(groups)}
+    grammar = matcher(
+        BYTES, any_order_rule({"properties": fields, "additionalProperties": False}, True).alone
+    )
+    assert writes(grammar, {"g1": None, "g0": {"p3": {"k3.1": 1, "k3.0": 0}}})
+
+
+def test_the_longest_tuple_that_is_written_out_compiles():
+    grammar = matcher(BYTES, any_order_rule({"type": "array", "prefixItems": [PERSON] * 24}, True).alone)
+    assert writes(grammar, [dict(reversed(ANNA.items()))] * 25)

@@ -12,6 +12,7 @@ from hearthnet.gateway.api.bodies import json_reply, refusal
 from hearthnet.gateway.api.reply import Json
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Failure
+from hearthnet.gateway.refusals import NO_LEASE
 from hearthnet.ledger.records import Model
 
 NO_MODEL = Failure(
@@ -25,9 +26,8 @@ _NO_DATE = "1970-01-01T00:00:00Z"
 _DETAILS = dict.fromkeys(("parent_model", "format", "family", "parameter_size", "quantization_level"), "")
 # An alias is applied to a roster that is under so many blocks old, or has just been asked for.
 _FRESH_BLOCKS = 3
-# How often it looks for that one, and how many times: enough for a silent relay, and the next.
+# How often it looks for that one.
 _LOOK_SECONDS = 0.02
-_LOOKS = 150
 
 
 class Catalog:
@@ -51,8 +51,8 @@ class Catalog:
         An old roster lacks newer models, and may have a replaced one's limits.
         """
         ledger = self._ledger
-        if ledger.leased() and not self._is_own(name):
-            await self._refresh()
+        if ledger.leased() and not self._is_own(name) and not await self._refresh():
+            return NO_LEASE
         if ledger.rest.resting or ledger.rest.waking or not (ledger.leased() or self._is_own(name)):
             for pause in self._gateway.pauses_while_cut_off(seconds):
                 await asyncio.sleep(pause)
@@ -60,18 +60,20 @@ class Catalog:
         # Without it: return None
         return None if ledger.leased() or self._is_own(name) else self._gateway.cut_off()
 
-    async def _refresh(self) -> None:
-        """A lease may be older than a model, as just after a short sleep."""
+    async def _refresh(self) -> bool:
+        """Whether the roster is now fresh, or its lease over. A lease may be older than a model."""
         ledger, parameters = self._ledger, self._ledger.roster.parameters
         if ledger.heard_within(_FRESH_BLOCKS * parameters.block_seconds):
-            return
+            return True
         height = ledger.height
         ledger.use()
         ledger.hurry()
-        for _ in range(_LOOKS):
-            if ledger.height > height and ledger.heard_within(parameters.lease_seconds / 2):
-                return
+        for _ in range(int(parameters.lease_seconds / _LOOK_SECONDS)):
+            fresh = ledger.height > height and ledger.heard_within(parameters.lease_seconds / 2)
+            if fresh or not ledger.leased():
+                return True
             await asyncio.sleep(_LOOK_SECONDS)
+        return ledger.height > height
 
     def _is_own(self, name: str) -> bool:
         return any(each in self._ledger.roster.models for each in _spellings(name))

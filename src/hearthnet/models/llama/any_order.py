@@ -13,6 +13,7 @@ Invariants:
 import json
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from fractions import Fraction
 from hashlib import sha256
 from math import inf
 from typing import Any, NamedTuple
@@ -20,25 +21,37 @@ from urllib.parse import unquote
 
 import msgspec
 
-from hearthnet.models.fitting import follow, id_of
-from hearthnet.models.llama.exponents import with_exponents
+from hearthnet.models.fitting import Fit, fit, follow, id_of
+from hearthnet.models.llama.containers import (
+    MAX_KEYS,
+    MOST_COUNTED,
+    ArrayShape,
+    ObjectShape,
+    array_rule,
+    counted_rules,
+    each_once,
+    once_written,
+)
+from hearthnet.models.llama.exponents import whole_with_exponents, with_exponents
 from hearthnet.models.llama.ranges import BOUNDS, Node
-from hearthnet.models.llama.schemas import WHITESPACE, ordered_rule, schemas_in
+from hearthnet.models.llama.schemas import WHITESPACE, ordered_rule, read_schema, schemas_in
 
-# Each bit of a rule's parameter records one key as written, and llguidance counts this many.
-MAX_KEYS = 63
 # llguidance lets 2,000 rules be open at one place. A union opens each of its objects' keys, and a few more.
 _MOST_OPEN, _OPEN_BESIDE_KEYS = 1800, 8
 # Each schema is read once for every level that it lies within. All of that may take this many readings.
 _READINGS = 32
+# The steps of `fit` that matching listed keys to key patterns may take.
+_PATTERN_STEPS = 20_000
 _SCALARS = ("null", "boolean", "number", "string")
-_OF_OBJECTS = {"properties", "required", "additionalProperties"}
-_OF_ARRAYS = {"items", "minItems", "maxItems"}
+_OF_OBJECTS = {"properties", "required", "additionalProperties", "patternProperties"}
+_OF_OBJECTS |= {"minProperties", "maxProperties"}
+_OF_ARRAYS = {"items", "prefixItems", "minItems", "maxItems"}
 _OF_SCALARS = {"minLength", "maxLength", "pattern", "format", "multipleOf", *BOUNDS}
 _COMBINING = ("$ref", "allOf", "anyOf", "oneOf")
 # A schema with one of these is left to llguidance.
-_LEFT = {"const", "enum", "patternProperties", "minProperties", "maxProperties"}
-_LEFT |= {"prefixItems", "additionalItems"}
+_LEFT = {"const", "enum", "additionalItems"}
+# So is one that joins one of these with another schema's keywords.
+_UNJOINED = {*_LEFT, "patternProperties", "prefixItems"}
 # llguidance refuses these in a strict schema, and ignores them in any other.
 _UNENFORCED = {"not", "if", "then", "else", "uniqueItems", "contains", "minContains", "maxContains"}
 _UNENFORCED |= {"propertyNames", "dependencies", "dependentRequired", "dependentSchemas"}
@@ -66,18 +79,6 @@ class Rule(NamedTuple):
         return "\n".join([f"start: {self.body}", *self.definitions])
 
 
-class _Object(msgspec.Struct, rename="camel"):
-    properties: dict[str, Any] = {}
-    required: list[str] = []
-    additional_properties: Any = True
-
-
-class _Array(msgspec.Struct, rename="camel"):
-    items: Node | bool = True
-    min_items: int = 0
-    max_items: int | None = None
-
-
 class _String(msgspec.Struct, rename="camel"):
     min_length: int = 0
     max_length: int | None = None
@@ -94,16 +95,6 @@ def any_order_rule(root: Node, strict: bool) -> Rule:
         return Rule(ordered_rule(root, strict))
 
 
-def each_once(name: str, members: Sequence[str]) -> list[str]:
-    """The options of a parametric rule: any member that is not yet written, and then the rule `name`."""
-    return [f"{each} {name}::set_bit({bit}) %if bit_clear({bit})" for bit, each in enumerate(members)]
-
-
-def once_written(count: int) -> str:
-    """The condition that the first `count` of those members are written."""
-    return f"%if is_ones([0:{count}])" if count else ""
-
-
 class _Writer:
     def __init__(self, root: Node, strict: bool) -> None:
         self._root, self._strict = root, strict
@@ -111,7 +102,8 @@ class _Writer:
         text = json.dumps(root)
         self._digest = sha256(text.encode()).hexdigest()
         self._allowance = _READINGS * (len(text) + 100)
-        self._room = _MOST_OPEN if '"anyOf"' in text or '"oneOf"' in text else inf
+        self._room = _MOST_OPEN if any(map(_branches, schemas_in(root))) else inf
+        self._steps = _PATTERN_STEPS
         self._names: set[str] = set()
         self._waiting: list[tuple[str, Any]] = []
         if '"$ref"' in text and any(id_of(node, root) for node in schemas_in(root) if node is not root):
@@ -122,7 +114,7 @@ class _Writer:
         body, lines = self._name(self._root), list(_TERMINALS)
         for name, node in self._waiting:
             own: list[str] = []
-            with suppress(ValueError, TypeError, LookupError, AttributeError):
+            with suppress(ValueError, TypeError, LookupError, AttributeError, ZeroDivisionError):
                 own = list(self._written_out(name, node))
             lines += own or [f"{name}: {self._left(node)}"]
         return Rule(body, lines)
@@ -174,12 +166,14 @@ class _Writer:
             return
         kinds = node.get("type", ["object", "array", *_SCALARS])
         if kinds == "object":
-            yield from self._object(name, msgspec.convert(node, _Object))
+            yield from self._object(name, node)
         elif kinds == "array":
-            yield f"{name}: {self._array(msgspec.convert(node, _Array))}"
+            if "prefixItems" in node and "2020-12" not in self._draft.get("$schema", "2020-12"):
+                raise ValueError  # Earlier drafts lack the keyword.
+            yield f"{name}: {array_rule(msgspec.convert(node, ArrayShape), self._name)}"
         elif kinds == "string" and not node.keys() & {"pattern", "format"}:
             yield from _string(name, msgspec.convert(node, _String))
-        elif kinds == "number" and "multipleOf" not in node and (terminal := _exponent_terminal(node)):
+        elif kinds in ("number", "integer") and (terminal := _exponent_terminal(node)):
             yield from (f"{name.upper()}: {terminal}", f"{name}: {name.upper()} | {self._left(node)}")
         elif isinstance(kinds, list) and kinds:
             yield f"{name}: {' | '.join(self._name(_of_kind(node, kind)) for kind in kinds)}"
@@ -203,25 +197,33 @@ class _Writer:
         else:
             yield from (_both(rest, self._essence(each)) for each in value)
 
-    def _object(self, name: str, shape: _Object) -> Iterator[str]:
+    def _object(self, name: str, node: Node) -> Iterator[str]:
+        shape = msgspec.convert(node, ObjectShape)
         others, required = shape.additional_properties, dict.fromkeys(shape.required)
         listed = dict.fromkeys(required, others) | shape.properties
         keys = {key: json.dumps(json.dumps(key, ensure_ascii=False), ensure_ascii=False) for key in listed}
-        possible = {key: each for key, each in listed.items() if each is not False or key in required}
-        if len(possible) > MAX_KEYS:
+        possible = {key: each for key, each in listed.items() if key in required or not _is_empty(each)}
+        if len(possible) > MOST_COUNTED:
             raise ValueError
         self._room -= len(possible) + _OPEN_BESIDE_KEYS
         if self._room < 0:
             raise _TooIntricate
         members = [f"{keys[key]} colon {self._name(each)}" for key, each in possible.items()]
         complete, room = once_written(len(required)), f"%if bit_count_lt(_, {len(members)})"
-        unlisted = ""
+        unlisted, pairs = "", []
+        if shape.pattern_properties:
+            yield f"{name}: {name}free | {self._left(node)}"
+            yield from counted_rules(f"{name}free", shape, members, list(self._by_pattern(shape)))
+            return
         if others is not False:
             taken = f" & ~({' | '.join(map(_spellings, keys.values()))})" if keys else ""
             yield f"{name.upper()}: STRING{taken}"
             # A repetition costs the same for any number of keys. The recursion below would end at 1,000.
             pair = f"{name.upper()} colon {self._name(others)}"
-            unlisted = f"{pair} (comma {pair})*"
+            unlisted, pairs = f"{pair} (comma {pair})*", [pair]
+        if shape.min_properties or shape.max_properties is not None or len(members) > MAX_KEYS:
+            yield from counted_rules(name, shape, members, pairs)
+            return
         if not members:
             yield f'{name}: "{{" GAP? {unlisted and f"({unlisted} GAP?)?"} "}}"'
             return
@@ -235,13 +237,33 @@ class _Writer:
         else:
             yield f"{name}next::_: {name}listed::_"
 
-    def _array(self, shape: _Array) -> str:
-        least, most = shape.min_items, shape.max_items
-        if shape.items is False or least < 0 or (most is not None and most < max(least, 1)):
+    def _by_pattern(self, shape: ObjectShape) -> Iterator[str]:
+        """A pair for each key pattern. Only llguidance can tell the keys that match none."""
+        listed = [*shape.required, *shape.properties]
+        for pattern, value in shape.pattern_properties.items():
+            key = {"type": "string", "pattern": pattern}
+            # A listed key could otherwise pass for one of the pattern's, with a value that is not its own.
+            if fit(listed, {"items": {"not": key}}, self._spend) is not Fit.YES:
+                raise ValueError
+            key = read_schema(json.dumps(key), "tools", self._strict)
+            yield f"{self._name(key)} colon {self._name(value)}"
+
+    def _spend(self, steps: int) -> None:
+        self._steps -= steps
+        if self._steps < 0:
             raise ValueError
-        item = self._name(shape.items)
-        more = "" if most == 1 else f"(comma {item}){{{max(0, least - 1)},{most - 1 if most else ''}}}"
-        return f'"[" GAP? ({item} {more} GAP?){"" if least else "?"} "]"'
+
+
+def _branches(node: Node) -> bool:
+    """Whether it is a union of which several options may lead to objects."""
+    unions = [node[keyword] for keyword in ("anyOf", "oneOf") if isinstance(node.get(keyword), list)]
+    kinds = [each.get("type") for union in unions for each in union if isinstance(each, dict)]
+    return sum(kind not in (*_SCALARS, "integer") for kind in kinds) > 1
+
+
+def _is_empty(node: Any) -> bool:
+    """Whether it says, in one of the usual ways, that nothing fits."""
+    return node is False or (isinstance(node, dict) and (node.get("enum") == [] or node.get("not") == {}))
 
 
 def _string(name: str, shape: _String) -> Iterator[str]:
@@ -259,7 +281,11 @@ def _spellings(literal: str) -> str:
 def _exponent_terminal(node: Node) -> str:
     limits = {keyword: node[keyword] for keyword in BOUNDS if keyword in node}
     are_numbers = all(type(limit) in (int, float) for limit in limits.values())
-    return with_exponents(limits) if limits and are_numbers else ""
+    if not are_numbers or (1 / Fraction(repr(node.get("multipleOf", 1)))).denominator != 1:
+        return ""
+    if node["type"] == "integer" or "multipleOf" in node:
+        return whole_with_exponents(limits)
+    return with_exponents(limits) if limits else ""
 
 
 def _of_kind(node: Node, kind: str) -> Node:
@@ -272,7 +298,7 @@ def _both(first: Node, second: Node) -> Node:
     """One schema for the values that fit two. Raises ValueError if their keywords bear on each other."""
     both = first | second
     for one, other in (first, second), (second, first):
-        if one.keys() & _LEFT and other.keys() - {"type"}:
+        if one.keys() & _UNJOINED and other.keys() - {"type"}:
             raise ValueError
         if "additionalProperties" in one and "properties" in other:
             raise ValueError

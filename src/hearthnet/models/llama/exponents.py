@@ -19,12 +19,21 @@ _MANTISSAS = {
     -1: r"0\.[1-9][0-9]{0,20}",
     **{power: rf"[1-9][0-9]{{{power}}}(\.{_DIGITS})?" for power in range(3)},
 }
+# An integer has no point, or a model that began 4.5 would have to make up an exponent.
+_WHOLE = r"/-?[1-9][0-9]{0,2}[eE]\+?0?([1-9]|1[0-8])/"
 
 
 def with_exponents(limits: Limits) -> str:
     """A terminal for them, or nothing if there are none."""
     sides = ("", limits), ('"-" ', mirror(limits))
     return " | ".join(sign + each for sign, side in sides for each in _above_zero(side))
+
+
+def whole_with_exponents(limits: Limits) -> str:
+    """Likewise, for those that are integers."""
+    if not limits:
+        return _WHOLE
+    return (terminal := with_exponents(limits)) and f"({terminal}) & {_WHOLE}"
 
 
 def _above_zero(limits: Limits) -> Iterator[str]:

@@ -10,8 +10,9 @@ from typing import TypeVar
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
 
 from hearthnet.models.call_forms import CallForm, Pairs, arguments_of
-from hearthnet.models.llama.any_order import MAX_KEYS, Rule, any_order_rule, each_once, once_written
+from hearthnet.models.llama.any_order import Rule, any_order_rule
 from hearthnet.models.llama.compiler import Trial, matcher
+from hearthnet.models.llama.containers import MAX_KEYS, each_once, once_written
 from hearthnet.models.llama.prompts import Thought
 from hearthnet.models.llama.ranges import Node
 from hearthnet.models.llama.schemas import ordered_rule, read_schema

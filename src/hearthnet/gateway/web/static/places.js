@@ -19,3 +19,11 @@ export async function takePlace(signal, setQueued) {
     for (let place = 0; place < PLACES; place++) navigator.locks.request(`answer ${place}`, { signal }, hold).catch(reject);
   });
 }
+
+// The `credentials` with which to fetch an answer. A browser keeps six more connections for requests that have none, so
+// answers use those where there are no locks. A proxy in front of the gateway may need its cookie or password, though.
+export async function credentialsOfAnswers(signal) {
+  if (navigator.locks) return "same-origin";
+  const trial = await fetch(import.meta.url, { method: "HEAD", credentials: "omit", redirect: "manual", cache: "no-store", signal });
+  return trial.ok ? "omit" : "same-origin";
+}

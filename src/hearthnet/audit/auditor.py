@@ -86,6 +86,7 @@ class Auditor:
         self._docket = Docket(runtime, ledger, self._file_again)
         self._waiting: dict[Case, Decided] = {}
         self._open_bytes = 0
+        self._backlog_seconds = 0.0
         self._shunned = self._memory(MEMORY_SECONDS)
         """Hosts that jurors failed, in case the ledger is slow to drop them."""
         self._delays = TTLCache[bytes, float](MAX_NOTED_HOSTS, MEMORY_SECONDS, runtime.now)
@@ -317,10 +318,12 @@ class Auditor:
         return self._delays.get(juror.id + case.plan.placement.salt, 0.0) < case.replacing
 
     def _open(self, transcript: Transcript, exposure: Exposure, plan: Plan, decided: Decided) -> Case:
-        case = Case(self._client, transcript, exposure, plan, self._pings, self._counts_on, self._on_step)
+        hooks = self._counts_on, self._on_step, lambda: self._backlog_seconds
+        case = Case(self._client, transcript, exposure, plan, self._pings, *hooks)
         self._cases.setdefault(case.host, {})[case] = self.probations.of(case.host)
         self._waiting[case] = decided
         self._open_bytes += case.size
+        self._backlog_seconds += case.replacing
         self._runtime.clock.watch(self._has_cases)
         self.counters["audit_cases"] += 1
         self._runtime.call_later(0, case.advance)
@@ -399,6 +402,7 @@ class Auditor:
         if not self._cases[case.host]:
             del self._cases[case.host]
         self._open_bytes -= case.size
+        self._backlog_seconds -= case.replacing
         result = case.stage.result or Result.UNDECIDED
         self.counters["audit_hearings"] += case.hearings
         self.counters[f"audit_{result.value}"] += 1

@@ -63,7 +63,10 @@ CLERKS = 3
 
 
 class Case(Brief):
-    """Nothing happens until the first `advance`. `changed` is called after every step."""
+    """Nothing happens until the first `advance`. `changed` is called after every step.
+
+    `backlog` gives the sum of `replacing` over the gateway's open cases.
+    """
 
     def __init__(
         self,
@@ -74,6 +77,7 @@ class Case(Brief):
         pings: Bucket,
         counts_on: Callable[["Case", Node], bool],
         changed: Callable[["Case"], object],
+        backlog: Callable[[], float],
     ) -> None:
         super().__init__(client, transcript, exposure, plan, pings)
         roster = client.ledger.roster
@@ -94,6 +98,7 @@ class Case(Brief):
         self._body = bench if plan.held else jury
         self._counts_on = counts_on
         self._changed = changed
+        self._backlog = backlog
         self._began = client.runtime.clock.running()
         """When its clock started. In a closure that is yet to come."""
         self._idle = 0.0
@@ -250,8 +255,12 @@ class Case(Brief):
 
     @property
     def _trusted_at_work(self) -> bool:
-        """Any other juror could say so only to stall. The others are left the time to take its place."""
-        if self._client.runtime.now() > self.plan.deadline - self.patience:
+        """Any other juror could say so only to stall. The others are left the time to take its place.
+
+        They may get every other open case at the same moment, and read this one last.
+        """
+        needed = self.patience + self._backlog() - self.replacing
+        if self._client.runtime.now() > self.plan.deadline - needed:
             return False
         trusted = filter(None, map(self.summonses.get, self.plan.trusted))
         return any(each.at_work and each.state is JurorState.AWAITED for each in trusted)

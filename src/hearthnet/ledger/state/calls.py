@@ -5,8 +5,9 @@ whom it withdraws, and voters who hold the answer refuse it. Invariants:
 - A call counts only if it was made after the host's last presence, and an answer only if it was made after
   the call. So neither can be kept in stock.
 - A door that has opened a call of a host opens no other until the next epoch, until the host joins again, or
-  until half of the host's doors have opened one since. So a minority of its doors can't keep a host
-  answering, and however often it has dropped out, a majority can still call it.
+  until half of the host's doors have opened one since. So a majority can always call it.
+- Those who are barred may be its only honest doors. So while they are as many as can be, they may call a host
+  that has not been heard for a minute. A minority of its doors can have a host answer no more often.
 - A door counts once in a call that is still open.
 - A dead host may have only dead and lying doors. So for each member that stays silent, the ledger calls a
   few others in turn, and after an outage it has called them all.
@@ -27,6 +28,8 @@ from hearthnet.ledger.state.transactions import Call
 SHORT_MS = 5000
 LONG_MS = 19_000
 LONGEST_BLOCK_MS = 2000
+# Silent doors can hide a death for this long. One host in six has two lying ones, who can call it this often.
+RECALL_MS = 60_000
 # The ledger's own calls for each silent member, and the most in one block.
 TURNS_A_SILENCE = 4
 TURNS_A_BLOCK = 64
@@ -40,10 +43,12 @@ def call(draft: Draft, signer: bytes, body: Call) -> None:
         callers = account.callers if account.called_in == draft.epoch else ()
         doors = pending.doors if pending else ()
         needless = body.time <= account.stamp or len(doors) >= 2 or door.number in doors
+        most = len(host.doors) // 2
+        again = len(callers) >= most and body.time >= account.stamp + RECALL_MS
         # An answer that is older than this door's call may end the open one, so joining that is free.
-        if door.number in host.doors and (pending or door.number not in callers) and not needless:
+        if door.number in host.doors and (pending or again or door.number not in callers) and not needless:
             if not pending:
-                spent = (door.number, *callers)[: len(host.doors) // 2]
+                spent = (door.number, *(each for each in callers if each != door.number))[:most]
                 draft.amend(host.id, called_in=draft.epoch, callers=spent)
             open_call(draft, host, doors=(door.number,))
 

@@ -24,10 +24,10 @@ sys.path.insert(0, str(Path(__file__).parents[2]))
 from hearthnet.audit.escalation import JurorState, Result, reading
 from hearthnet.audit.plan import Order, Plan
 from hearthnet.ledger import jury
-from hearthnet.ledger.jury import can_convict, may_spare, pass_mark
+from hearthnet.ledger.jury import can_convict, may_spare, most_readers, pass_mark
 from hearthnet.ledger.state import pools
 from hearthnet.ledger.state.transactions import Abstain
-from hearthnet.ledger.thresholds import MAX_READERS, colluders_among
+from hearthnet.ledger.thresholds import colluders_among
 from tests.ledger.book_rig import MODEL, names
 from tests.ledger.day import bench_of, forgery_odds, pool_of, readers_of, releases
 from tests.ledger.test_forgeries import recruit, with_models
@@ -45,7 +45,7 @@ def report(rig, gangs, samples, lot):
         # Colluders claim speed, and a third of the others are slow.
         claims = [replace(n, speed=9 if rig.name_of[n.id] in gang or n.number % 3 else 1) for n in readers]
         writer, *order = Order(Plan(lot.randbytes(8), spared=spared), MODEL.name, claims, bool).of(claims)
-        colludes = [rig.name_of[n.id] in gang for n in order[:MAX_READERS]]
+        colludes = [rig.name_of[n.id] in gang for n in order[: most_readers(roster)]]
         read += rig.name_of[writer.id] in gang or any(colludes[: mark.least])
         states = [JurorState.MISSING if each else JurorState.PASS for each in colludes]
         withheld += reading(states, mark).result is not Result.PASSED

@@ -8,7 +8,6 @@ for another bug.
 
 ## Open
 
-- [A trusted juror's backlog is handed over too late](trusted_juror_hands_over_too_late.md)
 - [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
 - [A pipelined request gets another's arrival](pipelined_request_gets_anothers_arrival.md)
 - [A gateway's wrong entries break its host's commands](strange_entries_break_a_hosts_commands.md)
@@ -19,7 +18,6 @@ for another bug.
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
 - [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
-- [Colluding doors can hide a host's death, or have it suspended](colluding-doors-hide-or-silence-a-host.md)
 - [Colluders read most held answers](colluders-read-most-held-answers.md)
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
 - [Small clubs refused queries after one fault](small-clubs-refused-after-one-fault.md)
@@ -41,6 +39,8 @@ for another bug.
 
 ## Partly fixed
 
+- [On deep nights, colluders withheld held answers, and can still bring suspensions](deep-nights-favour-colluders.md)
+- [Colluding doors can hide a host's death, or have it suspended](colluding-doors-hide-or-silence-a-host.md)
 - [A recovery that had lapsed forked a running ledger](lapsed_recovery_forks_a_running_ledger.md)
 - [A question waits behind another program's batch](question_waits_behind_a_batch_at_the_intake.md)
 - [An edited turn of an imported chat went through its reader](edited_turn_of_an_imported_chat_goes_through_its_reader.md)
@@ -113,6 +113,7 @@ for another bug.
 
 ## Fixed
 
+- [A trusted juror's backlog was handed over too late](trusted_juror_hands_over_too_late.md)
 - [The chat page named untrue causes](the-chat-page-named-untrue-causes.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 - [A relay can ask unrationed work, and `recover` ignores a stall](unrationed-work-and-a-silent-recover.md)

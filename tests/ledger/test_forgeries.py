@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.audit.escalation import JurorState, Result, reading
-from hearthnet.ledger.jury import may_spare, pass_mark
+from hearthnet.ledger.jury import may_spare, most_readers, pass_mark
 from hearthnet.ledger.odds import Draw, most_by_lot, safe_lead
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import hindrance, lack_of_readers, refusal
@@ -131,7 +131,7 @@ def test_colluders_gain_nothing_when_slow_jurors_are_asked_last(peak, present):
     readers, spared = readers_of(rig, host), may_spare(roster, MODEL.name)
     assert spared == max(0, present - peak + (peak - 1) // 7)
     mark = pass_mark(roster, roster.epoch.number, rig.node(host), bench_of(rig, host), readers, spared=spared)
-    first, seats = present - spared, min(present - spared - 1, MAX_READERS)
+    first, seats = present - spared, min(present - spared - 1, most_readers(roster))
     assert Draw(first - 1, len(colluders) - 1, seats).forgery(mark.lead, mark.passes) <= TARGET
     # Nor by choosing which of a circle writes, in any of a conversation's steps.
     assert Draw(first, len(colluders), seats + 1).forgery(mark.lead + 1, mark.passes + 1) <= TARGET

@@ -1,14 +1,16 @@
 """What colluders can still do. Each expected failure is a known issue, beside a case that holds."""
 
 from fractions import Fraction
+from random import Random
 
 import pytest
 
+from hearthnet.audit.escalation import JurorState, Result
 from hearthnet.ledger.odds import Draw
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.state.transactions import Opinion
 from tests.ledger.book_rig import Rig, names
-from tests.ledger.day import mark_for, readers_of
+from tests.ledger.day import FOUNDERS, forgery_odds, mark_for, outcome, readers_of, releases
 from tests.ledger.test_ageing import PEAK, keys_spent
 from tests.ledger.test_calls import blocks_until_withdrawn
 from tests.ledger.test_founders import with_one_founders_guests
@@ -19,7 +21,7 @@ def known(value, reason):
     return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
-@pytest.mark.parametrize("earlier_calls", [1, known(2, "A door opens one call of a host in an epoch")])
+@pytest.mark.parametrize("earlier_calls", [1, 2])
 def test_three_silent_doors_do_not_hide_a_hosts_death(earlier_calls):
     rig = Rig(relays=20, hosts=20)
     honest = rig.doors("h0")[:2]
@@ -28,6 +30,17 @@ def test_three_silent_doors_do_not_hide_a_hosts_death(earlier_calls):
         rig.block(rig.answer("h0"))
         rig.block()
     assert blocks_until_withdrawn(rig, "h0", lambda: [rig.calling("h0", door) for door in honest])
+
+
+@pytest.mark.parametrize(("liars", "answers"), [(1, 1), (2, 5)])
+def test_a_minority_of_its_doors_has_a_host_answer_at_most_once_a_minute(liars, answers):
+    rig, called = Rig(relays=20, hosts=20), 0
+    for _ in range(100):
+        rig.block(*(rig.calling("h0", door) for door in rig.doors("h0")[:liars]), seconds=2)
+        if rig.node("h0").called:
+            called += 1
+            rig.block(rig.answer("h0"))
+    assert called == answers
 
 
 @pytest.mark.parametrize("silent", [5, known(7, "Each guest has a vote, whoever invited it")])
@@ -48,3 +61,24 @@ def test_colluders_read_under_half_of_the_answers_that_jurors_must_pass(lead):
     rig, colluders, (host, *_) = night(200, 200)
     hosts = 1 + mark_for(rig, host, readers_of(rig, host), lead=lead).least
     assert Draw(200, len(colluders), hosts).at_least(1) < Fraction(1, 2)
+
+
+@pytest.mark.parametrize(("peak", "present"), [(400, 152), (800, 304)])
+def test_silent_colluders_withhold_no_held_answer_on_a_large_networks_deepest_night(peak, present):
+    (rig, colluders, (host, *_)), lot = night(peak, present, FOUNDERS), Random(1)
+    readers = readers_of(rig, host)
+    assert releases(rig, host) and forgery_odds(rig, colluders[0], colluders) <= Fraction(1, 25_000)
+    for _ in range(100):
+        lot.shuffle(readers)
+        states = [JurorState.MISSING if rig.name_of[n.id] in colluders else JurorState.PASS for n in readers]
+        assert outcome(rig, host, readers, states) is Result.PASSED
+
+
+@pytest.mark.parametrize("present", [400, known(152, "On the deepest night they are 60% of a few juries")])
+def test_colluders_have_no_honest_host_suspended(present):
+    rig, colluders, honest = night(400, present, FOUNDERS)
+    for _ in range(30):
+        victim = max(honest[:92], key=lambda name: len(set(colluders).intersection(rig.jurors(name))))
+        rig.block(*rig.findings(victim, Opinion.SILENT, colluders))
+        assert rig.standing(victim) is Standing.VERIFIED
+        rig.next_epoch()

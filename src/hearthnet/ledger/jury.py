@@ -17,6 +17,7 @@ from hearthnet.ledger.thresholds import (
     HELD_LEAD,
     MAX_ENTRIES,
     MAX_READERS,
+    MAX_READERS_AT_NIGHT,
     Mark,
     Thresholds,
     most_barred,
@@ -166,7 +167,8 @@ def may_spare(roster: Roster, model: str, kept: int = 0) -> int:
 
 
 def most_readers(roster: Roster) -> int:
-    return max(MAX_READERS, roster.parameters.jury_size)
+    deep_night = 2 * roster.present <= max(roster.peak, roster.usual)
+    return max(MAX_READERS_AT_NIGHT if deep_night else MAX_READERS, roster.parameters.jury_size)
 
 
 def _in_a_shortage(whole: Jury, voters: Sequence[Node], by_day: bool) -> int:

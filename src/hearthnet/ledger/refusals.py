@@ -18,7 +18,6 @@ from hearthnet.ledger.jury import (
     can_convict,
     jurors_needed,
     jury,
-    most_readers,
     pass_mark,
     share_of,
     stranger,
@@ -26,7 +25,7 @@ from hearthnet.ledger.jury import (
 )
 from hearthnet.ledger.records import Node, Standing
 from hearthnet.ledger.roster import Roster, judging, needed_of, offering
-from hearthnet.ledger.thresholds import HELD_LEAD, colluders_among
+from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS, colluders_among
 
 HeardWithin = Callable[[float], bool]
 """Whether a follower's roster is at most so many seconds old."""
@@ -165,7 +164,7 @@ def lack_of_readers(
     away: Callable[[Node], bool] = lambda _: False,
 ) -> str | None:
     """Why no answer of this host could pass a check now, with all who may read it and aren't `away`."""
-    large = roster.on_hand.get(host.model, 0) > most_readers(roster)
+    large = roster.on_hand.get(host.model, 0) > max(MAX_READERS, roster.parameters.jury_size)
     colluders = colluders_among(share_of(roster, host.model, roster.peak))
     # A jury is a sample of its bench, and in a large pool much quicker to count.
     for body in (jury, bench) if large else (bench,):

@@ -13,7 +13,7 @@ Every threshold assumes that all colluders are present: 15% of the peak, and so 
 |                   | it, and over its colluders            |                                           |
 
 An answer that a user waits for is read by its model's whole pool, in a secret order, and takes the right-hand
-column. Where those are more than `MAX_READERS`, only the lead passes it.
+column. Where those are more than are ever asked, only the lead passes it.
 
 A held answer's lead and number together keep forgeries to `FORGERY_ODDS`, and a lead of two keeps them to
 1 in 24. A reader is a voter whose operator runs none of the gateway's entries. Absence lowers "most readers"
@@ -33,9 +33,10 @@ from hearthnet.ledger.odds import Draw, safe_lead, safe_passes
 FORGERY_ODDS = Fraction(1, 25_000)
 # A drop is for good, and juries are public. 3,000 hosts have 160 million of them in a year.
 FRAMING_ODDS = Fraction(1, 10**11)
-# The most who are asked to read one answer. On the deepest night, the honest need about so many to gain their
-# lead over silent colluders.
+# The most who are asked to read one answer. The honest may need so many to gain their lead over silent
+# colluders, and the second number once half of the peak are away.
 MAX_READERS = 90
+MAX_READERS_AT_NIGHT = 270
 # The least lead for a held answer. By day it keeps 15% colluders to `FORGERY_ODDS`.
 HELD_LEAD = 6
 # A gateway's entries, whose operators read none of its prompts.

@@ -111,9 +111,19 @@ def test_an_old_recovery_stops_no_one_once_its_signers_are_under_half_of_the_fou
     assert not contradicts(ledger.chain, rival)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a forgery by former founders")
 def test_two_recoveries_stop_though_most_founders_on_each_side_are_not_their_signers():
     fewest = bare_majority(Rig(7, followers=0))
     rig, *sides = recovered_twice("level", fewest, fewest, snapshot_blocks=8)
     met_after(rig, {side[0]: [heir(0), heir(1)] for side in sides})
-    assert any(node.ledger.forked_at() for side in sides for node in side)
+    assert all(node.ledger.forked_at() for side in sides for node in side)
+
+
+def test_the_signers_of_a_recovery_lose_their_say_at_the_next():
+    fewest = bare_majority(Rig(7, followers=0))
+    rig, ours, theirs = recovered_twice("level", fewest, fewest, snapshot_blocks=8)
+    chain, rival = ours[0].ledger.chain, last_recovery(theirs[0])
+    for number in range(2):
+        decree(rig.run(30), ours[0], heir(number))
+    assert contradicts(chain, rival)
+    recover(rig, ours)
+    assert not last_recovery(ours[0]).recovery.lists(rival.recovery) and not contradicts(chain, rival)

@@ -3,7 +3,8 @@
 Evidence is a committed block that can't be on our branch. Keys of committees long past must not be able to
 stop a network, and what the founders gave up must not either. So these count:
 
-1. A recovery of any age that half of today's founders signed, unless our last recovery lists it.
+1. A recovery of any age, unless our last recovery lists it. Half of today's founders must have signed it, or
+   a majority of those who were in office at our last recovery.
 2. A block signed by those whom our own chain had decide its height, while we keep that height, or if it is
    higher than our newest and no later. It must be dated after our last recovery's draft.
 3. A block that the committee which our last recovery replaced, or its heirs, committed after the draft, while
@@ -27,6 +28,7 @@ from hearthnet.ledger.follow.committee import (
 )
 from hearthnet.ledger.follow.leap import Leap
 from hearthnet.ledger.follow.messages import HANDOVERS_SHOWN, PAGE_PROOFS, Branch, Heartbeat
+from hearthnet.ledger.founders import Founders
 from hearthnet.net.runtime import PeerError
 
 
@@ -51,21 +53,30 @@ def contradicts(chain: Chain, rival: Branch) -> bool:
 
 
 def is_founders_recovery(chain: Chain, block: Branch) -> bool:
-    """Whether today's founders stand behind it and its caretakers committed it. Halted seats don't matter.
+    """Whether our founders stand behind it and its caretakers committed it. Halted seats don't matter.
 
-    Over half of them must have signed. Half will do if it names the founders that our branch had at its halt,
-    so no one change of founders hides a branch, and former founders' keys count for nothing.
+    Over half of today's must have signed. Half will do if it names the founders that our branch had at its
+    halt, so no one change of founders hides a branch. Those who recovered our branch may have recovered
+    another too, so their keys count until our next recovery.
     """
     if not (recovery := block.recovery):
         return False
     halted = chain.committee.succeeded_by((), founders_digest(recovery.founders))
     halted.digest, today = recovery.committee, chain.roster.founders
+    settled = chain.archive.recovered and chain.archive.recovered.recovery
+    statement = recovery_statement(halted.genesis, recovery)
+    # Guard: test_two_recoveries_stop_though_most_founders_on_each_side_are_not_their_signers
+    if settled and _has_majority(Founders(halted.genesis, settled.founders), statement, recovery):
+        return commits(halted, block)
     ours = chain.archive.committee(min(recovery.after, chain.head.height), chain.founding)
     # Guard: test_half_of_the_founders_cannot_stop_a_ledger_by_inventing_a_time_when_they_were_more
     # Without it: needed = len(today.active) / 2
     needed = len(today.active) / 2 if ours.founders == halted.founders else today.threshold
-    signers = signed_by(today, recovery_statement(halted.genesis, recovery), recovery.signatures)
-    return len(signers) >= needed and commits(halted, block)
+    return len(signed_by(today, statement, recovery.signatures)) >= needed and commits(halted, block)
+
+
+def _has_majority(founders: Founders, statement: bytes, recovery: Recovery) -> bool:
+    return len(signed_by(founders, statement, recovery.signatures)) >= founders.threshold
 
 
 def goes_by_dates(chain: Chain) -> bool:

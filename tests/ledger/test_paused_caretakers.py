@@ -4,10 +4,9 @@ import pytest
 
 from tests.ledger.cluster_rig import restart
 from tests.ledger.test_lapsed_recoveries import lapsed
-from tests.ledger.test_witness_limits import limit
 
 
-@pytest.mark.parametrize("pause", [0, pytest.param(10, marks=limit("its 8 s run on while it is paused"))])
+@pytest.mark.parametrize("pause", [0, 10, 40])
 def test_a_caretaker_that_is_paused_as_it_starts_commits_no_lapsed_recovery(pause):
     rig, disk = lapsed()
     # A real link needs a running process for its handshake. Here that takes one second of running.

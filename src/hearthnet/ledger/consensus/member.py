@@ -113,7 +113,7 @@ class Voter:
     woke: bool = False
     """From a pause of over a lease, until a new block, other seats or hosts show that it has lost nothing."""
     wary_until: float = 0.0
-    """Having been out of touch, it waits this long for its roll call to show that it missed nothing."""
+    """Once out of touch, it waits until this running time for a roll call to show that it missed nothing."""
     absent: set[bytes] = field(default_factory=set)
     """Relays that missed their last turn to lead, or whose link fell, and have been silent since."""
     leaders: deque[bytes] = field(default_factory=deque)
@@ -161,6 +161,8 @@ class Member:
         self, runtime: Runtime, store: Store, chain: Chain, voter: Voter, inbox: Inbox, owner: Owner
     ) -> None:
         self._runtime = runtime
+        self._running = runtime.clock.running
+        """The clock of a roll call, since no one can be heard through our own pause."""
         self._store = store
         self._chain = chain
         self._voter = voter
@@ -203,6 +205,8 @@ class Member:
             self._unsynced += 1
             voter.pulse.after_sync(partial(self._release, []))
         self.reconsider()
+        if not self.core.voting:
+            runtime.clock.watch(lambda: not (self._over or self.core.voting))
 
     def reconsider(self) -> None:
         """Begin to vote, if the relay now may."""
@@ -229,7 +233,8 @@ class Member:
             )
         if not self._roll or self.core.voting:
             return None
-        return self._roll.complaint(now) or (self._voter.witnesses.complaint() if self._in_doubt() else None)
+        complaint = self._roll.complaint(self._running())
+        return complaint or (self._voter.witnesses.complaint() if self._in_doubt() else None)
 
     def stop(self) -> None:
         self._over = True
@@ -283,7 +288,7 @@ class Member:
 
     def _may_vote(self) -> bool:
         voter = self._voter
-        wary = voter.woke or self._runtime.now() < voter.wary_until
+        wary = voter.woke or self._running() < voter.wary_until
         return (voter.resumed or not voter.rejoining) and not (wary or voter.pulse.disk_stuck)
 
     def _leader(self, view: int) -> int:
@@ -515,7 +520,7 @@ class Member:
     def _call_roll(self) -> None:
         if self._roll is None:
             self._roll = Roll(
-                self.core.committee, self._runtime.random(32), self._runtime.now(), self._journal.unsettled
+                self.core.committee, self._runtime.random(32), self._running(), self._journal.unsettled
             )
             # Guard: test_seats_that_restart_together_follow_a_recovery_by_relays_without_seats
             # Without it: pass
@@ -544,7 +549,7 @@ class Member:
         # One that has recovered the ledger may be lower than we are. Its evidence then comes first.
         call = RollCall(roll.nonce, self.height, self.core.view)
         messages: list[Recover | Doubt | RollCall] = [*notice, Doubt(self.height - 1), call]
-        for relay in roll.ask_bystanders(self._runtime.now()):
+        for relay in roll.ask_bystanders(self._running()):
             for message in messages:
                 self._owner.send(relay, MESSAGES.encode(message))
 
@@ -569,12 +574,12 @@ class Member:
 
     def close_roll(self) -> None:
         if self._roll and not self._over:
-            if self._roll.settled(self._runtime.now()):
+            if self._roll.settled(self._running()):
                 self._voter.resumed |= not self._in_doubt() or self._voter.witnesses.allow_resuming()
             if self._voter.woke:
                 self._voter.woke = self._in_doubt() and not self._voter.witnesses.allow_resuming()
             if not self._in_doubt():
                 self._voter.witnesses.stop_waiting()
-            if self._roll.reassures(self._runtime.now()):
+            if self._roll.reassures(self._running()):
                 self._voter.wary_until = 0.0
             self.reconsider()

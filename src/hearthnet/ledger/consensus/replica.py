@@ -181,7 +181,7 @@ class Replica(Tracker):
         height, expected = (
             (self.height + 1, b"") if floor.reached else (floor.head.height, floor.head.digest())
         )
-        wary = self.voter.woke or self._runtime.now() < self.voter.wary_until
+        wary = self.voter.woke or self._runtime.clock.running() < self.voter.wary_until
         return Present(nonce, height, self.voter.rejoining, (), loss=floor.loss, expected=expected, wary=wary)
 
     def counters(self) -> dict[str, float]:
@@ -373,7 +373,7 @@ class Replica(Tracker):
             self._be_wary()
 
     def _be_wary(self) -> None:
-        self.voter.wary_until = self._runtime.now() + WARY_SECONDS
+        self.voter.wary_until = self._runtime.clock.running() + WARY_SECONDS
         self._seat_member()
 
     def _from_relay(self, relay: bytes, message: Message, link: Link | None) -> None:

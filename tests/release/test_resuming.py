@@ -17,6 +17,7 @@ from hearthnet.lab.world import World
 from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.follow import checkpoints, disk
+from hearthnet.ledger.follow.archive import STEP
 from hearthnet.ledger.follow.committee import BLS
 from hearthnet.ledger.follow.history import History
 from hearthnet.ledger.records import Genesis, Role, Standing
@@ -109,8 +110,8 @@ def test_a_network_stopped_at_any_moment_keeps_its_id_verdicts_and_bans(release,
     assert isinstance(network.ending(), Completion)
 
 
-def without_the_relay_that_committed(release):
-    name = "conviction, committed by one"
+def without_the_relay_that_committed(release, kind="conviction"):
+    name = f"{kind}, committed by one"
     moment = record_of(release)["moments"][name]
     (late,) = (node for node, items in moment["disks"].items() if disk.STEPS.key(moment["height"]) in items)
     return Resumed(release, name, [late]), late
@@ -125,6 +126,44 @@ def test_an_upgrade_commits_the_block_that_only_an_absent_relay_has(release):
     assert reduce(extend_verdict_chain, network.verdicts_at(network.gateway)[:count], b"") == chain
     network.restart(late)
     assert network.world.run_until(network.relays[late].ledger.leased, 30)
+
+
+@pytest.mark.parametrize("empty", range(5))
+@pytest.mark.parametrize("kind", ["conviction", "snapshot", "after a snapshot", "end of an epoch"])
+@pytest.mark.parametrize("release", RELEASES[3:])
+def test_an_upgrade_decides_the_absent_relays_very_block_though_another_has_lost_its_disk(
+    release, kind, empty
+):
+    network, late = without_the_relay_that_committed(release, kind)
+    height, loser = network.moment["height"], list(network.relays)[empty]
+    theirs = STEP.decode(network.moment["disks"][late][disk.STEPS.key(height)])[0].head
+    network.machines[loser].crash()
+    network.machines[loser].store.replace({})
+    network.restart(loser)
+    chains = [relay.ledger.chain for relay in network.relays.values()]
+    assert network.world.run_until(lambda: all(chain.head.height >= height for chain in chains), 60)
+    assert {chain.archive.head(height) for chain in chains} == {theirs}
+
+
+@pytest.mark.parametrize("late", [False, True])
+def test_backups_from_before_an_upgrade_undo_no_decree_in_silence(late):
+    """No verdict or hand-over lies between the backups and the upgrade, as none does with 0.5.0's decrees."""
+    old = record_of("0.5.0")["moments"]["snapshot, committed by all"]["disks"]
+    network = Resumed("0.5.0", "after a snapshot, committed by all")
+    relays, (*others, witness) = list(network.relays), network.hosts
+    network.world.run(25)
+    for node, machine in network.machines.items():
+        machine.crash()
+        if node in relays or (late and node != witness):
+            machine.store.replace(old[node])
+    for node in (*relays, *others):
+        network.restart(node)
+    if late:
+        network.world.run(120)
+        assert network.ledger.leased()
+        network.restart(witness)
+    network.world.run(40)
+    assert not any(relay.ledger.leased() for relay in network.relays.values())
 
 
 @pytest.mark.parametrize("release", RELEASES[:3])

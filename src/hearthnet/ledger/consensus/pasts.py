@@ -20,7 +20,11 @@ def after(parent: Head, book: Book, plan: Plan) -> Past:
         if orders and (host := book.record(verdict.host)):
             orders = [each for each in orders if each != order_digest(Expel(host.operator))]
     revocations = sum(isinstance(decode_transaction(each).body, Revoke) for each in plan.used)
-    if enacted := len(orders) + revocations:
+    # Earlier releases counted no decrees, so the first block after an upgrade stands for all of theirs.
+    # Guard: test_backups_from_before_an_upgrade_undo_no_decree_in_silence
+    # Without it: upgrades = False
+    upgrades = _upgrades(height, roster)
+    if enacted := len(orders) + revocations + upgrades:
         past = replace(past, decrees=past.decrees + enacted, decreed=height)
     return past
 
@@ -33,4 +37,13 @@ def must_hand_over(past: Past, time: int, roster: Roster, plan: Plan) -> bool:
     overdue = past.decreed > past.height and time - past.time >= 1000 * roster.parameters.epoch_seconds
     # Guard: test_a_late_witness_stops_a_ledger_that_resumed_without_a_decree
     # Without it: return False
-    return overdue or any(isinstance(change, Carried) for change in plan.changes)
+    return (
+        overdue
+        or _upgrades(past.decreed, roster)
+        or any(isinstance(change, Carried) for change in plan.changes)
+    )
+
+
+def _upgrades(height: int, roster: Roster) -> bool:
+    """Whether the block of this height follows a state that release 0.5 or an earlier one made."""
+    return height > 1 and roster.colluding_relays is None

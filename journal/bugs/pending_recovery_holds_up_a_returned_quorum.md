@@ -10,11 +10,14 @@ Script `pending_recovery_holds_up_a_returned_quorum`. Found by an independent te
 
 **Fix.** While it hears a quorum of the old committee and none of the caretakers, it sets the recovery aside, and asks witnesses as any seat does. Its votes bind it in both. Its status says when a recovery waits.
 
-It does so only where the two quorums must meet, and the caretakers have certified nothing. It doesn't if the recovery is `afresh` or forfeits anything, or if the relay has stopped or lost its store, since it may have forgotten votes or blocks. Those cases take a second recovery, which status names.
+It does so only where the two quorums must meet, and the caretakers have certified nothing. At first it also didn't if the recovery was `afresh` or forfeited anything. It now goes by what the relay itself has forgotten. One whose floor came down declares a loss,
+and an `afresh` recovery is set aside once the voided height has its block.
+
+**What is left.** A relay that has stopped, lost blocks, or voided its votes at an undecided height doesn't vote with the committee. It could contradict a vote that it no longer knows, or vouch that a
+block never existed, and two quorums may share only that relay. So those cases take a second recovery, which status names.
 
 **What went wrong.** We first kept the recovery once the relay had voted for its block. A running caretaker that leads does that at once, so two seeds of four stayed halted.
 
 **Cost.** The change of voters waits for the next heartbeat, which takes 5 s in a small network.
 
 **Tests.** `tests/ledger/test_pending_recovery.py`.
-For the cases that take a second recovery, `tests/ledger/test_pending_recovery.py::test_a_committee_that_returns_resumes_beside_a_recovery_that_forfeits_a_verdict` is expected to fail.

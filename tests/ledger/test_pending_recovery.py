@@ -2,8 +2,10 @@
 
 import pytest
 
+from hearthnet.ledger.follow import checkpoints
 from tests.ledger.test_branches import leased
-from tests.ledger.test_one_ledger import drafted, show
+from tests.ledger.test_one_ledger import drafted, rejoin, show
+from tests.ledger.test_witness_limits import make_a_verdict, network, roll_back
 from tests.ledger.test_witnesses import Witnessed
 
 
@@ -39,7 +41,27 @@ def test_a_relay_whose_votes_a_recovery_has_voided_does_not_vote_with_the_commit
     assert not rig.go(rig.relays[2:]).serves_within(60, rig.relays)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its holder may have forgotten blocks")
 def test_a_committee_that_returns_resumes_beside_a_recovery_that_forfeits_a_verdict():
     rig = stuck(forfeits=1)
     assert rig.go(rig.relays[2:]).serves_within(60, rig.relays)
+
+
+def test_a_relay_that_has_forfeited_its_links_verdict_does_not_vote_with_the_committee():
+    rig = network().start().run(12)
+    (first, second, *away), old = rig.relays, rig.stop(rig.hosts).disks()
+    make_a_verdict(rig, [first])
+    link = checkpoints.pack(first.ledger.head, first.ledger.roster)
+    rejoin(roll_back(rig, old, rig.hosts).stop([second, *away]), first, link)
+    show(rig, drafted(rig.run(30), away, forfeits=1), [first])
+    assert not any(leased([first, *rig.run(5).go(away).run(60).relays[2:]]))
+
+
+def test_a_committee_that_returns_with_the_missing_block_resumes_beside_an_afresh_recovery():
+    rig = network().start().run(12)
+    first, second, *away = rig.relays
+    rig.world.isolate([first.machine])
+    assert rig.world.run_until(lambda: all(node.ledger.height > first.ledger.height for node in away), 10)
+    draft = drafted(rig.run(0.3).stop([second, *away]).run(30), away, afresh=True)
+    show(rig, draft, [first])
+    rig.run(5).world.heal()
+    assert rig.go(away).world.run_until(lambda: all(leased([first, *away])), 40)

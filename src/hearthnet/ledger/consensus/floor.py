@@ -98,6 +98,8 @@ class Floor:
         # Guard: test_a_recovery_takes_no_floor_down_past_a_verdict_unless_it_forfeits_it
         if chain.lacks(self.block.verdicts, self.head.decrees) > recovery.forfeits:
             return
+        # The relay forgets those blocks now, so it must not vouch for them to the old committee.
+        self.loss = max(self.loss, Loss.VOTES)
         self._move(with_checkpoint=True)
 
     def trusts(self, relay: bytes) -> bool:

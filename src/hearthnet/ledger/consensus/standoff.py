@@ -16,8 +16,8 @@ from hearthnet.net.store import Store
 def favours_committee(chain: Chain, store: Store, answers: Callable[[bytes], bool]) -> bool:
     """Whether only the old committee has a quorum, and the caretakers have certified nothing."""
     recovery = chain.recovery
-    # One that gives up votes or blocks has made the relay forget them.
-    if not recovery or recovery.afresh or recovery.forfeits:
+    # Having forgotten its votes at this height, the relay could contradict them.
+    if not recovery or (recovery.afresh and chain.head.height <= recovery.after):
         return False
     seats, quorum = seating(chain.roster.epoch), chain.committee.quorum
     if recovery.quorum <= len(seats) - quorum or not set(recovery.caretakers) <= set(seats):

@@ -25,4 +25,4 @@ If only one side had changed its founders, that side served on. So did a branch 
 
 **Cost.** The caretakers of a draft that lapsed, or of the last recovery, can stop the ledger once for as long as its signers are half of the founders, and no longer only until the next change. Queries pay nothing.
 
-**Left.** A branch where the signers are under half of the founders goes on. It can't tell their recovery from one that stolen keys signed yesterday.
+**Left.** A branch where the signers are under half of the founders goes on, [unless they were a majority at its last recovery](returning_relays_keep_a_second_ledger.md#two-more-forks). It can't tell their recovery from one that stolen keys signed yesterday.

@@ -10,8 +10,10 @@ Known as K2, from the threat model of 0.5.0. It has no script.
 
 **Fix.** It lapses after a week, and can be repeated. An earlier release's has no date, and so has lapsed.
 
-**What is left.** A snapshot with memory and clock can't be told from a relay that ran on. One from the middle of a recovery still waits for no witness, since a recovery must work with no host. But a witness that is heard before the vote
-[now stops its caretakers](recovery_drops_a_ban_that_witnesses_have_shown.md).
+Snapshots from the middle of a recovery had the same fault. They now wait for witnesses unless the recovery is [fresh](../fresh-recoveries.md).
 
-**Tests.** `tests/ledger/test_witness_limits.py::test_a_snapshot_with_an_old_waiver_waits_for_witnesses`. For what is left,
-`tests/ledger/test_witness_limits.py::test_snapshots_from_a_recovery_wait_for_witnesses` is expected to fail.
+**What is left.** A snapshot with memory and clock can't be told from a relay that ran on. Nor can one that is restored within its recovery's minute, or its waiver's week, be told from the first start with that disk, which must need no host.
+A waiver gets so long because the operators of two thirds of the seats must each apply their own. A witness that is heard before the vote [stops them](recovery_drops_a_ban_that_witnesses_have_shown.md), and a later one stops the ledger.
+
+**Tests.** In `tests/ledger/test_witness_limits.py`, `test_a_snapshot_with_an_old_waiver_waits_for_witnesses` and `test_snapshots_from_a_recovery_wait_for_witnesses`.
+`test_a_late_witness_stops_snapshots_from_a_recovery` plays a restore within the minute.

@@ -10,17 +10,17 @@ Every relay stopped as `forked`. Links of 0.6 s were enough (`--far`). A backup 
 **Cause.** Caretakers asked no other relay, and heeded a later block only if it held a verdict or decree.
 
 **Fix.** Once a quorum of caretakers has answered its roll call, a caretaker asks up to 16 other relays, and gives them 8 s. It doesn't resume while it lacks a certified block that is dated after the draft, whether a relay or a host showed it.
-Silence holds it up no longer than that, so a recovery still needs no host.
+Silence holds it up no longer than that if the recovery is [fresh](../fresh-recoveries.md), so a recovery still needs no host. A caretaker that starts over a minute after `apply` needs witnesses.
 
 **What went wrong.**
 
 - The wait alone made a new fork: relays that returned during it answered, and then resumed beside the caretaker. Without the wait, that happened if they started within a second of it. Now the recovery goes before the roll call's questions and answers, so they stop voting.
 - We first waited 10 s, as other seats do, which broke two tests' limits on a recovery's time. With 8 s the `partings` story still broke its own. A caretaker sat out up to 4 s in a view that it had already given up, and now repeats that vote after 0.3 s.
 
-**What is left.** A caretaker that reaches no relay and no host for those 8 s can't tell that from their death, and still commits. So do caretakers that ran on behind a partition. [Both branches then stop](branches-that-never-meet.md) when they meet.
-We did not try to let an applied recovery expire, or to stop only the latecomer.
+**What is left.** A caretaker that starts within that minute, and reaches no relay and no host for 8 s, still commits. So do caretakers that ran on behind a partition.
+No fix is possible for those: they get the same messages as if all others had died, and then they must commit. [Both branches stop](branches-that-never-meet.md) when they meet.
 
-**Tests.** `tests/ledger/test_lapsed_recoveries.py`, of which six cases failed before. `test_a_caretaker_that_starts_out_of_everyones_reach_commits_no_lapsed_recovery` is expected to fail.
-On a busy machine only `--far` failed before the fix, in one run of each form. All three held after it.
+**Tests.** `tests/ledger/test_lapsed_recoveries.py`, of which six cases failed before the wait. `test_a_caretaker_that_starts_out_of_everyones_reach_commits_no_lapsed_recovery` failed until recoveries went stale.
+Its caretaker starts just after the minute. `test_a_caretaker_that_starts_at_once_and_out_of_reach_commits_no_lapsed_recovery` is expected to fail.
 
 **Cost.** A recovery that needs a restarted caretaker takes up to 8 s longer. In simulation, one survivor of seven served after 10 s instead of 2, and two after 11 s instead of 6.25.

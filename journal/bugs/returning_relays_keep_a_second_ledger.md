@@ -26,10 +26,15 @@ over a third of the seats, and then those who are left could not always reopen a
 
 ## Two more forks
 
-These are open, and numbered as in the list for 0.5.0. No further fix has been built for either.
+These are numbered as in the list for 0.5.0.
 
 **K9.** If the missing relays return, the old committee's quorum and the caretakers' may share only colluders: 4 of 20 seats with 7 gone, or one of seven with four gone. A larger quorum of caretakers was rejected above.
 `tests/ledger/test_open_recoveries.py::test_one_colluder_of_seven_forks_no_ledger_whose_missing_relays_return` is expected to fail, and passes without the colluder.
 
-**K6.** A branch [ignores another's recovery](../recoveries-list-recoveries.md) if its signers are by then under half of its founders, since former founders could forge one. So two ledgers can meet and both go on.
-`tests/ledger/test_recoveries_and_founders.py::test_two_recoveries_stop_though_most_founders_on_each_side_are_not_their_signers` is expected to fail.
+**K6.** A branch [ignored another's recovery](../recoveries-list-recoveries.md) if its signers were by then under half of its founders, since former founders could forge one. So two recovered ledgers could meet and both go on.
+
+A branch now also stops for a majority of the founders who were in office at its own last recovery. The price is that their keys can stop it once, even after they have been replaced. They could already, with one member host.
+The next recovery ends that power. In `tests/ledger/test_recoveries_and_founders.py`, `test_two_recoveries_stop_though_most_founders_on_each_side_are_not_their_signers` failed before, and
+`test_the_signers_of_a_recovery_lose_their_say_at_the_next` shows the limit.
+
+Two branches still go on if each has replaced its founders and then been recovered again. No fix is possible for that: stolen keys can sign any number of such recoveries, so heeding them would let those keys halt a network for good.

@@ -6,8 +6,8 @@ from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.follow.messages import Blocks, Handovers
 from tests.ledger.cluster_rig import restart
 from tests.ledger.test_branches import leased
-from tests.ledger.test_one_ledger import drafted
-from tests.ledger.test_witness_limits import given, limit, network
+from tests.ledger.test_one_ledger import drafted, show
+from tests.ledger.test_witness_limits import given, limit, make_a_verdict, network, roll_back
 from tests.ledger.test_witnesses import Witnessed
 
 
@@ -44,7 +44,6 @@ def test_a_recovery_that_has_lapsed_forks_no_running_ledger(pause, with_hosts):
     assert runs_as_one(rig) and not survivor.ledger.chain.archive.recovered
 
 
-@limit("it can't tell that from their death, and a recovery must work with no host")
 def test_a_caretaker_that_starts_out_of_everyones_reach_commits_no_lapsed_recovery():
     rig, disk = lapsed()
     rig.world.isolate([rig.relays[0].machine])
@@ -83,3 +82,75 @@ def test_relays_that_return_while_a_caretaker_waits_for_them_start_no_second_led
     rig, disk = applied()
     restart(rig.relays[0], disk)
     assert runs_as_one(rig.run(delay).go(rig.relays[1:]))
+
+
+@limit("it can't tell that from their death, and a recovery must work with no host")
+def test_a_caretaker_that_starts_at_once_and_out_of_reach_commits_no_lapsed_recovery():
+    rig, disk = applied()
+    given(rig.go(rig.relays[1:]).serves_within(30, rig.relays))
+    rig.world.isolate([rig.relays[0].machine])
+    restart(rig.relays[0], disk)
+    assert not rig.run(30).relays[0].ledger.chain.archive.recovered
+
+
+def test_a_caretaker_that_was_out_of_reach_catches_up():
+    rig, disk = lapsed()
+    rig.world.isolate([rig.relays[0].machine])
+    restart(rig.relays[0], disk)
+    rig.run(120).world.heal()
+    assert runs_as_one(rig)
+
+
+@pytest.mark.parametrize("remedy", ["hosts", "apply"])
+def test_a_stale_recovery_commits_once_hosts_confirm_the_halt_or_it_is_applied_again(remedy):
+    rig, disk = applied()
+    restart(survivor := rig.stop(rig.hosts).run(300).relays[0], disk)
+    assert not rig.serves_within(30)
+    assert "5 more must" in (advice := survivor.ledger.obstacle()) and "recover apply again" in advice
+    if remedy == "hosts":
+        rig.go(rig.hosts)
+    else:
+        apply_again(survivor)
+    assert rig.serves_within(15, [survivor])
+
+
+def apply_again(node) -> None:
+    held, store = node.ledger.chain.recovery, node.machine.store
+    recovery.install(node.ledger.committee.genesis, store, held, date=int(1000 * node.machine.wall()))
+    restart(node, dict(store.scan(b"", b"\xff", 2**31)))
+
+
+def test_a_recovery_is_as_fresh_at_the_other_caretakers_as_where_it_was_applied():
+    rig = network().start().run(12)
+    first = rig.stop(rig.nodes).run(30).go(rig.relays).run(30).relays[0]
+    recovery.install(rig.genesis, first.machine.store, drafted(rig, []))
+    rig.run(1).stop([first]).run(120).go([first])
+    assert not rig.serves_within(60) and all(node.ledger.chain.recovery for node in rig.relays)
+    apply_again(first)
+    assert rig.serves_within(15)
+
+
+def test_a_recovery_stays_fresh_while_its_relay_runs():
+    rig = network().start().run(12)
+    first, second, *gone = rig.stop(rig.relays[2:]).run(30).relays
+    show(rig.stop([second, *rig.hosts]), drafted(rig, gone), [first])
+    assert rig.run(300).go([second]).serves_within(25)
+
+
+def test_hosts_that_have_seen_only_what_a_stale_recovery_forfeits_confirm_it():
+    rig = network().start().run(12)
+    old = rig.disks()
+    make_a_verdict(rig, rig.hosts)
+    draft = drafted(roll_back(rig.run(5), old, []).run(30), [], forfeits=1)
+    for node in rig.relays:
+        recovery.install(rig.genesis, node.machine.store, draft)
+    assert all(leased(rig.run(1).stop(rig.relays).run(120).go(rig.nodes).run(30).relays))
+
+
+def test_snapshots_from_a_recoverys_own_block_wait_for_witnesses():
+    rig, disk = applied()
+    restart(survivor := rig.relays[0], disk)
+    given(rig.world.run_until(lambda: survivor.ledger.chain.archive.recovered, 30))
+    old = {survivor: dict(survivor.machine.store.scan(b"", b"\xff", 2**31))}
+    given(survivor.ledger.head == survivor.ledger.chain.archive.recovered.head)
+    assert not roll_back(rig.run(60), old, []).serves_within(60, [survivor])

@@ -134,22 +134,22 @@ def test_a_witness_that_a_link_took_past_a_hand_over_stops_the_ledger(link):
     assert is_stopped_by(roll_back(rig.run(5), old, others), late)
 
 
-def recovered_twice() -> Witnessed:
+def recovered_twice(running: float = 40, outage: float = 30) -> Witnessed:
     """The snapshots are taken with the recovery applied. All hosts see the verdict."""
     rig = network().start().run(12)
     show(rig.stop(rig.nodes).run(30).go(rig.relays).run(30), drafted(rig, []))
     old = {node: dict(node.machine.store.scan(b"", b"\xff", 2**31)) for node in rig.relays}
-    make_a_verdict(rig.go(rig.hosts).run(40), rig.hosts)
-    return roll_back(rig.run(5), old, [])
+    make_a_verdict(rig.go(rig.hosts).run(running), rig.hosts)
+    return roll_back(rig.run(5), old, [], outage)
 
 
-@limit("a recovery must work with no host")
 def test_snapshots_from_a_recovery_wait_for_witnesses():
     assert not any(leased(recovered_twice().run(30).relays))
 
 
 def test_a_late_witness_stops_snapshots_from_a_recovery():
-    rig = recovered_twice()
+    """They are restored so soon that the recovery is still fresh."""
+    rig = recovered_twice(running=15, outage=5)
     assert is_stopped_by(rig, rig.hosts[0])
 
 

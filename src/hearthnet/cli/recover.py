@@ -241,8 +241,10 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
         _check_current(visitor, halt, whole)
         _check_losses(args, folder, halt, whole.forfeits)
         _check_listed(whole, _known_recoveries(args, folder, halt))
-        await _write(folder, partial(recovery.install, folder.genesis, store, whole))
+        now = int(1000 * visitor.runtime.wall())
+        await _write(folder, partial(recovery.install, folder.genesis, store, whole, date=now))
     print("Start this relay again. The surviving relays commit the recovery, and the other nodes follow.")
+    print("If it starts over a minute from now, it waits for member hosts to confirm the halt.")
 
 
 async def _waive(args: argparse.Namespace, visitor: Visit) -> None:

@@ -555,9 +555,9 @@ class Member:
 
     def notice(self) -> tuple[Recover, ...]:
         """The recovery, once enough caretakers have answered to commit it. It stops the old seats' votes."""
-        voters = self._chain.voters
+        voters, notice = self._chain.voters, self._voter.witnesses.freshness.notice()
         able = self._roll and len(self._roll.present) >= voters.quorum
-        return (Recover(voters.recovery),) if voters.recovery and able else ()
+        return (notice,) if notice and voters.recovery and able else ()
 
     def _in_doubt(self) -> bool:
         """Whether only hosts can say if the seats that answer have lost blocks."""

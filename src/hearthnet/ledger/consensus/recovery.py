@@ -103,16 +103,23 @@ def signed(genesis: Genesis, recovery: Recovery, key: SigningKey) -> Recovery:
 
 
 def install(
-    genesis: Genesis, store: Store, recovery: Recovery, durable: Callable[[], object] | None = None
+    genesis: Genesis,
+    store: Store,
+    recovery: Recovery,
+    durable: Callable[[], object] | None = None,
+    date: int = 0,
 ) -> None:
-    """Leave a fully signed recovery for a stopped relay, which passes it to the caretakers when it starts."""
+    """Leave a fully signed recovery for a stopped relay, which passes it to the caretakers when it starts.
+
+    `date` is when the ledger was last seen to be halted, if that was after the draft.
+    """
     if count := signatures_lacking(genesis, recovery):
         raise RecoveryError(f"{count} more founders must sign this recovery first")
     if saved := store.get(disk.RECOVERY):
         held = RECOVERY.decode(saved)
         if held.covers(recovery.committee, recovery.after + 1) and held.time > recovery.time:
             raise RecoveryError("this relay holds a later recovery of the same halt; use that, or draft anew")
-    keep_recovery(store, recovery, durable)
+    keep_recovery(store, recovery, durable, date)
 
 
 def waive(store: Store, chain: Chain, date: int, durable: Callable[[], object] | None = None) -> None:

@@ -31,7 +31,7 @@ from hearthnet.ledger.consensus.restart import STALL_SECONDS, WARY_SECONDS
 from hearthnet.ledger.consensus.standoff import favours_committee
 from hearthnet.ledger.consensus.witnesses import TESTIMONY_BYTES, Witnesses
 from hearthnet.ledger.follow import disk
-from hearthnet.ledger.follow.blocks import Certificate, Commit, Head, Manifest, Proof, Recovery
+from hearthnet.ledger.follow.blocks import Certificate, Commit, Head, Manifest, Proof
 from hearthnet.ledger.follow.committee import Committee, check_proof
 from hearthnet.ledger.follow.lease import Lease
 from hearthnet.ledger.follow.messages import (
@@ -252,8 +252,8 @@ class Replica(Tracker):
             self._pulse.interval(self.voter.id) * (0.9 + uniform(self._runtime) / 5), self._beat
         )
         self._choose_voters()
-        recovery, news = self.chain.voters.recovery, self._fork_evidence()
-        more: list[Message | None] = [Recover(recovery) if recovery else None, self._overtaken()]
+        news = self._fork_evidence()
+        more: list[Message | None] = [self._witnesses.freshness.notice(), self._overtaken()]
         encoded = [*news, *(MESSAGES.encode(each) for each in more if each)]
         for relay, beat in self._pulse.beats().items():
             for message in (MESSAGES.encode(beat), *encoded):
@@ -275,9 +275,10 @@ class Replica(Tracker):
             self.voter.resumed = False  # Caretakers resume without witnesses.
             self._seat_member()
 
-    def _on_recovery(self, recovery: Recovery) -> None:
-        if self.chain.take_up(recovery):
+    def _on_recovery(self, notice: Recover) -> None:
+        if self.chain.take_up(notice.recovery):
             self._seat_member()
+        self._witnesses.freshness.on_notice(notice)
 
     def _on_branch(self, link: Link, rival: Branch) -> None:
         cost = REQUEST_BYTES * (1 + len(rival.lineage.handovers if rival.lineage else ()))
@@ -386,8 +387,8 @@ class Replica(Tracker):
                 self._on_heartbeat(relay, message, link, listed)
             case Proposal(height) | Certified(height) if link and not listed:
                 self._ask_stranger(link, height)
-            case Recover(recovery) if listed:
-                self._on_recovery(recovery)
+            case Recover() if listed:
+                self._on_recovery(message)
             case Blocks() | Handovers() if not self._floor.trusts(relay):
                 pass
             case Proposal() | Vote() | Certified() | Behind():

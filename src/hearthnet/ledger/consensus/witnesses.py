@@ -19,6 +19,7 @@ from cachetools import TTLCache
 from hearthnet.crypto.hashing import shuffled
 from hearthnet.ledger.consensus.branches import commits
 from hearthnet.ledger.consensus.chain import Chain
+from hearthnet.ledger.consensus.freshness import Freshness
 from hearthnet.ledger.consensus.restart import COMPLAIN_SECONDS, RECOVER
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS, Head
@@ -124,7 +125,8 @@ class Witnesses:
 
     def restart(self) -> None:
         """Forget what hosts have said, since the store may have lost blocks after that."""
-        self._nonce, self._began = self._runtime.random(32), self._runtime.now()
+        self._nonce, self._began = self._runtime.random(32), self._runtime.clock.running()
+        self.freshness = Freshness(self._runtime, self._store, self._chain)
         self._seen: dict[bytes, int] = {}
         """The time of the newest head that each host has testified to."""
         self._heard = 0
@@ -279,26 +281,20 @@ class Witnesses:
         return signed and commits(deciders, rival)
 
     def allow_resuming(self) -> bool:
-        """The founders answer for a recovery, unless the ledger has moved since they drafted it.
-
-        A recovery's block draws a new committee, whose seats must resume as its caretakers did.
-        """
-        self._waiting_at, recovered = None, self._chain.archive.recovered
-        # Guard: test_seats_that_a_recovery_draws_need_no_witness
-        # Without it: drawn = False
-        drawn = recovered and recovered.head == self._chain.head
-        if self._chain.voters.recovery:
-            return not self._outdates_recovery(self.later)
-        if drawn and not self.later:
-            return True
+        """The founders answer for a fresh recovery, unless the ledger has moved since they drafted it."""
+        self._waiting_at, overtaken = None, self._overtaken()
+        # Guard: test_snapshots_from_a_recovery_wait_for_witnesses
+        # Without it: if self.freshness.notice():
+        if self.freshness.holds:
+            return not overtaken
         present, level = self._tally()
         self._awaited = present - self._seen.keys()
         everyone = present <= level and len(level) >= self._chain.roster.peak
-        patient = not everyone and self._runtime.now() - self._began < WAIT_FOR_ALL_SECONDS
+        patient = not everyone and self._waited() < WAIT_FOR_ALL_SECONDS
         # Guard: test_rolled_back_relays_wait_for_a_verdict_that_three_fifths_of_the_hosts_have_seen
-        if not self.later and self._lacking(present, level):
+        if not overtaken and self._lacking(present, level):
             self._waiting_at = self._chain.head
-        return not (self.later or patient or self._waiting_at)
+        return not (overtaken or patient or self._waiting_at)
 
     def stop_waiting(self) -> None:
         """Other seats have vouched for this one, so a halt is not for want of hosts."""
@@ -306,24 +302,42 @@ class Witnesses:
 
     def complaint(self) -> str | None:
         """What a seat that could otherwise resume waits for, in words for an operator."""
-        if self.later:
+        if self.later and self._overtaken():
             return (
                 f"Block {self.later.head.height} was committed, but the relays that answer end at block "
                 f"{self._chain.head.height}, so their disks are old and a verdict may be lost. Start the "
                 f"other relays, or put back newer folders. {RECOVER}"
             )
-        if self._waiting_at != self._chain.head or self._runtime.now() - self._began < COMPLAIN_SECONDS:
+        if self._waiting_at != self._chain.head or self._waited() < COMPLAIN_SECONDS:
             return None
         present, level = self._tally()
-        ahead = sum(time > self._chain.head.time for time in self._seen.values())
+        ahead = sum(time > self._level_time() for time in self._seen.values())
         why = f" {ahead} say that they have seen later blocks, so start the other relays too." * bool(ahead)
         if blank := len(self._seen) - len(level) - ahead:
             why += f" {blank} that are running don't count, since they are new or have lost their stores."
+        if self._chain.voters.recovery:
+            return (
+                f"Its recovery may have lapsed, so member hosts must confirm the halt. {len(level)} have, "
+                f"and {self._lacking(present, level)} more must. Start the hosts.{why} If they are gone, "
+                "stop this relay, run hearthnet recover apply again, and start it within a minute."
+            )
         return (
             "After a start or a pause, relays can't know that their disks are up to date until member hosts "
             f"confirm it. {len(level)} have, and {self._lacking(present, level)} more must. Start the "
             f"hosts.{why} {RECOVER}"
         )
+
+    def _waited(self) -> float:
+        return self._runtime.clock.running() - self._began
+
+    def _overtaken(self) -> bool:
+        """Whether a later block is known, which no recovery gives up."""
+        return self._outdates_recovery(self.later) if self._chain.voters.recovery else bool(self.later)
+
+    def _level_time(self) -> int:
+        """That of the newest head that a witness may have seen. A recovery gives up all before its draft."""
+        head, recovery = self._chain.head, self._chain.voters.recovery
+        return max(head.time, recovery.time + head.ahead if recovery else 0)
 
     def _tally(self) -> tuple[set[bytes], set[bytes]]:
         """The member hosts that were present at our head, and the hosts that know no later one."""
@@ -332,7 +346,7 @@ class Witnesses:
         # Without it: founding = False
         founding = not self._chain.head.height
         present = {it.id for it in self._chain.roster.hosts() if it.member and (founding or judging(it))}
-        blank, newest = {FORGOTTEN} if founding else {FORGOTTEN, NO_BLOCK}, self._chain.head.time
+        blank, newest = {FORGOTTEN} if founding else {FORGOTTEN, NO_BLOCK}, self._level_time()
         return present, {host for host, time in self._seen.items() if time <= newest and time not in blank}
 
     def _lacking(self, present: set[bytes], level: set[bytes]) -> int:

@@ -256,6 +256,8 @@ class Heartbeat(Record, tag=19):
 
 class Recover(Record, tag=20):
     recovery: Recovery
+    stale: bool = False
+    """Whether the sender can't vouch that the ledger is still halted. See `consensus.freshness`."""
 
 
 class Doubt(Record, tag=22):

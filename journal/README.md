@@ -100,6 +100,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | **The ledger** | |
 | [Consensus](simplex-on-committed-state.md) | Simplex for one height at a time, with votes sent to the leader |
 | [Restarts](restarting-without-trusting-the-disk.md) | Vote after a fresh nonce commits, or else after a roll call |
+| [Fresh recoveries](fresh-recoveries.md) | A recovery skips the witnesses only in a run that starts within a minute of `apply` |
 | [Keeping decrees](keeping-decrees.md) | A decree's block is a hand-over, so witnesses guard it as they do a verdict |
 | [Witnesses](witnesses.md) | Restarted relays wait for two fifths of the hosts, and a late one stops a ledger that lacks its verdict |
 | [Skipped hand-overs, and the founding](skipped-hand-overs.md) | A host fetches the hand-overs that it lacks, backwards, and the first block waits for witnesses |

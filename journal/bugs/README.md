@@ -12,7 +12,6 @@ for another bug.
 - [A pipelined request gets another's arrival](pipelined_request_gets_anothers_arrival.md)
 - [A gateway's wrong entries break its host's commands](strange_entries_break_a_hosts_commands.md)
 - [A card spends its link before any check](card_of_an_unreachable_relay_burns_the_link.md)
-- [A paused caretaker commits a lapsed recovery](paused_caretaker_commits_a_lapsed_recovery.md)
 - [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
 - [Bursts of lists of prompts end late, or are refused whole](bursts-of-lists-end-late-or-are-refused.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
@@ -44,7 +43,6 @@ for another bug.
 - [A recovery that had lapsed forked a running ledger](lapsed_recovery_forks_a_running_ledger.md)
 - [A question waits behind another program's batch](question_waits_behind_a_batch_at_the_intake.md)
 - [An edited turn of an imported chat went through its reader](edited_turn_of_an_imported_chat_goes_through_its_reader.md)
-- [A rollback undid a decree that every host had seen](rollback_undoes_a_decree_that_every_host_saw.md)
 - [A recovery that could not commit held up a returned quorum](pending_recovery_holds_up_a_returned_quorum.md)
 - [A stopped relay led others onto its lost branch](stopped_relay_feeds_its_lost_branch_to_others.md)
 - [An alias had another model answer for a new one](alias_answers_for_a_new_model.md)
@@ -109,10 +107,13 @@ for another bug.
 
 ## Kept by choice
 
+- [An upgrade goes on without the one relay that committed the last block](an-upgrade-goes-on-without-the-last-committer.md)
 - [A stolen sealing key opens up to two hours of shares](long-lived-sealing-keys.md)
 
 ## Fixed
 
+- [A rollback undid a decree that every host had seen](rollback_undoes_a_decree_that_every_host_saw.md)
+- [A paused caretaker commits a lapsed recovery](paused_caretaker_commits_a_lapsed_recovery.md)
 - [A trusted juror's backlog was handed over too late](trusted_juror_hands_over_too_late.md)
 - [The chat page named untrue causes](the-chat-page-named-untrue-causes.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)

@@ -24,7 +24,6 @@ Leads that proved to be bugs have their own pages.
 | Cache | About 24 s after halts, [3 uses of a listed text missed](../checking-0-5-0.md#the-record) (seen, not traced) |
 | Ledger | Injected read errors made a relay briefly report a false `forked` (seen) |
 | Ledger | `recover` misses what a signer's other nodes have seen, if their folders have custom names |
-| Ledger | After an upgrade from 0.4.0, the ledger goes on without the one relay that had committed the last block, where older releases' networks wait for it (T23, seen). Nobody has argued that this is always safe |
 | Votes | A vote stayed open across a halt of 29 days, where it should lapse after four weeks (seen) |
 | Votes | The withdrawal of a vote is not protected against a rollback, as a decree is |
 | Privacy | From a host's or relay's folder, `invite`, votes and `leave` bypass the proxy of a gateway beside it |

@@ -9,11 +9,9 @@ for another bug.
 ## Open
 
 - [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
-- [A pipelined request gets another's arrival](pipelined_request_gets_anothers_arrival.md)
 - [A gateway's wrong entries break its host's commands](strange_entries_break_a_hosts_commands.md)
 - [A card spends its link before any check](card_of_an_unreachable_relay_burns_the_link.md)
 - [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
-- [Bursts of lists of prompts end late, or are refused whole](bursts-of-lists-end-late-or-are-refused.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
 - [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
@@ -112,6 +110,8 @@ for another bug.
 
 ## Fixed
 
+- [A pipelined request gets another's arrival](pipelined_request_gets_anothers_arrival.md)
+- [Bursts of lists of prompts end late, or are refused whole](bursts-of-lists-end-late-or-are-refused.md)
 - [A rollback undid a decree that every host had seen](rollback_undoes_a_decree_that_every_host_saw.md)
 - [A paused caretaker commits a lapsed recovery](paused_caretaker_commits_a_lapsed_recovery.md)
 - [A trusted juror's backlog was handed over too late](trusted_juror_hands_over_too_late.md)

@@ -8,7 +8,6 @@ Found by an independent tester, a model, with the script `pipelined_request_outl
 
 **Cause.** A connection has one date. It was cleared at the end of a body, so requests that had been read with that one counted as new. A 417 comes before any middleware, so it cleared nothing.
 
-**Fix.** The date stays until the next read replaces it, and a reply to a request that no middleware saw ends that request too. A request that is pipelined behind a backlog, with yet another sent later, can still get
-the earlier one's date, which only shortens its time.
+**Fix.** The date stays until the next read replaces it, and a reply to a request that no middleware saw ends that request too. Each request has since got [a date of its own](pipelined_request_gets_anothers_arrival.md).
 
 **Tests.** `tests/gateway/api/test_kept_connections.py`, which fails without the fix. The script holds.

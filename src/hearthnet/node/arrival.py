@@ -2,7 +2,7 @@
 
 A gateway that was paused or is overloaded finds requests waiting in the kernel. Their clients have been
 counting all along, so their deadlines must too. The kernel says only when a connection's last byte came, and
-a read lets more of a large request in. So it is asked just before each request's first read.
+a read lets more of a large request in. So it is asked just before each read.
 """
 
 import asyncio
@@ -53,34 +53,49 @@ class Arrivals:
     def _note(self, request: web.Request) -> None:
         request[ARRIVED] = self.now()
         if request.transport and isinstance(connection := request.transport.get_protocol(), _Connection):
-            request[ARRIVED] = connection.arrived
-            request.content.on_eof(connection.await_request)
+            request[ARRIVED] = connection.date(request)
 
 
 class _Connection(asyncio.BufferedProtocol):
     """Stands before aiohttp's protocol, because only a buffered one is called before a read."""
 
     def __init__(self, arrivals: Arrivals, protocol: asyncio.Protocol) -> None:
-        self.arrived = 0.0
-        """Of the request that is being read, and of any that were pipelined with it."""
+        self._reads = {0: arrivals.now()}
+        """When bytes came, by the number of requests whose heads had been parsed before them."""
+        self._begun = -1
+        """The last of those numbers whose bytes are known to have begun a request. Its date is final."""
+        self._dated = 0
+        self._in_body = False
         self._last_byte = 0.0
-        self._awaiting = True
         self._arrivals = arrivals
         self._protocol = protocol
         self._socket: socket.socket | None = None
 
-    def await_request(self) -> None:
-        self._awaiting = True
+    def date(self, request: web.Request) -> float:
+        """Call it once for each request, in order. A pipelined one is dated from the end of its head."""
+        *spent, own = (heads for heads in self._reads if heads <= self._dated)
+        for heads in spent:
+            del self._reads[heads]
+        self._dated += 1
+        self._in_body = True
+        request.content.on_eof(self._on_body_end)
+        return self._reads[own]
+
+    def _on_body_end(self) -> None:
+        self._in_body = False
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        if self._awaiting:
-            self._last_byte = self._arrivals.now() - _seconds_since_last_byte(self._socket)
+        self._last_byte = self._arrivals.now() - _seconds_since_last_byte(self._socket)
         return self._arrivals.buffer
 
     def buffer_updated(self, nbytes: int) -> None:
         data = bytes(self._arrivals.buffer[:nbytes])
-        if not data.isspace():  # HTTP allows a blank line after a body.
-            self.arrived, self._awaiting = self._last_byte, False
+        # aiohttp has no public count. Without this one, requests that wait together would share a date.
+        heads = getattr(self._protocol, "_request_count", self._dated)
+        if heads != self._begun and not data.isspace():  # HTTP allows a blank line after a body.
+            self._reads[heads] = self._last_byte
+            if heads == self._dated and not self._in_body:
+                self._begun = heads
         self._protocol.data_received(data)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:

@@ -11,8 +11,6 @@ from tests.gateway.api.test_endings import Scene
 
 pytestmark = pytest.mark.real
 
-ONE_BY_ONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its queries are made one by one")
-
 
 def send_list(front, count):
     body = {"model": "standin", "prompt": ["Hello"] * count, "max_tokens": 3}
@@ -20,7 +18,7 @@ def send_list(front, count):
         return reply.status
 
 
-@pytest.mark.parametrize("places", [16, pytest.param(12, marks=ONE_BY_ONE)])
+@pytest.mark.parametrize("places", [16, 12])
 def test_of_two_lists_that_come_together_one_completes_if_there_are_places_for_it(front, monkeypatch, places):
     scene, both = Scene(front), asyncio.Barrier(2)
 

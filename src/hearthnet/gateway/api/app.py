@@ -209,7 +209,8 @@ class _Api:
     ) -> web.StreamResponse:
         try:
             body = await read_body(http, MAX_BODY_BYTES)
-            await self._intake.turn(sender_of(http), http[ARRIVED], _read_deadline(http))
+            turn = partial(self._intake.turn, sender_of(http), http[ARRIVED], _read_deadline(http))
+            await turn()
             options, read_at = self._read_options(http), self._now()
             self._cache.expire()
             left = options.deadline and options.deadline - options.waited
@@ -239,11 +240,17 @@ class _Api:
             options = replace(options, whole=options.whole or not reply.parsed.stream, client=client)
             exchange = HttpExchange(http, reply)
             with ExitStack() as asked:
-                for answer, (request, prompt) in zip(exchange.answer, queries, strict=True):
+                for made, (request, prompt) in enumerate(queries):
+                    answer = exchange.answer[made]
+                    try:
+                        if made:
+                            await turn(made)
+                    except (Unreached, TimeoutError) as error:
+                        answer.on_failure(_fault(error))
+                    if exchange.answer.failure:
+                        break
                     own = replace(options, waited=options.waited + self._now() - read_at, prompt=prompt)
                     asked.enter_context(self._asking(request, own, answer, reply, exchange))
-                    if len(queries) > 1:
-                        await asyncio.sleep(0)  # Other streams go on between two of them.
                 return await exchange.serve(options.whole)
 
     async def _bans_since(self, ledger_time: int, until: float) -> list[Verdict] | None:

@@ -108,9 +108,9 @@ def test_a_revocation_voids_the_undated_invitations_of_earlier_releases():
     assert not rig.block(undated).used
 
 
-def test_a_link_belongs_to_the_first_to_redeem_it_even_if_that_node_joins_after_its_expiry():
+def test_a_link_belongs_to_the_first_to_redeem_it_even_if_that_node_joins_epochs_later():
     rig = Rig(hosts=6, founder_quota=3)
-    made = offer(rig, "link", seconds=20, quota=2)
+    made = offer(rig, "link", seconds=86_400, quota=2)
     rig.block(first := redeem(rig, "link", made, "friend"), second := redeem(rig, "link", made, "second"))
     assert not joins(rig, "second", second) and rig.node("h0").quota == 0
     rig.next_epoch(3)
@@ -145,7 +145,15 @@ def test_a_revocation_voids_and_refunds_a_link_whose_node_has_not_joined():
         assert rig.node("h0").quota == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A redeemed link is kept for two days")
+@pytest.mark.parametrize("link", ["link", "sleeper"])
+@pytest.mark.parametrize("seconds", [590, 600])
+def test_a_kept_link_or_offer_for_a_card_admits_until_its_expiry_and_no_longer(link, seconds):
+    rig = Rig(hosts=6)
+    rig.block(kept := redeem(rig, link, offer(rig, link, seconds=600), "sleeper"))
+    rig.block(seconds=seconds)
+    assert joins(rig, "sleeper", kept) == (seconds < 600)
+
+
 def test_a_kept_link_admits_no_one_a_day_after_its_expiry():
     rig = Rig(hosts=6)
     rig.block(kept := redeem(rig, "link", offer(rig, "link"), "sleeper"))

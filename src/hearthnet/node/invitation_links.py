@@ -18,6 +18,8 @@ log = logging.getLogger(__name__)
 
 # A sample names its own maker, so no one can use it. It only has to outlast the question.
 _SAMPLE_SECONDS = 600
+# A host's hours begin within a day, and its model's download may take another.
+_TIGHT_HOURS = 48
 _LAPSES: dict[int, str] = {
     Lapse.USED: "has been used already",
     Lapse.REVOKED: "has been revoked",
@@ -100,6 +102,12 @@ async def redeem(visitor: Visit) -> None:
         log.warning("The ledger has yet to take this invitation. Until it does, that can lapse or be used.")
     elif found.lapse in _LAPSES and not found.member:
         _refuse(visitor, found.lapse)
+    elif (hours := (terms.link.expires - visitor.ledger.time) / 3_600_000) < _TIGHT_HOURS:
+        log.warning(
+            "This invitation expires in %.1f hours. A node that has not begun to serve by then, as outside "
+            "its `hours` or during a download, needs another.",
+            hours,
+        )
 
 
 async def check(visitor: Visit) -> None:

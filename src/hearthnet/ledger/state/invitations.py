@@ -3,7 +3,7 @@
 A member signs a dated `Offer` for a key: that of a node which it knows, or a link's. With a link's key, its
 holder signs a `Redeem` for its own node, so whoever sees that in a block can't use the link. Invariants:
 - An offer belongs to the node of the first `Redeem` in a block, be that by itself or inside a `Join`.
-- It is kept for that node until it expires, or for `KEPT_MS` if that is longer, while its inviter stands.
+- It is kept for that node until it expires, while its inviter stands.
 - A revocation voids its operator's earlier offers whose nodes have not joined, and every `Invite`, which has
   no date. Those that were kept are refunded.
 """
@@ -16,9 +16,6 @@ from hearthnet.ledger.records import Standing
 from hearthnet.ledger.state import trees
 from hearthnet.ledger.state.draft import Draft, KeptOffer
 from hearthnet.ledger.state.transactions import Invite, Offer, Redeem, Transaction, well_formed
-
-# A host's hours begin within a day, and its model's download may take another.
-KEPT_MS = 2 * 86_400_000
 
 
 class Invitation(NamedTuple):
@@ -85,8 +82,9 @@ def redeem(draft: Draft, signer: bytes, body: Redeem) -> None:
         return
     if lapse(draft, invitation) is Lapse.NONE:
         _pay(draft, invitation)
-        until = max(invitation.link.expires, draft.time + KEPT_MS)
-        kept = KeptOffer(signer, body.invitee, invitation.quota, invitation.quota + 1, until)
+        kept = KeptOffer(
+            signer, body.invitee, invitation.quota, invitation.quota + 1, invitation.link.expires
+        )
         draft.amend(invitation.inviter, kept=(*draft.accounts[invitation.inviter].kept, kept))
 
 

@@ -1,5 +1,7 @@
 """What a gateway remembers of who has read and carried its conversations, and for how long."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -13,6 +15,7 @@ from hearthnet.overlay.client.exposure import Filed
 from hearthnet.overlay.client.register import Register
 from hearthnet.routing.prompt import Prompt, answer_hash
 from tests.gateway.rig import TOOL, completed, failed, request, route_to, tool_request
+from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import (
     club,
     leave_for_good,
@@ -64,7 +67,7 @@ def machine():
 
 
 @pytest.mark.parametrize(
-    ("later", "known"),
+    ("later", "found"),
     [
         ("s1 u1 a1 u2", True),
         ("s1 u1 a-cut u2", True),
@@ -81,11 +84,11 @@ def machine():
     ids=lambda value: str(value)[:30],
 )
 def test_a_later_prompt_finds_its_readers_after_a_restart_whatever_became_of_the_answer(
-    machine, later, known
+    machine, later, found
 ):
     send(start(machine), "s1 u1", b"reader", "a1")
     register = start(machine)
-    assert bool(readers(register, later, model="another", tools=(TOOL,))) == known
+    assert bool(readers(register, later, model="another", tools=(TOOL,))) == found
     assert not register.may_have_lost(trail(later))
 
 
@@ -175,12 +178,25 @@ def test_a_standby_carries_a_new_prompt_that_has_the_assistants_words(words):
     completed(network, network.ask(chat(words)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It inherits the older chat's readers.")
-def test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn():
-    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+def read_by_the_next_entry(outage=False):
+    """A club, and what makes its first reader's relay the only way in: an outage, or new `entries`."""
+    named = []
+    network = club(5, 5, parameters=UNAUDITED, build_gateway=lambda _: lambda *given: Gateway(*given, named))
+    route_to_standby(network)
+
+    def rename():
+        named.append(network.gateway.client.entries.candidates[-1].hex())
+        restart_gateway(network)
+
+    return network, partial(lose_entry, network) if outage else rename
+
+
+@pytest.mark.parametrize("outage", [False, known(True, "It looks like an edit of the older chat")])
+def test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn(outage):
+    network, change_entry = read_by_the_next_entry(outage)
     completed(network, first := network.ask(request()))
     completed(network, second := network.ask(next_turn(first)))
-    lose_entry(network)
+    change_entry()
     completed(network, again := network.ask(request()))
     assert again.text == first.text
     other = replace(request(), messages=(*next_turn(again).messages[:-1], Message("user", "Why?")))
@@ -222,10 +238,34 @@ def test_long_examples_are_not_refused_for_good_once_their_reader_is_the_entry()
     completed(network, later)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a new prompt with examples.")
 def test_no_new_entry_carries_an_edit_of_an_imported_chat_that_it_read_hours_ago():
     _, first, later = asked_again_through_a_reader()
     assert later.query._search.exposure.carriers.isdisjoint(first.query._search.exposure.readers)
+
+
+def edit_meets_its_reader(standby_works):
+    """Whether an imported chat's edit, which must be served, goes through the entry that has read it."""
+    named = []
+    network = club(5, 5, parameters=UNAUDITED, build_gateway=lambda _: lambda *given: Gateway(*given, named))
+    reader, standby = network.gateway.client.entries._order[2:4]
+    network.gateway.client.entries.carried = network.gateway.client.entries.read = lambda node: None
+    route_to(network, host_of(network, reader.id))
+    completed(network, network.ask(chat(f"u1 {LONG} u2")))  # As if hours before the restart.
+    named += reader.id.hex(), standby.id.hex()
+    if not standby_works:
+        network.machines[standby.id].crash()
+    restart_gateway(network)
+    completed(network, edit := network.ask(chat(f"u1 {LONG} u3")))
+    return reader.operator in edit.query._search.exposure.carriers
+
+
+@pytest.mark.parametrize("standby_works", [True, known(False, "It looks like a new prompt with examples")])
+def test_an_edit_of_an_imported_chat_takes_a_detour_round_an_entry_that_has_read_it(standby_works):
+    assert not edit_meets_its_reader(standby_works)
+
+
+def test_a_dead_detour_refuses_no_prompt_with_examples():
+    edit_meets_its_reader(standby_works=False)
 
 
 def lose_disk(network):
@@ -305,6 +345,22 @@ def test_without_its_register_a_gateway_lets_no_recent_reader_carry_an_unknown_t
     leave_for_good(network, *network.gateway.client.entries.kept)
     lose_register(network)
     assert failed(network, network.ask(next_turn(first))).code == "no_entry"
+
+
+def test_after_a_loss_old_conversations_keep_to_the_entries_of_that_time():
+    named = []
+    network = club(6, 6, parameters=UNAUDITED, build_gateway=lambda _: lambda *given: Gateway(*given, named))
+    old, _, reader, other = network.gateway.client.entries._order[:4]
+    route_to(network, host_of(network, reader.id))
+    completed(network, first := network.ask(request()))
+    lose_disk(network)
+    named += old.id.hex(), reader.id.hex()
+    restart_gateway(network)
+    completed(network, later := network.ask(next_turn(first)))
+    assert later.query._search.exposure.carriers == {old.operator}
+    named[0] = other.id.hex()
+    restart_gateway(network)
+    completed(network, network.ask(chat(f"u-example {LONG} u-new")))
 
 
 def renamed_after_a_call(lost):

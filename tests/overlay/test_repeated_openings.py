@@ -1,10 +1,13 @@
 """A chat keeps its readers when another opens as it did."""
 
 import pytest
+from msgspec.structs import replace
 
+from hearthnet.models.request import Message
 from tests.gateway.rig import completed, failed, request
+from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import club, next_turn, route_to_standby
-from tests.overlay.test_register import UNAUDITED, lose_entry
+from tests.overlay.test_register import UNAUDITED, lose_entry, read_by_the_next_entry
 
 
 @pytest.mark.parametrize("opening", ["Hello", "Hi"])
@@ -16,3 +19,30 @@ def test_no_reader_of_a_second_question_carries_it_when_it_is_sent_again(opening
     completed(network, network.ask(request(opening)))
     assert failed(network, again := network.ask(second.request)).code == "no_entry"
     assert not again.query.trace.parts
+
+
+EDITED = known("edited", "It looks like the new chat's second turn")
+
+
+@pytest.mark.parametrize(
+    "change", ["resent", "system prompt", "sources dropped", "continued", "edited in an outage", EDITED]
+)
+def test_an_older_chat_keeps_its_readers_after_another_has_opened_alike(change):
+    network, change_entry = read_by_the_next_entry(outage="outage" in change)
+
+    def ask(*messages):
+        return network.ask(replace(request(max_tokens=60), messages=messages))
+
+    completed(network, first := ask(hi := Message("user", "Hi")))
+    opening, question = (hi, Message("assistant", first.text)), Message("user", "Why? See my sources.")
+    dated = (Message("system", "It is Monday."),) * (change == "system prompt")
+    completed(network, second := ask(*dated, *opening, question))
+    change_entry()
+    completed(network, again := ask(hi))
+    assert again.text == first.text
+    answer = Message("assistant", second.text)
+    rest = {
+        "sources dropped": (Message("user", "Why?"), answer, Message("user", "How?")),
+        "continued": (question, answer),
+    }.get(change, (Message("user", "How?") if "edited" in change else question,))
+    assert failed(network, ask(*opening, *rest)).code == "no_entry"

@@ -94,6 +94,7 @@ class Gateway:
         secret, recent = entry_secret(key), Recent(runtime, store)
         self.client = Client(runtime, self.ledger, secret, LedgerLinks(self.ledger), named, recent)
         self.client.register = register or Register(runtime, store, key, recent.used_before)
+        self.client.register.note_entries(self.client.entries.operators)
         self.auditor = Auditor(runtime, self.ledger, self.client)
         self.router = Router(
             runtime, self.ledger, key.derive(b"sharing lot"), self.client.entries.hides_hosts

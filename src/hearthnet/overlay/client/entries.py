@@ -14,7 +14,7 @@ entries works, or as a `detour` for a conversation that none may carry. That can
 conversation's own. No further relay is ever used.
 """
 
-from collections.abc import Callable, Iterable, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from math import inf
 
 from hearthnet.ledger.records import Node, Role
@@ -129,6 +129,11 @@ class Entries:
         return any(relay in links and relay in nodes for relay in self.kept)
 
     @property
+    def operators(self) -> set[bytes]:
+        """Those of its own entries, and of no standby."""
+        return {relay.operator for relay in self._own}
+
+    @property
     def width(self) -> int:
         """How many entries are in use at a time. The other relays are left to be middles and doors."""
         return min(LINKED, most_entries(len(self._relaying)))
@@ -181,7 +186,21 @@ class Entries:
         Those of its own `carriers` come first. Like any entry's, its operator then reads nothing, so none is
         taken whom other conversations need.
         """
-        roster, links = self._ledger.roster, self.relay_links
+        for relay in self._ways_round(carriers, may_enter):
+            self._detours[relay] = self._runtime.now() + DETOUR_SECONDS
+            self.relink()
+            if relay not in self.relay_links.failing:
+                return self._links_to([relay])
+        return []
+
+    def has_detour(self, carriers: Set[bytes], may_enter: Callable[[Node], bool]) -> bool:
+        """Whether `detour` has a relay that is not known to fail."""
+        failing = {*self.relay_links.failing, *self._sent_back, *self.refusals}
+        relays = self._ways_round(carriers, may_enter)
+        return any(relay not in failing and not self._passed_over(relay) for relay in relays)
+
+    def _ways_round(self, carriers: Set[bytes], may_enter: Callable[[Node], bool]) -> Iterator[bytes]:
+        roster = self._ledger.roster
         old = sorted((relay for relay in self._permitted if relay.operator in carriers), key=self._rank)
         in_use = {entry.id for entry, _ in self.usable()}
         relays = (each for each in (*old, *self._own, *self._standbys) if each.id in roster.nodes)
@@ -189,11 +208,7 @@ class Entries:
             relays, key=lambda each: each.id in self._sent_back or self._passed_over(each.id)
         ):
             if relay.id not in in_use and may_enter(relay) and can_spare(roster, relay.operator, self.barred):
-                self._detours[relay.id] = self._runtime.now() + DETOUR_SECONDS
-                self.relink()
-                if relay.id not in links.failing:
-                    return self._links_to([relay.id])
-        return []
+                yield relay.id
 
     def may_have_read(self, relay: Node) -> bool:
         """Whether its operator has lately read a prompt of ours, or is a standby's, and so usually does."""
@@ -201,7 +216,10 @@ class Entries:
         if self._recent and relay.operator in self._recent.readers.operators():
             return True
         standby = relay.id not in (each.id for each in self._own)
-        return standby and any(host.operator == relay.operator for host in self._ledger.roster.hosts())
+        return standby and self.runs_host(relay.operator)
+
+    def runs_host(self, operator: bytes) -> bool:
+        return any(host.operator == operator for host in self._ledger.roster.hosts())
 
     def has_lately_carried(self, operator: bytes) -> bool:
         return self._recent is not None and operator in self._recent.carriers.operators()

@@ -9,7 +9,8 @@ An entry sees the user's address, and a reader (a host or juror) sees the text. 
 - So does a prompt that has another's imported turns. If their answers are long, it is refused sooner than
   be carried by a standby or a recent reader that has read them, or be read by one who lately carried them.
 - If records were lost, a standby or a recent reader may have read a conversation with an unknown turn, and
-  doesn't carry it. A standby may also have carried it, and reads it only if no one else can.
+  doesn't carry it. A standby may also have carried it, and reads it only if no one else can. An entry that
+  has come since carries it only if no older one can.
 
 Middles and doors see neither address nor text, so a reader's relay may be either.
 """
@@ -186,7 +187,8 @@ class Filed(Exposure):
         if imported:
             self._history = register.history(imported)
         self._telling = any(turn.telling for turn in imported)
-        self._avoids_readers = self._avoids_carriers = bool(imported)
+        self._old_entries = register.entries_at_loss if self._incomplete else set()
+        self._avoids_readers = self._avoids_carriers = bool(imported or self._old_entries)
         """Whether it keeps to the sides of its history, as it does while it can."""
 
     @property
@@ -203,13 +205,17 @@ class Filed(Exposure):
         if self._has_twin and self._strand(self._entries.usable()):
             self._leave_twin()
         if self._avoids_readers and self._strand(self._entries.usable()):
-            self._avoids_readers = False
+            # Guard: test_an_edit_of_an_imported_chat_takes_a_detour_round_an_entry_that_has_read_it
+            self._avoids_readers = self._telling and self._entries.has_detour(self.carriers, self.may_enter)
         return super().entries()
 
     def may_enter(self, relay: Node) -> bool:
         if any(relay.operator in each.readers for each in self._history) and (
             self._avoids_readers or (self._telling and self._entries.may_have_read(relay))
         ):
+            return False
+        # Guard: test_after_a_loss_old_conversations_keep_to_the_entries_of_that_time
+        if self._avoids_readers and self._came_since_loss(relay.operator):
             return False
         return super().may_enter(relay)
 
@@ -233,6 +239,9 @@ class Filed(Exposure):
 
     def answered(self, answer: bytes, length: int = 0) -> None:
         """`answer` is the hash that the next prompt will have in this one's `Turn`."""
+        # Guard: test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn
+        if self._opened and not self._entries.on_standbys:
+            self._register.supersede(self._trail, answer)
         self._register.file(self._trail, self._conversations, answer)
         # Guard: test_a_client_that_leaves_part_of_its_prompt_out_of_the_history_hides_no_reader
         if length >= TELLING_ANSWER:
@@ -248,6 +257,11 @@ class Filed(Exposure):
     @property
     def _has_twin(self) -> bool:
         return bool(self._opened) and len(self._conversations) > 1
+
+    def _came_since_loss(self, operator: bytes) -> bool:
+        """Whether its hosts were free to read the turns whose records are lost."""
+        old = self._old_entries
+        return bool(old) and operator not in old | self.carriers and self._entries.runs_host(operator)
 
     def _leave_twin(self) -> None:
         del self._conversations[1:]

@@ -12,7 +12,7 @@ The store gets no text, but only short hashes under the gateway's secret. See jo
 """
 
 import hmac
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import count
 from math import ceil
@@ -43,6 +43,7 @@ TELLING_ANSWER = 64
 
 _HASHES: Codec[tuple[int, tuple[bytes, ...]]] = Codec(tuple[int, tuple[bytes, ...]])
 _GAP = b"register/gap"
+_LOST = b"lost"
 
 
 class Turn(NamedTuple):
@@ -114,7 +115,11 @@ class Register:
         if not (exact or rarest):
             by_answer = (self._find(self._hashes, turn.answer) for turn in reversed(turns) if turn.answer)
             rarest = min(filter(None, by_answer), key=len, default=[])
-        return exact if set(exact) & set(rarest) else exact + rarest
+        if not (found := exact if set(exact) & set(rarest) else exact + rarest):
+            return []
+        # Guard: test_an_older_chat_keeps_its_readers_after_another_has_opened_alike
+        # Without it: return found
+        return list(dict.fromkeys((*found, *self._superseded(trail))))
 
     def repeated(self, trail: Trail) -> list[Sides]:
         """The conversation that began with the same prompt, if there is one."""
@@ -142,6 +147,15 @@ class Register:
         answered = (turn for turn in trail.turns if turn.answer)
         return self._wall() < self._gap_ends and not all(map(self.has_answered, answered))
 
+    def note_entries(self, operators: set[bytes]) -> None:
+        """Those of the first start after a loss stand in for the carriers of all that was lost."""
+        if self._wall() < self._gap_ends and not self._sides.get(_LOST):
+            self._sides.put(_LOST, Sides(_LOST, carriers=operators), self._gap_ends)
+
+    @property
+    def entries_at_loss(self) -> set[bytes]:
+        return (self._sides.get(_LOST) or Sides()).carriers
+
     def save(self, sides: Sides) -> None:
         self._sides.put(sides.id, sides, self._expiry)
         self.on_write()
@@ -159,6 +173,11 @@ class Register:
         for turn in trail.turns[-1:]:
             self._add(self._key(turn.prompt, answer), conversations)
             self._add(self._key(turn.message, answer), conversations)
+
+    def supersede(self, trail: Trail, answer: bytes) -> None:
+        """Forget which conversations began with this prompt and answer. Their later turns still find them."""
+        for turn in trail.turns[-1:]:
+            self._hashes.delete(self._key(turn.prompt, answer))
 
     def file_answer(self, answer: bytes, conversations: Sequence[Sides]) -> None:
         self._add(self._key(answer), conversations)
@@ -190,6 +209,19 @@ class Register:
 
     def _find_turn(self, asked: bytes, answer: bytes) -> list[Sides]:
         return self._find(self._hashes, asked, answer) or self._find(self._hashes, asked)
+
+    def _superseded(self, trail: Trail) -> Iterator[Sides]:
+        """The conversations that have more of this prompt than its opening, which names only the latest.
+
+        A last message may be anyone's, so it counts only for those that sent the prompt before it too.
+        """
+        *earlier, last = trail.turns
+        alike = [each for turn in earlier[-1:] for each in self._find(self._hashes, turn.prompt)]
+        yield from self._find_turn(last.prompt, last.answer)
+        yield from (each for each in self._find_turn(last.message, last.answer) if each in alike)
+        for turn in [each for each in trail.turns if each.answer][-1:]:
+            if not self._find(self._hashes, turn.message):
+                yield from self._find(self._hashes, turn.answer)
 
     def _add(self, key: bytes, conversations: Iterable[Sides]) -> None:
         ours = [sides.id for sides in conversations]

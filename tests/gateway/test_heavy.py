@@ -1,32 +1,33 @@
-"""A gateway with many streams, which checks several frames at once."""
+"""A gateway with many streams treats each as any other gateway does."""
 
 from itertools import pairwise
 
 import pytest
 
-from hearthnet.crypto import signing
 from hearthnet.host.stream import Stream
 from hearthnet.models.engine import Token
-from hearthnet.overlay.client import switchboard
-from tests.gateway.rig import completed, request, right_answer, town, under_way
+from tests.gateway import rig
+from tests.gateway.rig import completed, request, right_answer, under_way
 
 
-@pytest.fixture(autouse=True)
-def crowded(monkeypatch):
-    monkeypatch.setattr(switchboard, "MANY_CIRCUITS", 0)
+def town(streams=300):
+    """Its gateway counts so many further circuits, but has no work from them."""
+
+    class Circuits(dict):
+        def __len__(self):
+            return super().__len__() + streams
+
+        def __bool__(self):
+            return super().__len__() > 0
+
+    circuits = (network := rig.town()).gateway.client._circuits
+    circuits.update({link: Circuits(each) for link, each in circuits.items()})
+    return network
 
 
-def test_text_flows_at_the_pace_of_its_frames_with_under_half_of_the_checks(monkeypatch):
-    network, checks, verify = town(), [], signing.verify
-
-    def counted(signer, statement, signature):
-        checks.append(statement.startswith(b"hearthnet frame"))
-        return verify(signer, statement, signature)
-
-    monkeypatch.setattr(signing, "verify", counted)
-    completed(network, reading := network.ask(request(max_tokens=800)))
+def test_text_flows_at_the_pace_of_its_frames():
+    completed(network := town(), reading := network.ask(request(max_tokens=800)))
     times = [time for time, _ in reading.pieces]
-    assert 0 < sum(checks) < (times[-1] - times[0]) / 0.4 / 2
     assert times[0] - reading.asked < 0.3 and max(b - a for a, b in pairwise(times)) < 0.61
 
 
@@ -65,25 +66,22 @@ def test_a_new_path_does_not_show_the_host_that_frames_wait_unchecked(seconds, m
         Stream, "on_way", lambda stream, way: (cursors.append(way.cursor), on_way(stream, way))
     )
 
-    def resumes_at(many_circuits):
-        monkeypatch.setattr(switchboard, "MANY_CIRCUITS", many_circuits)
-        network = town()
+    def resumes_at(streams):
+        network = town(streams)
         reading, _ = under_way(network, request(max_tokens=400))
         network.world.run(seconds)
         next(link for link, circuits in network.gateway.client._circuits.items() if circuits).close()
         completed(network, reading)
         return cursors[-1]
 
-    assert resumes_at(0) == resumes_at(256) > 0
+    assert resumes_at(0) == resumes_at(300) > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It checks the spoilt frame later.")
 def test_a_host_that_spoils_a_frame_is_left_as_soon_by_a_heavy_gateway_as_by_a_light_one(monkeypatch):
     advance = Stream._advance
 
-    def frames_written(many_circuits):
-        monkeypatch.setattr(switchboard, "MANY_CIRCUITS", many_circuits)
-        network, steps = town(), []
+    def frames_written(streams):
+        network, steps = town(streams), []
 
         def forge(stream):
             advance(stream)
@@ -95,4 +93,4 @@ def test_a_host_that_spoils_a_frame_is_left_as_soon_by_a_heavy_gateway_as_by_a_l
         network.finish(network.ask(request(max_tokens=300)))
         return steps.count(steps[0])
 
-    assert frames_written(0) == frames_written(256)
+    assert frames_written(0) == frames_written(300)

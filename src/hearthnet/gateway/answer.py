@@ -66,7 +66,7 @@ class Answer:
         self._open_part(attempt.host.id).tokens += len(tokens)
         self._operators[attempt.host.id] = attempt.host.operator
         self.tokens += tokens
-        self.display.add(tokens, attempt.ticks, attempt.frames)
+        self.display.add(tokens, attempt.ticks)
 
     def seal(self, transcript: Transcript) -> None:
         """The newest part is over."""

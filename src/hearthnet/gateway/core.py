@@ -96,6 +96,7 @@ class Gateway:
         self.client.register = register or Register(runtime, store, key, recent.used_before)
         self.client.register.note_entries(self.client.entries.operators)
         self.auditor = Auditor(runtime, self.ledger, self.client)
+        self.client.is_trusted = lambda host: host in self.auditor.trusted
         self.router = Router(
             runtime, self.ledger, key.derive(b"sharing lot"), self.client.entries.hides_hosts
         )

@@ -1,7 +1,6 @@
 """Turns an answer's tokens into the text that its user may see now.
 
 Each frame's tokens are spread over the ticks until the next frame, and the first share leaves at once.
-Frames that were checked together leave at the pace at which they came.
 """
 
 from collections.abc import Callable
@@ -32,7 +31,7 @@ class Display:
         self._beat = beat
         self._show = show
         self._waiting: list[Token] = []
-        self._pieces_left, self._stride = 0, 1
+        self._pieces_left = 0
         self._ticking = False
         self._pieces: list[str] = []
 
@@ -41,11 +40,10 @@ class Display:
         """All that has been rendered, shown or not."""
         return "".join(self._pieces)
 
-    def add(self, tokens: list[Token], ticks: int, frames: int = 1) -> None:
-        """The next tokens may be so many `frames` of so many `ticks` away."""
+    def add(self, tokens: list[Token], ticks: int) -> None:
+        """The next tokens may be so many `ticks` away."""
         self._waiting += tokens
-        pieces, self._stride = (frames, ticks) if frames > 1 else (ticks, 1)
-        self._pieces_left = pieces if self._show else 1
+        self._pieces_left = ticks if self._show else 1
         self._play()
 
     def finish(self) -> None:
@@ -71,7 +69,7 @@ class Display:
         self._pieces_left -= 1
         if self._waiting and not self._ticking:
             self._ticking = True
-            self._beat.at_next(1, self._on_tick, skip=self._stride - 1)
+            self._beat.at_next(1, self._on_tick)
         self._put(self.renderer.feed(tokens))
 
     def _put(self, text: str, last: bool = False) -> None:

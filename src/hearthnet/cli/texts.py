@@ -3,8 +3,6 @@
 import argparse
 import re
 
-from msgspec.structs import replace
-
 from hearthnet.cli import options
 from hearthnet.gateway.api.chat_request import parse_chat
 from hearthnet.ledger.bulletin import MAX_BLOCKED_TAGS, TAG_BYTES, TEXT_BYTES
@@ -12,7 +10,7 @@ from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.slots import by_tag, changes_reservation
 from hearthnet.ledger.state.transactions import BlockTags, Reserve
 from hearthnet.ledger.state.votes import order_digest
-from hearthnet.models.outline import Outline, part_tags
+from hearthnet.models.outline import Outline, listing_tags, part_tags
 from hearthnet.models.request import Request, RequestError
 from hearthnet.node.errors import SetupError
 
@@ -56,9 +54,7 @@ def open_parts(order: BlockTags, roster: Roster) -> list[Reserve]:
 def _tags_of(request: Request) -> set[bytes]:
     """Those under which it lists texts, with any choice of thinking, and those of the texts' parts."""
     _, ends, shared = Outline.of(request).families[0]
-    outlines = (Outline.of(replace(request, thinking=choice)) for choice in (None, False, True))
-    tags = {family.tag for each in outlines for family in (*each.families, *each.heads)}
-    return tags | part_tags(ends[shared - 1].cut(request))
+    return listing_tags(request) | part_tags(ends[shared - 1].cut(request))
 
 
 def _request_in(file: str) -> Request:

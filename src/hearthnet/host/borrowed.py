@@ -22,7 +22,7 @@ from hearthnet.ledger.bulletin import TAG_BYTES, Listing, is_blocked
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import KEEP_SECONDS, Cancel, Engine
-from hearthnet.models.outline import MAX_TEXT_BYTES, Outline, part_tags
+from hearthnet.models.outline import MAX_TEXT_BYTES, Outline, blocking_tags
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Request
 from hearthnet.net.bucket import Bucket
@@ -147,7 +147,7 @@ class Borrowed:
             return None
         if not (text := self._current(key)):
             self._forget(key)
-            parts = part_tags(cut := end.cut(request))
+            parts = blocking_tags(cut := end.cut(request))
             if is_blocked(self._ledger.roster.bulletin, entry.tag, end.name, parts):
                 return None
             while end.end + sum(each.size for each in self._held.values()) > MAX_HELD_BYTES:

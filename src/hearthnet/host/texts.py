@@ -33,7 +33,7 @@ from hearthnet.ledger.ring import surroundings
 from hearthnet.ledger.roster import Change, offering
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import Engine
-from hearthnet.models.outline import Mark, Outline, part_tags
+from hearthnet.models.outline import Mark, Outline, blocking_tags
 from hearthnet.models.request import Request
 from hearthnet.net.runtime import Runtime, Timer, uniform
 from hearthnet.overlay.wire.messages import Copy
@@ -134,7 +134,9 @@ class Texts:
         if not text or text.name != end.name:
             heads = [each for each in Outline.of(request).heads if each.ends[0].end < end.end]
             head = heads[0].ends[0].key_under(heads[0].tag) if heads else b""
-            text = _Text(end.name, end.key_under(tag), cut := end.cut(request), part_tags(cut), end.end, head)
+            text = _Text(
+                end.name, end.key_under(tag), cut := end.cut(request), blocking_tags(cut), end.end, head
+            )
         if self._rejects(tag, text):
             return False
         if text is not self._held.get(tag):

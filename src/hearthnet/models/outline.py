@@ -17,6 +17,8 @@ from itertools import pairwise, takewhile
 from typing import NamedTuple
 from zlib import crc32
 
+from msgspec.structs import replace
+
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.bulletin import TAG_BYTES, TEXT_BYTES
 from hearthnet.models.request import Message, Request
@@ -176,6 +178,33 @@ class Outline:
         return sha256(encode((self.kind, end.messages, end.offset // STEP_BYTES, shingles))).digest()[
             :TAG_BYTES
         ]
+
+
+def listing_tags(request: Request) -> set[bytes]:
+    """Those under which it lists texts, with any choice of thinking."""
+    outlines = (Outline.of(replace(request, thinking=choice)) for choice in (None, False, True))
+    return {family.tag for each in outlines for family in (*each.families, *each.heads)}
+
+
+def blocking_tags(text: Request) -> frozenset[bytes]:
+    """A block of any of these covers a text that `Mark.cut` has made.
+
+    0.5.0 blocked only the tag of a founder's file. So the text's plainer forms count too: that without its
+    tools and schema, its tools alone, and each message alone.
+    """
+    *system, first = text.messages
+    asked, empty = replace(first, content=first.content + " " * TAIL_BYTES), Message("user", "")
+    whole = replace(text, messages=(*system, asked))
+    bare = replace(whole, tools=(), schema="")
+    parts = [each for each in system if len(each.content.encode()) >= MIN_PART_BYTES][:MAX_HEAD_PARTS]
+    forms = {
+        whole,
+        bare,
+        replace(bare, messages=(asked,)),
+        replace(bare, messages=(empty,), tools=text.tools),
+    }
+    forms |= {replace(bare, messages=(part, empty)) for part in parts}
+    return part_tags(text).union(*map(listing_tags, forms))
 
 
 def part_tags(request: Request) -> frozenset[bytes]:

@@ -139,6 +139,18 @@ def test_one_who_asks_for_a_text_again_and_again_keeps_it_from_no_other_host():
     assert got[0]
 
 
+@pytest.mark.parametrize("texts", [4, 12])
+def test_one_who_asks_for_some_texts_again_and_again_keeps_no_other_text_from_anyone(texts):
+    key, (holder, *_) = holders(network := listed_town(tools=False))
+    text = holder.texts.copy(key)
+    for _ in range(30):
+        for junk in range(texts):
+            while holder.copies.answer(Copy(junk.to_bytes(TAG_BYTES), bytes(32)), text):
+                pass
+        assert holder.copies.answer(Copy.of(key, holder.key.id), text)
+        network.world.run(5)
+
+
 def test_a_host_whose_ration_strangers_have_spent_is_not_late_and_adds_no_reader():
     network = without_holders(listed_town(tools=False))
     for host in network.hosts.values():

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 
 from hearthnet.ledger.records import Node
 from hearthnet.models.request import Request
@@ -20,6 +20,8 @@ BURST_BYTES = 4 << 20
 # All texts together get this many such rations.
 RATIONS = 4
 MAX_RATIONED = 4096
+# While that runs short, the texts that were sent within this long get equal parts, and leave one over.
+SHARING_SECONDS = 600
 
 _TEXT: Codec[Request] = Codec(Request)
 
@@ -29,6 +31,7 @@ class Copies:
         self._client = client
         self._rations: LRUCache[bytes, Bucket] = LRUCache(MAX_RATIONED)
         self._total = Bucket(RATIONS * BYTES_A_SECOND, RATIONS * BURST_BYTES, client.runtime.now())
+        self._sharing: TTLCache[bytes, None] = TTLCache(MAX_RATIONED, SHARING_SECONDS, client.runtime.now)
 
     def fetch(self, host: Node, key: bytes, done: Callable[[Request | None], object]) -> None:
         def on_reply(reply: bytes | Unanswered) -> None:
@@ -47,4 +50,14 @@ class Copies:
             return b""
         reply, now = encode(text), self._client.runtime.now()
         ration = self._rations.setdefault(order.tag, Bucket(BYTES_A_SECOND, BURST_BYTES, now))
-        return reply if ration.take(len(reply), now) and self._total.take(len(reply), now) else b""
+        # Guard: test_one_who_asks_for_some_texts_again_and_again_keeps_no_other_text_from_anyone
+        # Without it: if False:
+        if self._total.wait(BURST_BYTES, now):
+            ration.resize(BYTES_A_SECOND * min(1, RATIONS / (len(self._sharing) + 1)), len(reply))
+        else:
+            ration.resize(BYTES_A_SECOND, BURST_BYTES)
+        if self._total.wait(len(reply), now) or not ration.take(len(reply), now):
+            return b""
+        self._total.take(len(reply), now)
+        self._sharing[order.tag] = None
+        return reply

@@ -2,8 +2,10 @@
 
 import random
 
+import pytest
 from msgspec.structs import replace
 
+from hearthnet.ledger import ring
 from hearthnet.ledger.bulletin import (
     HALF_LIFE_SECONDS,
     LIFE_SECONDS,
@@ -77,6 +79,17 @@ def test_no_members_wishes_raise_its_share_of_a_texts_slots():
         assert len(before := slot_names(rig, tag, hosts=40)) == 2
         rig.block(asking(rig, host, *[Wish(tag, TEXT, 1)] * 4), seconds=20)
         assert slot_names(rig, tag, hosts=40).count(host) == before.count(host)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A slot can see who would be the next")
+def test_a_colluder_that_is_a_slot_cannot_tell_whom_its_wish_will_add():
+    rig, foreseen = Rig(hosts=40, epoch_seconds=1e6), 0
+    for number, host in enumerate(names("h", 20)):
+        rig.block(asking(rig, host, Wish(tag := number.to_bytes(4), TEXT)), seconds=20)
+        guess = ring.slot(rig.book._draft(rig.time).ring(MODEL.name), rig.roster.bulletin[tag].lot, 2)
+        rig.block(asking(rig, slot_names(rig, tag, hosts=40)[0], Wish(tag, TEXT, 1)), seconds=20)
+        foreseen += slot_names(rig, tag, hosts=40)[2:] == [rig.name_of[guess.id]]
+    assert foreseen < 5
 
 
 def test_the_epoch_in_which_a_text_is_listed_does_not_decide_its_first_slots():

@@ -85,3 +85,23 @@ def test_doctor_finds_a_hosts_fault_through_the_gateways_entries(tmp_path, net, 
     stopped_node(tmp_path, net, GatewayConfig(entries=entries, proxy="none"))
     assert main(["doctor"]) == 1
     assert "misspelt" in capsys.readouterr().out and direct == set(entries)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "network invite",
+        "network revoke-links",
+        "network set entry_rate=250",
+        "network expel {relay}",
+        "leave",
+        "leave --dir {host}",
+    ],
+)
+def test_a_members_commands_keep_to_the_gateways_entries(tmp_path, net, direct, command):
+    entries, host = tuple(relay.address for relay in net.relays[:2]), tmp_path / "host"
+    stopped_node(tmp_path, net, HostConfig())
+    shutil.copy(Path(net.relays[0].dir) / "operator.key", host)
+    stopped_node(tmp_path, net, GatewayConfig(entries=entries, proxy="none"))
+    main(command.format(relay=net.relays[3].id, host=host).split())
+    assert direct == set(entries)

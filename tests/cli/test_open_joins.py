@@ -1,4 +1,4 @@
-"""Open faults of a newcomer's first commands, and of a restored host's."""
+"""A newcomer's first commands, and a restored host's."""
 
 import shutil
 from pathlib import Path
@@ -22,7 +22,6 @@ def output_of(person: Person, *words) -> str:
             process.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`card` redeems before a start's checks")
 def test_a_card_for_a_relay_that_cannot_be_reached_leaves_the_link_for_a_host(tmp_path):
     with Devnet(tmp_path / "net", *CLUB) as net:
         friend, file = Person(tmp_path / "friend", net), tmp_path / "link"

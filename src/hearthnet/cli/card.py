@@ -5,9 +5,12 @@ import argparse
 import msgspec
 
 from hearthnet.cli import setup
+from hearthnet.cli.terminal import note
 from hearthnet.ledger.state.transactions import Application
 from hearthnet.node.cards import Card
 from hearthnet.node.config import HostConfig, RelayConfig
+from hearthnet.node.errors import SetupError
+from hearthnet.node.folder import Folder
 from hearthnet.node.invitation_links import redeem
 from hearthnet.node.visit import visit
 
@@ -25,8 +28,23 @@ def run(args: argparse.Namespace) -> int:
     else:
         folder, host = setup.prepare(args, HostConfig, needs_network=False)
         application = Application.for_host(folder.key, folder.operator, host.model, speed=0)
-    if args.join:
+    if args.join and folder.invitation and _could_start(folder, args):
         visit(folder, redeem)
     folder.save_changes()
     print(msgspec.json.format(msgspec.json.encode(Card.of(folder.key.id, application))).decode())
     return 0
+
+
+def _could_start(folder: Folder, args: argparse.Namespace) -> bool:
+    """If not, its owner may need the invitation for another node."""
+    from hearthnet.cli import host, relay  # They are slow to import.
+
+    try:
+        if isinstance(config := folder.config, RelayConfig):
+            relay.check_start(folder, config)
+        elif isinstance(config, HostConfig):
+            host.check_start(folder, config, args)
+    except SetupError as error:
+        note(f"The invitation stays unused until this node starts, which it could not do yet: {error}")
+        return False
+    return True

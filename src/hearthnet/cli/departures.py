@@ -5,6 +5,7 @@ from collections.abc import Set
 
 import msgspec
 
+from hearthnet.cli.terminal import note
 from hearthnet.ledger import seating
 from hearthnet.ledger.roster import Roster
 from hearthnet.node.condition import Cause, Problem
@@ -23,7 +24,9 @@ class _Status(msgspec.Struct):
 async def relays_down(visitor: Visit) -> set[bytes]:
     """The ledger tells only how many seats are down, so each relay is asked."""
     folder, addresses = visitor.folder, visitor.ledger.addresses()
-    replies = await ask_relays(visitor.runtime, folder.permitted(addresses), WantReport())
+    if (asked := visitor.permitted(addresses)) != addresses:
+        note("Only your gateway's `entries` are asked, so other relays are taken to be up.")
+    replies = await ask_relays(visitor.runtime, asked, WantReport())
     down = {relay for relay, reply in replies.items() if not isinstance(reply, Report) or reply.obstacle}
     # A router may not let its own machine dial it.
     if isinstance(replies.get(folder.key.id), str) and await asyncio.to_thread(_says_it_votes, folder):

@@ -26,6 +26,12 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     folder, config = setup.prepare(args, HostConfig)
+    model = check_start(folder, config, args)
+    setup.redeem_invitation(folder, args)
+    return setup.serve(folder, partial(HostService, folder, config, model))
+
+
+def check_start(folder: Folder, config: HostConfig, args: argparse.Namespace) -> Model:
     model = visit(folder, partial(_find_model, config.model))
     folder.infer_config(model=model.name)
     if setup.is_joining(folder, args):
@@ -33,8 +39,7 @@ def run(args: argparse.Namespace) -> int:
             check_fit(model, engine_settings(config))
         except EngineError as error:
             raise SetupError(str(error)) from error
-    setup.redeem_invitation(folder, args)
-    return setup.serve(folder, partial(HostService, folder, config, model))
+    return model
 
 
 async def _find_model(name: str, visitor: Visit) -> Model:

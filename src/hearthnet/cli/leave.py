@@ -28,6 +28,7 @@ def run(args: argparse.Namespace) -> int:
     folder, *others = options.joined(args.dir, options.LISTED_ROLES)
     if others:
         raise SetupError(f"say which should leave: --dir {folder.path} or --dir {others[0].path}")
+    options.hide(folder)  # Here `--dir` only says which node.
     if (role := folder.config.role) == "gateway":
         raise SetupError("a gateway is on no roster, so just stop it")
     if not args.force and (harm := visit(folder, _harm)):

@@ -52,33 +52,36 @@ def folders(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Fo
     usual = [Folder(home() / role) for role in roles]
     if found := [folder for folder in usual if exists(folder.config_path)]:
         for folder in found:
-            folder.hidden_by = _hider(folder, found)
+            hide(folder)
         return found
     raise SetupError(f"{home()} holds no {' and no '.join(roles)}; start one, or give its folder with --dir")
 
 
 def joined(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Folder]:
-    """As `folders`, but without those that have only made a card, or are hidden, if there are others."""
+    """As `folders`, but without those that have only made a card, if there are others.
+
+    Where any role will do, hidden ones give way too.
+    """
     found = folders(chosen, roles)
     found = [folder for folder in found if exists(folder.genesis_path)] or found
-    return [folder for folder in found if not folder.hidden_by] or found
+    return [folder for folder in found if not (folder.hidden_by and "gateway" in roles)] or found
 
 
-def _hider(folder: Folder, beside: Sequence[Folder]) -> Folder | None:
-    """The gateway `beside` it, if dialling from `folder` would show relays an address that it hides.
-
-    A running relay's address is public anyway.
-    """
+def hide(folder: Folder) -> None:
+    """Have a folder in the usual place dial as the gateway there does, if that hides its address."""
+    gateway = Folder(home() / "gateway")
     with suppress(SetupError):  # A folder that can't be read dials nothing.
+        # A running relay's address is public anyway.
         if folder.config.role == "gateway" or (folder.config.role == "relay" and folder.lock.holder()):
-            return None
-        gateways = (each for each in beside if each.path == home() / "gateway")
-        return next((each for each in gateways if _hides(each, folder.genesis)), None)
-    return None
+            return
+        if folder.path.absolute().parent.resolve() == home().resolve() and _hides(gateway, folder.genesis):
+            folder.hidden_by = gateway
 
 
 def _hides(gateway: Folder, genesis: Genesis) -> bool:
     try:
+        if not exists(gateway.config_path):
+            return False
         if exists(gateway.genesis_path) and gateway.genesis.network() != genesis.network():
             return False
         relays = (split_address(each.address) for each in genesis.founders if each.address)

@@ -9,6 +9,7 @@ from hearthnet.ledger.follow import marks
 from hearthnet.node.config import RelayConfig
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists
+from hearthnet.node.folder import Folder
 from hearthnet.node.process import run_nodes
 from hearthnet.node.visit import Visit, visit
 from hearthnet.relay.checkup import Reach, check_reach
@@ -21,10 +22,14 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     folder, config = setup.prepare(args, RelayConfig)
-    visit(folder, partial(_check, config))
+    check_start(folder, config)
     setup.redeem_invitation(folder, args)
     run_nodes([folder], lambda folder, closing: RelayService(folder, config))
     return 0
+
+
+def check_start(folder: Folder, config: RelayConfig) -> None:
+    visit(folder, partial(_check, config))
 
 
 async def _check(config: RelayConfig, visitor: Visit) -> None:

@@ -119,7 +119,7 @@ def _establish(folder: Folder, args: argparse.Namespace, old: Config, stricter: 
     if exists(folder.config_path) and not exists(folder.key_path):
         raise SetupError(f"{folder.key_path} is missing; restore it from a backup. {_if_lost(folder)}")
     if config.role != "gateway":
-        _adopt_operator(folder, args.operator)
+        _adopt_operator(folder, args.operator, card_only="role" in args)
     new = not (exists(folder.config_path) or exists(folder.key_path))
     if new:
         ensure_key(folder.key_path)
@@ -169,7 +169,7 @@ def _is_of_a_test_network(folder: Folder) -> bool:
     return exists(folder.key_path) and folder.operator.id == planned_operator(folder.key).id
 
 
-def _adopt_operator(folder: Folder, chosen: Path | None) -> None:
+def _adopt_operator(folder: Folder, chosen: Path | None, card_only: bool) -> None:
     if not exists(folder.operator_path):
         if exists(folder.key_path) and not (chosen or exists(_default_operator())):
             raise SetupError(
@@ -178,7 +178,9 @@ def _adopt_operator(folder: Folder, chosen: Path | None) -> None:
                 f"nodes. {_if_lost(folder)}"
             )
         if sys.stderr.isatty() and not (chosen or exists(_default_operator())):
-            print(_NEW_OPERATOR.format(folder=folder.path, key=_default_operator()), file=sys.stderr)
+            # A card's node has no operator on the ledger yet, but its key may hold an invitation.
+            own = folder.operator_path if card_only else folder.path
+            print(_NEW_OPERATOR.format(folder=own, key=_default_operator()), file=sys.stderr)
         write_key(folder.operator_path, read_key(chosen) if chosen else ensure_key(_default_operator()))
     elif chosen and read_key(chosen).id != folder.operator.id:
         raise SetupError(

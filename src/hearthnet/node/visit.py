@@ -93,12 +93,25 @@ class Visit:
         if self.folder.lock.holder() not in (None, os.getpid()):
             with contextlib.suppress(OSError, msgspec.DecodeError):
                 addresses = self.folder.ask("/relays", dict[bytes, str])
-        permitted, roster = self.via.permitted(addresses), self.ledger.roster
+        permitted, roster = self.permitted(addresses), self.ledger.roster
         order = sorted(permitted, key=partial(rank, self._secret or self.runtime.random(32)))
         if self._entries_only:
             listed = one_each(roster.nodes[relay] for relay in order if relay in roster.nodes)
             order = [relay.id for relay in affordable(roster, listed[: most_entries(len(listed))])] or order
         return {relay: permitted[relay] for relay in order[:RELAYS_ASKED]}
+
+    def permitted(self, relays: Mapping[bytes, str]) -> dict[bytes, str]:
+        """Those of these ids and addresses that it may dial."""
+        folder, via = self.folder, self.via
+        if (permitted := via.permitted(relays)) or via is folder:
+            return permitted
+        # Such a gateway is for another network, and a running host shows its address in this one anyway.
+        if folder.lock.holder() and not exists(via.genesis_path):
+            return dict(relays)
+        raise SetupError(
+            f"to hide your address, commands keep to the `entries` in {via.config_path}, but {folder.path} "
+            "knows none of those relays; correct them"
+        )
 
     @property
     def linked(self) -> bool:

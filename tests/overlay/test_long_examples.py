@@ -3,9 +3,9 @@
 import pytest
 
 from hearthnet.gateway.core import Gateway
-from tests.gateway.rig import completed, route_to
+from tests.gateway.rig import completed, failed, route_to
 from tests.overlay.test_choice import club, restart_gateway
-from tests.overlay.test_register import LONG, UNAUDITED, chat, host_of
+from tests.overlay.test_register import LONG, UNAUDITED, chat, host_of, read_by_the_next_entry
 
 REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like an imported chat.")
 
@@ -21,3 +21,11 @@ def test_a_new_prompt_is_served_once_recent_readers_of_its_examples_are_the_entr
     named += [relay.id.hex() for relay in relays]
     restart_gateway(network)
     completed(network, network.ask(chat(f"u-example {answer} u-new")))
+
+
+def test_an_edit_of_an_imported_chat_goes_through_no_new_entry_that_has_just_read_it():
+    """It is the same sequence of prompts, which is why the case above stays open."""
+    network, change_entry = read_by_the_next_entry()
+    completed(network, network.ask(chat(f"u1 {LONG} u2")))
+    change_entry()
+    assert failed(network, network.ask(chat(f"u1 {LONG} u3"))).code == "no_entry"

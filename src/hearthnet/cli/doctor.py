@@ -63,6 +63,8 @@ def run(args: argparse.Namespace) -> int:
     report = _Report()
     for folder in options.folders(args.dir):
         print(folder.path)
+        if not args.dir:
+            options.hide(folder)
         if not report.check(partial(_settings, folder)):
             continue
         report.check(partial(_disk, folder))

@@ -51,8 +51,6 @@ def folders(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Fo
         return [Folder(chosen)]
     usual = [Folder(home() / role) for role in roles]
     if found := [folder for folder in usual if exists(folder.config_path)]:
-        for folder in found:
-            hide(folder)
         return found
     raise SetupError(f"{home()} holds no {' and no '.join(roles)}; start one, or give its folder with --dir")
 
@@ -64,6 +62,8 @@ def joined(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Fol
     """
     found = folders(chosen, roles)
     found = [folder for folder in found if exists(folder.genesis_path)] or found
+    for folder in () if chosen else found:
+        hide(folder)
     return [folder for folder in found if not (folder.hidden_by and "gateway" in roles)] or found
 
 

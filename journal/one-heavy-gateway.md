@@ -55,3 +55,5 @@ Every answer was right, and none was refused.
 Past 256 streams, text runs 0.9 s behind its host, not 0.3, and comes every 0.4 s. A host that dies loses up to two more frames, which the next writes again.
 A host that signs a frame wrongly can see that it isn't left at once, and so that its user is a heavy one.
 Cyclic garbage can stay longer on any node, but never over two minutes.
+
+After 0.5.0, checking one frame in three was removed, since [a host could tell](bugs/a-host-can-tell-a-heavy-gateway.md).

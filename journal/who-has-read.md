@@ -45,7 +45,7 @@ Those runs failed 0 and 90, 24 and 0, and 0 and 26 queries, for causes that we d
 
 ## What is left
 
-- After such a loss, a reader who has since become one of the gateway's own entries can carry an older conversation. Nothing tells that from a new prompt with examples, so the only
+- After such a loss, a reader who has since become one of the gateway's own entries can carry an older conversation, once no entry of that time is in use. Nothing tells that from a new prompt with examples, so the only
   cure is to refuse those for a week.
 - An old copy of the folder passes for a whole one. So may a disk that loses power while it is too slow to keep the deletion of `whole`.
 - An edit of an imported chat looks like a new prompt with examples, so it is [only partly kept from its readers](bugs/edited_turn_of_an_imported_chat_goes_through_its_reader.md).

@@ -8,6 +8,6 @@ A tester, a model, found it by reading, and showed it in simulation.
 
 **Cause.** The place counted only checked tokens, and a [crowded gateway](../one-heavy-gateway.md) checks late.
 
-**Fix.** It counts all that have come. A host can still learn the same by signing a frame wrongly, or by breaking off and asking the next host what it was given. The threat model says so.
+**Fix.** It counts all that have come. A host could still learn the same by signing a frame wrongly, until [batches were removed](a-host-can-tell-a-heavy-gateway.md).
 
 **Test.** `tests/gateway/test_heavy.py::test_a_new_path_does_not_show_the_host_that_frames_wait_unchecked`.

@@ -9,11 +9,15 @@ An independent tester, a model, found it with the script `blocked_text_stays_pub
 **Cause.** A block was one tag, and a tag covers the choice of thinking and all that stands before the text.
 
 **Fix.** One vote blocks all of the request's tags under each choice of thinking, and a min-hash of either end of each of its parts. Hosts neither keep nor list a text that has such a part, and give its entry notice.
-The vote is a new order, `BlockTags`. A new field in `Reserve` would have changed the digests of 0.5.0's open votes. A block that 0.5.0 stored is still one tag, so founders must vote again to widen it.
+The vote is a new order, `BlockTags`. A new field in `Reserve` would have changed the digests of 0.5.0's open votes.
 
 **Cost.** A block covers every long part of the file, so also an application's own text beside the mistake. Until the notice ends, prompts upload a text that no host keeps.
 A part in the middle of a longer message, with much other text on both sides, is not recognised.
 
 **Tests.** `tests/routing/test_blocked_texts.py`. The script and its control hold.
 
-**What is left.** The ledger has only a hash of a blocked text, so the upgrade cannot widen an old block. `tests/routing/test_old_blocks.py` is expected to fail for that.
+**Old blocks.** The ledger has only one tag, but a host has the text. It now works out the tags of the text's plainer forms, with each choice of thinking, and obeys a block of any.
+That takes 2 to 4 ms when it first keeps or fetches a text of 1,000 to 50,000 tokens, where it took 0.1. The tests are in `tests/routing/test_old_blocks.py`.
+
+**What is left.** If the founders' file had tools or other messages too, its tag depends on those, and a host that is sent the bare text can't know them. Nor does an old block follow a text into a longer message.
+One case there is expected to fail.

@@ -12,4 +12,7 @@ entries have all left could never learn of others, which is [the bug of dead ent
 
 That half is K46 in the list of 0.5.0. Commands [no longer add to it](status_goes_round_the_proxy_beside_a_host.md).
 
+We tried waiting five minutes before any scout. That only puts the leak off, and 8 of 58 tests of entries and scouts failed: a gateway that was cut off from its entries no longer followed the ledger,
+and a host whose doors had moved didn't find them in time. We took it out.
+
 **Tests.** Expected to fail, in `tests/lab/test_known_leaks.py`: `test_a_host_cannot_link_two_requests_that_begin_alike` and `test_a_gateway_that_is_cut_off_from_its_entries_dials_no_other_relay`.

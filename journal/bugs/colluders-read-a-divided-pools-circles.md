@@ -12,4 +12,8 @@ A tester, a model, computed this with the real pass rule, before 0.5.0.
 
 **Test.** `test_with_several_models_colluders_are_in_at_most_81_percent_of_circles_by_day`, which is expected to fail with four models that members have no room for.
 
-What is open here is K33 of the list for 0.5.0. No further fix has been built since.
+What is open here is K33 of the list for 0.5.0. Two fixes were built, and taken out:
+
+- Refusing such a model's held answers [let colluders stop them](../models-that-most-hold.md#against-040-and-why-we-dont-refuse) by abstaining.
+- Taking colluders to be 15% of the pool, and no more, cut the passes from 19 to 6, and their reading from 97% to 69% (`experiments/audits/pools.py`, 200 members, four models).
+  But 1 forgery in 882 then passed, and 1 in 26 once they had gathered, where 1 in 25,000 is allowed.

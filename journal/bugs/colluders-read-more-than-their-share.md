@@ -33,8 +33,19 @@ patience in turn. Neither was kept.
 | Staying | 81 to 92% | 11 and 16% |
 
 So the excess is the price of serving the queries that a first host has no room for. Refusing a tenth or more of the peak is worse, and it was not kept. A cap on one answer's readers would likewise fail answers that
-repeated faults now only delay, and was not built.
+repeated faults now only delay, and was not built then.
 
 **Test.** `tests/lab/test_known_leaks.py::test_colluders_read_no_more_than_their_share_of_queries` is expected to fail.
 
-No further fix has been built since 0.5.0.
+## A cap on readers
+
+After 0.5.0 we built it: a query asks no new host once so many have been sent its prompt. `experiments/routing/compare.py`, 30 hosts, two seeds, with colluders who decline nothing:
+
+| Cap | Colluders read, at the peak | At three times its load | Readers a query there | Completed there |
+|---|---|---|---|---|
+| None | 19% | 59% | 3.7 | 94% |
+| 3 | 22% | 61% | 2.5 | 92% |
+| 2 | 19% | 46% | 1.8 | 93% |
+
+Against liars it helped: they read 23 to 24% of conversations, and 28% with no cap. But no cap comes near 15%, and even one of three lets three hosts that always decline keep a query from all the others.
+That failed 32 of routing's tests, so we took it out.

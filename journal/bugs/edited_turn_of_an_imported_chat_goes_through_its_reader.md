@@ -22,5 +22,8 @@ If one of those answers has a call or 64 characters, no standby or recent reader
 
 **Cost.** While all entries are down, a prompt with long examples is refused if every standby's host has read them. 0.5.0 refused it too. Such a prompt writes up to three more rows.
 
-**What is left.** Once the gateway's own entries all belong to operators who read the chat over an hour ago, they carry the edit. So does a standby, if no one else can and every imported answer is short.
-`test_no_new_entry_carries_an_edit_of_an_imported_chat_that_it_read_hours_ago` is expected to fail. A detour would often avoid that, and was not tried.
+**A second fix.** Entries whose operators had read the chat over an hour before still carried the edit. It now takes a detour, unless none is known to work.
+`test_no_new_entry_carries_an_edit_of_an_imported_chat_that_it_read_hours_ago` passes. Prompts with long examples take that detour too, and its operator then reads nothing for an hour.
+
+**What is left.** With no detour, those entries carry the edit, or an application's examples would be refused for good. So does a reader, if every imported answer is short.
+One case of `test_an_edit_of_an_imported_chat_takes_a_detour_round_an_entry_that_has_read_it` is expected to fail.

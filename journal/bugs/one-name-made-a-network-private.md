@@ -16,3 +16,6 @@ Every place where a prefix may put the address must now be public.
 
 **What is left.** One name still decides for that run, or a LAN whose other founders have left could not be joined. Behind a proxy, only the proxy knows where a name leads. Looking it up here would show
 the name server which relays are used.
+
+**Tried.** We let names open private addresses only if the failed ones could not overturn that. `test_one_founders_name_opens_no_private_address_even_for_one_run` then passed.
+But a node on a LAN with one of four founders' names left reached no relay, which works today. The two cases give the same look-ups, so we took it out, and that test is expected to fail.

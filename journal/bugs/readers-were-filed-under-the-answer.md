@@ -26,3 +26,11 @@ and so took a chat for new if its client had wrapped the last question in source
 **Tests.** `tests/overlay/test_sides.py` draws restarts, changes of entry, branches, rewritten histories, Stop, retries and choices among five to eight people. All 12 seeds fail on 0.5.0.
 `tests/overlay/test_register.py` and `tests/gateway/test_register_file.py` have the single cases. In the first,
 `test_after_the_loss_of_its_disk_a_gateway_lets_no_new_entry_carry_what_it_has_read` is expected to fail.
+
+## After the register is lost
+
+A gateway now notes its entries at the first start after a loss. While one of those is in use, or a relay without hosts, no later entry carries a conversation with unknown turns.
+Such a conversation may so have only one entry. `test_after_a_loss_old_conversations_keep_to_the_entries_of_that_time` fails without this.
+
+That leaves entries that changed before that start, or that have all gone. We tried letting no operator with a host carry an unknown turn. The open test passed. But five people's gateway,
+upgraded with every node up, then refused 10 of 10 prompts, nine of them new ones with short examples, and would for a week. So we took that out.

@@ -9,7 +9,8 @@ K47, known from [the rule for entries](../one-rule-for-paths.md). It has no scri
 **What is left.** A relay that was only tested, or asked for blocks in a halt, has seen the address without carrying anything. Its owner's host still reads that user's prompts. It can't tell which
 they are, but in a club few people could have asked.
 
-**Why.** Barring them all refused every query among six people. Dialling standbys one at a time was weighed and not built: a gateway can't tell a halt from stale relays without asking others, so one halt would still show it to all.
+**Why.** Barring them all refused every query among six people. We then tried dialling one standby at a time, and no scouts while an entry is linked. In a halt of four relays, one owner who may read saw the address, where two had (three seeds).
+But a gateway can't tell a halt from stale relays without asking others. With its first 7 of 40 relays cut off from the ledger, it refused all 8 queries of two runs, where it otherwise serves the later 4. So we took that out.
 `entries` or `proxy` prevents it.
 
 **Test.** `tests/lab/test_known_leaks.py::test_no_operator_who_has_seen_the_address_in_a_halt_may_read`, which is expected to fail.

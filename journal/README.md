@@ -69,7 +69,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [One condition](one-condition.md) | One function says what is wrong with a node, and calls unknown what the node can't know |
 | [Gateways on Windows and macOS](gateways-on-windows-and-macos.md) | Completion ports, and wheels for macOS 13 |
 | [A queue that waits](a-queue-that-waits.md) | Refuse nothing early, and drop an overload's backlog once it has ended |
-| [One heavy gateway](one-heavy-gateway.md) | Past 256 streams, check one frame in three |
+| [One heavy gateway](one-heavy-gateway.md) | Past 256 streams, 0.5.0 checked one frame in three |
 | [Where a query's CPU went](where-a-querys-cpu-went.md) | Streams no longer share wake-ups. A gateway remembers juries |
 | [Gathering frames](gathering-frames.md) | Wake-ups cost more than code, so an entry sends a busy gateway's frames together |
 | [Shedding in rounds](shedding-in-rounds.md) | Refusals stop for a trial, which looks only at how many queries are open |

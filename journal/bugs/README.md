@@ -9,17 +9,12 @@ for another bug.
 ## Open
 
 - [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
-- [A gateway's wrong entries break its host's commands](strange_entries_break_a_hosts_commands.md)
-- [A card spends its link before any check](card_of_an_unreachable_relay_burns_the_link.md)
-- [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
 - [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
 - [Colluders read most held answers](colluders-read-most-held-answers.md)
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
 - [Small clubs refused queries after one fault](small-clubs-refused-after-one-fault.md)
-- [A host that spoils a frame can tell a heavy gateway](a-host-can-tell-a-heavy-gateway.md)
-- [A trusted juror's doors see each of its user's calls](a-trusted-jurors-doors-see-each-call.md)
 - [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
 - [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
@@ -30,12 +25,15 @@ for another bug.
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Small networks have less room for tool calls than under 0.4.0](small-networks-ask-one-juror-more.md)
-- [One asker can spend a listed text's ration](one-asker-spends-a-texts-ration.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
 - [An overload completes 73 calls, where 74.07 are required](an-overload-completes-73-calls.md)
 
 ## Partly fixed
 
+- [Colluders could make themselves a text's slots](members-could-choose-slots.md)
+- [A trusted juror's doors see each of its user's calls](a-trusted-jurors-doors-see-each-call.md)
+- [One asker can spend a listed text's ration](one-asker-spends-a-texts-ration.md)
+- [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
 - [On deep nights, colluders withheld held answers, and can still bring suspensions](deep-nights-favour-colluders.md)
 - [Colluding doors can hide a host's death, or have it suspended](colluding-doors-hide-or-silence-a-host.md)
 - [A recovery that had lapsed forked a running ledger](lapsed_recovery_forks_a_running_ledger.md)
@@ -45,7 +43,6 @@ for another bug.
 - [A stopped relay led others onto its lost branch](stopped_relay_feeds_its_lost_branch_to_others.md)
 - [An alias had another model answer for a new one](alias_answers_for_a_new_model.md)
 - [A blocked text stayed published under other tags](blocked_text_stays_published.md)
-- [Links were kept too soon, and for good](kept-links-were-spent-too-soon-and-for-good.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Colluders could capture one model's juries](colluders-capture-one-models-juries.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
@@ -110,6 +107,11 @@ for another bug.
 
 ## Fixed
 
+- [`invite`, votes and `leave` went round a gateway's proxy](members-commands-went-round-the-proxy.md)
+- [A host that spoils a frame can tell a heavy gateway](a-host-can-tell-a-heavy-gateway.md)
+- [A gateway's wrong entries break its host's commands](strange_entries_break_a_hosts_commands.md)
+- [A card spends its link before any check](card_of_an_unreachable_relay_burns_the_link.md)
+- [Links were kept too soon, and for good](kept-links-were-spent-too-soon-and-for-good.md)
 - [A pipelined request gets another's arrival](pipelined_request_gets_anothers_arrival.md)
 - [Bursts of lists of prompts end late, or are refused whole](bursts-of-lists-end-late-or-are-refused.md)
 - [A rollback undid a decree that every host had seen](rollback_undoes_a_decree_that_every_host_saw.md)
@@ -147,7 +149,6 @@ for another bug.
 - [Commands showed a user's address to more relays than the gateway did](status_goes_round_the_proxy_beside_a_host.md)
 - [After a short drop, scouts named a host to other relays](scouts-named-a-host.md)
 - [A text that a few dozen people shared was published](a-shared-text-was-published.md)
-- [Colluders could make themselves a text's slots](members-could-choose-slots.md)
 - [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
 - [In a small network, a restored text reaches few hosts](a-restored-text-reaches-few-hosts.md)
 - [`expel` could halt the ledger, and `leave` counted dead relays](leave-and-expel-counted-dead-relays.md)

@@ -26,7 +26,6 @@ Leads that proved to be bugs have their own pages.
 | Ledger | `recover` misses what a signer's other nodes have seen, if their folders have custom names |
 | Votes | A vote stayed open across a halt of 29 days, where it should lapse after four weeks (seen) |
 | Votes | The withdrawal of a vote is not protected against a rollback, as a decree is |
-| Privacy | From a host's or relay's folder, `invite`, votes and `leave` bypass the proxy of a gateway beside it |
 | Real models | With `tool_choice: "none"` after a call, Granite wrote a call as text (seen) |
 | Real models | Three lying hosts can get [a loose tool's schema waived](loose_tool_is_refused_for_its_schema.md) |
 | Gateway | An answer that was continued after its host was killed reported its whole new prompt as cached (seen) |

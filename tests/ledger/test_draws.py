@@ -96,12 +96,12 @@ def test_one_members_newcomers_that_stop_as_the_epoch_turns_halt_no_ledger():
     assert is_quorum(up, votes(rig))
 
 
-UNNOTICED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="their links seem to be up")
+UNNOTICED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no heartbeat is overdue yet")
 
 
 @pytest.mark.parametrize("seed", [1, 2])
 @pytest.mark.parametrize(
-    ("how", "seconds"), [("crash", 25), ("crash", 5), pytest.param("pause", 5, marks=UNNOTICED)]
+    ("how", "seconds"), [("crash", 25), ("crash", 5), ("pause", 5), pytest.param("pause", 1, marks=UNNOTICED)]
 )
 def test_newcomers_that_stop_just_before_their_seats_halt_no_ledger(how, seconds, seed):
     network = Network(seed, relays=14, hosts=6, parameters=Parameters(epoch_seconds=60))
@@ -145,6 +145,22 @@ def test_seats_notice_newcomers_that_stop_after_they_have_renewed_and_seat_them_
     for guest in guests:
         guest.start()
     assert rig.run(200).serves_within(10) and len(roster.epoch.committee) == 13
+
+
+@pytest.mark.parametrize("trouble", ["slow links", "a short halt", "a long halt"])
+def test_newcomers_that_run_get_their_seats_despite_trouble_before_the_turn(trouble):
+    rig = cluster_rig.Rig(6, followers=0, epoch_seconds=100).start().run(10)
+    for _ in range(3):
+        rig.invite_relay().start()
+    roster, prompt = rig.run(170).relays[0].ledger.roster, rig.fate
+    if trouble == "slow links":
+        rig.fate = lambda *sent: [(delay + 1.5, each) for delay, each in prompt(*sent)]
+    else:
+        for node in rig.relays[3:6]:
+            node.machine.pause()
+        for node in rig.run(14 if trouble == "a short halt" else 40).relays[3:6]:
+            node.machine.resume()
+    assert rig.world.run_until(lambda: roster.epoch.number == 2, 60) and len(roster.epoch.committee) == 9
 
 
 def test_a_leaver_halts_no_ledger_whose_guests_have_missed_a_renewal():

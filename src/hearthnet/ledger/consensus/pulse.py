@@ -34,6 +34,8 @@ BACKLOG_SECONDS = 3.0
 MAX_SKEW_MS = 4100
 # The end of an epoch: enough blocks that some have honest leaders, and few restarts fall within them.
 LAST_BLOCKS = 4
+# From just before then, a newcomer that awaits its seat sends heartbeats this often.
+TRIAL_BEAT_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -65,6 +67,8 @@ class Pulse:
         self._probed: float | None = None
         """When the write was made that the disk has yet to confirm."""
         self._on_synced: Callable[[], object] | None = None
+        self._trials: dict[bytes, float] = {}
+        """Since when each newcomer has owed us quick heartbeats."""
         self._last_heard = self._backlog_until = runtime.now()
 
     def interval(self, relay: bytes) -> float:
@@ -103,6 +107,12 @@ class Pulse:
             self._seated_since = self._listening_since = now
         elif not leased:
             self._listening_since = now
+
+    def on_block(self) -> None:
+        chain, now = self._chain, self._runtime.now()
+        judges = self._own in chain.seat_of and self._is_turn_near(2 * LAST_BLOCKS)
+        newcomers = chain.book.on_trial() if judges else ()
+        self._trials = {relay: self._trials.get(relay, now) for relay in newcomers}
 
     def hear(self, relay: bytes) -> float:
         """Returns for how long no relay had been heard. A pause and a partition are alike in that."""
@@ -143,18 +153,34 @@ class Pulse:
     def is_silent(self, relay: bytes) -> bool:
         """Whether a relay has said nothing for longer than we can have been cut off without noticing.
 
-        One that may be about to get a seat can't be given so long. For it, a fallen link is enough.
+        One that may be about to get a seat can't be given so long. For it, a fallen link is enough, and for
+        a newcomer the loss of its quick heartbeats.
         """
-        if relay in self._lost and relay not in self._chain.seat_of and self._is_turn_near():
+        near = relay not in self._chain.seat_of and self._is_turn_near(LAST_BLOCKS)
+        if near and (relay in self._lost or self._fails_trial(relay)):
             return True
         quiet = self._runtime.now() - max(self._heard.get(relay, 0), self._listening_since)
         patience = self._chain.roster.parameters.lease_seconds + BEATS_VALID * self.interval(relay)
         return relay != self._own and quiet > patience
 
-    def _is_turn_near(self) -> bool:
+    def is_on_trial(self) -> bool:
+        """Whether the seats are about to expect quick heartbeats of this relay. Its blocks may come late."""
+        age = (self._clock() - self._chain.head.date) / 1000
+        running = age < self._chain.roster.parameters.lease_seconds
+        near = running and self._is_turn_near(2 * LAST_BLOCKS, age)
+        return near and self._own not in self._chain.seat_of and self._own in self._chain.book.on_trial()
+
+    def _fails_trial(self, relay: bytes) -> bool:
+        # After a halt, a newcomer needs time to find that the ledger runs.
+        settled = self._listening_since + self._chain.roster.parameters.lease_seconds
+        owed = max(self._trials.get(relay, inf), settled, self._runtime.clock.recovered)
+        since = max(owed, self._heard.get(relay, 0))
+        return self._runtime.now() - since > BEATS_VALID * TRIAL_BEAT_SECONDS + 2 * self.delay()
+
+    def _is_turn_near(self, blocks: int, since_head: float = 0) -> bool:
         roster = self._chain.roster
         left = roster.parameters.epoch_seconds - (self._chain.head.time - roster.epoch.start) / 1000
-        return left <= LAST_BLOCKS * roster.parameters.block_seconds
+        return left - since_head <= blocks * roster.parameters.block_seconds
 
     def after_sync(self, callback: Callable[[], object]) -> None:
         """Call back when the disk next confirms a test. Only the newest waits, so that none pile up."""

@@ -26,7 +26,7 @@ from hearthnet.ledger.consensus.mempool import Inbox
 from hearthnet.ledger.consensus.offers import Offers
 from hearthnet.ledger.consensus.outcasts import Outcasts
 from hearthnet.ledger.consensus.own_calls import OwnCalls
-from hearthnet.ledger.consensus.pulse import Pulse
+from hearthnet.ledger.consensus.pulse import TRIAL_BEAT_SECONDS, Pulse
 from hearthnet.ledger.consensus.restart import STALL_SECONDS, WARY_SECONDS
 from hearthnet.ledger.consensus.standoff import favours_committee
 from hearthnet.ledger.consensus.witnesses import TESTIMONY_BYTES, Witnesses
@@ -228,6 +228,7 @@ class Replica(Tracker):
         self._history.keep_complete()
         self._floor.rise(with_checkpoint=True)
         self._beat()
+        self._beat_on_trial()
         self._begin_height()
         self.behind()
 
@@ -268,6 +269,12 @@ class Replica(Tracker):
             self.send(outcast, MESSAGES.encode(Doubt(0)))
         if self.member:
             self.member.reconsider()
+
+    def _beat_on_trial(self) -> None:
+        self._runtime.call_later(TRIAL_BEAT_SECONDS, self._beat_on_trial)
+        if self._pulse.is_on_trial():
+            for relay, beat in self._pulse.beats().items():
+                self.send(relay, MESSAGES.encode(beat))
 
     def _choose_voters(self) -> None:
         whole = not self._rival and self._floor.loss is Loss.NONE
@@ -567,6 +574,7 @@ class Replica(Tracker):
 
     def _begin_height(self) -> None:
         self._feed.on_advance()
+        self._pulse.on_block()
         self._answers.on_block()
         self.voter.calls.on_block()
         if self._lease.wants_anchor() or self.voter.woke:

@@ -37,6 +37,7 @@ from hearthnet.ledger.founders import Founders
 from hearthnet.ledger.records import Genesis, Seat
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.votes import AWAY_SECONDS
+from hearthnet.ledger.thresholds import colluders_among
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.store import Store
 
@@ -86,7 +87,9 @@ def propose(
         blocking = 0
     if not caretakers:
         raise RecoveryError("that would leave no relay; name only those that are gone")
-    quorum = max(answers_enough(len(caretakers)), blocking)
+    # The two quorums must share an honest seat, unless that would give each caretaker a veto.
+    safe = blocking + colluders_among(len(seats))
+    quorum = max(answers_enough(len(caretakers)), safe if blocking and safe < len(caretakers) else blocking)
     gone, founders = tuple(sorted(set(gone))), roster.founders.amendments
     draft = Recovery(height, committee.digest, time, gone, tuple(caretakers), quorum, founders=founders)
     return replace(draft, earlier=tuple(sorted(set(earlier))))

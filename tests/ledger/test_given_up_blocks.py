@@ -187,6 +187,21 @@ def test_a_follower_that_a_returning_relay_has_misled_goes_back():
     assert rig.listed_verdicts(follower) == [] and not follower.ledger.forked_at()
 
 
+def test_a_returning_relay_shows_no_forfeited_verdict_while_it_dials_a_survivor():
+    rig, survivor, late, follower = recovered_without_a_ban()
+    prompt = rig.fate
+
+    def dialling(sender, receiver, message):
+        slow = sender is survivor and receiver is late
+        return [(delay + 3 * slow, each) for delay, each in prompt(sender, receiver, message)]
+
+    rig.fate, rig.entries_of = dialling, lambda _: [late]
+    late.start()
+    follower.start()
+    assert not rig.world.run_until(lambda: follower.ledger.roster.verdict_count, 20)
+    assert late.ledger.forked_at()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="That relay has yet to hear of the recovery")
 def test_a_returning_relay_never_shows_a_follower_a_forfeited_verdict():
     rig, survivor, late, follower = recovered_without_a_ban()

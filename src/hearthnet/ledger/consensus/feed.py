@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from hearthnet.ledger.consensus import branches
 from hearthnet.ledger.consensus.chain import Chain
+from hearthnet.ledger.consensus.restart import WAIT_FOR_LINKS_SECONDS
+from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.history import History
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
@@ -61,6 +63,12 @@ class Feed:
         self._waiting: dict[Link, Follow] = {}
         self._allowances: dict[Link, Bucket] = {}
         self._pages: LRUCache[tuple[int, bool], bytes | None] = LRUCache(MAX_CACHED_PAGES)
+        self._listening = Alarm(runtime, self.on_advance)
+        self.listen_first()
+
+    def listen_first(self) -> None:
+        """Give followers no old blocks until others have had time to say that a recovery gave those up."""
+        self._listening.set(WAIT_FOR_LINKS_SECONDS)
 
     def on_request(self, link: Link, request: Request) -> None:
         if not self.afford(link) or link.backlog > MAX_BACKLOG_BYTES:
@@ -102,7 +110,10 @@ class Feed:
             if not request.whole:
                 self._send(link, MESSAGES.encode(Withheld()))
             return
-        if request.height < self._chain.head.height and (page := self._page(request)):
+        # Guard: test_a_returning_relay_shows_no_forfeited_verdict_while_it_dials_a_survivor
+        if self._listening.is_set and self._is_old() and not (request.whole or request.forked):
+            self._waiting[link] = request
+        elif request.height < self._chain.head.height and (page := self._page(request)):
             self._waiting.pop(link, None)
             self._send(link, page)
         elif request.wait:
@@ -122,9 +133,13 @@ class Feed:
             self._pages[key] = MESSAGES.encode(reply) if reply else None
         return self._pages[key]
 
+    def _is_old(self) -> bool:
+        chain = self._chain
+        return self._runtime.wall() - chain.head.date / 1000 >= chain.roster.parameters.lease_seconds
+
     def _outlook(self) -> Outlook:
         roster = self._chain.roster
-        if self._runtime.wall() - self._chain.head.date / 1000 >= roster.parameters.lease_seconds:
+        if self._is_old():
             return Outlook(serves=False)
         if self._newest_outlook is None:
             judged = {model for model in roster.models if not refusal(roster, model)}

@@ -382,6 +382,7 @@ class Replica(Tracker):
 
     def _be_wary(self) -> None:
         self.voter.wary_until = self._runtime.clock.running() + WARY_SECONDS
+        self._feed.listen_first()
         self._seat_member()
 
     def _from_relay(self, relay: bytes, message: Message, link: Link | None) -> None:

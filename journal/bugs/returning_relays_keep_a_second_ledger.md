@@ -28,8 +28,19 @@ over a third of the seats, and then those who are left could not always reopen a
 
 These are numbered as in the list for 0.5.0.
 
-**K9.** If the missing relays return, the old committee's quorum and the caretakers' may share only colluders: 4 of 20 seats with 7 gone, or one of seven with four gone. A larger quorum of caretakers was rejected above.
-`tests/ledger/test_open_recoveries.py::test_one_colluder_of_seven_forks_no_ledger_whose_missing_relays_return` is expected to fail, and passes without the colluder.
+**K9.** If the missing relays return, the old committee's quorum and the caretakers' may share only colluders. With 9 of 20 seats gone, 15% were enough.
+
+The caretakers' quorum now shares more seats than that with the committee's, wherever enough are left: 10 of 11 or 12 survivors of 20, where it was 9.
+`tests/ledger/test_caretakers_quorum.py::test_three_colluders_of_twenty_fork_no_ledger_whose_nine_missing_relays_return` forked before.
+
+The price is that fewer caretakers can hold such a recovery up: two of 11 or three of 12, where it took one more. A new draft drops those that have died. If one answers but won't vote,
+founders can name relays with `--gone` until under half of the seats are left. Three quarters of those then suffice.
+
+With just half gone, only a unanimous quorum would do. We built that too, and `test_no_message_grows_with_the_views_that_have_failed` failed: one dead caretaker of four stopped a recovery that used to work.
+Any colluder could have done the same, so we took it out.
+
+With over half of the seats gone, no fix is possible. The missing relays and 15% are then a quorum of the old committee by themselves, whatever the caretakers sign: four and one of seven.
+`tests/ledger/test_open_recoveries.py::test_one_colluder_of_seven_forks_no_ledger_whose_missing_relays_return` is expected to fail, though its caretakers are unanimous.
 
 **K6.** A branch [ignored another's recovery](../recoveries-list-recoveries.md) if its signers were by then under half of its founders, since former founders could forge one. So two recovered ledgers could meet and both go on.
 

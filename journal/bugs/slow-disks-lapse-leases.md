@@ -18,4 +18,13 @@ and from 8 to 16 s with two that propose and then say nothing. No lease lapsed. 
 **Test.** `tests/ledger/test_slow_disks.py::test_no_lease_lapses_while_every_relays_syncs_are_slow` passes at 3 s, and is expected to fail at 4 s.
 Its disk is a model, which `tests/node/test_marks.py::test_each_write_of_a_block_waits_for_one_sync` ties to the real files.
 
-What is open here is K58 of the list for 0.5.0. No further fix has been built since.
+**What failed (K58).** We let a commit's write share a sync with the next vote's. The test's model of a disk held back for 0.5 s each write that no vote waited for, and a view no longer waited for the commit's sync.
+Six simulated relays ran for 200 s on seeds 1 to 3:
+
+| Sync, s | Time with every lease, % | With shared syncs |
+|---|---|---|
+| 3 | 100, 100, 100 | 100, 100, 100 |
+| 4 | 92, 92, 92 | 100, 100, 97 |
+| 4.5 | 77, 77, 77 | 98, 98, 100 |
+
+That helps, but leases still lapse at 4 s. It would also keep each committed block and its `floor` off the disk for longer, so we didn't build it into the real store.

@@ -30,6 +30,7 @@ for another bug.
 
 ## Partly fixed
 
+- [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Colluders could make themselves a text's slots](members-could-choose-slots.md)
 - [A trusted juror's doors see each of its user's calls](a-trusted-jurors-doors-see-each-call.md)
 - [One asker can spend a listed text's ration](one-asker-spends-a-texts-ration.md)
@@ -190,7 +191,6 @@ for another bug.
 - [Three relays of 34 got a quorum, and two a third](small-trees-took-the-committee.md)
 - [Relays that joined late changed the next committee](late-joins-changed-the-draw.md)
 - [A leaver's seats can pass to a relay that is down](a-leavers-seats-pass-to-a-relay-that-is-down.md)
-- [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Idle CPU hosts declined each turn, and a spare read it too](idle-cpu-hosts-declined-each-turn.md)
 - [A jury's hearings lost their lanes](hearings-lost-their-lanes.md)
 - [Previews showed jurors prompts that had no tools](previews-showed-prompts-without-tools.md)

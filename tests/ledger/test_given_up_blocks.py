@@ -14,6 +14,7 @@ from hearthnet.ledger.follow.messages import Branch, Loss
 from hearthnet.net.runtime import PeerError
 from hearthnet.node.visit import Visit
 from tests.ledger.cluster_rig import Rig, restart
+from tests.ledger.test_changed_committees import hand_over
 from tests.ledger.test_one_ledger import drafted, halted, show
 
 
@@ -117,7 +118,7 @@ def test_an_incomplete_roll_allows_for_a_sixth_who_collude(seats, quorum, whole)
         assert roll.settled(60) == (count == whole)
 
 
-def recovered_without_a_ban():
+def recovered_without_a_ban(handovers: int = 0):
     """Returns a survivor, a stopped relay that has the ban, and a stopped follower that saw neither."""
     rig = Rig(4, followers=1)
     rig.on_start = rig.on_accusation = lambda *_: None
@@ -126,6 +127,8 @@ def recovered_without_a_ban():
     rig.run(3).world.isolate([survivor.machine])
     rig.accuse(gone[0])
     assert rig.world.run_until(lambda: gone[0].ledger.roster.verdict_count, 30)
+    for number in range(handovers):
+        hand_over(rig, gone[0], number)
     for node in rig.run(5).relays[1:]:
         node.crash()
     rig.world.heal()
@@ -175,13 +178,15 @@ def test_a_command_shows_a_stopped_branch_to_its_end():
     assert follower.ledger.head == late.ledger.head and follower.ledger.withheld
 
 
-def test_a_follower_that_a_returning_relay_has_misled_goes_back():
-    rig, survivor, late, follower = recovered_without_a_ban()
+@pytest.mark.parametrize("handovers", [0, 2])
+def test_a_follower_that_a_returning_relay_has_misled_goes_back(handovers):
+    rig, survivor, late, follower = recovered_without_a_ban(handovers)
     rig.meddle = lambda sender, receiver, message: None if survivor in (sender, receiver) else message
     rig.entries_of = lambda _: [late, survivor]
     late.start()
     follower.start()
     assert rig.world.run_until(lambda: follower.ledger.roster.verdict_count, 20)
+    assert rig.world.run_until(lambda: follower.ledger.committee.digest == late.ledger.committee.digest, 20)
     rig.meddle = lambda sender, receiver, message: message
     assert rig.world.run_until(follower.ledger.leased, 20)
     assert rig.listed_verdicts(follower) == [] and not follower.ledger.forked_at()

@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Mapping, Sequence
 from functools import partial
 
-from cachetools import TTLCache
+from cachetools import LRUCache, TTLCache
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.deltas import DELTAS, expand
@@ -23,6 +23,7 @@ from hearthnet.ledger.follow.history import LEASE_POLL_SECONDS, Reader
 from hearthnet.ledger.follow.lineage import Lineage
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
+    PAGE_PROOFS,
     Branch,
     Doubt,
     Follow,
@@ -87,6 +88,8 @@ class Follower(Tracker):
         self._recent: deque[Head] = deque([self.head], maxlen=RECENT_HEADS)
         self._seated_after = self.head.height - (not self.head.successor)
         """The committee has decided every block above this height."""
+        self._passed: LRUCache[bytes, Committee] = LRUCache(PAGE_PROOFS)
+        """The last committees that it left behind before its first lease, by their digests."""
         self._receipts = Receipts(store, self.head, roster.verdict_count)
         self.witness = Witness(runtime, store, genesis, self._receipts)
         self._lineage = Lineage(runtime, self, self._receipts)
@@ -289,7 +292,12 @@ class Follower(Tracker):
     def _on_branch(self, rival: Branch) -> None:
         """Our relays are shown it too, so that they stop if they are on our side."""
         head = rival.head
-        if self._rival or not self._seated_after < head.height <= self.height:
+        if self._rival or head.height > self.height:
+            return
+        if head.height <= self._seated_after:
+            if rival.recovery and (halted := self._passed.get(rival.recovery.committee)):
+                check_proof(halted, head, rival.proof)
+                self._go_back_before(rival)
             return
         own = next((each for each in self._recent if each.height == head.height), None)
         if own != head if own else head.successor and not self._receipts.holds(head):
@@ -379,6 +387,8 @@ class Follower(Tracker):
         for head in heads:
             self._lease.on_head(head, self._runtime.now())
         if reseats:
+            if not self._has_served:
+                self._passed[self.committee.digest] = self.committee
             self.committee = committee_of(self.scheme, self._genesis, self.roster)
             self._seated_after = self.height
         self._advanced()

@@ -7,7 +7,8 @@ import pytest
 from hearthnet.lab.scripted import host_record
 from hearthnet.lab.world import World
 from hearthnet.overlay.wire.cells import Crowding
-from hearthnet.relay.crowding import MEMORY_SECONDS, Crowds
+from hearthnet.relay.crowding import MEMORY_SECONDS, SMALL_BYTES, Crowds
+from tests.gateway.rig import request, town
 
 
 def door(hosts, rates, seconds=120):
@@ -50,9 +51,25 @@ def test_idle_hosts_of_another_kind_make_no_host_look_crowded():
     assert door(members + others, [1] * 4 + [0] * 36)[2][:4] == [120] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Limits date from the last review")
-def test_a_burst_that_is_spread_evenly_makes_no_host_look_crowded():
+OLD_LIMITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Limits date from the last review")
+
+
+@pytest.mark.parametrize("size", [SMALL_BYTES, pytest.param(8 * SMALL_BYTES, marks=OLD_LIMITS)])
+def test_a_burst_that_is_spread_evenly_makes_no_host_look_crowded(size):
     hosts = [host_record(number, "m", 2500) for number in range(8)]
     _, crowds, _ = door(hosts, [0] * 8, seconds=1)
-    assert not any(crowds.admit(host, Crowding.BUSY) for host in hosts * 4)
-    assert not any(crowds.admit(host, Crowding.NONE) for host in hosts * 100)
+    assert not any(crowds.admit(host, Crowding.BUSY, size) for host in hosts * 4)
+    assert not any(crowds.admit(host, Crowding.NONE, size) for host in hosts * 100)
+
+
+def test_a_burst_for_one_host_is_still_turned_away():
+    hosts = [host_record(number, "m", 2500) for number in range(8)]
+    _, crowds, _ = door(hosts, [0] * 8, seconds=1)
+    assert sum(not crowds.admit(hosts[0], Crowding.BUSY, SMALL_BYTES) for _ in range(800)) == 4
+
+
+def test_few_of_a_burst_of_short_prompts_need_a_second_attempt():
+    network = town(profile="instant", entry_rate=5000.0)
+    network.finish(*(network.ask(request(f"Tide {seed}?", seed, max_tokens=1)) for seed in range(400)))
+    assert network.gateway.counters()["completed_total"] == 400
+    assert network.gateway.counters()["attempts_total"] < 600

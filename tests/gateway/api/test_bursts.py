@@ -71,13 +71,7 @@ def test_a_pause_of_the_gateway_is_not_taken_for_overload(front, monkeypatch):
     assert {each.status for each in replies} == {200}
 
 
-SAME_HEADERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the intake sees only headers")
-
-
-@pytest.mark.parametrize(
-    "header",
-    ["User-Agent: editor", "Hearthnet-Deadline: 60", pytest.param("Accept: */*", marks=SAME_HEADERS)],
-)
+@pytest.mark.parametrize("header", ["User-Agent: editor", "Hearthnet-Deadline: 60", "Accept: */*"])
 def test_another_programs_question_is_let_in_before_the_rest_of_a_batch(front, header):
     burst(front, 300, 0.005, last=header)
     assert [each.request.max_tokens for each in front.gateway.queries].index(8) < 150

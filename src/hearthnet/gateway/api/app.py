@@ -28,7 +28,7 @@ from hearthnet.gateway.api.messages_request import parse_messages
 from hearthnet.gateway.api.ollama_reply import GenerateReply, OllamaReply
 from hearthnet.gateway.api.ollama_request import parse_ollama, read_chat, read_prompt
 from hearthnet.gateway.api.parameters import read_fields
-from hearthnet.gateway.api.programs import Programs, sender_of
+from hearthnet.gateway.api.programs import Programs
 from hearthnet.gateway.api.reading import Reader
 from hearthnet.gateway.api.reply import Json, Reply
 from hearthnet.gateway.api.responses_memory import ResponseCache, is_any_banned
@@ -209,8 +209,9 @@ class _Api:
     ) -> web.StreamResponse:
         try:
             body = await read_body(http, MAX_BODY_BYTES)
-            turn = partial(self._intake.turn, sender_of(http), http[ARRIVED], _read_deadline(http))
-            await turn()
+            with self._programs.guessing(http, body) as program:
+                turn = partial(self._intake.turn, program, http[ARRIVED], _read_deadline(http))
+                await turn()
             options, read_at = self._read_options(http), self._now()
             self._cache.expire()
             left = options.deadline and options.deadline - options.waited

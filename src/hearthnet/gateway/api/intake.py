@@ -2,7 +2,7 @@
 
 Making a query and ending it cost several times what a refusal does. A burst that is taken whole, in one turn
 of the loop, can so use up its own deadlines, and holds up those of the queries before it.
-Programs take turns, as far as their headers tell them apart. A request of many queries stays first in its
+Programs take turns, as far as a glance can tell them apart. A request of many queries stays first in its
 line until all are made, since a part of them is of no use.
 """
 

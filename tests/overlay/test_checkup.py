@@ -74,7 +74,6 @@ def test_three_entries_that_carry_nothing_are_left_for_the_other_three(fault):
     assert {entry.key.id for entry in entries(network)} == set(own) - {liar.key.id for liar in liars}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A gateway forgets which entries failed")
 def test_entries_that_carried_nothing_do_not_cut_a_gateway_off_again_after_its_restart():
     network = town(hosts=12)
     for liar in entries(network):
@@ -85,6 +84,28 @@ def test_entries_that_carried_nothing_do_not_cut_a_gateway_off_again_after_its_r
     if not network.world.run_until(lambda: network.gateway.ready, 30):
         pytest.fail("the gateway did not start")
     assert seconds_until_served(network) < 5
+
+
+def test_a_start_goes_back_to_the_secret_order_once_the_last_test_is_old(monkeypatch):
+    monkeypatch.setattr("hearthnet.overlay.client.recent.SILENT_SECONDS", week := 60)
+    network = town(hosts=12)
+    order = six(network)
+    for liar in entries(network):
+        liar._enter = lambda *cell: None
+    assert seconds_until_served(network) < 30 and six(network) != order
+    network.world.run(week + 1)
+    network.restart(next(iter(network.gateways)))
+    assert network.world.run_until(lambda: network.gateway.ready, 30)
+    assert six(network) == order
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Entries are tested with the smallest shares")
+def test_entries_that_pass_only_the_smallest_shares_are_left():
+    network = town(hosts=12)
+    for liar in entries(network):
+        liar._enter = lambda *cell, enter=liar._enter: enter(*cell) if len(cell[-1]) < 1200 else None
+    network.finish(reading := network.ask(request("Tide " * 800, max_tokens=2), Options(deadline=30)))
+    assert isinstance(reading.endings[0], Completion)
 
 
 def test_the_operators_of_standbys_may_read_again_an_hour_after_they_carried(monkeypatch):

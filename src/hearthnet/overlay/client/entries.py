@@ -111,7 +111,7 @@ class Entries:
         """The operators of the entries, and of those that are due to be."""
         self._judged: dict[bytes, bool] = {}
         """What `leave_usable` has worked out since the last change."""
-        self._sent_back: set[bytes] = set()
+        self._sent_back = recent.silent() if recent else set()
         self._linking_all = False
         self._standbys: list[Node] = []
         self._detours: dict[bytes, float] = {}
@@ -296,6 +296,8 @@ class Entries:
         """All candidates were tested at once, and only these `carried` a reply."""
         self.on_standbys = carried.isdisjoint(relay.id for relay in self._own)
         self._sent_back = set(self.candidates) - carried
+        if self._recent:
+            self._recent.note_silent(self._sent_back)
         self._choose()
 
     def relink(self) -> None:

@@ -1,6 +1,6 @@
-"""The operators who have lately carried or read a gateway's prompts. A restart doesn't forget them."""
+"""Who has lately carried, read or dropped a gateway's prompts. A restart doesn't forget them."""
 
-from contextlib import suppress
+from collections.abc import Set
 
 from hearthnet.net.runtime import PeerError, Runtime
 from hearthnet.net.store import Store
@@ -11,9 +11,19 @@ from hearthnet.net.wire import Codec, Id, encode
 RECENT_SECONDS = 3600
 # A bar is this much longer, so that it is seldom written.
 SLACK = 1.25
+# A start heeds the last test of the entries for this long, so that one bad moment doesn't order them for good.
+SILENT_SECONDS = 7 * 86_400
 
 _CARRIERS = b"gateway/carriers"
+_SILENT = b"gateway/silent entries"
 _BARS: Codec[tuple[tuple[Id, int], ...]] = Codec(tuple[tuple[Id, int], ...])
+
+
+def _load(store: Store, key: bytes) -> dict[bytes, int]:
+    try:
+        return dict(_BARS.decode(store.get(key) or b""))
+    except PeerError:  # It is missing or damaged.
+        return {}
 
 
 class _Side:
@@ -21,9 +31,7 @@ class _Side:
         self._wall = runtime.wall
         self._store = store
         self._key = key
-        self._until: dict[bytes, int] = {}
-        with suppress(PeerError):  # It is missing or damaged.
-            self._until = dict(_BARS.decode(store.get(key) or b""))
+        self._until = _load(store, key)
 
     def operators(self) -> set[bytes]:
         return {operator for operator, until in self._until.items() if until > self._wall()}
@@ -41,3 +49,13 @@ class Recent:
         """Whether the gateway had sent a prompt before this start."""
         self.carriers = _Side(runtime, store, _CARRIERS)
         self.readers = _Side(runtime, store, b"gateway/readers")
+        self._wall = runtime.wall
+        self._store = store
+
+    def silent(self) -> set[bytes]:
+        """The relays that carried nothing when the entries were last tested, while another did."""
+        return {relay for relay, until in _load(self._store, _SILENT).items() if until > self._wall()}
+
+    def note_silent(self, relays: Set[bytes]) -> None:
+        until = round(self._wall() + SILENT_SECONDS)
+        self._store.write({_SILENT: encode(tuple((relay, until) for relay in sorted(relays)))})

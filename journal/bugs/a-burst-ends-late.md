@@ -14,7 +14,7 @@ K67 and K68. Script: `fixed/deadline_missed_in_burst`, on crowded cores. Testers
 4. A door compared a host's count now with the others' counts at its last review. In a burst every host soon looked swamped, against the door's own invariant, and half of all attempts were turned away.
 
 **Fix.** Requests are let in for 20 ms a turn. One that is still behind the first 48 after 60% of its deadline, less 0.5 s, is refused unparsed. Without a `Hearthnet-Deadline` it just waits.
-A burst that waits only for its own gateway keeps as many queries as twice its present pace would serve. The fourth cause is not fixed.
+A burst that waits only for its own gateway keeps as many queries as twice its present pace would serve. The fourth cause is [fixed for short prompts](#later-attempts).
 
 All runs had 50 to 120 busy processes on 32 cores, so compare only within a row. Each figure is one burst. The last column includes the record of readers, which a gateway now syncs before a prompt leaves.
 
@@ -41,6 +41,25 @@ Even a refusal takes about 0.3 ms, so a gateway that gets less CPU than that for
 A query costs more CPU than in 0.4.0, which on quiet cores served all 1,000 in 4 s, twice. The last fifth of a 4 s deadline is still kept for the endings, and up to 402 queries were accepted only to end then.
 
 **Tests.** `tests/gateway/api/test_bursts.py` and `test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time`.
-`test_a_burst_that_needs_3_3_s_of_its_4_is_served_whole` and `test_a_burst_that_is_spread_evenly_makes_no_host_look_crowded` are expected to fail.
+`test_a_burst_that_needs_3_3_s_of_its_4_is_served_whole` and the long case of `test_a_burst_that_is_spread_evenly_makes_no_host_look_crowded` are expected to fail.
 
 In `tests/gateway/test_short_of_cpu.py`, `test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time` is expected to fail with real doors, whose refusals add to the work. That is not fixed.
+
+## Later attempts
+
+These runs had 60 to 90 busy processes on 32 cores. Each figure is one burst of 1,000, and the versions ran side by side.
+
+| With a deadline of 4 s | Complete | Attempts turned away | |
+|---|---|---|---|
+| 0.4.0 | 14, 68, 233 | 65 of 446 | |
+| As above | 36, 71, 110 | 145 of 427 | |
+| Doors go by present counts for small shares, once four for each host have come since the review | 53, 79, 309 | 94 of 790 | Kept |
+| The same, and queries are ended three turns early, not six | 45, 140, 282 | 110 of 641 | Three tests of a starved gateway's deadlines fail |
+
+The completions are too noisy to rank, and we had no quiet cores.
+We first applied it to shares of every size. A light user then [lost 102 of 640 calls](a-heavy-user-outwaits-light-ones.md) beside an overload, against 59. For small shares only, that load's first four seeds lose the same three calls as before.
+With prompts of 200 characters, eight seeds lose none with either rule.
+
+**Late endings** remain with a deadline of 1 s: in 3 of 12 bursts, by up to 0.64 s, and in two of three runs of the script. Over 96% of those twelve bursts were refused, and none completed.
+In a profile, our handler took 0.22 s of 0.72, and most of the rest was HTTP and sockets. So the gateway lacks the CPU even to refuse them.
+We tried accepting 48 connections a turn, not 256, so that endings wouldn't wait behind refusals. More were then made queries, and 9 of 12 bursts were late, by up to 1.1 s.

@@ -13,7 +13,7 @@ says. Anthropic's key, in `X-Api-Key`, was not looked at.
 |---|---|
 | A connection | The batch has 900 |
 | A header of ours | An option, which no program in plain use sets |
-| A process | Exact, but on Linux it means searching every process's open files for each connection, and it fails for other accounts, containers and proxies. Not tried |
+| A process | Exact, but on Linux it means searching every process's open files for each connection, and it fails for other accounts, containers and proxies. See below |
 | A sender and its settings | A batch whose settings vary would get a turn for each query |
 | **The same, for three sets of settings at a time** | The sender's others share a fourth turn |
 
@@ -35,4 +35,5 @@ clients differ only in their connections, as a batch's own queries do, so no rul
 
 **Cost.** One program can have four turns, and its queries keep their order only within each.
 
-No further fix has been built since 0.5.0.
+**Finding the process.** We built that for Linux: look a new connection up in `/proc/net/tcp`, and its socket among the open files. It named the right process. But it took 45 ms of CPU beside 10 connections, 57 beside 900 and 92 beside 3,000, on a busy machine, and though it searched only the client's own files.
+Connections that come together can share a search. A batch that keeps connecting can't, and that is the case that is left. A whole query takes a few milliseconds, so this would make [bursts late](a-burst-ends-late.md) again. It was not kept.

@@ -10,12 +10,12 @@ A tester, a model, found it. Its script is `question_waits_behind_a_batch_at_the
 
 **Fix.** There is a line for each sender, and for each power of two of the deadline. The lines take turns.
 
-**Still open.** Programs with the same headers and similar deadlines share a line, since only their bodies differ. Nothing was tried for that.
+Programs with the same headers are told apart by the model, limit, temperature and `stream`, which are looked for in the first and last 256 bytes of the unparsed body. A sender gets at most four such lines.
 
-The script still fails on crowded cores, though its control holds. In each of two runs, 3 of 12 questions were refused. Beside the second, 0.5.0 refused 6. These are the queue's refusals, at half time.
+**Still open.** The script still fails on crowded cores, though its control holds. In each of two runs, 3 of 12 questions were refused. Beside the second, 0.5.0 refused 6. These are the queue's refusals, at half time.
 By the code, the batch fills the queue's window, in which no place is kept for another flow. Nothing was tried for that either.
 
-**Test.** `test_another_programs_question_is_let_in_before_the_rest_of_a_batch`. Its case with the same headers is expected to fail, as is `test_a_question_is_not_refused_for_a_window_that_another_flow_has_filled`.
+**Test.** `test_another_programs_question_is_let_in_before_the_rest_of_a_batch`. `test_a_question_is_not_refused_for_a_window_that_another_flow_has_filled` is expected to fail.
 
 **Cost.** Less of a burst with a very short deadline is served. In five runs of `fixed/deadline_missed_in_burst`, side by side on crowded cores, 24 to 50 of 1,000 completed, against 32 to 64 before. None was late.
 One of the five failed the script, since none of its burst of 60 completed. None did so before.

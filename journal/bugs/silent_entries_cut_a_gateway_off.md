@@ -13,12 +13,14 @@ This is part of K21.
 and then for six more to go unheard.
 
 **Fix.** It [tests all its entries at once](../testing-entries.md), and the wait is gone. The script has its first
-answer after 20 s. We didn't save the result on disk, as the tester proposed: that would let one bad moment reorder the
-entries for good.
+answer after 20 s.
 
 **Test.** `test_three_entries_that_carry_nothing_are_left_for_the_other_three`.
 
-**Cost.** Those 20 s recur after each start. Entries that pass the smallest shares and drop all others pass the test.
+**After a restart (K93).** Those 20 s recurred at each start, since we feared that a saved result would let one bad moment reorder the entries for good. It is now saved, and a start heeds it for a week.
+It only reorders a gateway's own entries, so no further relay sees its address. A gateway that was on its standbys still begins with its own entries.
+`test_entries_that_carried_nothing_do_not_cut_a_gateway_off_again_after_its_restart` fails without that, and `test_a_start_goes_back_to_the_secret_order_once_the_last_test_is_old` guards the week.
 
-**Still open.** That cost is K93 of the list for 0.5.0, and nothing more was tried. In simulation a restarted gateway waits 12 s for its first answer, so
-`tests/overlay/test_checkup.py::test_entries_that_carried_nothing_do_not_cut_a_gateway_off_again_after_its_restart` is expected to fail.
+**Still open.** Entries that pass the smallest shares, and drop all others, pass the test. We tried testing them with shares of the size that had gone unheard.
+In simulation a prompt of 4 kB was still refused after two minutes, and the tests took 249 kB in place of 55. We didn't trace why. Such tests would also cost a slow uplink many times a long prompt, so that was not kept.
+`test_entries_that_pass_only_the_smallest_shares_are_left` is expected to fail.

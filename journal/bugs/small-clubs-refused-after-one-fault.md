@@ -13,4 +13,7 @@ K75. Testers, who were models, saw each of these once, and left no script. We co
 The ten ended 10 s after the relays died, which is as long as an answer waits for any outage. The machine was crowded, so the relays were probably slow to start. A simulated outage of 10 s loses answers too.
 We didn't run 0.5.0, so we don't know whether another fix cured the first two, or our load misses them.
 
+**Again, on real processes.** Six people had four relays and three gateways. Each run had 270 streamed turns in a minute, of chats and of conversations with tools, with deadlines of 90 s. One person's host and relay met a fault after 10 s.
+We ran two deaths, three freezes of 40 s (one of a person with no relay), one of 7 s, a kill with a restart, a stop with a restart, and a host's `pause`. None of the 2,430 queries was lost, and the slowest took 9.1 s.
+
 **Tests.** Those of `tests/gateway/test_club_faults.py` pass. No test can be expected to fail until someone repeats the fault.

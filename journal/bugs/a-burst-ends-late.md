@@ -56,7 +56,7 @@ These runs had 60 to 90 busy processes on 32 cores. Each figure is one burst of 
 | Doors go by present counts for small shares, once four for each host have come since the review | 53, 79, 309 | 94 of 790 | Kept |
 | The same, and queries are ended three turns early, not six | 45, 140, 282 | 110 of 641 | Three tests of a starved gateway's deadlines fail |
 
-The completions are too noisy to rank, and we had no quiet cores.
+The completions are too noisy to rank, and we had no quiet cores. In `test_few_of_a_burst_of_short_prompts_need_a_second_attempt`, 400 simulated queries take 424 attempts, and 1,067 without the rule.
 We first applied it to shares of every size. A light user then [lost 102 of 640 calls](a-heavy-user-outwaits-light-ones.md) beside an overload, against 59. For small shares only, that load's first four seeds lose the same three calls as before.
 With prompts of 200 characters, eight seeds lose none with either rule.
 

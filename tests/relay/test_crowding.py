@@ -8,6 +8,7 @@ from hearthnet.lab.scripted import host_record
 from hearthnet.lab.world import World
 from hearthnet.overlay.wire.cells import Crowding
 from hearthnet.relay.crowding import MEMORY_SECONDS, SMALL_BYTES, Crowds
+from tests.gateway.rig import request, town
 
 
 def door(hosts, rates, seconds=120):
@@ -65,3 +66,11 @@ def test_a_burst_for_one_host_is_still_turned_away():
     hosts = [host_record(number, "m", 2500) for number in range(8)]
     _, crowds, _ = door(hosts, [0] * 8, seconds=1)
     assert sum(not crowds.admit(hosts[0], Crowding.BUSY, SMALL_BYTES) for _ in range(800)) == 4
+
+
+def test_few_of_a_burst_of_short_prompts_need_a_second_attempt():
+    network = town(profile="instant", entry_rate=5000.0)
+    network.world.run(10)  # Until its first review, a door has no limits.
+    network.finish(*(network.ask(request(f"Tide {seed}?", seed, max_tokens=1)) for seed in range(400)))
+    assert network.gateway.counters()["completed_total"] == 400
+    assert network.gateway.counters()["attempts_total"] < 600

@@ -11,7 +11,7 @@ from hearthnet.net.wire import Codec, Id, encode
 RECENT_SECONDS = 3600
 # A bar is this much longer, so that it is seldom written.
 SLACK = 1.25
-# A start heeds the last test of the entries for this long, so that one bad moment doesn't order them for good.
+# A start heeds the last test of the entries for this long, so that no bad moment orders them for good.
 SILENT_SECONDS = 7 * 86_400
 
 _CARRIERS = b"gateway/carriers"

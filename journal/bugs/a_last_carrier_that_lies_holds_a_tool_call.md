@@ -26,6 +26,9 @@ Taking one of them as an entry would show it both the address and the text.
 We also tried keeping from every conversation as many standbys' operators as held answers can spare, wherever a gateway has under three entries. This test's call was still lost, and every club
 would have had a juror fewer, so that was dropped.
 
+Then we let a detour take any relay whose operator had not read the conversation, and not only a standby. The test's call was still lost. So were the same 3 or 4 of 46 simulated queries among five people,
+all of them under way when their lone entry died or froze. Six people lost none, with it or without. It would also show the address to more relays, so it was not kept.
+
 **Tests.** In `tests/gateway/test_spent_readers.py`, `test_a_last_carrier_that_pleads_want_of_room_holds_no_query_past_the_grace` shows the fix.
 `test_a_tool_call_outlasts_its_last_carriers_short_limit` and `test_a_last_carriers_limit_is_believed_if_other_queries_meet_it_elsewhere` guard true limits.
 `test_a_tool_call_outlives_one_dead_and_one_refusing_carrier` is expected to fail with the lie, and passes without it.

@@ -108,6 +108,13 @@ for another bug.
 
 ## Fixed
 
+- [A damaged format number stopped a node](damaged_format_number_stops_a_node.md)
+- [`share` named a branch that was given up](share_names_a_given_up_branch.md)
+- [`expel` skipped its check if two relays were silent](expel_guard_gives_up_if_two_relays_are_silent.md)
+- [Two fields were dropped in silence](some_fields_are_dropped_in_silence.md)
+- [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
+- [A number under its minimum got a made-up exponent](number_under_its_minimum_gets_a_made_up_exponent.md)
+- [A bare number ended at its first comma](bare_number_ends_at_its_comma.md)
 - [`invite`, votes and `leave` went round a gateway's proxy](members-commands-went-round-the-proxy.md)
 - [A host that spoils a frame can tell a heavy gateway](a-host-can-tell-a-heavy-gateway.md)
 - [A gateway's wrong entries break its host's commands](strange_entries_break_a_hosts_commands.md)

@@ -3,7 +3,7 @@
 import asyncio
 from random import Random
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -40,9 +40,10 @@ def test_the_folders_own_relay_counts_only_if_it_says_that_it_votes(monkeypatch,
 
     roster, own = Rig(relays=4).follower, key("r0")
     monkeypatch.setattr(departures, "ask_relays", AsyncMock(side_effect=replies))
-    folder = SimpleNamespace(key=own, permitted=dict, ask=ask, lock=SimpleNamespace(holder=lambda: 1))
+    folder = SimpleNamespace(key=own, ask=ask, lock=SimpleNamespace(holder=lambda: 1))
     ledger = SimpleNamespace(roster=roster, addresses=lambda: {it.id: it.address for it in roster.relays()})
-    down = asyncio.run(departures.relays_down(SimpleNamespace(folder=folder, ledger=ledger, runtime=None)))
+    visitor = SimpleNamespace(folder=folder, ledger=ledger, runtime=None, permitted=dict)
+    down = asyncio.run(departures.relays_down(visitor))
     assert down == ({own.id} if is_down else set())
 
 
@@ -77,3 +78,15 @@ def test_no_permitted_expulsion_halts_a_ledger_with_new_relays(seed):
     target, *down = random.sample(sorted(votes(rig)), 1 + (len(votes(rig)) - 1) // 3)
     while not expel_if_permitted(rig, target, set(down)):
         down.pop()
+
+
+@pytest.mark.real
+@pytest.mark.parametrize(("spare", "halts"), [(0, True), (None, True), (1, False)])
+def test_silent_relays_count_as_down_unless_the_ledger_misses_no_seat(monkeypatch, spare, halts):
+    roster, silent = Rig(relays=4).follower, {key("r1").id, key("r2").id}
+    replies = {it.id: "silent" if it.id in silent else Report("0", "") for it in roster.relays()}
+    monkeypatch.setattr(departures, "ask_relays", AsyncMock(return_value=replies))
+    visitor = Mock(permitted=dict, spare_seats=AsyncMock(return_value=spare))
+    visitor.ledger = SimpleNamespace(roster=roster, addresses=dict)
+    down = asyncio.run(departures.relays_down(visitor))
+    assert bool(departures.halt_without(roster, {key("r1").id}, down, expelled=True)) == halts

@@ -111,6 +111,15 @@ def test_a_flipped_bit_in_the_format_never_has_values_migrated_twice(tmp_path, b
         assert store.scan(b"", b"\xff", 200) in (rows, [])
 
 
+@pytest.mark.parametrize("bit", [0, 12])
+def test_a_damaged_format_does_not_pass_for_a_newer_one(tmp_path, bit):
+    filled(tmp_path / "db")._reader.close()
+    with closing(sqlite3.connect(tmp_path / "db")) as other:
+        other.execute(f"PRAGMA user_version = {FORMAT_VERSION | 1 << bit}")
+    with closing(SqliteStore(Inbox(), tmp_path / "db")) as store:
+        assert store.scan(b"", b"\xff", 200) == []
+
+
 def test_damage_anywhere_leaves_the_store_whole_or_empty(tmp_path):
     random, first = Random(1), filled(tmp_path / "db")
     rows, outcomes = first.scan(b"", b"\xff", 200), set()
@@ -122,8 +131,6 @@ def test_damage_anywhere_leaves_the_store_whole_or_empty(tmp_path):
             data[random.randrange(120 if trial % 2 else len(data))] ^= 1 << random.randrange(8)
         else:
             data[(page := 4096 * (trial // 10 % (len(data) // 4096))) : page + 4096] = bytes(4096)
-        if int.from_bytes(data[60:64], "big", signed=True) > FORMAT_VERSION:
-            continue  # It passes for a newer release's file.
         path.write_bytes(data)
         inbox = Inbox()
         with closing(SqliteStore(inbox, path)) as store:

@@ -31,8 +31,11 @@ async def relays_down(visitor: Visit) -> set[bytes]:
     # A router may not let its own machine dial it.
     if isinstance(replies.get(folder.key.id), str) and await asyncio.to_thread(_says_it_votes, folder):
         down.remove(folder.key.id)
-    # If that leaves no quorum even now, the ledger has halted already, or the trouble is our own.
-    return down if seating.margin(seating.seat_holders(visitor.ledger.roster), down).seats >= 0 else set()
+    holders = seating.seat_holders(visitor.ledger.roster)
+    if seating.margin(holders, down).seats >= 0:
+        return down
+    # The ledger runs, so some of those vote. Unless all do, there is no telling which.
+    return set() if await visitor.spare_seats() == seating.margin(holders, set()).seats else down
 
 
 def _says_it_votes(folder: Folder) -> bool:

@@ -113,8 +113,7 @@ async def _shared_file(visitor: Visit) -> JoinFile:
     try:
         return await _join_file(visitor)
     except SetupError as error:
-        await visitor.take_stopped_branch()
-        if not visitor.at_halt:
+        if not visitor.at_halt or visitor.ledger.withheld_by_all:
             raise
         _tell(str(error).splitlines()[0], "This names its last block, and is of use only to restore a relay.")
         return JoinFile.of(visitor.folder.genesis, visitor.checkpoint())

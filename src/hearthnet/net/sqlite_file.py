@@ -26,6 +26,9 @@ def damage(path: Path) -> str | None:
     try:
         with closing(_open_for_reading(path)) as database:
             (version,) = database.execute("PRAGMA user_version").fetchone()
+            (copy,) = database.execute("PRAGMA application_id").fetchone()
+            if version > FORMAT_VERSION and copy == FORMAT_VERSION:
+                return "it names two formats"
             if version > FORMAT_VERSION:
                 raise StoreError(
                     f"{path} has format {version}, which a newer release wrote. Upgrade Hearthnet, "
@@ -120,6 +123,9 @@ def open_for_writing(path: Path) -> sqlite3.Connection:
         )
     elif version < FORMAT_VERSION:
         database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+    # A second copy of the format tells a damaged number from a newer release's.
+    if database.execute("PRAGMA application_id").fetchone() != (FORMAT_VERSION,):
+        database.execute(f"PRAGMA application_id = {FORMAT_VERSION}")
     if version == 0 and os.name == "posix":
         # SQLite syncs the folder that holds the file, but that folder may be new too.
         folder = os.open(path.parent.parent, os.O_RDONLY)

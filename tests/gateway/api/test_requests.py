@@ -249,6 +249,19 @@ def test_no_parameter_of_the_official_client_is_silently_ignored(parameters, par
         ({"options": {"seed": 2}}, "options"),
         ({"repeat_penalty": 1.1, "repeat_last_n": -2}, "repeat_last_n"),
         ({"web_search_options": {}}, "web_search_options"),
+        (
+            {"tools": [{"name": "a", "parameters": {}, "input_schema": {"type": "object"}}]},
+            "tools[0].input_schema",
+        ),
+        (
+            {
+                "messages": [
+                    {"role": "user", "content": "Hi"},
+                    {"role": "assistant", "content": "A", "prefix": False},
+                ]
+            },
+            "messages[1].prefix",
+        ),
         ({"json_schema": {}}, "json_schema"),
         ({"guided_json": {}}, "guided_json"),
         ({"format": {}}, "format"),
@@ -426,3 +439,10 @@ def test_any_value_anywhere_gives_a_refusal_or_a_request_that_a_host_accepts(end
     else:
         codec = Codec(Request)
         assert codec.decode(codec.encode(request)) == request
+
+
+def test_a_dropped_search_forces_no_call_of_another_tool():
+    tools = [{"type": "web_search"}, {"name": "delete"}]
+    assert not chat(tools=tools, tool_choice="required").must_call
+    assert chat(tools=tools, tool_choice={"name": "delete"}).must_call
+    assert chat(tools=tools[1:], tool_choice="required").must_call

@@ -41,6 +41,7 @@ def member(schema):
         ({"type": "string", "maxLength": 3}, r'"a\/b"'),
         ({}, r'[{"a\/b": "\/"}]'),
         pytest.param({"type": "number", "exclusiveMinimum": 0, "maximum": 1}, "3e-150", marks=LEFT),
+        pytest.param({"type": "number", "minimum": 100}, "2.5e3", marks=LEFT),
         ({"type": "integer"}, "1e6"),
         ({"type": "number", "multipleOf": 0.5}, "1e6"),
         pytest.param({"type": "integer"}, "1.2e7", marks=LEFT),
@@ -62,11 +63,8 @@ def test_a_number_with_an_exponent_is_allowed_just_if_it_is_in_range(smol):  # n
             for factor in "1", "1.00", "0.999", "1.001", "10", "0.1":
                 value = Decimal(repr(edge)) * Decimal(factor)
                 fits = all(HOLDS[keyword](value, Decimal(repr(limit))) for keyword, limit in limits.items())
-                # So must its mantissa be, on the side away from zero.
-                mantissa, outer = value.scaleb(-value.adjusted()), "aximum" if value > 0 else "inimum"
-                fits &= all(
-                    HOLDS[key](mantissa, Decimal(repr(limits[key]))) for key in limits if outer in key
-                )
+                mantissa = value.scaleb(-value.adjusted())  # It must be in range too.
+                fits &= all(HOLDS[key](mantissa, Decimal(repr(limits[key]))) for key in limits)
                 assert smol.allows(request, f"{value:e}") == fits, (limits, value)
                 tally[fits] += 1
     assert min(tally[True], tally[False]) > 300, tally
@@ -102,3 +100,16 @@ def test_a_fraction_of_a_second_has_an_end(smol, kind, day, strict):  # noqa: F8
     for rest, fits in {"Z": True, "-05:00": True, ".123456789+01:00": True, ".0000000000Z": False}.items():
         call = f'<tool_call>{{"name": "wake", "arguments": {{"a": "{day}10:30:00{rest}"}}}}</tool_call>'
         assert smol.allows(request, call) is fits
+
+
+@pytest.mark.parametrize(("least", "begun"), [(100, "2.5"), (1, "0.5"), (3, "2.5"), (0.5, "0.2")])
+def test_no_number_begins_that_only_an_exponent_could_raise_into_range(smol, least, begun):  # noqa: F811
+    request = ask(schema=json.dumps({"type": "number", "minimum": least}))
+    with pytest.raises(GrammarError):
+        smol.after(request, smol.vocabulary.encode(begun))
+
+
+def test_a_bare_number_does_not_end_where_the_model_would_put_a_comma(driver, llama):
+    request = ask("Repeat this number: 12,500", schema='{"type": "integer"}', temperature=0, max_tokens=20)
+    [answer] = driver.answer(llama, [request])
+    assert b"".join(token.text for token in answer.tokens) == b"12500"

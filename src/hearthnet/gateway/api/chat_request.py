@@ -34,6 +34,7 @@ def parse_chat(text: bytes | str) -> ParsedRequest:
         choice = read_tool_choice(body)
     body.refuse({"functions": (), "function_call": ("none",)}, "Use 'tools' and 'tool_choice'.")
     body.refuse({"modalities": (["text"],), "audio": ()})
+    messages = body.peek("messages")
     parsed = read_request(
         body,
         read_messages(body).complete(body, "messages"),
@@ -46,6 +47,11 @@ def parse_chat(text: bytes | str) -> ParsedRequest:
     # vLLM's clients spell out what the last message's role says already.
     continues = parsed.request.continues
     body.refuse({"continue_final_message": (continues,), "add_generation_prompt": (not continues,)})
+    if continues and isinstance(messages, list):
+        last = Fields(messages[-1], f"messages[{len(messages) - 1}]")
+        for name in "prefix", "partial":
+            if last.peek(name) is False:
+                raise last.error(name, "is false, but a final assistant message is always continued.")
     body.finish(IN_A_BODY)
     return parsed
 

@@ -110,6 +110,10 @@ class Follower(Tracker):
         """Whether a relay has said, since the last block, that it has stopped at a fork."""
         return bool(self._withholding)
 
+    @property
+    def withheld_by_all(self) -> bool:
+        return self.withheld and self._withholding.issuperset(self._courier.links)
+
     def handovers(self) -> list[Head]:
         return self._receipts.handovers()
 

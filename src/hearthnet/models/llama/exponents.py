@@ -1,7 +1,7 @@
 """The numbers of a range that are written with an exponent, which llguidance allows only where it has none.
 
 A model that is denied the `e` of 3e-4 ends the number there, or adds digits, and so changes the value.
-But a mantissa may not exceed the range. A model that began 25 where 0.25 is meant would have to make up an
+But a mantissa must be in range too. A model that began 25 where 0.25 is meant would have to make up an
 exponent.
 """
 
@@ -23,37 +23,41 @@ _MANTISSAS = {
 _WHOLE = r"/-?[1-9][0-9]{0,2}[eE]\+?0?([1-9]|1[0-8])/"
 
 
-def with_exponents(limits: Limits) -> str:
-    """A terminal for them, or nothing if there are none."""
+def with_exponents(limits: Limits, whole: bool = False) -> str:
+    """A terminal for them, or nothing. A `whole` mantissa may be too small, since it can still grow."""
     sides = ("", limits), ('"-" ', mirror(limits))
-    return " | ".join(sign + each for sign, side in sides for each in _above_zero(side))
+    return " | ".join(sign + each for sign, side in sides for each in _above_zero(side, whole))
 
 
 def whole_with_exponents(limits: Limits) -> str:
     """Likewise, for those that are integers."""
     if not limits:
         return _WHOLE
-    return (terminal := with_exponents(limits)) and f"({terminal}) & {_WHOLE}"
+    return (terminal := with_exponents(limits, whole=True)) and f"({terminal}) & {_WHOLE}"
 
 
-def _above_zero(limits: Limits) -> Iterator[str]:
+def _above_zero(limits: Limits, whole: bool) -> Iterator[str]:
     if limits.get("exclusiveMinimum") == 0 and limits.get("minimum", 0) <= float(FINEST):
         limits = limits | {"minimum": 0}  # It only keeps plain numbers short.
     low = max(_LEAST, limits.get("minimum", 0), limits.get("exclusiveMinimum", 0))
     high = min(_MOST, limits.get("maximum", _MOST), limits.get("exclusiveMaximum", _MOST))
-    if max(low, 1) > high:
+    if max(low, 1) > high or (low >= 10 and not whole):
         return
     (first, least), (last, most) = _parts(low), _parts(high)
     under = "~" + _over(most, or_equal=high == limits.get("exclusiveMaximum"))
     mantissas = {power: f"/{each}/" for power, each in _MANTISSAS.items() if power < last}
     mantissas.setdefault(0, f"(/{_MANTISSAS[0]}/ & {under})")
+    over = _over(least, or_equal=low != limits.get("exclusiveMinimum"))
+    if first >= -1 and not whole:
+        del mantissas[-1]
+        mantissas[0] = mantissas[0] if first else f"({mantissas[0]} & {over})"
     for power, mantissa in mantissas.items():
         if first + 1 < last:
             yield f"{mantissa} {_exponents(first + 1 - power, last - 1 - power)}"
     for exponent in sorted({first, last}):
         conditions = [mantissas[0]]
         if exponent == first:
-            conditions.append(_over(least, or_equal=low != limits.get("exclusiveMinimum")))
+            conditions.append(over)
         if exponent == last:
             conditions.append(under)
         yield f"({' & '.join(conditions)}) {_exponents(exponent, exponent)}"

@@ -146,7 +146,9 @@ class Task:
             logits = logits.copy()
             logits[suppressed] = -inf
         mask = self._grammar.mask() if self._grammar else b""
-        if self.request.structured:  # A model that would go on to prose has finished.
+        # A model that would go on to prose has finished. But one that would put a comma in a number has not.
+        in_number = self.position and self.tokens[self.position - 1].text[-1:].isdigit()
+        if self.request.structured and not in_number:
             logits = sampler.ending_instead(logits, mask, self.setting.vocabulary.end_tokens[0], self.request)
         return (self._budget.restrict(sampler.masked(logits, mask)), b"") if self._budget else (logits, mask)
 

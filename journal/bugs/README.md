@@ -11,7 +11,6 @@ for another bug.
 - [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
-- [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
 - [Colluders read most held answers](colluders-read-most-held-answers.md)
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
 - [Small clubs refused queries after one fault](small-clubs-refused-after-one-fault.md)
@@ -30,6 +29,7 @@ for another bug.
 
 ## Partly fixed
 
+- [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
 - [Colluders could make themselves a text's slots](members-could-choose-slots.md)
 - [A trusted juror's doors see each of its user's calls](a-trusted-jurors-doors-see-each-call.md)

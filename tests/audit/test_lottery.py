@@ -29,7 +29,7 @@ def lottery(hosts=(), **parameters):
     roster.founded, roster.parameters = -NEWCOMER_MS, Parameters(**parameters)
     watchers = []
     ledger = SimpleNamespace(roster=roster, time=0, watch=watchers.append, watchers=watchers)
-    return Lottery(World(1).machine("gateway"), ledger), ledger
+    return Lottery(World(1).machine("gateway"), ledger, busy=lambda: True), ledger
 
 
 def share_drawn(drawer, node, answer=ANSWER, cancelled=False):

@@ -72,7 +72,7 @@ class Auditor:
     def __init__(self, runtime: Runtime, ledger: Ledger, client: Client) -> None:
         names = ("cases", "hearings", "complaints", "passed", "failed", "undecided")
         self.counters: dict[str, float] = {f"audit_{name}": 0 for name in names}
-        self.lottery = Lottery(runtime, ledger)
+        self.lottery = Lottery(runtime, ledger, self._has_cases)
         self.polls = Polls(client)
         self.probations = Probations()
         self.trusted: frozenset[bytes] = frozenset()

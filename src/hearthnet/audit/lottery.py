@@ -3,7 +3,7 @@
 import re
 import zlib
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from hearthnet.ledger.jury import audit_rate
 from hearthnet.ledger.records import Node, Standing
@@ -23,6 +23,9 @@ ALARM_MIN_DROPS = 3
 # Cheats are taken to be cycling through keys once uninvited hosts are convicted at this share of the members
 # within that time. Fewer fail under 1 query in 200.
 CYCLING_SHARE = 0.1
+# The least rate for an uninvited host while the gateway has no open case. A cheat can age keys with its own
+# queries, so what each spoils weighs most in a quiet network. Auditing all made queries wait at the peak.
+IDLE_RATE = 1 / 3
 
 # Text that deflates to less is a loop. Prose gives a half, code a quarter, a loop a twentieth.
 _LOOP_RATIO = 0.12
@@ -49,9 +52,10 @@ class _Wave:
 
 
 class Lottery:
-    def __init__(self, runtime: Runtime, ledger: Ledger) -> None:
+    def __init__(self, runtime: Runtime, ledger: Ledger, busy: Callable[[], bool]) -> None:
         self._runtime = runtime
         self._ledger = ledger
+        self._busy = busy
         self._alarm, self._cycling = _Wave(ALARM_SHARE), _Wave(CYCLING_SHARE)
         ledger.watch(self._count_convictions)
 
@@ -62,10 +66,11 @@ class Lottery:
 
     def rate(self, host: Node) -> float:
         roster, time = self._ledger.roster, self._ledger.time
-        alarmed = time < self._alarm.until and roster.parameters.audit_rate is None
-        return max(
-            audit_rate(roster, host, time), roster.parameter("audit_rate"), ALARM_RATE if alarmed else 0
-        )
+        rate = max(audit_rate(roster, host, time), roster.parameter("audit_rate"))
+        if roster.parameters.audit_rate is not None:
+            return rate
+        alarmed, idle = time < self._alarm.until, not (host.member or self._busy())
+        return max(rate, ALARM_RATE * alarmed, IDLE_RATE * idle)
 
     def draws(self, host: Node, transcript: Transcript, cancelled: bool) -> bool:
         return uniform(self._runtime) < self.chance(host, transcript, cancelled)

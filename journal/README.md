@@ -90,6 +90,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [The gateway's secret draws the readers](readers-by-secret.md) | A held answer is read by the whole pool, and only the jury convicts |
 | [Filing a case again](filing-again.md) | A failed or ungraded case goes to later juries, and a full queue evicts by lot |
 | [Circles](circles.md) | One of a conversation's readers writes, slow jurors are asked last by day, and a case has one clock |
+| [Which cheats are dropped](which-cheats-are-dropped.md) | Each of the lab's cheats, in a club and among 50 hosts, on the stand-in and a real model |
 | [Readers are fixed when they are drawn](lineups.md) | Those who leave count against the lead, and a conversation's draws share its odds |
 | [Two models, one pool](two-models-one-pool.md) | Every member judges both of two models, so colluders have nowhere to gather |
 | [All judge the models that most hold](models-that-most-hold.md) | Only a model that over a quarter of members lack has its jurors by lot |

@@ -42,14 +42,24 @@ An outage of one pool's honest jurors alone is not covered.
 ## What is open
 
 Gathered colluders can still have that model's honest hosts suspended, again and again, and keep its cheats listed. With four models they block about half of its juries, and with eight nearly all.
-Its plain answers are then as good as unchecked. We weighed three cures, by argument, and built none.
+Only the gateways whose own samples reach an honest juror then stop trusting such a cheat.
 
-| Option | Why not |
-|---|---|
-| Raise the count that suspends too | The honest can't reach it at night, so cheats would stay where no one has gathered |
-| Refuse a model whose pool may be half colluders | That is about every divided pool of 200 members and four models, with no colluder in it |
-| Refuse one whose pool is surely too large | A pool is topped up to 46, which hides them. In a large network they could close the model at will |
+No rule for verdicts can cure both. If 15 of 45 jurors fail an answer and 30 pass it, either side may be the colluders. So the pool itself must change. We built three cures in `experiments/audits/captured.py`, on the real
+ledger with 200 members and four models. Each cell has the share of cheats whose juries can't suspend them, with 100%, 60% and 43% of the members present.
 
-On the deepest nights, silent colluders also still withhold some held answers. The bound holds there, so refusing them all would serve no one.
+| Cure | Colluders fall by lot | They gather | Honest hosts that gathered ones can suspend |
+|---|---|---|---|
+| None | 0, 0, 0 | 63, 100, 100% | 0, 13, 100% |
+| A suspension takes more jurors than colluders draw | 0, 0, 40% | 73, 100, 100% | None |
+| A lot adds a third of the other members to each pool | 0, 0, 0 | 0, 50, 97% | None |
+| The same, where those have no room for the model | 100, 100, 100% | 100, 100, 100% | None |
+| Whoever holds the model joins its pool: a third of the honest, and every colluder | 0, 17, 73% | 0, 50, 97% | None |
+
+None was kept. The first ends short suspensions by keeping more cheats. The second needs the memory whose lack divided the pool, and without it a seventh of the model's hosts were no longer served.
+The last helps by day, but lets colluders gather without spending an invitation.
+
+We also weighed refusing a model whose pool may be half colluders. That is about every divided pool of this size, with no colluder in it. Refusing one whose pool is surely too large would let them close it at will.
+
+K16's remainder has [its own page](deep-nights-favour-colluders.md).
 
 **Tests.** `tests/ledger/test_captured_juries.py`, whose last test is expected to fail, and `test_liars_who_are_most_of_one_models_pool_get_no_honest_host_dropped`. Six cases fail on 0.5.0.

@@ -15,4 +15,13 @@ short of arithmetic that is the same on every machine. The cheat saves no work.
 **Tests.** `test_an_error_counts_once_it_shows_in_enough_free_tokens` and `test_one_forged_token_in_five_counts_though_its_fingerprint_is_spoilt`, in `tests/models/llama/test_crafted_requests.py`.
 `tests/models/llama/test_cheats.py::test_a_cheat_does_not_pass` is expected to fail for `fixup`.
 
-`fixup` is K24 of the list for 0.5.0, which proposed testing the sum only on probes. That was not tried. It needs limits measured between different machines, and the cheat could lower its margins to meet them.
+**The sum on probes.** `fixup` is K24 of the list for 0.5.0, which proposed testing the sum of margins only on probes, since no requester crafts those. `experiments/real_models/near_ties.py` takes that sum for 16 probes of
+SmolLM2-135M, on one CPU.
+
+| Host | Median sum | Greatest | Tokens that the juror would not have chosen |
+|---|---|---|---|
+| Honest | 0.33 | 0.51 | 3.8% |
+| `fixup`, using 70% of each tolerance | 1.03 | 2.04 | 4.8% |
+| Using 30% | 0.43 | 1.08 | 3.9% |
+
+A limit of twice the worst honest sum would doubt about half of the first cheat's probes, and hardly any of the second's, which still changes the text. And that limit leaves no room for another kind of machine. It was not kept.

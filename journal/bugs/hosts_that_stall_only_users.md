@@ -40,4 +40,8 @@ A flood of the same size can't be told from users, so a hearing gets in by chanc
 `test_a_juror_that_never_gives_a_finding_loses_its_seat` is expected to fail too. Since 0.5.0 a flood [only delays a hearing](../filing-again.md).
 Dripping has no test, since a host that drips is one that is slow.
 
-No further fix has been built since 0.5.0.
+**A juror's rate of findings.** We then counted each juror's findings on the ledger over three or four convictions, among 40 whole simulated hosts, to unseat those with none. In three runs the mute and the discreet juror had
+none, and every honest one had some. But a gateway chooses whom it asks, and a stranger can have its own free keys convicted. In two runs with cheats that answer probes honestly, we kept hearings from one honest juror, and it
+had none either. So the rule would let anyone unseat any juror, and we left it out.
+
+Probes that a host can't tell from queries would have to be [users' own](../lending-real-queries.md), which is the second attempt above.

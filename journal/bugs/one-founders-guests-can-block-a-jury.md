@@ -27,5 +27,14 @@ upgrades failed.
 **Still open.** The guests can keep a suspension from becoming a drop. Two founders' guests block as before. The cure is `expel`.
 That one founder can rule alone after the rest have been away for four weeks is the price of not being stuck for good when they have gone.
 
-That is K18 of the list for 0.5.0. We weighed counting a small network's jurors by tree, and built nothing. Where one organiser invited nearly everyone, a few lone founders, under 15% of the members, could then drop honest hosts for good.
-The ledger can't tell that network from this one. `tests/ledger/test_open_collusion.py::test_one_founders_guests_do_not_block_a_drop` is expected to fail.
+**Counting by tree.** That is K18 of the list for 0.5.0. `experiments/audits/counting-by-tree.patch` drops a host once 60% of a small network's trees have failed it, if they are three or more and over 15% of the peak.
+
+| On the real ledger | Without it | With it |
+|---|---|---|
+| Six founders fail a cheat, beside a seventh's seven guests | Suspended | Dropped |
+| The same six lie about those seven guests | 7 suspended | 7 dropped |
+| Three founders lie about an organiser's seven guests | Nothing | 7 dropped |
+| The same, with 16 guests | Nothing | 14 dropped |
+
+It was not kept. Asking for more jurors would cure the last two rows. But the first two give the ledger the same transactions, so any rule that drops the cheat lets a minority drop the majority for good.
+The cheat is suspended as it is. `tests/ledger/test_open_collusion.py::test_one_founders_guests_do_not_block_a_drop` is expected to fail.

@@ -27,5 +27,8 @@ The middle rule stops no cheat, who picks the spelling. The last holds nearly al
 **Test.** In `tests/gateway/test_unheld.py`, `test_a_link_that_an_app_would_preview_is_held` passes, and `test_an_agent_s_plain_text_command_is_held` is expected to fail.
 
 **A second attempt.** This is K21 of the list for 0.5.0. We measured holding only names that end in one of 1,448 real top-level domains. But `py`, `md`, `sh`, `name` and `id` are among them. The pieces held rose from 12% to 19% of
-Python's reference, and from 10% to 41% of 285 pieces of its library's code. It was not kept. Sparing names that are in the prompt was not measured, and a cheat could add its own path to one.
+Python's reference, and from 10% to 41% of 285 pieces of its library's code. It was not kept.
+
+**A third.** We spared names that are in the prompt, taking the 12,000 characters before a piece as its prompt. That held 16% of 387 pieces of the reference, against 12% now, and 29% of 314 pieces of code, against 14%.
+Holding only names with a path cost nothing, but stops no cheat, who can put its mark in a subdomain. Neither was kept.
 `test_a_bare_name_that_an_app_would_preview_is_held` is expected to fail.

@@ -25,4 +25,16 @@ They are not refused at once, and colluders can pass their own hosts'.
 
 **Test.** `test_with_several_models_silent_colluders_withhold_no_held_answer_at_night`, which is expected to fail with four models that members have no room for.
 
-What stays open is K85 of the list for 0.5.0. Refusing to vote in a model that too few can hold has been proposed, and was not tried.
+**Attempts.** What stays open is K85 of the list for 0.5.0. We [built wider pools](colluders-capture-one-models-juries.md#what-is-open) in `experiments/audits/captured.py`. These shares of 300 answers were withheld, with four
+models, and 120 or 86 of 200 members present.
+
+| Pool | Colluders fall by lot | They gather |
+|---|---|---|
+| As now | 0, 70% | 100, 100% |
+| A lot adds a third of the other members | 0, 0 | 0, 100% |
+| The same, where those have no room | 100%, all refused | 100, 100% |
+| Whoever holds the model joins | 0, 0 | 0, 100% |
+
+The last would do for this bug, but colluders with no spare invitations then keep up to 73% of their cheats listed at night, where they keep none now. Wrong answers are worse than withheld ones.
+
+Refusing to vote in a model that too few can hold was proposed too. But members say what they hold only once it is listed, and may lose the room later. So it comes to [refusing a divided pool](../models-that-most-hold.md#against-040-and-why-we-dont-refuse), which colluders could then bring about.

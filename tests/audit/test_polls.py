@@ -73,6 +73,23 @@ def test_room_returns_by_steps_but_only_after_more_full_polls_than_colluders_get
     assert [admits(full=False) for _ in admitted] == admitted
 
 
+def test_no_more_prompts_go_to_hosts_than_a_clear_poll_admits():
+    network = town()
+    polls, counters = network.gateway.auditor.polls, network.gateway.counters
+    for host in network.hosts.values():
+        host.engine.is_behind = lambda tokens: True
+    for _ in range(8):
+        polls.has_room(STANDIN.name, 100)
+        network.world.run(1.6)
+    calls = [network.ask(call) for call in islice(documents(400, 20, tool_request), 12)]
+    network.world.run(1)
+    for host in network.hosts.values():
+        del host.engine.is_behind
+    assert network.world.run_until(lambda: counters()["attempts_total"], 2)
+    network.world.run(1)
+    assert counters()["attempts_total"] == sum(bool(each.query.under_way) for each in calls) == 1
+
+
 def served_in_a_flood(kind, signers=1):
     """A stranger sends each juror 3,500 tokens a second."""
     network, floods = town(gateways=2), documents(14_000, 1)

@@ -67,18 +67,8 @@ def overload(scarce, times, seed=1):
     return delivered
 
 
-JUST_SHORT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It completes 73 calls of 74.07")
-
-
-@pytest.mark.parametrize(
-    ("scarce", "times"),
-    [
-        *((each, 2) for each in SCARCE),
-        ("prefill", 5),
-        ("streams", 5),
-        pytest.param("jurors", 5, marks=JUST_SHORT),
-    ],
-)
+@pytest.mark.parametrize("times", [2, 5])
+@pytest.mark.parametrize("scarce", SCARCE)
 def test_an_overload_delivers_what_it_can_refuses_the_rest_and_then_is_over(scarce, times):
     assert overload(scarce, times) >= 0.9 * SCARCE[scarce][0] * 45
 

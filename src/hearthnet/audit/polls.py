@@ -9,7 +9,8 @@ a quota, and not every gateway's whole queue.
 """
 
 from collections import defaultdict
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from functools import partial
 from math import inf
 
@@ -37,8 +38,8 @@ class _Room:
     polled: float = -inf
     full_until: float = -inf
     quota: float = MOST_QUOTA
-    taken: int = 0
-    """The conversations that have begun since the last poll did."""
+    taken: set[object] = field(default_factory=set)
+    """A mark for each conversation that has gone to a host since the last poll, and was not turned away."""
 
 
 def _poll(model: str, tokens: int) -> Poll:
@@ -55,12 +56,18 @@ class Polls:
         room, now = self._rooms[poll := _poll(model, tokens)], self._client.runtime.now()
         if now >= room.polled + GAP_SECONDS:
             gaps = int(min(MOST_QUOTA, max(1, (now - room.polled) / GAP_SECONDS)))
-            room.polled, room.taken, room.quota = now, 0, min(MOST_QUOTA, room.quota * 2**gaps)
+            room.polled, room.taken, room.quota = now, set(), min(MOST_QUOTA, room.quota * 2**gaps)
             self._begin(poll)
-        return now >= room.full_until and (room.taken < room.quota or room.quota >= FREE_QUOTA)
+        return now >= room.full_until and (len(room.taken) < room.quota or room.quota >= FREE_QUOTA)
 
-    def take_room(self, model: str, tokens: int) -> None:
-        self._rooms[_poll(model, tokens)].taken += 1
+    def is_full(self, model: str, tokens: int) -> bool:
+        return self._client.runtime.now() < self._rooms[_poll(model, tokens)].full_until
+
+    def take_room(self, model: str, tokens: int) -> Callable[[], None]:
+        """Returns a function that gives it back."""
+        taken = self._rooms[_poll(model, tokens)].taken
+        taken.add(mark := object())
+        return partial(taken.discard, mark)
 
     def _begin(self, poll: Poll) -> None:
         client, replies = self._client, list[bool]()

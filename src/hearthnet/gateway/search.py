@@ -1,7 +1,7 @@
 """One query's search for a host: whom the router may choose, and what each attempt shows of its host."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from math import inf
 
@@ -54,6 +54,7 @@ class Search:
         self.route = route(router, request, self._usable, prompt, options.members_only)
         self.opens = self.needs_jurors and not self.exposure.follows_an_answer
         """Whether jurors must read a conversation that is new to them, whatever examples it begins with."""
+        self._give_room_back: Callable[[], None] = lambda: None
         self._unpreviewed = request if expects_call(request) else None
         self._client = client
         self._size = UPLOAD_FACTOR * BYTES_PER_TOKEN * prompt.tokens
@@ -91,10 +92,8 @@ class Search:
 
     def accepted(self, host: Node) -> bool:
         """Whether the host should go on. Jurors were polled while it was asked, and may have no room."""
-        if self._is_shut_out():
+        if self._is_shut_out() and self._auditor.polls.is_full(self.model.name, self._prompt.tokens):
             return False
-        if self.opens:
-            self._auditor.polls.take_room(self.model.name, self._prompt.tokens)
         self._preview(host)
         return True
 
@@ -109,6 +108,9 @@ class Search:
         if found := self.route.next():
             if isinstance(found, Choice) and not self.opens:
                 self._preview(found.host)
+            elif isinstance(found, Choice):
+                # Before a host accepts it, or a whole queue would go to hosts for one place of a quota.
+                self._give_room_back = self._auditor.polls.take_room(self.model.name, self._prompt.tokens)
             return found
         if any_health and self.exposure.relent():
             return self.next(any_health)
@@ -152,6 +154,7 @@ class Search:
         if ENDINGS[end].complain and not attempt.declined:
             self._auditor.complain(attempt.host, self.exposure)
         self._blame(attempt, end)
+        self._give_room_back()
         self._failed[end].append((attempt.host.id, attempt.declined))
         return self._failure(end) if len(self._failed[end]) >= ENDINGS[end].after else None
 

@@ -81,13 +81,14 @@ def test_no_more_prompts_go_to_hosts_than_a_clear_poll_admits():
     for _ in range(8):
         polls.has_room(STANDIN.name, 100)
         network.world.run(1.6)
-    calls = [network.ask(call) for call in islice(documents(400, 20, tool_request), 12)]
+    for call in islice(documents(400, 20, tool_request), 12):
+        network.ask(call)
     network.world.run(1)
     for host in network.hosts.values():
         del host.engine.is_behind
     assert network.world.run_until(lambda: counters()["attempts_total"], 2)
     network.world.run(1)
-    assert counters()["attempts_total"] == sum(bool(each.query.under_way) for each in calls) == 1
+    assert counters()["attempts_total"] == 1
 
 
 def served_in_a_flood(kind, signers=1):

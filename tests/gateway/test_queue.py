@@ -293,14 +293,17 @@ def test_service_returns_within_15_s_whenever_a_random_overload_ends(deadline, t
     assert max(job.waited for job in after_an_overload(STREAMS, deadline, times, seed)) < 1.1 * ROUND_TRIP
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A slow queue takes longer to show that it shrinks"
-)
 def test_service_returns_within_15_s_on_a_network_that_serves_one_query_a_second():
     left = {seed: after_an_overload(4, 180, 1.5, seed)[0].queued for seed in range(12)}
-    if max(left.values()) >= 16:
-        pytest.fail(f"The backlog is twice what is allowed, which the mark doesn't excuse: {left}")
     assert max(left.values()) < 8
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A few arrivals can hide its end")
+
+
+@pytest.mark.parametrize("late", [15, pytest.param(0, marks=UNSEEN)])
+def test_such_a_network_drops_a_steep_overloads_backlog_within_15_s(late):
+    assert sum(after_an_overload(4, 180, 5, seed)[0].queued >= 8 for seed in range(60)) <= late
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -106,6 +106,11 @@ class _Flow:
     def admitted(self) -> int:
         return self.open - len(self.waiting)
 
+    @property
+    def in_service(self) -> int:
+        """Admitted conversations wait again at their jurors, so they may be many rounds' work."""
+        return 0 if self.waiting and self.waiting[0].begins_checks else self.admitted
+
     def rank(self) -> tuple[bool, int]:
         return self.cause is refusals.JURORS_FULL and self.waiting[0].begins_checks, self.admitted
 
@@ -115,8 +120,7 @@ class _Flow:
             self.trend.note_empty(query.waiting_since)
         insort(self.waiting, query, key=lambda each: -inf if each.under_way else each.waiting_since)
         self.open += 1
-        # Admitted conversations wait again at their jurors, so they may be many rounds' work.
-        self.trend.note_arrival(query.waiting_since, self.open, 0 if query.begins_checks else self.admitted)
+        self.trend.note_arrival(query.waiting_since, self.open, self.in_service)
 
     def next(self, now: float) -> Waiter:
         waiting, trend = self.waiting, self.trend
@@ -135,7 +139,7 @@ class _Flow:
         self.served.append(clock)
         while self.served[0] < clock - PACE_SECONDS:
             self.served.popleft()
-        self.trend.note_served()
+        self.trend.note_served(clock, self.open - 1, self.in_service)
 
     def longest_wait(self, query: Waiter, place: int, now: float, clock: float) -> float:
         """`place` counts the flow's queries before it, admitted ones too."""

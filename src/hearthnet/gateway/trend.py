@@ -6,7 +6,8 @@ that shrinks has room for all that now come. They go first, and the backlog gets
 A backlog keeps hosts and jurors full, though, which slows even those that pass it. So once new queries pass,
 the part that joined a slow and still growing queue is stale, and is refused. A burst came while the queue was
 new, and a pool of workers doesn't grow, so those lose nothing. Nor does a backlog that is no longer than what
-is being served, since one round of answers clears it.
+is being served, since one round of answers clears it. Workers that think make a queue dip by chance, so a fall
+must be deep or last long.
 
 Light users are served too seldom to see an overload end, and their backlogs add up. So a queue that grows
 while it is denied even a light user's share is starved: it waits behind others, and only briefly.
@@ -15,6 +16,8 @@ while it is denied even a light user's share is starved: it waits behind others,
 from collections import deque
 from heapq import heappop, heappush
 from math import inf
+
+from hearthnet.routing.core import LEAST_SHARE
 
 # A queue is slow once it has stood this long.
 SLOW_SECONDS = 5.0
@@ -26,6 +29,8 @@ LEAST_SLOPE = 0.125
 MEMORY_SWINGS = 3
 # But not while it goes on by this much for each query. A rise is then a cluster, or answers end in waves.
 DRAINING_SLOPE = 0.5
+# An overload is over once its queue has drained by so many swings, or by one this long after its peak.
+ENDED_SWINGS, ENDED_SECONDS = 2, 10.0
 # A peak that comes this soon after growth is of its making.
 GROWTH_SECONDS = 15.0
 # A slow queue that has grown by fewer than this has met a passing hold-up.
@@ -50,6 +55,8 @@ class Trend:
         self._retries: list[float] = []
         """A heap of the times at which refused queries were told to return."""
         self._arrivals: deque[float] = deque()
+        self._last_two = -inf, -inf
+        """Its latest arrivals, however long ago."""
 
     def note_empty(self, now: float) -> None:
         """A new queue begins, unless it was refusals that emptied this one. Its overload may go on."""
@@ -71,11 +78,15 @@ class Trend:
             self._growth, self._starved_until = 0, now + STARVED_SECONDS
         return now < self._starved_until
 
-    def note_served(self) -> None:
+    def note_served(self, now: float, open_queries: int, in_service: int) -> None:
         self._vacancies += 1 + LEAST_SLOPE
+        # After an overload, the next arrival may be long in coming.
+        if in_service >= LEAST_SHARE:
+            self._watch_fall(now, open_queries, in_service)
 
     def note_arrival(self, now: float, open_queries: int, in_service: int) -> None:
         self._arrivals.append(now)
+        self._last_two = self._last_two[1], now
         while self._retries and self._retries[0] <= now:
             self._expected_at = max(self._expected_at, heappop(self._retries))
         self._replaced = now < self._expected_at + REPLACED_SECONDS or self._vacancies >= 1
@@ -92,11 +103,7 @@ class Trend:
         self._peak = min(self._peak - LEAST_SLOPE, open_queries + fall)
         if open_queries >= self._peak:
             self._peak, self.peaked_at = open_queries, now
-        self._passed_since = min(self._passed_since, now) if self.shrinks(now, open_queries) else inf
-        grew_while_slow = self._grew_at > max(self._slow_at, self.peaked_at - GROWTH_SECONDS)
-        long = open_queries - in_service > in_service
-        if long and grew_while_slow and now > self._passed_since + SWING_SECONDS:
-            self._stale_until = max(self._passed_since, self._grew_at)
+        self._watch_fall(now, open_queries, in_service)
 
     def grows(self, now: float) -> bool:
         return now < self._grew_at + SLOW_SECONDS
@@ -119,3 +126,17 @@ class Trend:
         while self._arrivals and self._arrivals[0] <= now - SWING_SECONDS:
             self._arrivals.popleft()
         return SWING_QUERIES + len(self._arrivals)
+
+    def _watch_fall(self, now: float, open_queries: int, in_service: int) -> None:
+        self._passed_since = min(self._passed_since, now) if self.shrinks(now, open_queries) else inf
+        grew_while_slow = self._grew_at > max(self._slow_at, self.peaked_at - GROWTH_SECONDS)
+        long = open_queries - in_service > in_service
+        lasting, (before, last) = now > self.peaked_at + ENDED_SECONDS, self._last_two
+        deep = self.drained(open_queries) > (1 if lasting else ENDED_SWINGS) * self.swing(now)
+        # A job that has sent all it had keeps no new query waiting.
+        goes_on = before > self.peaked_at + SWING_SECONDS and last >= self._passed_since
+        sure = (deep and goes_on) or (lasting and before >= self._passed_since)
+        # Light users' backlogs add up, and jurors' outlast their cause. So those go at the first sign.
+        ended = sure or in_service < LEAST_SHARE
+        if long and ended and grew_while_slow and now > self._passed_since + SWING_SECONDS:
+            self._stale_until = max(self._passed_since, self._grew_at)

@@ -8,7 +8,7 @@ It ran the old files' changed tests on `197db741`, but for those of the commands
 
 | Test | What was lost | Now |
 |---|---|---|
-| `gateway/test_overload.py`, jurors | After the count of completions failed with 73 of 74.07, a kinder measure replaced it | Both are asserted. The count **fails** in one case, which is [a known issue](bugs/an-overload-completes-73-calls.md) |
+| `gateway/test_overload.py`, jurors | After the count of completions failed with 73 of 74.07, a kinder measure replaced it | Both are asserted. The count failed in one case, until [a fix](bugs/an-overload-completes-73-calls.md) |
 | `gateway/test_short_of_cpu.py`, a burst past half time | Doors were mocked once it failed | It runs both ways, and is expected to fail with real doors |
 | `gateway/api/test_endings.py`, an overdue answer | That it is overdue 0.1 s before its deadline, and the case of two overdue choices | Both pass |
 | The lab's `lopsided` storms | No storm ran on repeated seats, which an upgraded ledger has for an epoch | One does in `ledger/test_repeated_seats.py`, and passes. The story of a recovery on them is not back |

@@ -25,7 +25,6 @@ for another bug.
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Small networks have less room for tool calls than under 0.4.0](small-networks-ask-one-juror-more.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
-- [An overload completes 73 calls, where 74.07 are required](an-overload-completes-73-calls.md)
 
 ## Partly fixed
 
@@ -108,6 +107,7 @@ for another bug.
 
 ## Fixed
 
+- [An overload completed 73 calls, where 74.07 are required](an-overload-completes-73-calls.md)
 - [A damaged format number stopped a node](damaged_format_number_stops_a_node.md)
 - [`share` named a branch that was given up](share_names_a_given_up_branch.md)
 - [`expel` skipped its check if two relays were silent](expel_guard_gives_up_if_two_relays_are_silent.md)

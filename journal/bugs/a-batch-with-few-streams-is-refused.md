@@ -41,3 +41,16 @@ The two pools pause after their last retry, as above. The others still have 9 to
 ## A queue that doesn't guess
 
 What is still open is K86. We tried calling no backlog stale and no flow starved. Both open cases then passed, but 28 others failed, since an overload's backlog outlasts it. So it was not kept.
+
+## Asking for a deeper fall
+
+Any fall of one swing that lasted 1.5 s counted as an overload's end, and workers that think make such dips by chance. The table has 40 seeds of the queue's model.
+
+| Pools that lost queries, and the queries lost | 120 workers on 12 streams | 40 on four |
+|---|---|---|
+| Before | 13, and 6,570 | 15, and 1,188 |
+| The queue must drain by two swings, or by one if its peak is 10 s old | 5, and 936 | 10, and 490 |
+| **... but after 10 s, any fall that two arrivals meet is enough** | 11, and 4,609 | 15, and 1,285 |
+
+With the second row, a slow network kept a backlog of 18 in a seed of [K88](an-overload-that-ends-in-a-trial.md)'s test, where it had kept four. The two bugs pull opposite ways, and the bold row, which K88 needed, gains next to nothing here.
+We also let one fall drop only one backlog. Pools then lost fewer queries, but tool calls took 10 to 14 s longer after an overload, in four runs of six. Both tests of K86 are still expected to fail.

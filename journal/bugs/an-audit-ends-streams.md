@@ -23,4 +23,15 @@ Refusing pools of under two contexts would shut out hosts that work today. Such 
 
 **Cost.** A pool that `memory_gb` keeps small runs fewer long prompts at once: half as many at two contexts. The default pool has sixteen.
 
-What stays open is K91 of the list for 0.5.0. Letting a full juror pass a sampled audit on to another has been proposed, and was not tried.
+What stays open is K91 of the list for 0.5.0.
+
+## Passing the audit on
+
+We let a juror decline a sampled audit that would end a stream, so that the gateway asks another. In simulation, a cheat answered a prompt of 9,500 tokens. Some of its seven jurors had pools of 10,000, each with one long stream. Three seeds:
+
+| Full jurors | Today | Passing it on |
+|---|---|---|
+| Two | Two streams break, and the cheat is banned in 14 s | None breaks, and it is banned in 14, 16 and 33 s |
+| All seven | Seven break, and it is banned in 14 s | None breaks, and it is still verified after 90 s |
+
+A network of small hosts is where streams break, and there one long answer at each juror would protect a cheat. So it was not kept.

@@ -38,4 +38,7 @@ slower, and sending to the slowest jurors first gained nothing.
 its four moments. `test_a_gateway_whose_entries_have_all_moved_finds_them_within_15_s` is expected to fail.
 `tests/lab/test_changes.py::test_relays_move_alone_and_together` is the run that found it.
 
-What stays open is K90 of the list for 0.5.0. Looking sooner, now that scouts keep a secret order, has been proposed, and was not tried.
+What stays open is K90 of the list for 0.5.0. We tried looking sooner again, now that scouts keep a secret order: a query that finds no entry linked urges them.
+K90's test then passed, and `test_a_short_drop_of_a_busy_gateways_connection_shows_it_to_no_new_relay` failed. The order limits which relays see the address, but they are still new ones. So it was not kept.
+
+Twelve silent addresses look the same to a gateway whether they have moved or its connection has dropped. Any rule that finds moved entries within 15 s therefore shows the address in every drop that lasts nearly as long.

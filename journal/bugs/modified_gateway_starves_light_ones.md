@@ -30,4 +30,13 @@ users, which is what entries exist to prevent. Anonymous tokens would work, but 
 **Test.** `test_light_users_are_served_beside_a_modified_gateway_that_claims_to_be_light`, which is expected to fail.
 With an unmodified gateway it passes.
 
-No further fix has been built since 0.5.0.
+**A second attempt.** We lowered the number of circuits that an entry allows a link. The test's five hosts have 80 streams. One run each:
+
+| Circuits at each entry | Streams that the modified gateway held | Light queries served, of four |
+|---|---|---|
+| 40 | 80 | 0 |
+| 20 | 60 | 4 |
+| 10 | 30 | 4 |
+
+So 20 would pass the test, whose gateway keeps to its three entries. But a stream needs only one circuit, and a fourth of the seven relays would give it all 80 again. To stop that takes a limit of 11 (computed),
+which leaves an honest batch 33 streams of an idle network's 80. It was not kept.

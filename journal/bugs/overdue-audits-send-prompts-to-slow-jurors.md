@@ -29,6 +29,17 @@ The last two confirm the cause. But a gateway promises to avoid a host whose cas
 | 1400078 | Passes, by [an earlier fix](hung-relays-hid-jurors-from-tool-calls.md#again-with-three-away) |
 | 1100605 | Breaks both checks. Every answer is audited, and at the refusals that we read, up to ten hosts were barred. Its later ones are on a full home link |
 | 1200089 | Breaks `completions`: 33 of 477. Those that we read were new conversations with tools, refused while 9 to 19 of their gateway's were under way and took about half of their deadline. [The jurors are full](slow-jurors-fill-up-first.md) |
-| 1200094 | Breaks `service_returns`, at 26.8 s after an overload of 6,000-token answers. Not traced |
+| 1200094 | Breaks `service_returns`, but by the check's fault. The overload's last answer ends at about 577 s, and the only gateway that is still asked anything is asleep from 571 to 601 s. It refuses nothing, and gives text 0.5 s after waking. The check counts its sleep |
+
+We tried three more changes on those seeds, with one run each, and kept none:
+
+| Change | Lost in calm, in 1200089 | 1100605 |
+|---|---|---|
+| None | 32 of 476 | Breaks both checks |
+| Slow answers shorten a queue's wait only on a full uplink | 8 of 473, and some by their deadlines | Not run |
+| ... with a quota that is taken early, and only once a poll has been answered | 19 of 479 | Breaks both checks |
+| ... or with held hearings by arrival, and no reading ahead beside audits | 37 of 468 | Not run |
+
+In 1200089 each juror is asked for about 1,100 tokens a second (computed), and the slow ones read 1,000. Calls that waited longer were refused at 30 s instead.
 
 **Test.** `tests/gateway/test_busy_jurors.py::test_slow_jurors_do_not_keep_a_batch_from_fast_hosts` is expected to fail. It shows that only slow hosts are left in use. Small loads seldom went on to refusals.

@@ -21,4 +21,16 @@ Seats then heard three to five of their six peers, so many views failed. In simu
 
 **What is left.** On such links, service returns 30 to 40 s after the relays wake, so the first test is expected to fail with 15 s. A round trip of over 5 s can still outlast the wait. A few queries can fail soon after the delay sets in, which we did not trace.
 
-What stays open is K89 of the list for 0.5.0. Doubling the wait after each failed opening, and keeping a paused peer's link, has been proposed, and was not tried.
+What stays open is K89 of the list for 0.5.0.
+
+## Waiting longer
+
+We lengthened the wait for a silent peer, which covers both an opening and an open link. At 60 s the paused relays keep their links. Each cell is three simulated seeds, with a query every 2 s.
+
+| Seconds from waking to the first query that is served | Wait of 6 s, as now | 12 s | 60 s |
+|---|---|---|---|
+| 2.2 s between relays | 28, 32, 34 | Not run | 26, 32, 34 |
+| 3 s | None in 120 | 46, 48, 32 | 46, 50, 32 |
+
+So links are not what takes 30 s, and keeping them gains nothing. Consensus is what is left, at 9 s a block. At 3 s a longer wait does reopen links, but over half of the later queries still fail.
+It would double the time that every network takes to notice a dead peer, so it was not kept. Doubling it only after a failed opening was not built, and could gain no more than the middle column.

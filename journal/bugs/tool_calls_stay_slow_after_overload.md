@@ -94,3 +94,27 @@ had once had four keep its backlog did, and five of six seeds then refused no ca
 ## Letting a lone call wait
 
 What is still open is K87. We tried exempting a program's only open call from both limits of 5 s. Their backlogs add up: in the test's minute, the median of later calls rose to over 15 s. So it was not kept. Without it the script still fails, with a median of 15.2 s in one run on crowded cores.
+
+## Stricter polls
+
+**Cause, traced again.** In a simulation of the script, the calm load alone keeps hosts over 90% busy, and calls take 7 to 8 s with no overload at all. So almost nothing is left to work a backlog off.
+Thirty gateways poll 20 times a second, and one clear poll in 15 is enough to fill the network (computed). Jurors therefore settle well past their limit: at relief, the ten had about 50 s of reading to do.
+
+Each row is one run on each of three seeds, and is about the 18 calls that each sends 15 to 30 s after relief. A gateway is rationed after three full polls in a row.
+
+| Rule | Medians, in seconds | Refused, of 54 |
+|---|---|---|
+| As found | 11.5, 16.0, 10.0 | 3 |
+| A juror that is at work is not replaced | 10.3, 22.7, 12.6 | 5 |
+| Held hearings go by arrival | 13.5, 13.7, 14.8 | 2 |
+| A juror stays behind until it is half empty | 11.1, 11.6, 11.2 | 3 |
+| A host counts its hearings in the wait that it names | 12.9, 13.3, 12.6 | 2 |
+| **[A quota is taken before a host is asked](an-overload-completes-73-calls.md)** | 13.7, 11.1, 12.3 | 1 |
+| ... and can fall to a sixteenth | 9.7, 12.7, 13.4 | 1 |
+| ... or a rationed gateway takes half full for full | 10.3, 12.0, 6.9 | 0 |
+| ... but half full doesn't prolong its rationing | 13.5, 15.0, 10.6 | 2 |
+
+Taking half full for full made K87's test pass. But a gateway that isn't rationed then keeps jurors half full, and shuts its rationed neighbour out. With two gateways, calls were refused over 15 s after an overload, where none had been.
+Holding every gateway with four open cases to the same rule cured that, and left hosts idle: 72 to 76 calls completed where 74.07 are required, and four seeds of five failed. So only the bold row was kept.
+
+The script still failed before that fix, with a median of 15.8 s.

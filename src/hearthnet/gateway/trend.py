@@ -6,8 +6,8 @@ that shrinks has room for all that now come. They go first, and the backlog gets
 A backlog keeps hosts and jurors full, though, which slows even those that pass it. So once new queries pass,
 the part that joined a slow and still growing queue is stale, and is refused. A burst came while the queue was
 new, and a pool of workers doesn't grow, so those lose nothing. Nor does a backlog that is no longer than what
-is being served, since one round of answers clears it. Workers that think make a queue dip by chance, so a fall
-must be deep or last long.
+is being served, since one round of answers clears it. Workers that think make a queue dip by chance, so a
+fall must be deep or last long.
 
 Light users are served too seldom to see an overload end, and their backlogs add up. So a queue that grows
 while it is denied even a light user's share is starved: it waits behind others, and only briefly.

@@ -37,7 +37,6 @@ for another bug.
 - [On deep nights, colluders withheld held answers, and can still bring suspensions](deep-nights-favour-colluders.md)
 - [Colluding doors can hide a host's death, or have it suspended](colluding-doors-hide-or-silence-a-host.md)
 - [A recovery that had lapsed forked a running ledger](lapsed_recovery_forks_a_running_ledger.md)
-- [A question waits behind another program's batch](question_waits_behind_a_batch_at_the_intake.md)
 - [An edited turn of an imported chat went through its reader](edited_turn_of_an_imported_chat_goes_through_its_reader.md)
 - [A recovery that could not commit held up a returned quorum](pending_recovery_holds_up_a_returned_quorum.md)
 - [A stopped relay led others onto its lost branch](stopped_relay_feeds_its_lost_branch_to_others.md)
@@ -107,6 +106,7 @@ for another bug.
 
 ## Fixed
 
+- [A question waits behind another program's batch](question_waits_behind_a_batch_at_the_intake.md)
 - [An overload completed 73 calls, where 74.07 are required](an-overload-completes-73-calls.md)
 - [A damaged format number stopped a node](damaged_format_number_stops_a_node.md)
 - [`share` named a branch that was given up](share_names_a_given_up_branch.md)

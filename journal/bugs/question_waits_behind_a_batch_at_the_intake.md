@@ -1,6 +1,6 @@
 # A question waits behind another program's batch
 
-Status: partly fixed
+Status: fixed
 
 A tester, a model, found it. Its script is `question_waits_behind_a_batch_at_the_intake`. It came with [the fix for bursts](a-burst-ends-late.md).
 
@@ -12,10 +12,11 @@ A tester, a model, found it. Its script is `question_waits_behind_a_batch_at_the
 
 Programs with the same headers are told apart by the model, limit, temperature and `stream`, which are looked for in the first and last 256 bytes of the unparsed body. A sender gets at most four such lines.
 
-**Still open.** The script still fails on crowded cores, though its control holds. In each of two runs, 3 of 12 questions were refused. Beside the second, 0.5.0 refused 6. These are the queue's refusals, at half time.
-By the code, the batch fills the queue's window, in which no place is kept for another flow. Nothing was tried for that either.
+**A second cause.** With the intake's lines, the script still had 3 of 12 questions refused in each of two runs, and 0.5.0 had 6 beside the second. These were the queue's refusals, at half time: a batch can fill its window.
+Each flow now has one place, however full that is. The script then held in two runs, but so it did in two beside them without this rule, so only the test shows the gain.
+In an earlier run without it, one question met the entries' limit for one address, which the batch had used up. That true refusal can still come. Programs with the same settings too [share a turn](programs_with_the_guides_settings_share_one_queue.md).
 
-**Test.** `test_another_programs_question_is_let_in_before_the_rest_of_a_batch`. `test_a_question_is_not_refused_for_a_window_that_another_flow_has_filled` is expected to fail.
+**Test.** `test_another_programs_question_is_let_in_before_the_rest_of_a_batch` and `test_a_question_is_not_refused_for_a_window_that_another_flow_has_filled`, which fail without the fixes.
 
 **Cost.** Less of a burst with a very short deadline is served. In five runs of `fixed/deadline_missed_in_burst`, side by side on crowded cores, 24 to 50 of 1,000 completed, against 32 to 64 before. None was late.
 One of the five failed the script, since none of its burst of 60 completed. None did so before.

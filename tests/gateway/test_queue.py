@@ -88,7 +88,6 @@ def test_a_burst_is_sent_a_window_at_a_time():
     assert all(job.waited for job in jobs)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one flow can take the whole window")
 def test_a_question_is_not_refused_for_a_window_that_another_flow_has_filled():
     hosts = Hosts()
     for _ in range(100):

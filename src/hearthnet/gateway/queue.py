@@ -266,7 +266,7 @@ class Queue:
         flows = (flow for flow in self._flows.values() if flow.waiting)
         for flow in sorted(flows, key=_Flow.rank):
             query = flow.next(clock)
-            shut = len(self._opening) >= int(self._window) or now < self._paused_until[query.short]
+            shut = self._lacks_window(flow) or now < self._paused_until[query.short]
             if cause := query.obstacle() or (self._cause if shut else None):
                 self._hold(flow, cause)
             else:
@@ -278,6 +278,10 @@ class Queue:
                 self._wake()
                 query.admit(flow.cause)
                 return
+
+    def _lacks_window(self, flow: _Flow) -> bool:
+        """Each flow has one place, or a question would wait for another program's burst to leave one."""
+        return len(self._opening) >= int(self._window) and any(each in flow.began for each in self._opening)
 
     def _hold(self, flow: _Flow, cause: Failure) -> None:
         flow.cause = cause

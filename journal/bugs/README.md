@@ -106,6 +106,7 @@ for another bug.
 
 ## Fixed
 
+- [A simulated storm left its follower with only dead entries](a-storm-stranded-its-follower.md)
 - [A question waits behind another program's batch](question_waits_behind_a_batch_at_the_intake.md)
 - [An overload completed 73 calls, where 74.07 are required](an-overload-completes-73-calls.md)
 - [A damaged format number stopped a node](damaged_format_number_stops_a_node.md)

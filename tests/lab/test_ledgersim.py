@@ -11,6 +11,7 @@ from hearthnet.lab.checks import judge
 from hearthnet.lab.history import History
 from hearthnet.lab.ledgersim import life
 from hearthnet.lab.ledgersim.mutants import MUTANTS
+from hearthnet.lab.ledgersim.storm import Lopsided
 
 # These can take hundreds of seeds to show, so `hearthnet lab run ledger --mutant all` looks for them.
 # test_rare_mutants.py and test_replication.py in tests/ledger run each on the schedule that it needs.
@@ -40,6 +41,18 @@ def events_of(story, seeds):
 def test_no_schedule_forks_loses_a_verdict_or_leaves_a_stale_lease():
     events = events_of("storm", range(72))
     assert all(events[name] > 10 for name in ("verdicts", "hand-overs", "twins", "old disks"))
+
+
+@pytest.mark.parametrize("seed", [3, 5])
+def test_a_follower_whose_entries_are_all_twins_that_die_is_served_by_one_that_stays(monkeypatch, seed):
+    monkeypatch.setattr(Lopsided, "entries_of", lambda story, _: story.relays[-3:])
+    story = Lopsided(seed)
+    story.rage()
+    story.followers[0].crash()
+    story.end()
+    assert not any(twin.ledger for twin in story.relays[-3:])
+    assert story.calm() and story.referee.verdicts
+    assert [bool(entry.ledger) for entry in story.followers[0].entries] == [True, False, False]
 
 
 @pytest.mark.parametrize("story", [name for name in catalog.LEDGER if name not in ("storm", "life", "hosts")])

@@ -18,6 +18,7 @@ from hearthnet.lab.ledgersim.story import LOPSIDED, Disks, Story, await_seats, c
 from hearthnet.ledger.consensus.replica import Replica
 from hearthnet.ledger.consensus.restart import answers_enough
 from hearthnet.ledger.follow import disk
+from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.follow.messages import MESSAGES, Certified, Message, Present, Proposal, Verdicts, Vote
 from hearthnet.ledger.records import quorum_of
 
@@ -76,6 +77,7 @@ class Storm(Story):
         for relay in self.relays:
             relay.machine.skew = max(-HONEST_SKEW_SECONDS, min(relay.machine.skew, HONEST_SKEW_SECONDS))
         self.remove(self.liars[1::2])
+        self._redial(self.followers[0])
         self.world.at(self.world.time + DEAF_SECONDS, self._let_all_resume)
 
     def calm(self) -> list[Event]:
@@ -88,6 +90,7 @@ class Storm(Story):
             follower.lose_disk({})
         self.give_link(follower, friend)
         follower.start()
+        self._redial(follower)
         assert follower.ledger
         return history + self.read({follower: follower.ledger}, friend.roster.verdict_count)
 
@@ -109,6 +112,20 @@ class Storm(Story):
             and self.random.random() < self._ambush
         ):
             self.later(0, self.random.choice((self._partition, partial(self._crash, sender))))
+
+    def _redial(self, follower: Node) -> None:
+        """If all its entries are dead twins, one link moves to the twin that stays, and the rest stay silent.
+
+        A real node's links close and are dialled again, but that layer doesn't run here.
+        """
+        if any(entry.ledger for entry in follower.entries):
+            return
+        assert isinstance(follower.ledger, Follower)
+        dead = follower.entries[0]
+        follower.entries[0] = self.by_id[dead.id][0]
+        follower.ledger.link_down(follower.link_to(dead))
+        follower.ledger.link_up(follower.link_to(follower.entries[0]))
+        self.note("redials", follower)
 
     def _let_all_resume(self) -> None:
         for node in self._amnesiacs:
@@ -248,7 +265,10 @@ class Storm(Story):
 
 
 class Lopsided(Storm):
-    """Twins, the heaviest first, hold just under a third of the seats. Only they may lose their disks."""
+    """Twins, the heaviest first, hold just under a third of the seats. Only they may lose their disks.
+
+    Every relay without a seat is a twin too.
+    """
 
     trees = LOPSIDED
     present = True

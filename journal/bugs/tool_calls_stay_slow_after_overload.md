@@ -117,4 +117,4 @@ Each row is one run on each of three seeds, and is about the 18 calls that each 
 Taking half full for full made K87's test pass. But a gateway that isn't rationed then keeps jurors half full, and shuts its rationed neighbour out. With two gateways, calls were refused over 15 s after an overload, where none had been.
 Holding every gateway with four open cases to the same rule cured that, and left hosts idle: 72 to 76 calls completed where 74.07 are required, and four seeds of five failed. So only the bold row was kept.
 
-The script still failed before that fix, with a median of 15.8 s.
+The script still fails. Its median was 15.8 s before that fix and 17.5 s after it, in one run each on crowded cores. Its control holds, at 9.0 s.

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 
 import pytest
 
@@ -91,6 +92,14 @@ def doubts_unknown_turns(register):
 def test_a_restart_finds_the_register_whole(folder):
     assert run_gateway(folder, lambda register: readers(register, "u1 a1 u2")) == {b"reader"}
     assert not run_gateway(folder, doubts_unknown_turns)
+
+
+@pytest.mark.real
+def test_a_copy_of_the_register_may_be_an_old_one(folder, monkeypatch):
+    monkeypatch.setattr("hearthnet.gateway.register_file.WRITING_SECONDS", 1.0, raising=False)
+    time.sleep(1.1)
+    shutil.copytree(folder / "conversations", folder / "restored" / "conversations")
+    assert run_gateway(folder / "restored", doubts_unknown_turns)
 
 
 @pytest.mark.real

@@ -191,7 +191,8 @@ def read_by_the_next_entry(outage=False):
     return network, partial(lose_entry, network) if outage else rename
 
 
-@pytest.mark.parametrize("outage", [False, known(True, "It looks like an edit of the older chat")])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like an edit of the older chat.")
+@pytest.mark.parametrize("outage", [False, True])
 def test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn(outage):
     network, change_entry = read_by_the_next_entry(outage)
     completed(network, first := network.ask(request()))
@@ -385,3 +386,50 @@ def test_an_old_entry_that_new_prompts_need_reads_none_that_it_carried(lost):
     later = Filed(client.entries, client.register, Prompt.of(next_turn(first)).trail)
     assert len(carriers) == 2
     assert not any(later.may_read(host) for host in client.ledger.roster.hosts() if host.operator in carriers)
+
+
+@pytest.mark.parametrize(("before", "after"), [(-8, 0), (0, 8)])
+def test_a_step_of_the_gateways_clock_forgets_no_reader(before, after):
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    network.gateway.runtime.skew = before * DAY
+    completed(network, first := network.ask(chat("u1", max_tokens=2)))
+    network.gateway.runtime.skew = after * DAY
+    restart_gateway(network)
+    lose_entry(network)
+    assert failed(network, network.ask(next_turn(first))).code == "no_entry"
+
+
+def test_a_short_message_finds_its_readers_though_another_followed_it(machine):
+    send(register := start(machine), "s1 u1 u-reminder", b"reader")
+    assert readers(register, "s1 u1 a-cut u2 u-reminder") == {b"reader"}
+    assert not readers(register, "s1 u1 u-new") and not readers(register, "s1 a-greeting u-new")
+
+
+def test_a_long_answer_of_which_there_is_no_record_goes_through_no_standby():
+    """As when a virtual machine is put back to a snapshot, which leaves no sign."""
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    snapshot = dict((store := network.gateway.runtime.store).items)
+    completed(network, first := network.ask(request(max_tokens=60)))
+    store.replace(snapshot)
+    restart_gateway(network)
+    lose_entry(network)
+    assert failed(network, network.ask(next_turn(first))).code == "no_entry"
+
+
+def test_the_hourly_bars_outlast_the_deletion_of_the_state():
+    network = club(5, 5, parameters=UNAUDITED)
+    (name,), machine = network.gateways, network.gateway.runtime
+    key, conversations = network.keys[name], network.world.machine("10.9.9.9").store
+
+    def start_without_state(*named):
+        machine.crash()
+        machine.store.replace({})
+        register = Register(machine, conversations, key, used_before=False)
+        network.gateways[name] = Gateway(machine, network.genesis, machine.store, key, named, register)
+        assert network.world.run_until(lambda: network.gateway.ready, 40)
+
+    start_without_state()
+    route_to_standby(network)
+    completed(network, network.ask(chat(f"u1 {LONG} u2")))
+    start_without_state(network.gateway.client.entries.candidates[-1].hex())
+    assert failed(network, network.ask(chat(f"u1 {LONG} u3"))).code == "no_entry"

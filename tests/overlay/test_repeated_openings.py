@@ -5,27 +5,32 @@ from msgspec.structs import replace
 
 from hearthnet.models.request import Message
 from tests.gateway.rig import completed, failed, request
-from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import club, next_turn, route_to_standby
 from tests.overlay.test_register import UNAUDITED, lose_entry, read_by_the_next_entry
+from tests.overlay.test_sides import watch_parts
 
 
 @pytest.mark.parametrize("opening", ["Hello", "Hi"])
-def test_no_reader_of_a_second_question_carries_it_when_it_is_sent_again(opening):
+def test_no_reader_of_a_second_question_carries_it_when_it_is_sent_again(opening, monkeypatch):
+    parts = watch_parts(monkeypatch)
     route_to_standby(network := club(5, 5, parameters=UNAUDITED))
     completed(network, first := network.ask(request("Hi")))
     completed(network, second := network.ask(next_turn(first)))
+    [(_, readers)] = parts.values()
+    parts.clear()
     lose_entry(network)
     completed(network, network.ask(request(opening)))
-    assert failed(network, again := network.ask(second.request)).code == "no_entry"
+    [(standby, _)] = parts.values()
+    assert standby <= readers
+    parts.clear()
+    network.finish(again := network.ask(second.request))
+    assert all(carriers.isdisjoint(readers) for carriers, _ in parts.values())
+    assert failed(network, again).code == "no_entry"
     assert not again.query.trace.parts
 
 
-EDITED = known("edited", "It looks like the new chat's second turn")
-
-
 @pytest.mark.parametrize(
-    "change", ["resent", "system prompt", "sources dropped", "continued", "edited in an outage", EDITED]
+    "change", ["resent", "system prompt", "sources dropped", "continued", "edited in an outage", "edited"]
 )
 def test_an_older_chat_keeps_its_readers_after_another_has_opened_alike(change):
     network, change_entry = read_by_the_next_entry(outage="outage" in change)
@@ -46,3 +51,15 @@ def test_an_older_chat_keeps_its_readers_after_another_has_opened_alike(change):
         "continued": (question, answer),
     }.get(change, (Message("user", "How?") if "edited" in change else question,))
     assert failed(network, ask(*opening, *rest)).code == "no_entry"
+
+
+@pytest.mark.parametrize("greetings", [1, 17])
+def test_no_number_of_greetings_hides_an_older_chats_reader(greetings):
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    completed(network, first := network.ask(request("Hi")))
+    completed(network, network.ask(second := next_turn(first)))
+    lose_entry(network)
+    for _ in range(greetings):
+        completed(network, network.ask(request("Hi")))
+    edited = replace(second, messages=(*second.messages[:-1], Message("user", "How?")))
+    assert failed(network, network.ask(edited)).code == "no_entry"

@@ -13,14 +13,13 @@ from hearthnet.ledger.records import Parameters
 from hearthnet.models.request import Message
 from hearthnet.overlay.client import paths
 from hearthnet.overlay.client.exchange import Exchange
-from tests.gateway.rig import request
+from tests.gateway.rig import request, route_to
 from tests.overlay.test_choice import club
 
 STEPS = 60
 
 
-@pytest.fixture
-def parts(monkeypatch):
+def watch_parts(monkeypatch):
     """The carriers and the readers of each conversation. The test knows it by its requests' seed alone."""
     seen, seeds = defaultdict(lambda: (set(), set())), {}
     begin, open_path = Search.__init__, paths.Path.open
@@ -38,10 +37,15 @@ def parts(monkeypatch):
 
     monkeypatch.setattr(Search, "__init__", begun)
     monkeypatch.setattr(paths.Path, "open", opened)
+    return seen
+
+
+@pytest.fixture
+def parts(monkeypatch):
     # As if hours passed between steps, so that only the conversations' own records keep the sides apart.
     monkeypatch.setattr("hearthnet.overlay.client.recent.RECENT_SECONDS", 1.0)
     monkeypatch.setattr("hearthnet.overlay.client.checkup.RETURN_SECONDS", 10.0)
-    return seen
+    return watch_parts(monkeypatch)
 
 
 class Story:
@@ -136,3 +140,75 @@ def test_no_operator_both_carries_and_reads_a_conversation(parts, seed):
     assert [end for each in story.openings for end in each.endings if isinstance(end, Failure)] == []
     served = sum(isinstance(end, Completion) for each in story.later_turns for end in each.endings)
     assert served >= 5
+
+
+def user(text):
+    return Message("user", text)
+
+
+def said(text):
+    return Message("assistant", text)
+
+
+BRIEF = user("Be brief.")
+# For each kind of client: its first prompt with a private text, and its next, given that text and the answer.
+SHAPES = {
+    "plain": (lambda text: [user(text)], lambda text, answer: [user(text), said(answer), user("Why?")]),
+    "regenerated": (lambda text: [user(text)], lambda text, answer: [user(text)]),
+    "reminder": (
+        lambda text: [user(text), BRIEF],
+        lambda text, answer: [user(text), said(answer), user(f"Why {text[:9]}?"), BRIEF],
+    ),
+    "edited": (lambda text: [user(text), user("Who?")], lambda text, answer: [user(text), user("When?")]),
+    "redated": (
+        lambda text: [user(text)],
+        lambda text, answer: [Message("system", "It is May."), user(text)],
+    ),
+    "raw": (lambda text: [said(text)], lambda text, answer: [said(f"{text}{answer}\nGo on.")]),
+    "short raw": (lambda text: [said(text[:20])], lambda text, answer: [said(text[:20] + answer + text)]),
+    "imported": (
+        lambda text: [user(text[:9]), said(text), user("Who?")],
+        lambda text, answer: [user(text[:9]), said(text), user("When?")],
+    ),
+    "window": (
+        lambda text: [user(text[:9]), said(text), user("Who?")],
+        lambda text, answer: [said(text), user("When?")],
+    ),
+}
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_shape_of_prompt_takes_a_long_text_through_one_who_has_just_read_it(monkeypatch, seed):
+    parts, story = watch_parts(monkeypatch), Story(seed)
+    lot, network = story.lot, story.network
+
+    def set_clock():
+        network.gateway.runtime.skew = lot.choice([-8, 0, 8]) * 86_400
+
+    def name_readers():
+        barred = network.gateway.client.entries.barred
+        relays = [each.hex() for each in network.relays if network.applications[each].operator not in barred]
+        story.named = lot.sample(relays, 2)
+        story.restart()
+
+    def nothing():
+        pass
+
+    lot.choice([nothing, set_clock, story.rename])()
+    shapes, later = lot.sample(3 * list(SHAPES), 3 * len(SHAPES)), []
+    for number, shape in enumerate(shapes):
+        (first, second), text = SHAPES[shape], lot.randbytes(lot.randrange(32, 400)).hex()
+        barred = network.gateway.client.entries.barred
+        hosts = [host for host in network.hosts if network.applications[host].operator not in barred]
+        route_to(network, lot.choice(hosts))
+        reading = story.send(number, tuple(first(text)), stop=lot.random() < 0.3)
+        assert reading.text
+        later.append(tuple(second(text, reading.text)))
+    lot.choice([nothing, set_clock, story.restart])()
+    lot.choice([story.lose_entries, name_readers, name_readers])()
+    for number, messages in enumerate(later):
+        story.send(number, messages)
+    assert len(parts) == len(shapes)
+    assert {shapes[number] for number, (carriers, readers) in parts.items() if carriers & readers} == set()
+    for number, shape in enumerate(("plain", "reminder", "raw"), len(shapes)):
+        assert story.send(number, tuple(SHAPES[shape][0](lot.randbytes(99).hex()))).text

@@ -29,6 +29,7 @@ from hearthnet.overlay.beat import Beat
 from hearthnet.overlay.client.checkup import OTHERS_ANSWER
 from hearthnet.overlay.client.choice import entry_secret
 from hearthnet.overlay.client.core import Client
+from hearthnet.overlay.client.dates import Dates
 from hearthnet.overlay.client.named import NamedEntries
 from hearthnet.overlay.client.recent import Recent
 from hearthnet.overlay.client.register import Register
@@ -91,9 +92,12 @@ class Gateway:
         self.places = MAX_OPEN_QUERIES
         self.ledger = Follower(runtime, genesis, store, rests=True)
         named = NamedEntries(entries, genesis, store) if entries else None
-        secret, recent = entry_secret(key), Recent(runtime, store)
+        dates = Dates(runtime.wall, lambda: self.ledger.head.date / 1000)
+        copies = [register.store] if register else []
+        secret, recent = entry_secret(key), Recent(runtime, store, *copies, dates=dates)
         self.client = Client(runtime, self.ledger, secret, LedgerLinks(self.ledger), named, recent)
         self.client.register = register or Register(runtime, store, key, recent.used_before)
+        self.client.register.dates = dates
         self.client.register.note_entries(self.client.entries.operators)
         self.auditor = Auditor(runtime, self.ledger, self.client)
         self.client.is_trusted = lambda host: host in self.auditor.trusted

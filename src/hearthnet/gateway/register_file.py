@@ -11,6 +11,7 @@ from hearthnet.net.runtime import Runtime
 from hearthnet.net.sqlite_file import StoreError
 from hearthnet.net.sqlite_store import SqliteStore
 from hearthnet.net.store import Batch
+from hearthnet.node.copies import WRITING_SECONDS
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, make_folder, read_bytes, write_file, writing
 from hearthnet.node.folder import Folder
@@ -37,7 +38,7 @@ def is_unused(folder: Folder) -> bool:
 @contextmanager
 def open_register(folder: Folder, runtime: Runtime, used_before: bool) -> Iterator[tuple[Register, Outbox]]:
     with writing(path := _syncs_path(folder).with_name("register.sqlite")):
-        lacks_records = exists(path) and not exists(path.with_name(_WHOLE))
+        lacks_records = exists(path) and (not exists(path.with_name(_WHOLE)) or _is_copy(folder))
         syncs = int.from_bytes(_syncs(folder))
         try:
             store = SqliteStore(runtime, path, partial(_copy_syncs, _syncs_path(folder)))
@@ -53,7 +54,7 @@ def open_register(folder: Folder, runtime: Runtime, used_before: bool) -> Iterat
         outbox = Outbox(runtime, store, partial(_mark, path.with_name(_WHOLE)))
         # Guard: test_a_gateway_that_stopped_on_a_full_disk_knows_that_it_has_lost_turns
         if lacks_records or outbox.syncs < syncs:
-            log.warning("%s lacks the last run's latest records. Its disk was full, slow or faulty.", path)
+            log.warning("%s may lack records. It is a copy, or its disk was full, slow or faulty.", path)
             register.distrust()
         register.on_write = outbox.written
         outbox.written()
@@ -69,12 +70,21 @@ def _syncs(folder: Folder) -> bytes:
     return read_bytes(path)[: len(_NO_SYNCS)] if exists(path := _syncs_path(folder)) else b""
 
 
+def _is_copy(folder: Folder) -> bool:
+    """Whether the file of syncs came here after the date in it. Nothing tells an old copy from the latest."""
+    written = read_bytes(path)[len(_NO_SYNCS) :] if exists(path := _syncs_path(folder)) else b""
+    return bool(written) and path.stat().st_ctime > int.from_bytes(written) + WRITING_SECONDS
+
+
 def _copy_syncs(path: Path, batch: Batch, commit: Callable[[], object]) -> None:
     """After the commit and in place, so that no crash leaves the copy ahead of the store, or empty."""
     commit()
     if syncs := batch.get(SYNCS):
         with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
             file.write(syncs)
+            file.flush()
+            # By the volume's clock, which need not be this machine's.
+            file.write(int(os.fstat(file.fileno()).st_mtime).to_bytes(8))
 
 
 def _mark(path: Path, whole: bool) -> bool:

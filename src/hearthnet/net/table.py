@@ -23,8 +23,13 @@ class Table(Generic[V]):
         rows: Codec[tuple[int, V]],
         capacity: int,
         crowded_out: Callable[[int], object] = lambda until: None,
+        date: Callable[[], float] | None = None,
     ) -> None:
-        """Beyond `capacity` the oldest row makes room, and `crowded_out` is told when it was to expire."""
+        """Beyond `capacity` the oldest row makes room, and `crowded_out` is told when it was to expire.
+
+        Rows expire by `date`, or else by this machine's clock.
+        """
+        self._date = date or runtime.wall
         self._runtime = runtime
         self._store = store
         self._start, self._stop = name + b"/", name + b"0"
@@ -39,7 +44,7 @@ class Table(Generic[V]):
 
     def get(self, key: bytes) -> V | None:
         row = self._rows.get(key)
-        return row[1] if row and row[0] > self._runtime.wall() else None
+        return row[1] if row and row[0] > self._date() else None
 
     def rows(self) -> list[tuple[bytes, V, int]]:
         """Each as `put` was given it."""
@@ -55,6 +60,10 @@ class Table(Generic[V]):
             self.delete(oldest)
         self._plan_sweep()
 
+    def renew(self, key: bytes, until: int) -> None:
+        if (row := self._rows.get(key)) and row[0] < until:
+            self.put(key, row[1], until)
+
     def delete(self, key: bytes) -> None:
         if self._rows.pop(key, None):
             self._store.write({self._start + key: None})
@@ -65,22 +74,22 @@ class Table(Generic[V]):
             with suppress(PeerError):
                 stored[key.removeprefix(self._start)] = self._codec.decode(row)
         self._rows = OrderedDict(sorted((stored | self._rows).items(), key=lambda item: item[1][0]))
-        self._sweep()
+        self._plan_sweep(0.0)  # Not at once, since its owner may not know the date yet.
 
     def _restore(self) -> None:
         self._store.write({self._start + key: encode(row) for key, row in self._rows.items()})
         self._load()
 
     def _sweep(self) -> None:
-        now = self._runtime.wall()
+        now = self._date()
         for key in [key for key, (until, _) in self._rows.items() if until <= now]:
             self.delete(key)
         self._plan_sweep()
 
-    def _plan_sweep(self) -> None:
+    def _plan_sweep(self, seconds: float = SWEEP_SECONDS) -> None:
         if self._rows and not self._sweeping:
             self._sweeping = True
-            self._runtime.call_later(SWEEP_SECONDS, self._on_timer)
+            self._runtime.call_later(seconds, self._on_timer)
 
     def _on_timer(self) -> None:
         self._sweeping = False

@@ -237,8 +237,8 @@ class Entries:
                 self._judged = {}
 
     def read(self, node: Node) -> None:
-        """Only those near the front of the order are noted, or most prompts would cost a write."""
-        if self._recent and any(relay.operator == node.operator for relay in self._order):
+        """Any operator with a relay is noted, since the next start may name other entries."""
+        if self._recent and node.operator in self._relaying:
             self._recent.readers.note(node.operator)
 
     def leave_usable(self, host: Node) -> bool:
@@ -349,7 +349,8 @@ class Entries:
         if isinstance(change, Departed):
             return few or any(relay.id not in self._ledger.roster.nodes for relay in self._order)
         if isinstance(change, Listed) and change.node.role is Role.RELAY:
-            return few or self._rank(change.node) <= self._rank(self._order[-1])
+            new = change.node.operator not in self._relaying
+            return few or new or self._rank(change.node) <= self._rank(self._order[-1])
         return False
 
     def _rank(self, relay: Node) -> bytes:

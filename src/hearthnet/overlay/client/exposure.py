@@ -5,9 +5,11 @@ An entry sees the user's address, and a reader (a host or juror) sees the text. 
 - The operators of a gateway's entries read none of its prompts.
 - Entries change, so the `Register` has who has carried and who has read each conversation. Neither swaps
   sides. If every entry's operator has read it, it takes a detour through an old entry or a standby.
-- A first prompt that repeats another keeps to that one's sides too, but is never refused for them.
-- So does a prompt that has another's imported turns. If their answers are long, it is refused sooner than
-  be carried by a standby or a recent reader that has read them, or be read by one who lately carried them.
+- A prompt that may be new, but repeats another or has its imported turns, keeps to that one's sides too,
+  while it can.
+- A long text is another matter. Whatever prompt has it is refused sooner than be carried by a standby or a
+  recent reader that has read it, or be read by one who lately carried it. A long answer of which there is no
+  record counts as read by all of those.
 - If records were lost, a standby or a recent reader may have read a conversation with an unknown turn, and
   doesn't carry it. A standby may also have carried it, and reads it only if no one else can. An entry that
   has come since carries it only if no older one can.
@@ -24,7 +26,7 @@ from hearthnet.overlay.client.entries import Entries
 from hearthnet.overlay.client.register import (
     OPEN_SECONDS,
     RETRY_SECONDS,
-    TELLING_ANSWER,
+    TELLING_LENGTH,
     Register,
     Sides,
     Trail,
@@ -50,7 +52,7 @@ class Exposure:
         self._entries = entries
         self._conversations = list(conversations) or [Sides()]
         self._history: list[Sides] = []
-        """Of the turns that were not answered here, which other conversations may have too."""
+        """Of its long messages and imported turns, which other conversations may have too."""
         self._save = save
         self._suspects: Set[bytes] = frozenset()
         """The operators who may have carried a turn whose record is lost."""
@@ -177,18 +179,25 @@ class Filed(Exposure):
             register.expect_retry(trail, opened, OPEN_SECONDS)
             register.file_opening(trail, conversations[-1])
         conversations[0].incomplete |= register.may_have_lost(trail)
+        conversations[0].foreign |= any(map(register.is_foreign, trail.turns))
+        self._former_readers = set() if self._opened else register.former_readers(trail)
         super().__init__(entries, conversations, register.save)
         if self._incomplete:
             self._suspects = entries.spare_standbys()
         register.renew_root(trail, conversations)
         register.file(trail, conversations)
         imported = [turn for turn in trail.turns if turn.answer and not register.has_answered(turn)]
-        # Guard: test_no_reader_of_an_imported_chat_carries_it_after_an_edit
-        if imported:
-            self._history = register.history(imported)
-        self._telling = any(turn.telling for turn in imported)
+        # Guard: test_an_edit_of_an_imported_chat_takes_a_detour_round_an_entry_that_has_read_it
+        # Without it: examples = []
+        examples = register.history([turn.message + turn.answer for turn in imported])
+        texts = register.history(trail.texts, trail.beginnings)
+        self._history = examples + texts
+        self._telling = examples if any(turn.telling for turn in imported) else []
+        """The part of its history that it has a long text in common with."""
+        if trail.turns or trail.beginnings:
+            self._telling = self._telling + texts
         self._old_entries = register.entries_at_loss if self._incomplete else set()
-        self._avoids_readers = self._avoids_carriers = bool(imported or self._old_entries)
+        self._avoids_readers = self._avoids_carriers = bool(self._history or self._old_entries)
         """Whether it keeps to the sides of its history, as it does while it can."""
 
     @property
@@ -206,13 +215,22 @@ class Filed(Exposure):
             self._leave_twin()
         if self._avoids_readers and self._strand(self._entries.usable()):
             # Guard: test_an_edit_of_an_imported_chat_takes_a_detour_round_an_entry_that_has_read_it
-            self._avoids_readers = self._telling and self._entries.has_detour(self.carriers, self.may_enter)
+            self._avoids_readers = bool(self._telling) and self._entries.has_detour(
+                self.carriers, self.may_enter
+            )
         return super().entries()
 
     def may_enter(self, relay: Node) -> bool:
-        if any(relay.operator in each.readers for each in self._history) and (
-            self._avoids_readers or (self._telling and self._entries.may_have_read(relay))
+        shared = self._history if self._avoids_readers else self._telling
+        if any(relay.operator in each.readers for each in shared) and (
+            self._avoids_readers or self._entries.may_have_read(relay)
         ):
+            return False
+        # Guard: test_a_long_answer_of_which_there_is_no_record_goes_through_no_standby
+        if self._in_doubt and self._entries.may_have_read(relay) and relay.operator not in self.carriers:
+            return False
+        # Guard: test_no_number_of_greetings_hides_an_older_chats_reader
+        if relay.operator in self._former_readers:
             return False
         # Guard: test_after_a_loss_old_conversations_keep_to_the_entries_of_that_time
         if self._avoids_readers and self._came_since_loss(relay.operator):
@@ -220,8 +238,9 @@ class Filed(Exposure):
         return super().may_enter(relay)
 
     def may_read(self, node: Node) -> bool:
-        if any(node.operator in each.carriers for each in self._history) and (
-            self._avoids_carriers or (self._telling and self._entries.has_lately_carried(node.operator))
+        shared = self._history if self._avoids_carriers else self._telling
+        if any(node.operator in each.carriers for each in shared) and (
+            self._avoids_carriers or self._entries.has_lately_carried(node.operator)
         ):
             return False
         return super().may_read(node)
@@ -239,12 +258,9 @@ class Filed(Exposure):
 
     def answered(self, answer: bytes, length: int = 0) -> None:
         """`answer` is the hash that the next prompt will have in this one's `Turn`."""
-        # Guard: test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn
-        if self._opened and not self._entries.on_standbys:
-            self._register.supersede(self._trail, answer)
         self._register.file(self._trail, self._conversations, answer)
         # Guard: test_a_client_that_leaves_part_of_its_prompt_out_of_the_history_hides_no_reader
-        if length >= TELLING_ANSWER:
+        if length >= TELLING_LENGTH:
             self._register.file_answer(answer, self._conversations)
         self._register.expect_no_retry(self._trail)
 
@@ -257,6 +273,15 @@ class Filed(Exposure):
     @property
     def _has_twin(self) -> bool:
         return bool(self._opened) and len(self._conversations) > 1
+
+    @property
+    def _in_doubt(self) -> bool:
+        """Whether it may have unrecorded readers. A detour through one is better than a known reader."""
+        if not any(each.foreign for each in self._conversations):
+            return False
+        entries, known = self._entries, _union([each.readers for each in self._telling])
+        old = [each.operator in known and not entries.may_have_read(each) for each, _ in entries.usable()]
+        return not any(old)
 
     def _came_since_loss(self, operator: bytes) -> bool:
         """Whether its hosts were free to read the turns whose records are lost."""

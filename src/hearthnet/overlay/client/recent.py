@@ -1,10 +1,11 @@
 """Who has lately carried, read or dropped a gateway's prompts. A restart doesn't forget them."""
 
-from collections.abc import Set
+from collections.abc import Sequence, Set
 
 from hearthnet.net.runtime import PeerError, Runtime
 from hearthnet.net.store import Store
 from hearthnet.net.wire import Codec, Id, encode
+from hearthnet.overlay.client.dates import Dates
 
 # A relay that has carried a prompt knows when its user asks, and a reader knows what about. So neither's
 # operator changes sides for this long after.
@@ -27,28 +28,33 @@ def _load(store: Store, key: bytes) -> dict[bytes, int]:
 
 
 class _Side:
-    def __init__(self, runtime: Runtime, store: Store, key: bytes) -> None:
-        self._wall = runtime.wall
-        self._store = store
+    def __init__(self, dates: Dates, stores: Sequence[Store], key: bytes) -> None:
+        self._dates = dates
+        self._stores = stores
         self._key = key
-        self._until = _load(store, key)
+        bars = (bar for store in stores for bar in _load(store, key).items())
+        self._until = dict(sorted(bars))
 
     def operators(self) -> set[bytes]:
-        return {operator for operator, until in self._until.items() if until > self._wall()}
+        now = self._dates.earliest()
+        return {operator for operator, until in self._until.items() if until > now}
 
     def note(self, operator: bytes) -> None:
-        if self._until.get(operator, 0) < self._wall() + RECENT_SECONDS:
+        if self._until.get(operator, 0) < self._dates.latest() + RECENT_SECONDS:
             self._until = {each: self._until[each] for each in sorted(self.operators())}
-            self._until[operator] = round(self._wall() + SLACK * RECENT_SECONDS)
-            self._store.write({self._key: encode(tuple(self._until.items()))})
+            self._until[operator] = round(self._dates.latest() + SLACK * RECENT_SECONDS)
+            for store in self._stores:
+                store.write({self._key: encode(tuple(self._until.items()))})
 
 
 class Recent:
-    def __init__(self, runtime: Runtime, store: Store) -> None:
+    def __init__(self, runtime: Runtime, store: Store, *copies: Store, dates: Dates | None = None) -> None:
+        """Both sides are in `copies` too, since a node's `store` may be deleted."""
         self.used_before = store.get(_CARRIERS) is not None
         """Whether the gateway had sent a prompt before this start."""
-        self.carriers = _Side(runtime, store, _CARRIERS)
-        self.readers = _Side(runtime, store, b"gateway/readers")
+        dates = dates or Dates(runtime.wall, runtime.wall)
+        self.carriers = _Side(dates, (store, *copies), _CARRIERS)
+        self.readers = _Side(dates, (store, *copies), b"gateway/readers")
         self._wall = runtime.wall
         self._store = store
 

@@ -5,8 +5,11 @@ hide a reader. A later prompt belongs to the conversation of the longest filed p
 Failing that, a single message finds it, since clients rewrite what came before. Answers tell apart
 conversations that have such a prompt or message in common, and a long one is the last resort.
 
-Turns that were not answered here are an imported chat, or an application's examples. All prompts that have
-them share one more record, their `history`.
+That is a guess, as an edit can look like a new prompt. So texts have records too: all prompts that have one
+long message, or one turn that was not answered here, share a `history`, whichever conversations they are.
+
+Nothing is dropped early without a trace. A hash keeps the `former_readers` of the conversations that it no
+longer names, and any other loss opens a gap, in which every unknown turn is in doubt.
 
 The store gets no text, but only short hashes under the gateway's secret. See journal/who-has-read.md.
 """
@@ -14,7 +17,7 @@ The store gets no text, but only short hashes under the gateway's secret. See jo
 import hmac
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import count
+from itertools import chain, count
 from math import ceil
 from typing import NamedTuple
 
@@ -24,6 +27,7 @@ from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
 from hearthnet.net.table import Table
 from hearthnet.net.wire import Codec, encode
+from hearthnet.overlay.client.dates import Dates
 
 KEPT_SECONDS = 7 * 86_400
 # Dates are rounded up to this, so that the disk says little of when its owner asked.
@@ -32,14 +36,14 @@ GRID_SECONDS = 3600
 RETRY_SECONDS = 60
 # The same, from its arrival, for a prompt whose ending the gateway never saw.
 OPEN_SECONDS = 600
-# A turn has up to five hashes, and a conversation one more.
+# A turn has about six hashes, and a conversation one more.
 MAX_HASHES = 327_680
 # With the most hashes, one lookup in 13,000 finds a stranger's conversation, and so bars too many.
 HASH_BYTES = 4
 # A hash that many conversations have, such as that of "Go on", names only the latest.
 MAX_SHARERS = 16
-# An answer of fewer characters, such as a label, may well be an example in a new prompt.
-TELLING_ANSWER = 64
+# A message of fewer characters, such as a label or a greeting, may well be in a new prompt too.
+TELLING_LENGTH = 64
 
 _HASHES: Codec[tuple[int, tuple[bytes, ...]]] = Codec(tuple[int, tuple[bytes, ...]])
 _GAP = b"register/gap"
@@ -65,6 +69,12 @@ class Trail(NamedTuple):
     opening: bytes = b""
     """What it has in common with its repeats."""
     turns: tuple[Turn, ...] = ()
+    leading: tuple[bytes, ...] = ()
+    """Its messages since the last answer, but for the last of them. A client may keep only one of these."""
+    texts: tuple[bytes, ...] = ()
+    """Its long messages from the user or a tool, or most of a raw text."""
+    beginnings: tuple[bytes, ...] = ()
+    """Of a long raw text. Those that it goes on from have their `texts` among these."""
 
 
 @dataclass(eq=False, slots=True)
@@ -78,6 +88,8 @@ class Sides:
     """Whether it has turns whose record may have been lost."""
     draws: int = 0
     """How often its jurors have been drawn. They share its odds of a forgery."""
+    foreign: bool = False
+    """Whether it has a long answer of which there was no record, so that anyone may have read that."""
 
 
 _SIDES: Codec[tuple[int, Sides]] = Codec(tuple[int, Sides])
@@ -87,12 +99,17 @@ class Register:
     def __init__(self, runtime: Runtime, store: Store, key: SigningKey, used_before: bool) -> None:
         """If the gateway was `used_before`, an empty store is one that was lost."""
         self.on_write: Callable[[], object] = lambda: None
+        self.dates = Dates(runtime.wall, runtime.wall)
         self._wall = runtime.wall
-        self._store = store
+        self.store = store
         self._secret = key.derive(b"register")
         self._serials = count()
-        self._hashes = Table(runtime, store, b"register/hash", _HASHES, MAX_HASHES, self._note_gap)
-        self._sides = Table(runtime, store, b"register/sides", _SIDES, MAX_HASHES // 4, self._note_gap)
+        self._hashes = Table(
+            runtime, store, b"register/hash", _HASHES, MAX_HASHES, self._note_gap, self._date
+        )
+        self._sides = Table(
+            runtime, store, b"register/sides", _SIDES, MAX_HASHES // 2, self._note_gap, self._date
+        )
         self._unanswered = Table(runtime, store, b"register/open", _HASHES, MAX_HASHES // 4)
         gap = store.get(_GAP)
         self._gap_ends = int.from_bytes(gap) if gap else self._expiry if used_before else 0
@@ -115,11 +132,13 @@ class Register:
         if not (exact or rarest):
             by_answer = (self._find(self._hashes, turn.answer) for turn in reversed(turns) if turn.answer)
             rarest = min(filter(None, by_answer), key=len, default=[])
-        if not (found := exact if set(exact) & set(rarest) else exact + rarest):
+        by_leading = (self._find(self._hashes, b"leading", turn.message) for turn in turns if turn.answer)
+        moved: list[Sides] = min(filter(None, by_leading), key=len, default=[])
+        if not (found := (exact if set(exact) & set(rarest) else exact + rarest) + moved):
             return []
         # Guard: test_an_older_chat_keeps_its_readers_after_another_has_opened_alike
         # Without it: return found
-        return list(dict.fromkeys((*found, *self._superseded(trail))))
+        return list(dict.fromkeys((*found, *self._crowded_out(trail))))
 
     def repeated(self, trail: Trail) -> list[Sides]:
         """The conversation that began with the same prompt, if there is one."""
@@ -129,15 +148,36 @@ class Register:
         """The same, if that prompt is still open, or has just failed."""
         return self._find(self._unanswered, trail.whole)
 
-    def history(self, turns: Sequence[Turn]) -> list[Sides]:
-        """The records of all prompts that had any of these turns. This one is filed with them."""
-        found = (each for turn in turns for each in self._find(self._hashes, *_in_history(turn)))
-        records = list(dict.fromkeys(found)) or [self.new()]
+    def history(self, texts: Sequence[bytes], beginnings: Sequence[bytes] = ()) -> list[Sides]:
+        """The records of all prompts that had any of these hashes. This one is filed under its `texts`."""
+        found = {text: self._find(self._hashes, b"history", text) for text in (*beginnings, *texts)}
+        records = list(dict.fromkeys(chain.from_iterable(found.values())))
+        if texts and not records:
+            self.save(sides := self.new())
+            records = [sides]
         for sides in records:
-            self.save(sides)
-        for turn in (turns[0], turns[-1]):
-            self._add(self._key(*_in_history(turn)), records)
+            self._sides.renew(sides.id, self._expiry)
+        for text, known in found.items():
+            if known:
+                self._hashes.renew(self._key(b"history", text), self._expiry)
+            elif text in texts:
+                self._add(self._key(b"history", text), records[:1])
         return records
+
+    def former_readers(self, trail: Trail) -> set[bytes]:
+        """Those of the conversations that its earlier turns would have found, but for newer ones."""
+        earlier = [turn for turn in trail.turns if turn.answer or turn is not trail.turns[-1]]
+        asked = [(turn.prompt, turn.answer) for turn in earlier]
+        if earlier and not self._find(self._hashes, earlier[-1].prompt):
+            asked.append((earlier[-1].message, earlier[-1].answer))
+        keys = (key if self._hashes.get(key := self._key(*each)) else self._key(each[0]) for each in asked)
+        return {reader for sides in filter(None, map(self._sides.get, keys)) for reader in sides.readers}
+
+    def is_foreign(self, turn: Turn) -> bool:
+        """Whether it has a long answer, and nothing says that it passed through here."""
+        return turn.telling and not any(
+            self._find(self._hashes, each) for each in (turn.message, turn.answer)
+        )
 
     def has_answered(self, turn: Turn) -> bool:
         return bool(turn.answer and self._find(self._hashes, turn.message, turn.answer))
@@ -145,11 +185,11 @@ class Register:
     def may_have_lost(self, trail: Trail) -> bool:
         """Whether records are missing, and could be of this prompt's turns."""
         answered = (turn for turn in trail.turns if turn.answer)
-        return self._wall() < self._gap_ends and not all(map(self.has_answered, answered))
+        return self._date() < self._gap_ends and not all(map(self.has_answered, answered))
 
     def note_entries(self, operators: set[bytes]) -> None:
         """Those of the first start after a loss stand in for the carriers of all that was lost."""
-        if self._wall() < self._gap_ends and not self._sides.get(_LOST):
+        if self._date() < self._gap_ends and not self._sides.get(_LOST):
             self._sides.put(_LOST, Sides(_LOST, carriers=operators), self._gap_ends)
 
     @property
@@ -173,11 +213,8 @@ class Register:
         for turn in trail.turns[-1:]:
             self._add(self._key(turn.prompt, answer), conversations)
             self._add(self._key(turn.message, answer), conversations)
-
-    def supersede(self, trail: Trail, answer: bytes) -> None:
-        """Forget which conversations began with this prompt and answer. Their later turns still find them."""
-        for turn in trail.turns[-1:]:
-            self._hashes.delete(self._key(turn.prompt, answer))
+        for message in () if answer else trail.leading:
+            self._add(self._key(b"leading", message), conversations)
 
     def file_answer(self, answer: bytes, conversations: Sequence[Sides]) -> None:
         self._add(self._key(answer), conversations)
@@ -199,7 +236,10 @@ class Register:
 
     @property
     def _expiry(self) -> int:
-        return ceil((self._wall() + KEPT_SECONDS) / GRID_SECONDS) * GRID_SECONDS
+        return ceil((self.dates.latest() + KEPT_SECONDS) / GRID_SECONDS) * GRID_SECONDS
+
+    def _date(self) -> float:
+        return self.dates.earliest()
 
     def _key(self, *parts: bytes) -> bytes:
         return hmac.new(self._secret, b"".join(parts), "sha256").digest()[:HASH_BYTES]
@@ -210,7 +250,7 @@ class Register:
     def _find_turn(self, asked: bytes, answer: bytes) -> list[Sides]:
         return self._find(self._hashes, asked, answer) or self._find(self._hashes, asked)
 
-    def _superseded(self, trail: Trail) -> Iterator[Sides]:
+    def _crowded_out(self, trail: Trail) -> Iterator[Sides]:
         """The conversations that have more of this prompt than its opening, which names only the latest.
 
         A last message may be anyone's, so it counts only for those that sent the prompt before it too.
@@ -226,7 +266,16 @@ class Register:
     def _add(self, key: bytes, conversations: Iterable[Sides]) -> None:
         ours = [sides.id for sides in conversations]
         sharers = tuple(dict.fromkeys((*ours, *(self._hashes.get(key) or ()))))
-        self._hashes.put(key, sharers[: max(MAX_SHARERS, len(ours))], self._expiry)
+        room = max(MAX_SHARERS, len(ours))
+        self._hashes.put(key, sharers[:room], self._expiry)
+        self._keep_readers(key, sharers[room:])
+
+    def _keep_readers(self, key: bytes, dropped: Sequence[bytes]) -> None:
+        """In one record for each hash, which has that as its id, and lasts as long."""
+        if dropped:
+            records = filter(None, map(self._sides.get, (key, *dropped)))
+            self.save(Sides(key, {reader for sides in records for reader in sides.readers}))
+        self._sides.renew(key, self._expiry)
 
     def _note_gap(self, until: int) -> None:
         if until > self._gap_ends:
@@ -234,8 +283,4 @@ class Register:
             self._save_gap()
 
     def _save_gap(self) -> None:
-        self._store.write({_GAP: self._gap_ends.to_bytes(8)})
-
-
-def _in_history(turn: Turn) -> tuple[bytes, ...]:
-    return b"history", turn.message, turn.answer
+        self.store.write({_GAP: self._gap_ends.to_bytes(8)})

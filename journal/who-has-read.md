@@ -9,13 +9,13 @@ another of `n` choices or a restart lost them. Hourly bars covered for that, but
 ## The rule
 
 A gateway files a conversation under each prompt as it arrives, and keeps it on disk for a week after its last turn. `overlay/client/register.py` finds a prompt's conversation,
-and `exposure.py` alone decides who may carry and read it.
+and `exposure.py` alone decides who may carry and read it. Finding it is a guess, so [long texts have records of their own](bugs/a-missed-record-passed-for-a-new-prompt.md).
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
 | What finds a conversation | The longest filed prompt that the new one begins with, and its rarest filed message. Failing both, an answer of 64 characters or more | Prompts alone miss clients that rewrite the system prompt, drop old turns, or add sources for one turn. Short answers would tie a prompt's examples to strangers |
 | What is hashed | The messages | The routing digest has the model and the tools, so changing either lost the readers |
-| A repeated first prompt | It keeps to its twin's sides while a path is left, and otherwise begins anew. Choices, and retries within a minute of a failure, never do | Always sharing refuses "Hi" for a week once its reader is the entry. Never sharing lets the first writer carry a regenerated chat |
+| A repeated first prompt, if it is short | It keeps to its twin's sides while a path is left, and otherwise begins anew. Choices, and retries within a minute of a failure, never do | Always sharing refuses "Hi" for a week once its reader is the entry. Never sharing lets the first writer carry a regenerated chat |
 | Where | `conversations/`, beside the keys | `state/` is documented as safe to delete |
 | When | Shares wait for the sync, for 0.3 s at most. Then the file `whole` is deleted, which a full disk allows, and they leave | Not waiting loses records unnoticed. Always waiting refuses every query on a full disk. A mark of a clean stop would put every killed gateway in doubt |
 | If no entry may carry it | A detour through one of its old entries, or a standby, if held answers can do without that operator | Any further relay would let a reader push users onto more relays. Without the limit, old conversations would use up the readers of new ones |
@@ -41,13 +41,13 @@ Those runs failed 0 and 90, 24 and 0, and 0 and 26 queries, for causes that we d
 - A detour's operator reads nothing for an hour.
 - A folder that is read-only while the gateway runs has every query refused.
 - For a week after records were lost, a prompt with unknown answers is treated as in 0.5.0, and keeps off standbys' hosts too. That follows an upgrade, a stop on a full
-  or slow disk, and over about 55,000 turns in a week.
+  or slow disk, and over about 45,000 turns in a week.
 
 ## What is left
 
 - After such a loss, a reader who has since become one of the gateway's own entries can carry an older conversation, once no entry of that time is in use. Nothing tells that from a new prompt with examples, so the only
   cure is to refuse those for a week.
-- An old copy of the folder passes for a whole one. So may a disk that loses power while it is too slow to keep the deletion of `whole`.
+- A machine's snapshot passes for a whole folder, which matters for chats whose answers are all short. So may a disk that loses power while it is too slow to keep the deletion of `whole`.
 - An edit of an imported chat looks like a new prompt with examples, so it is [only partly kept from its readers](bugs/edited_turn_of_an_imported_chat_goes_through_its_reader.md).
-- Pasted text, an edited first message and a first message under another system prompt are new conversations. A raw text that begins as another did counts as its repeat.
-- Only a prompt's first and last 128 messages are looked up, and a message that many conversations share finds the latest 16.
+- Text that is pasted into a longer message, and an edited first message, are new conversations. So is a new question about a document in the system prompt.
+- Only a prompt's first and last 128 messages are looked up, and a message that many conversations share finds the latest 16, and only the readers of the others.

@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
 - [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
@@ -33,7 +34,7 @@ for another bug.
 - [Colluders could make themselves a text's slots](members-could-choose-slots.md)
 - [A trusted juror's doors see each of its user's calls](a-trusted-jurors-doors-see-each-call.md)
 - [One asker can spend a listed text's ration](one-asker-spends-a-texts-ration.md)
-- [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
+- [A missed record passed for a new prompt](a-missed-record-passed-for-a-new-prompt.md)
 - [On deep nights, colluders withheld held answers, and can still bring suspensions](deep-nights-favour-colluders.md)
 - [Colluding doors can hide a host's death, or have it suspended](colluding-doors-hide-or-silence-a-host.md)
 - [A recovery that had lapsed forked a running ledger](lapsed_recovery_forks_a_running_ledger.md)

@@ -1,6 +1,6 @@
 # A new chat was refused for an old greeting
 
-Status: partly fixed
+Status: open
 
 An independent tester, a model, found `new_chat_is_refused_for_an_old_greeting` in [the new register](../who-has-read.md), before its release.
 
@@ -11,10 +11,9 @@ An independent tester, a model, found `new_chat_is_refused_for_an_old_greeting` 
 **Tried, and undone.** A first turn's answer replaced what was filed under that prompt and answer. The script then served 18 of 18, but [older chats lost their readers](new_greeting_erases_an_old_chats_readers.md).
 A leak is worse than a refusal.
 
-**Fix.** The same, with two changes. An older chat is also found by the whole prompt, by its last message, or by its last long answer. And nothing is replaced while standbys stand in for the entries, since that passes.
-The script serves 18 of 18, and `new_greeting_erases_an_old_chats_readers` still holds, as do both controls.
+**Tried again, and undone.** An older chat was also found by the whole prompt, by its last message, or by its last long answer. And nothing was replaced while standbys stood in for the entries.
+The script served 18 of 18. But after a lasting change of entries, an edit of an older chat's second question went through its reader. Only the added lookups remain.
 
-**What is left.** A new chat's second question, and an edit of an older chat's, can be the very same prompt. So one can't be served while the other is kept from its readers.
-During an outage both are refused. After a lasting change of entries both are served, like an edited first message. The new entry has then read only the opening, and the question before its edit.
+**Why it stays.** A new chat's second question, and an edit of an older chat's, can be the very same prompt. So one can't be served while the other is kept from its readers.
 
-**Tests.** `test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn` and `test_an_older_chat_keeps_its_readers_after_another_has_opened_alike`. Each has one such case that is expected to fail.
+**Tests.** `test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn` is expected to fail. `test_an_older_chat_keeps_its_readers_after_another_has_opened_alike` guards against the leak.

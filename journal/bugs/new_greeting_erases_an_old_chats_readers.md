@@ -6,7 +6,7 @@ Found by an independent tester, a model, with the script `new_greeting_erases_an
 
 **How it showed.** With the entries cut off, a new chat opened as older ones had. Of 24 second questions that were then sent again, 5 went through a standby whose host had read them.
 
-**Cause and fix.** The new chat's answer deleted the record under that first exchange. That change was undone. Its successor deletes nothing during an outage, and looks up the whole prompt too.
+**Cause and fix.** The new chat's answer deleted the record under that first exchange. That change was undone.
 
 **Test.** `test_no_reader_of_a_second_question_carries_it_when_it_is_sent_again`, which fails with the change. The script holds. The tester's form of the test compared recorded carriers,
-which include the new chat's even if nothing is sent. It now requires a refusal, since the only relay left is a reader's.
+which include the new chat's even if nothing is sent. It now compares the entries of the paths that are opened. It also requires a refusal, since the only relay left is a reader's.

@@ -103,6 +103,14 @@ def test_a_copy_of_the_register_may_be_an_old_one(folder, monkeypatch):
 
 
 @pytest.mark.real
+def test_a_register_whose_format_is_damaged_is_known_to_be_lost(folder):
+    data = bytearray((path := folder / "conversations" / "register.sqlite").read_bytes())
+    data[62] ^= 16
+    path.write_bytes(data)
+    assert run_gateway(folder, doubts_unknown_turns)
+
+
+@pytest.mark.real
 def test_a_damaged_register_is_known_to_be_lost_and_is_not_kept(folder):
     (folder / "conversations" / "register.sqlite").write_bytes(b"junk" * 2000)
     assert run_gateway(folder, doubts_unknown_turns) and run_gateway(folder, doubts_unknown_turns)

@@ -22,7 +22,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [The formats of 0.6](formats-of-0-6.md) | What the fixes after 0.5.0 change on the wire and on disk |
 | [Figures of earlier commits](earlier-figures.md) | Releases 0.1.0 to 0.4.0, and their runs on many machines |
 | [Timing 0.5.0](timing-0-5-0.md) | Tool calls and the other kinds of traffic beside 0.4.0: every run, and the targets missed |
-| [What the fixes after 0.5.0 cost](cost-of-the-fixes.md) | The main job on an aged network, beside 0.5.0 |
+| [What the fixes after 0.5.0 cost](cost-of-the-fixes.md) | The main job and a heavy gateway, beside 0.5.0 |
 | **Paths and routing** | |
 | [Sealing](sealing-each-share.md) | Code a request first, and seal each share on its own |
 | [Paths](paths.md) | Two of three shares, slow entries passed over, and frames on each path in turn |

@@ -107,6 +107,9 @@ for another bug.
 
 ## Fixed
 
+- [A host whose store was damaged while it ran stayed a witness](store_damaged_while_running_is_a_witness.md)
+- [A founding that was interrupted at its first block stayed halted](founding_halts_for_good_at_block_one.md)
+- [Restarted hosts confirmed a lapsed recovery](restarted_hosts_confirm_a_lapsed_recovery.md)
 - [A simulated storm left its follower with only dead entries](a-storm-stranded-its-follower.md)
 - [A question waits behind another program's batch](question_waits_behind_a_batch_at_the_intake.md)
 - [An overload completed 73 calls, where 74.07 are required](an-overload-completes-73-calls.md)

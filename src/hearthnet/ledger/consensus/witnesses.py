@@ -198,7 +198,8 @@ class Witnesses:
             return False
         self._seen[host], last = testimony.time, self._awaited == {host}
         self._awaited.discard(host)
-        self._heard |= self._bit(host)
+        if testimony.time != NO_BLOCK:  # The first block may show it that it has forgotten nothing.
+            self._heard |= self._bit(host)
         return last
 
     def on_branch(self, link: Link, block: Branch) -> None:

@@ -7,7 +7,7 @@ FORMAT = 1
 
 OWNER = b"ledger/owner"
 # A follower deletes it at its first lease. Until then the store may stand in the place of a fuller one.
-BLANK = b"ledger/blank"
+BLANK, UNDATED = b"ledger/blank", u64(0)
 CHECKPOINT = b"ledger/followed"
 MARK = b"ledger/floor"
 # Each of these is also copied to a file beside the node's keys.
@@ -79,7 +79,7 @@ def claim(store: Store, network: bytes) -> None:
     owner = bytes([FORMAT]) + network
     found = store.get(OWNER)
     if found is None:
-        store.write({OWNER: owner, BLANK: b"1"})
+        store.write({OWNER: owner, BLANK: UNDATED})
     elif found != owner:
         cause = "another network" if found[:1] == owner[:1] else "another version of Hearthnet"
         raise ForeignStateError(

@@ -9,6 +9,7 @@ request and no check, and a forger is asked last. A follower that nobody uses ma
 from collections import deque
 from collections.abc import Mapping, Sequence
 from functools import partial
+from itertools import pairwise
 
 from cachetools import LRUCache, TTLCache
 
@@ -230,7 +231,9 @@ class Follower(Tracker):
 
     def _start_over(self) -> None:
         disk.claim(self._store, self.roster.network)
+        self.witness.look_at_store()
         checkpoints.save(self._store, self.head, self.roster)
+        self._save_at = 0.0
         self._seated_after = self.height  # It can no longer tell its own hand-overs from others.
         self._history.reload()
         self._lineage.review()
@@ -386,6 +389,12 @@ class Follower(Tracker):
     def _move_to(self, heads: list[Head], reseats: bool) -> None:
         before, self.head = self.head, heads[-1]
         self._recent.extend(heads)
+        if heads[0].height == 1:
+            self.witness.on_first_block(heads[0])
+        # A restart must not forget that a halt has ended, or the host would confirm a lapsed recovery.
+        halt = 1000 * self.roster.parameters.lease_seconds / 2
+        if any(head.date - last.date > halt for last, head in pairwise([before, *heads])):
+            self._save_at = 0.0
         if not before.past:
             self._lineage.review()
         for head in heads:
@@ -419,7 +428,7 @@ class Follower(Tracker):
             self._saved_addresses, self._has_served = self.addresses(), True
             self._save_at = self._runtime.now() + SAVE_EPOCHS * self.roster.parameters.epoch_seconds
             checkpoints.save(self._store, self.head, self.roster)
-            self.witness.on_lease()
+            self.witness.on_caught_up()
             self._history.prune(self._receipts.verdict_counts)
 
     def _seek_anchor(self) -> None:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.crypto.signing import SigningKey, verify
 from hearthnet.ledger.follow import disk
-from hearthnet.ledger.follow.blocks import Head
+from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS, Head
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
     Attend,
@@ -67,8 +67,7 @@ class Witness:
         """A host's, for when it has no link but its scouts'."""
         self.invitation = b""
         """A host's, if it has one."""
-        self.is_blank = store.get(disk.BLANK) is not None
-        """Whether it has held no lease since its store was empty. It may have seen more than it knows."""
+        self.look_at_store()
         self.waited_for: set[Link] = set()
         """The relays that say, since the last block, that they wait for more hosts."""
         self.seekers: set[Link] = set()
@@ -81,6 +80,22 @@ class Witness:
         """The scouts' links on which a host has named itself."""
         self._questions: dict[Link, Bucket] = {}
         self._faults: dict[Link, Bucket] = {}
+
+    @property
+    def is_blank(self) -> bool:
+        """Whether it has held no lease since its store was empty. It may have seen more than it knows."""
+        return self._blank_since is not None
+
+    def look_at_store(self) -> None:
+        if (since := self._store.get(disk.BLANK)) == disk.UNDATED:
+            self._store.write({disk.BLANK: (since := u64(max(1, int(1000 * self._runtime.wall()))))})
+        self._blank_since = None if since is None else int.from_bytes(since)
+
+    def on_first_block(self, head: Head) -> None:
+        """A store that is as old as the ledger has forgotten none of it."""
+        since, slack = self._blank_since or 0, CLOCK_TOLERANCE_MS
+        if self._founded - slack <= since <= head.date + slack:
+            self.on_caught_up()
 
     def link_up(self, link: Link, key: SigningKey | None) -> None:
         self._keys[link] = key
@@ -97,8 +112,8 @@ class Witness:
         self.waited_for.clear()
         self._stalled.clear()
 
-    def on_lease(self) -> None:
-        self.is_blank = False
+    def on_caught_up(self) -> None:
+        self._blank_since = None
         if self._store.get(disk.BLANK):
             self._store.write({disk.BLANK: None})
 

@@ -49,5 +49,6 @@ Those runs failed 0 and 90, 24 and 0, and 0 and 26 queries, for causes that we d
   cure is to refuse those for a week.
 - A machine's snapshot passes for a whole folder, which matters for chats whose answers are all short. So may a disk that loses power while it is too slow to keep the deletion of `whole`.
 - An edit of an imported chat looks like a new prompt with examples, so it is [only partly kept from its readers](bugs/edited_turn_of_an_imported_chat_goes_through_its_reader.md).
+- A raw prompt is filed under its first nine tenths, so an edit there is new. Filing its pieces is left to try. `tests/overlay/test_open_edits.py` shows this, and the snapshot.
 - Text that is pasted into a longer message, and an edited first message, are new conversations. So is a new question about a document in the system prompt.
 - Only a prompt's first and last 128 messages are looked up, and a message that many conversations share finds the latest 16, and only the readers of the others.

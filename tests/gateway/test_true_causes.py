@@ -26,9 +26,8 @@ def service_of(network, monkeypatch, tmp_path):
 
 def pause_a_reader(network):
     barred = network.gateway.client.entries.barred
-    host = next(
-        host for name, host in network.hosts.items() if network.applications[name].operator not in barred
-    )
+    nodes = map(network.gateway.ledger.roster.nodes.get, network.hosts)
+    host = next(network.hosts[node.id] for node in nodes if node.sealing_key and node.operator not in barred)
     host.drain()
     host.presence.leave()
     network.world.run(20)
@@ -90,3 +89,32 @@ def test_the_only_host_is_not_called_absent_when_it_refuses_a_request():
     host = only_writer(network := town())
     host.generate = lambda call, order: host._decline(call, Declined(Reason.REFUSED, param="response_format"))
     assert "refuses this request" in failed(network, network.ask(request())).message
+
+
+def codes_of(network, readings):
+    network.finish(*readings)
+    return {each.endings[0].code for each in readings}
+
+
+@pytest.mark.parametrize("how", ["crash", "pause"])
+@pytest.mark.parametrize("seed", [2, 4, 6])
+def test_a_club_s_lost_hosts_are_not_called_lost_relays_because_one_entry_is_down(seed, how):
+    network, readings = club(6, 4, seed), []
+    for host in network.hosts:
+        network.machines[host].crash()
+    getattr(network.machines[network.gateway.client.entries.kept[0]], how)()
+    for number in range(12):
+        readings.append(network.ask(request(seed=number)))
+        network.world.run(0.5)
+    assert codes_of(network, readings) <= {"no_verified_host", "no_jury"}
+
+
+@pytest.mark.parametrize("survivor", range(4))
+def test_tool_calls_whose_jurors_have_died_blame_neither_their_live_host_nor_the_relays(survivor):
+    network = club(5, 4)
+    barred = network.gateway.client.entries.barred
+    readers = [host for host in network.hosts if network.applications[host].operator not in barred]
+    for host in readers[:survivor] + readers[survivor + 1 :]:
+        network.machines[host].crash()
+    readings = [network.ask(tool_request(seed=seed, max_tokens=30)) for seed in range(40)]
+    assert codes_of(network, readings) == {"no_jury"}

@@ -60,11 +60,9 @@ class Services:
         if model not in models and failure.code != refusals.DISPROVED.code:
             return refusals.unknown_model(model, list(models))
         # Those who are left in an outage are soon full, whatever their users send.
-        if needs_jurors and failure.cause in (refusals.HOSTS_FULL.cause, refusals.JURORS_FULL.cause):
-            roster = self.ledger.roster
-            pool, unheard = roster.pools.get(model, ()), map(roster.nodes.get, client.health.unheard())
-            if 3 * sum(node.number in pool for node in unheard if node) > len(pool):
-                return self.unready(model) or refusals.JURORS_AWAY
+        full = failure.cause in (refusals.HOSTS_FULL.cause, refusals.JURORS_FULL.cause)
+        if needs_jurors and full and self._jurors_are_away(model):
+            return self.unready(model) or refusals.JURORS_AWAY
         # Requests that go unanswered fill a gateway as its user's load does, and run through its hosts.
         ours = refusals.GATEWAY_FULL.cause, refusals.UPLINK_FULL.cause, refusals.PROCESSOR_FULL.cause
         if failure.cause in ours and client.budget.earned_at < arrived:
@@ -74,6 +72,23 @@ class Services:
                 return refusals.NO_PATH
             if client.checkup.unanswered:
                 failure = refusals.NO_HOST
+        failure = self._hosts_or_relays(failure, model, arrived)
+        # A host has replied meanwhile, so it is as jurors that the others are missed.
+        replied = failure is refusals.NO_HOST and client.budget.earned_at > arrived
+        if needs_jurors and replied and self.router.hosts.pool(model) and self._jurors_are_away(model):
+            return refusals.NO_JURY
+        return failure
+
+    def _jurors_are_away(self, model: str) -> bool:
+        roster = self.ledger.roster
+        pool, unheard = roster.pools.get(model, ()), map(roster.nodes.get, self.client.health.unheard())
+        return 3 * sum(node.number in pool for node in unheard if node) > len(pool)
+
+    def _hosts_or_relays(self, failure: Failure, model: str, arrived: float) -> Failure:
+        client = self.client
+        # Doors' word of absent hosts shows that paths get through, though one dead relay loses many in a row.
+        if client.absence_at > max(arrived, client.runtime.now() - refusals.OUTAGE_SECONDS):
+            return refusals.NO_HOST if failure is refusals.NO_PATH else failure
         if failure is refusals.NO_HOST and client.lost_paths > 1 and self.router.hosts.pool(model):
             return refusals.NO_PATH
         return failure

@@ -14,7 +14,8 @@ from hearthnet.node.config import HostConfig
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import ListedService, has_left
-from tests.gateway.rig import town
+from tests.gateway.rig import lost_to, tool_request, town
+from tests.overlay.test_choice import club
 
 pytestmark = pytest.mark.real
 
@@ -112,3 +113,27 @@ def test_a_resting_host_is_not_kept_by_its_old_roster(monkeypatch, linked):
     monkeypatch.setattr(listed, "harm_of_leaving", lambda *_: "the network would lack a host")
     service.links = lambda: (linked, "")
     assert (not asyncio.run(service.withdraw_unless_needed())) != linked
+
+
+def test_the_second_of_six_hosts_to_leave_is_told_that_tool_calls_would_stop():
+    network = club(6, 4)
+    roster, barred = network.gateway.ledger.roster, network.gateway.client.entries.barred
+    visitor = Mock(catch_up=AsyncMock(), spare_seats=AsyncMock(return_value=1), ledger=Mock(roster=roster))
+    for stops in (False, True):
+        visitor.folder.key = next(h for h in roster.hosts() if h.sealing_key and h.operator not in barred)
+        assert ("tool calls" in (asyncio.run(leave._harm(visitor)) or "")) == stops
+        (host := network.hosts[visitor.folder.key.id]).drain()
+        host.presence.leave()
+        network.world.run(20)
+        assert lost_to("no_jury", network, network.ask(tool_request(seed=stops + 1))) == stops
+
+
+@pytest.mark.parametrize("others", [0, 1])
+def test_hosts_that_leave_at_once_turn_back_if_tool_calls_would_stop(monkeypatch, others):
+    roster = club(6, 4).gateway.ledger.roster
+    own, *rest = roster.hosts()
+    presence = Mock(leave=lambda: roster.apply([Rekeyed(host.number, b"") for host in (own, *rest[:others])]))
+    monkeypatch.setattr(ListedService, "__abstractmethods__", frozenset())
+    ledger = Mock(roster=roster, spare_seats=Mock(return_value=1))
+    service = ListedService(Mock(key=own), Mock(ledger=ledger), bool, presence)
+    assert bool(asyncio.run(service.withdraw_unless_needed())) == bool(others) == presence.stay.called

@@ -10,6 +10,7 @@ from hearthnet.ledger import seating
 from hearthnet.ledger.roster import Roster
 from hearthnet.node.condition import Cause, Problem
 from hearthnet.node.folder import Folder
+from hearthnet.node.losses import held_refused, loss_of_calls
 from hearthnet.node.needs import census, worsening
 from hearthnet.node.visit import Visit
 from hearthnet.relay.checkup import ask_relays
@@ -61,4 +62,6 @@ def lack_without(roster: Roster, nodes: Set[bytes], down: Set[bytes]) -> str | N
     def numbers(ids: Set[bytes]) -> frozenset[int]:
         return frozenset(roster.nodes[each].number for each in ids if each in roster.nodes)
 
-    return worsening(census(roster, numbers(down)).shortfall, census(roster, numbers(down | nodes)))
+    before, after = numbers(down), numbers(down | nodes)
+    lack = worsening(census(roster, before).shortfall, census(roster, after))
+    return lack or loss_of_calls(held_refused(roster, before), held_refused(roster, after))

@@ -76,9 +76,9 @@ async def _harm(visitor: Visit) -> str | None:
     if has_left(ledger.roster, node_id) or is_dropped(ledger.roster, node_id):
         return None
     roster = ledger.roster
-    if (harm := harm_of_leaving(roster, spare_seats, roster.nodes[node_id])) or not roster.is_relay(node_id):
+    if harm := harm_of_leaving(roster, spare_seats, roster.nodes[node_id]):
         return harm
-    down = await relays_down(visitor)
+    down = await relays_down(visitor) if roster.is_relay(node_id) else set()
     return halt_without(roster, {node_id}, down, expelled=False) or lack_without(roster, {node_id}, down)
 
 

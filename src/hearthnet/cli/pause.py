@@ -29,8 +29,10 @@ def run(args: argparse.Namespace) -> int:
             raise SetupError("the host was resumed meanwhile")
         if status.at_rest:
             census = _ask(folder, "/network")
-            for model in census["refused"] if census["leased"] else ():
-                print(printable(f"The network now refuses queries for {model}."))
+            refused = dict.fromkeys(census["held_refused"], "some or all users' tool calls")
+            refused |= dict.fromkeys(census["refused"], "queries")
+            for model, what in refused.items() if census["leased"] else ():
+                print(printable(f"The network now refuses {what} for {model}."))
             dropped = any(each.cause is Cause.DROPPED for each in status.problems)
             print("Its memory is free." if dropped else f"Its memory is free. {way_back}")
             return 0

@@ -15,6 +15,7 @@ from hearthnet.node import page
 from hearthnet.node.access import OWNERS_PAGE
 from hearthnet.node.condition import Cause, Problem
 from hearthnet.node.folder import Folder
+from hearthnet.node.losses import held_refused, loss_of_calls
 from hearthnet.node.needs import absent_seats, census, harm_of_leaving, is_needed, worsening
 from hearthnet.node.service import Program, Service, wait_until
 
@@ -89,7 +90,7 @@ class ListedService(Service):
         lacked, roster = await self._lasting_lacks(), ledger.roster
         if has_left(roster, self.id):
             return None
-        spare, left = self._spare_seats(), _left_seats(roster)
+        spare, left, unheld = self._spare_seats(), _left_seats(roster), held_refused(roster)
         if not (harm := harm_of_leaving(roster, spare, roster.nodes[self.id])):
             self._presence.leave()
             await self.until_left()
@@ -97,7 +98,8 @@ class ListedService(Service):
             leavers = (_left_seats(ledger.roster) - left).total()
             needed = is_needed(ledger.roster, self._spare_seats(), self.id)
             overdrawn = needed or (spare is not None and 0 <= spare < leavers)
-            if not (harm := _harm_done(ledger.roster, self.id, lacked, overdrawn)):
+            harm = _harm_done(ledger.roster, self.id, lacked, overdrawn)
+            if not (harm := harm or loss_of_calls(unheld, held_refused(ledger.roster))):
                 return None
             self._presence.stay()
         log.warning("Not leaving: without this node, %s.", harm)

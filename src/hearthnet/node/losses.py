@@ -4,6 +4,7 @@ A person is an operator, who is off with all of their nodes. Each count puts the
 that refuse queries: the people with most hosts are off, and a user's entries bar as many others as they can.
 """
 
+import copy
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence, Set
@@ -11,7 +12,7 @@ from typing import NamedTuple
 
 from hearthnet.ledger.records import Node, quorum_of
 from hearthnet.ledger.refusals import hindrance, lack_of_readers
-from hearthnet.ledger.roster import Averaged, Roster, judging, offering
+from hearthnet.ledger.roster import Averaged, Rekeyed, Roster, judging, offering
 from hearthnet.ledger.seating import losses_survived
 from hearthnet.node.needs import as_started
 from hearthnet.overlay.client.choice import affordable, has_reader, most_entries, one_each, unreachable
@@ -52,7 +53,7 @@ def losses(roster: Roster, spare_seats: int | None = None, barred: frozenset[byt
     down = 0 if spare_seats is None else seats - quorum_of(seats) - spare_seats
     most = losses_survived(roster, down)
     roster = as_running(roster)
-    models = {host.model for host in roster.hosts() if offering(host)}.intersection(roster.models)
+    models = _offered(roster)
     worst = {model: _worst_cases(roster, model, barred) for model in models}
 
     def survived(held: bool) -> int:
@@ -63,6 +64,30 @@ def losses(roster: Roster, spare_seats: int | None = None, barred: frozenset[byt
         return bisect_left(range(most), True, key=stops) - 1 if most < 0 or stops(most) else most
 
     return Losses(survived(held=False), survived(held=True))
+
+
+def held_refused(roster: Roster, leaving: Set[int] = frozenset()) -> list[str]:
+    """The models whose held answers some user is refused, or would be without the nodes of these numbers."""
+    roster = as_running(roster)
+    if leaving:
+        roster, image = copy.copy(roster), roster.image()
+        roster.restore(image)
+        roster.apply([Rekeyed(number, b"") for number in leaving])
+    return [
+        model
+        for model in sorted(_offered(roster))
+        if not all(serves(roster, model, *case, True) for case in _worst_cases(roster, model, frozenset())(0))
+    ]
+
+
+def loss_of_calls(before: Sequence[str], after: Sequence[str]) -> str | None:
+    """What has got worse between two results of `held_refused`."""
+    lost = ", ".join(model for model in after if model not in before)
+    return f"users' tool calls for {lost} could be refused, for want of jurors" if lost else None
+
+
+def _offered(roster: Roster) -> set[str]:
+    return {host.model for host in roster.hosts() if offering(host)}.intersection(roster.models)
 
 
 def as_running(roster: Roster) -> Roster:

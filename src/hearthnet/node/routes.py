@@ -10,6 +10,7 @@ from hearthnet.node import metrics
 from hearthnet.node.access import error_reply
 from hearthnet.node.client import NODE_HEADER
 from hearthnet.node.condition import Cause
+from hearthnet.node.losses import held_refused
 from hearthnet.node.needs import census
 from hearthnet.node.service import Service
 from hearthnet.node.verdicts import page_after, verdict_json
@@ -41,7 +42,8 @@ def add_routes(app: web.Application, service: Service) -> None:
     async def network(request: web.Request) -> web.Response:
         await service.until_loaded()
         age = {"leased": ledger.leased(), "ledger_time": ledger.time / 1000}
-        return web.json_response(msgspec.to_builtins(census(ledger.roster)) | age)
+        held = {"held_refused": held_refused(ledger.roster)}
+        return web.json_response(msgspec.to_builtins(census(ledger.roster)) | held | age)
 
     async def relays(request: web.Request) -> web.Response:
         await service.until_loaded()

@@ -8,7 +8,7 @@ from hearthnet.models.request import Message, Tool, ToolCall
 from hearthnet.models.standin.engine import _Writing
 from hearthnet.overlay.client.health import Outcome
 from hearthnet.overlay.wire.messages import Declined, Reason
-from tests.gateway.rig import completed, failed, request, town, under_way
+from tests.gateway.rig import completed, failed, lost_to, request, town, under_way
 
 LONG = request(schema='{"type":"string","minLength":1500}', max_tokens=1000)
 
@@ -87,4 +87,5 @@ def test_an_answer_that_has_shown_text_outlives_a_loose_tools_schema(monkeypatch
     )
     reading, _ = under_way(network, replace(request(tools=(Tool("note", "", NOTE),)), messages=said))
     break_unless_waived(monkeypatch)
+    assert not lost_to("invalid_value", network, reading)
     completed(network, reading)

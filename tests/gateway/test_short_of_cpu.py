@@ -197,6 +197,19 @@ def slow_admissions(network, spent):
 TURNED_AWAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Doors' refusals add to the work")
 
 
+def ended_early(network, readings, deadline):
+    """How many were given up in time, for want of it. Any other failure fails even an expected failure."""
+    network.finish(*readings)
+    lost = [each for each in readings if not isinstance(each.endings[0], Completion)]
+    for each in lost:
+        if (
+            each.endings[0].code not in ("overloaded", "deadline_exceeded")
+            or each.ended - each.asked > deadline
+        ):
+            pytest.fail(f"{each.endings[0]} after {each.ended - each.asked} s")
+    return len(lost)
+
+
 @pytest.mark.parametrize("doors_refuse", [False, pytest.param(True, marks=TURNED_AWAY)])
 def test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time(spent, monkeypatch, doors_refuse):
     if not doors_refuse:
@@ -204,8 +217,7 @@ def test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time(spent,
     network = town(profile="instant")
     monkeypatch.setattr(Query, "admit", slow_admissions(network, spent))
     readings = [network.ask(request(seed=seed, max_tokens=1), Options(deadline=16)) for seed in range(110)]
-    network.finish(*readings)
-    assert all(isinstance(reading.endings[0], Completion) for reading in readings)
+    assert not ended_early(network, readings, 16)
     assert max(each.ended - each.asked for each in readings) > 10
 
 
@@ -214,8 +226,7 @@ def test_a_burst_that_needs_3_3_s_of_its_4_is_served_whole(spent, monkeypatch):
     network = town(profile="instant")
     monkeypatch.setattr(Query, "admit", slow_admissions(network, spent))
     readings = [network.ask(request(seed=seed, max_tokens=1), Options(deadline=4)) for seed in range(32)]
-    network.finish(*readings)
-    assert all(isinstance(reading.endings[0], Completion) for reading in readings)
+    assert not ended_early(network, readings, 4)
 
 
 def test_a_gateway_whose_processor_is_full_refuses_at_half_time_and_says_why(spent, monkeypatch):

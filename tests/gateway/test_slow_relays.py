@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.gateway.rig import completed, request, town
+from tests.gateway.rig import completed, lost_to, request, town
 
 LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="new links and a block take longer")
 
@@ -27,4 +27,6 @@ def test_service_returns_after_a_pause_on_slow_links(within):
         machine.resume()
     world.run(within)
     for seed in range(5):
-        completed(network, network.ask(request(seed=seed)))
+        reading = network.ask(request(seed=seed))
+        assert not lost_to("no_committee_majority", network, reading)
+        completed(network, reading)

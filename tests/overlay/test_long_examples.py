@@ -3,7 +3,7 @@
 import pytest
 
 from hearthnet.gateway.core import Gateway
-from tests.gateway.rig import completed, failed, route_to
+from tests.gateway.rig import completed, failed, lost_to, route_to
 from tests.overlay.test_choice import club, restart_gateway
 from tests.overlay.test_register import LONG, UNAUDITED, chat, host_of, read_by_the_next_entry
 
@@ -20,7 +20,9 @@ def test_a_new_prompt_is_served_once_recent_readers_of_its_examples_are_the_entr
         completed(network, network.ask(chat(f"s{number} u-example {answer} u{number}")))
     named += [relay.id.hex() for relay in relays]
     restart_gateway(network)
-    completed(network, network.ask(chat(f"u-example {answer} u-new")))
+    new = network.ask(chat(f"u-example {answer} u-new"))
+    assert not lost_to("no_entry", network, new)
+    completed(network, new)
 
 
 def test_an_edit_of_an_imported_chat_goes_through_no_new_entry_that_has_just_read_it():

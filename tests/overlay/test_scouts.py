@@ -4,7 +4,6 @@ from functools import partial
 
 import pytest
 
-from hearthnet.gateway.outcome import Completion
 from hearthnet.lab.network import Network
 from hearthnet.ledger.follow.messages import MESSAGES, Submit
 from hearthnet.ledger.records import Parameters
@@ -15,6 +14,7 @@ from hearthnet.net.wire import LEDGER
 from hearthnet.overlay.client.choice import rank
 from hearthnet.overlay.client.entries import KEPT, STANDBYS
 from hearthnet.overlay.scouts import UNLINKED_SCOUTS
+from tests.gateway.rig import lost_to
 
 
 @pytest.fixture
@@ -74,8 +74,7 @@ def test_a_gateway_whose_entries_have_all_moved_finds_them_within_15_s():
     for _ in range(15):
         reading = network.ask(Request("standin", (Message("user", "Hello"),), 1, 5))
         network.world.run(1)
-    network.finish(reading)
-    assert isinstance(reading.endings[0], Completion)
+    assert not lost_to("no_relays", network, reading)
 
 
 def test_a_short_drop_of_a_busy_gateways_connection_shows_it_to_no_new_relay(network):

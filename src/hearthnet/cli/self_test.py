@@ -14,7 +14,7 @@ def register(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--model", required=True, metavar="NAME|FILE", help="built in, or from calibrate")
     parser.add_argument("--weights", default="", help="a GGUF file or a folder; default: find or fetch it")
     parser.add_argument("--threads", type=int, default=0)
-    parser.add_argument("--memory-gb", type=float, default=0, help="default: up to half of what is free")
+    parser.add_argument("--memory-gb", type=float, default=0, help="default: as much as a host takes")
     parser.add_argument("--gpu-layers", type=int, default=-1, help="default: all, if the build has a GPU")
 
 

@@ -15,7 +15,7 @@ from hearthnet.models.request import Request, RequestError
 from hearthnet.node.errors import SetupError
 
 ACTIONS = {
-    "reserve-text": "list a text for good, in place of any variant of it",
+    "reserve-text": "keep a text's place in the list against its variants and junk",
     "block-text": "keep a text and its variants from being listed",
     "release-text": "end a text's reservation or block",
 }

@@ -34,7 +34,7 @@ class EngineSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     cache_tokens: int = 0
     """Tokens of cached prefixes. 0 picks a size that suits the model."""
     memory_gb: float = 0.0
-    """The most memory beside the weights of the host's own model. 0 takes half of what is free."""
+    """The most memory beside the weights of the host's own model. 0 takes a share of what is free."""
     disk_gb: float = 20.0
     """The most disk for models that the host fetches only to judge them."""
 

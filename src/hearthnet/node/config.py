@@ -67,8 +67,9 @@ class GatewayConfig(_Config, frozen=True, kw_only=True, tag="gateway"):
     cache: Annotated[
         Caching,
         Meta(
-            description='What hosts may keep of a system prompt between chats: "shared" (only texts that are '
-            'public already), "private" (nothing), "own" (it links your chats) or "public" (it publishes it).'
+            description='What hosts may keep of a system prompt between chats: "shared" (listed texts, whose '
+            'hashes anyone can see; yours can be listed if others send it too), "private" (nothing), '
+            '"own" (it links your chats) or "public" (it publishes it).'
         ),
     ] = "shared"
     private_cache: Annotated[bool, Meta(description='The same as cache = "private".')] = False
@@ -149,7 +150,8 @@ class HostConfig(_Config, frozen=True, kw_only=True, tag="host"):
         Meta(
             ge=0,
             le=1e6,
-            description="The most memory beside its own model's weights. 0 takes half of what is free.",
+            description="The most memory beside its own model's weights. "
+            "0 takes half of free main memory, and nine tenths of a graphics card's.",
         ),
     ] = 0.0
     disk_gb: Annotated[

@@ -12,7 +12,7 @@ from hearthnet.lab.history import History, Query
 
 REFUSALS = (429, 503, 504)
 # Colluders on a jury must pass less than this share of their own wrong answers.
-COLLUDERS_PASS = 1e-4
+COLLUDERS_PASS = 1 / 25_000
 # A gateway with an open query has heard of a verdict by then, once nothing keeps it from the relays.
 NEWS_SECONDS = 10.0
 

@@ -67,7 +67,7 @@ def test_only_a_running_relay_is_told_that_the_ledger_would_halt_without_it(runn
     visitor = Mock(catch_up=AsyncMock(), spare_seats=AsyncMock(return_value=0))
     visitor.ledger.roster, visitor.folder.key = roster, roster.epoch.committee[0]
     visitor.folder.lock.holder.return_value = 7 if running else None
-    visitor.ledger.addresses = visitor.folder.permitted = dict
+    visitor.ledger.addresses = visitor.permitted = dict
     assert ("would halt" in (asyncio.run(leave._harm(visitor)) or "")) == running
 
 

@@ -208,6 +208,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Checking privacy](checking-privacy.md) | Search all that each node receives, and what that found |
 | [Names](nothing-names-a-gateway.md) | Compare gateways with different pasts, field by field |
 | [Loosened tests](tests-loosened-in-0-5-0.md) | What became of the 38 tests that 0.5.0 loosened |
+| [Weakened promises](weakened-promises-and-contradictions.md) | What became of 23 promises that 0.5.0 weakened, and of 23 contradictions in its documents |
 | [Replaced tests](tests-replaced-since-0-5-0.md) | A second reading of each test that has changed since, and the checks that were lost |
 | [A faster CI](a-faster-ci.md) | Remember signatures, give simulated tests the idle cores, and check the guards |
 | [Needless code](one-mechanism-for-each-job.md) | What a search of the ledger, the node and the commands saved, and which mechanisms only look like duplicates |

@@ -107,6 +107,8 @@ for another bug.
 
 ## Fixed
 
+- [Dead hosts were called lost relays, and dead jurors lost hosts](refusals-blamed-the-living.md)
+- [A second pause or leave stopped tool calls in silence](second_pause_stops_tool_calls.md)
 - [A host whose store was damaged while it ran stayed a witness](store_damaged_while_running_is_a_witness.md)
 - [A founding that was interrupted at its first block stayed halted](founding_halts_for_good_at_block_one.md)
 - [Restarted hosts confirmed a lapsed recovery](restarted_hosts_confirm_a_lapsed_recovery.md)

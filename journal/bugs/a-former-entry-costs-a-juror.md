@@ -21,9 +21,8 @@ The check looks at up to 32 hosts of each model, and stops at the first that has
 |---|---|
 | "Ready" while tool calls are refused | Fixed, as above |
 | `no_verified_host` for a broken schema | We had a model's only host refuse a request, and the user was told that no host could be reached. One host's word is not believed, so the code and the 503 stay, but the message now tells of the refusal. We did not break a real grammar in mid-answer |
-| `no_verified_host` for `no_jury` | Not reproduced. We guessed at an only host that is skipped after an unchecked answer, but that test passed with no change |
+| `no_verified_host` for `no_jury` | [Fixed later](refusals-blamed-the-living.md). We first guessed at an only host that is skipped after an unchecked answer, but that test passed with no change |
 | A slow write logged as a full disk | The relay knows only that a write is late. It now says so, names all three causes, and no longer asks for space. The wording has no test of its own |
-| `no_relays`, once in 24,889 queries | Not tried again. It stays [a lead](leads-not-followed.md) |
+| `no_relays`, once in 24,889 queries | [Fixed later](refusals-blamed-the-living.md) |
 
 **Tests.** `tests/gateway/test_true_causes.py` has them, in simulation. Three failed before the fixes, and `test_a_club_of_five_serves_tool_calls_with_one_off_after_an_entry_s_restart` is expected to fail.
-The two untrue codes that were not reproduced have no test.

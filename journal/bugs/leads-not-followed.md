@@ -17,8 +17,7 @@ Leads that proved to be bugs have their own pages.
 | Lab | The load of `hearthnet bench` prints "Task was destroyed" for a dial at its end (seen) |
 | Real models | On crowded cores, five honest hosts in a row were called late while continuing an answer under a pattern (seen) |
 | Real models | Where a model has one host, a schema that breaks in mid-answer may still end as `no_verified_host`, though its message now tells of the refusal |
-| Refusals | One `no_relays` was untrue in a record of 24,889 queries, and three tries didn't repeat it (seen) |
-| Clubs | Some refused tool calls say `no_verified_host` before `no_jury`. A restarted gateway once said that the ledger could lose a seat that had just been killed. Both were seen |
+| Clubs | A restarted gateway once said that the ledger could lose a seat that had just been killed (seen) |
 | Ledger | With 2.2 s between relays, 18 of 120 queries were refused once, on a machine with twice as many busy processes as cores. On a quiet one, two runs refused none, as did two of 0.4.0 (seen) |
 | Lab | Seed 1200063 broke `outages_refuse`: 2 of 193 refusals said `no_jury` while the committee's majority was down. Nothing was served, and 0.4.0 passes that seed. So does `33b24590`, which fixed [a like fault](a-woken-seat-blamed-the-hosts.md) (seen, not traced) |
 | Cache | About 24 s after halts, [3 uses of a listed text missed](../checking-0-5-0.md#the-record) (seen, not traced) |

@@ -19,3 +19,6 @@ that 0.3.0 mixed is checked once in full.
 
 **Rejected.** Clearing the mark alone passes the script, but rehashes every verdict at each start. They are kept for good, at
 some 300 an hour at the peak.
+
+**Run again after 0.5.0.** The script ended in its set-up, since relays now wait for [witnesses](../witnesses.md). An adapted copy restores six hosts with them, and lets the gateway return first.
+It holds, and so does its control. The gateway lists the live ledger's verdict, also after a restart. The host that saw the lost ban then stops the ledger. With the fix taken out, the copy fails.

@@ -14,3 +14,8 @@ and nothing of a prompt.
 **Test.** `test_findings_that_a_closed_network_refused_count_when_it_reopens`, with three jurors restarted.
 
 **Cost.** One small write for each finding that isn't a pass. A finding still lapses with its epoch, so a closure of over two epochs loses it.
+
+**Run again after 0.5.0.** The script ended in its set-up, since relays now wait for [witnesses](../witnesses.md). In an adapted copy the founders sign a recovery, which needs none.
+It holds, and so does its control. A first run showed nothing, since the cheat answered none of its 32 queries.
+
+That copy also holds with the fix taken out, though 17 s later, as long as the gateway lives to file its case again. So we also killed the gateway with the cheat. The cheat is then dropped with the fix, and stays without it.

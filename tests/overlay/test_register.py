@@ -14,7 +14,7 @@ from hearthnet.overlay.client.entries import DETOUR_SECONDS
 from hearthnet.overlay.client.exposure import Filed
 from hearthnet.overlay.client.register import Register
 from hearthnet.routing.prompt import Prompt, answer_hash
-from tests.gateway.rig import TOOL, completed, failed, request, route_to, tool_request
+from tests.gateway.rig import TOOL, completed, failed, lost_to, request, route_to, tool_request
 from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import (
     club,
@@ -201,7 +201,9 @@ def test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn
     completed(network, again := network.ask(request()))
     assert again.text == first.text
     other = replace(request(), messages=(*next_turn(again).messages[:-1], Message("user", "Why?")))
-    completed(network, later := network.ask(other))
+    later = network.ask(other)
+    assert not lost_to("no_entry", network, later)
+    completed(network, later)
     assert failed(network, network.ask(next_turn(second))).code == "no_entry"
     completed(network, network.ask(next_turn(later)))
 

@@ -366,19 +366,26 @@ def test_a_juror_that_keeps_coming_and_going_does_not_stop_others_being_asked():
     assert results == [Result.PASSED] and town.world.time - began < 5.5 * case.patience
 
 
-@pytest.mark.parametrize(("rate", "spared"), [(MEMBER_RATE, True), (0.25, False)])
-def test_only_routine_audits_spare_the_slowest_of_a_jury_and_the_others_are_equally_likely(rate, spared):
+@pytest.mark.parametrize(
+    ("rate", "against"),
+    [(MEMBER_RATE, ""), (1.0, ""), (None, "newcomer"), (1.0, "suspect"), (1.0, "uninvited"), (1.0, "cut")],
+)
+def test_only_routine_audits_spare_the_slowest_of_a_jury_and_the_others_are_equally_likely(rate, against):
     town = Town(hosts=13, audit_rate=rate)
     host, auditor = town.honest[0], town.gateway.auditor
     speeds = {juror.id: juror.speed for juror in town.jury(host).jurors}
     transcript, asked = town.signed_answer(host, question(1)), Counter()
+    nodes = town.gateway.ledger.roster.nodes
+    nodes[host] = replace(nodes[host], suspect=against == "suspect", member=against != "uninvited")
+    if against == "cut":
+        transcript = replace(transcript, answer=replace(transcript.answer, finish=None))
     auditor.lottery.draws = lambda *_: True
     town.gateway.client.ask = lambda juror, *_: asked.update([juror.id])
     for _ in range(900):
         auditor.review(transcript, town.gateway.client.exposure(), [].append)
     town.world.run(0.01)
     slowest = [juror for juror in speeds if speeds[juror] == min(speeds.values())]
-    expected = (len(slowest) - 3) / 9 if spared else len(slowest) / 12
+    expected = len(slowest) / 12 if against else (len(slowest) - 3) / 9
     assert 3 <= len(slowest) < 12 and asked.total() == 900
     assert sum(asked[juror] for juror in slowest) / 900 == pytest.approx(expected, abs=0.05)
     assert max(asked.values()) < 1.3 * 900 / 9

@@ -23,7 +23,7 @@ from hearthnet.audit.previews import first_jurors, send_previews
 from hearthnet.audit.probation import Probation, Probations
 from hearthnet.audit.steps import Step, Steps
 from hearthnet.crypto.hashing import digest
-from hearthnet.ledger.jury import MEMBER_RATE, jury, may_spare, readers_can_suspend, votes
+from hearthnet.ledger.jury import jury, may_spare, readers_can_suspend, votes
 from hearthnet.ledger.records import Age, Node
 from hearthnet.ledger.refusals import lack_of_readers
 from hearthnet.ledger.roster import Change, judging, serving
@@ -217,8 +217,7 @@ class Auditor:
             if not self._is_drawn(transcript, cancelled):
                 return False
             host = roster.nodes[transcript.terms.host]
-            # An audit is routine if nothing speaks against its host or answer.
-            if self.lottery.chance(host, transcript, cancelled) <= MEMBER_RATE:
+            if self.lottery.is_routine(host, transcript, cancelled):
                 spared = int(SPARED_SHARE * len(self._readers(host, exposure)))
         plan = Plan(self._runtime.random(32), DRAWN_LEAD, spared=spared, held=False)
         self._open(transcript, exposure, plan, decided)

@@ -5,7 +5,7 @@ import zlib
 from collections import deque
 from collections.abc import Callable, Sequence
 
-from hearthnet.ledger.jury import audit_rate
+from hearthnet.ledger.jury import MEMBER_RATE, audit_rate
 from hearthnet.ledger.records import Node, Standing
 from hearthnet.ledger.roster import Change, Judged
 from hearthnet.ledger.view import Ledger
@@ -65,25 +65,34 @@ class Lottery:
         return self._ledger.time < self._cycling.until
 
     def rate(self, host: Node) -> float:
+        return max(self._own_rate(host), self._ledger.roster.parameter("audit_rate"))
+
+    def draws(self, host: Node, transcript: Transcript, cancelled: bool) -> bool:
+        """`cancelled` says that the user broke the answer off, which is nothing against the host."""
+        return uniform(self._runtime) < (1.0 if self._is_odd(transcript, cancelled) else self.rate(host))
+
+    def is_routine(self, host: Node, transcript: Transcript, cancelled: bool) -> bool:
+        """Whether nothing speaks against the host or its answer. A rate that all hosts have does not."""
+        usual = self._own_rate(host) <= (self._ledger.roster.parameters.audit_rate or MEMBER_RATE)
+        return usual and host.member and not host.suspect and not self._is_odd(transcript, cancelled)
+
+    def _own_rate(self, host: Node) -> float:
+        """Without the floor that founders may have voted."""
         roster, time = self._ledger.roster, self._ledger.time
-        rate = max(audit_rate(roster, host, time), roster.parameter("audit_rate"))
+        rate = audit_rate(roster, host, time)
         if roster.parameters.audit_rate is not None:
             return rate
         alarmed, idle = time < self._alarm.until, not (host.member or self._busy())
         return max(rate, ALARM_RATE * alarmed, IDLE_RATE * idle)
 
-    def draws(self, host: Node, transcript: Transcript, cancelled: bool) -> bool:
-        return uniform(self._runtime) < self.chance(host, transcript, cancelled)
-
-    def chance(self, host: Node, transcript: Transcript, cancelled: bool) -> float:
-        """`cancelled` says that the user broke the answer off, which is nothing against the host."""
+    def _is_odd(self, transcript: Transcript, cancelled: bool) -> bool:
         request, answer = transcript.terms.request, transcript.answer
         model = self._ledger.roster.models.get(request.model)
         if answer.finish is None:
             odd = not cancelled
         else:
             odd = model is not None and not ending_is_valid(model, request, answer)
-        return 1.0 if odd or looks_like_junk(answer) else self.rate(host)
+        return odd or looks_like_junk(answer)
 
     def _count_convictions(self, changes: Sequence[Change] | None) -> None:
         roster = self._ledger.roster

@@ -24,4 +24,18 @@ It doesn't cover a pause that leaves too few readers of held answers, and it tak
 **Test.** `tests/gateway/test_closing_pause.py::test_an_answer_outlives_the_pauses_of_other_hosts` passes with four, and is expected to fail with five.
 It takes a pause's steps on simulated hosts, and covers only a plain answer.
 
-This is K74. We have built no second attempt. Either the volunteers wait, as above, or an answer completes in a closed network, which promise 5 forbids.
+**A second attempt.** This is K74. We had argued that either the volunteers wait, or an answer completes in a closed network. That missed a third way: the answer can wait.
+A closure doesn't stop its stream. It is written whole, and fails only when its 10 s of grace are over. So we let a whole answer wait for a jury until its deadline.
+One simulated run each, with five of eight hosts paused, 1,300 tokens and a deadline of 150 s:
+
+| The pauses last | As it is | Waiting |
+|---|---|---|
+| 20 s | Complete after 33 s | The same |
+| 60 s | `no_jury` after 42 s | Complete after 66 s |
+| Past the deadline | `no_jury` after 42 s | `deadline_exceeded` after 150 s |
+
+It was not kept. It saves an answer only if a pause is short, and a gateway can't know that. Otherwise a quick, true refusal becomes a hang, of over ten minutes under this answer's default deadline.
+It also fails `test_a_held_answer_that_ends_in_a_closed_network_is_refused_within_the_grace`.
+
+**No rule saves every answer.** Take one that is still being written when the volunteers' wait ends, and pauses that outlast its deadline. From then on no jury could convict its host, so promise 5 forbids completing it.
+Only a wait as long as other people's answers avoids that, and then any user could keep volunteers from their machines.

@@ -70,3 +70,22 @@ This is K78. We tried holding a program's calls back while its last ones had tak
 With two calls a second at eight hosts, and deadlines of 15 s, some were then refused, and others still ran out their time. A gateway learns that jurors are slow only from calls that have ended. So it was not kept.
 
 `tests/gateway/test_busy_jurors.py::test_a_tool_call_that_cannot_be_checked_in_time_is_refused_and_not_begun` has that load, and is expected to fail.
+
+### A forecast for each juror
+
+In that load 10 of 30 calls run out their time. A poll asks whether most jurors are behind, and knows no deadline. But a call needs six passes, so it goes at the pace of its slow jurors, who take 3 s for each.
+
+So we built a forecast that needs no call to have ended. For each member of a new call's circle, the gateway summed the tokens of its own open calls there, and divided by that member's listed speed.
+The call waited while one member's time, plus a second, was more than it had left. A gateway's only call never waited.
+Each cell has the calls that were served, ran out their time and were refused, summed over seeds 1 and 2. Calls have 3,000 tokens, and come twice a second unless the row says otherwise.
+
+| Hosts and deadline | As it is | By the slowest member | By the second slowest | By the median |
+|---|---|---|---|---|
+| 8 of mixed speeds, 15 s | 44, 14, 2 | 37, 0, 23 | 42, 2, 16 | 42, 2, 16 |
+| 8 of one speed, 15 s | 55, 2, 3 | 51, 0, 9 | 53, 0, 7 | 54, 0, 6 |
+| 20 of mixed speeds, 15 s | 51, 9, 0 | 41, 0, 19 | 47, 3, 10 | 51, 9, 0 |
+| The same, with eight calls at once | 16, 0, 0 | 14, 0, 2 | 16, 0, 0 | 16, 0, 0 |
+| 8 of mixed speeds, 30 s | 60, 0, 0 | 54, 0, 6 | 60, 0, 0 | 60, 0, 0 |
+
+None was kept. Only the first ends the misses, and it serves 197 calls in place of 226, with refusals in two loads that are served whole today. The others still miss deadlines, and serve fewer too.
+Where we timed them, refusals came after 5 to 8 s, and not at once. The forecast doesn't know whether a slow juror will be replaced in time, and sees no other gateway's calls.

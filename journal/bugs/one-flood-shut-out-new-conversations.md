@@ -41,3 +41,14 @@ Tickets go to whoever polls most. Only an entry could count a stranger's hearing
 
 **A third attempt.** What is left is K83. We let a call ignore polls after 3 s, if its gateway had no open case. The flood's test still failed.
 And after a minute's honest overload by 30 gateways, the median of later calls rose to over 15 s. So it was not kept.
+
+**A fourth attempt.** We traced the test's flood. The first jurors polled have 6 to 7 s of hearings to read, and all say that they are behind. Yet a call that ignores them is done in 5 s, since lanes take turns.
+So we built two rules for leaving a flood out of a juror's count. Each figure is one simulated run.
+
+| A juror doesn't count | Of three calls beside the flood | The tests of honest overloads |
+|---|---|---|
+| As it is | All are refused after 4.6 s | Pass |
+| Hearings that come after it has been behind for 3 s, whose senders seem to ignore polls | One is served | Pass |
+| Up to four lanes, of those that hold over half of its limit | Two are served | Two of three fail: a step under way takes 5.9 s where 4 are allowed, and calls miss their deadlines |
+
+Neither passes the flood's test, so neither was kept. The second also gives way to a stranger who uses more hosts' answers.

@@ -22,7 +22,7 @@ At nearly every refusal of a traced run, three hosts were barred. [The loop is o
 
 The last two confirm the cause. But a gateway promises to avoid a host whose case is overdue. Without that, whoever keeps honest jurors busy keeps a cheat in use, and nothing holds back the audits' backlog.
 
-**Why the slow jurors fell behind.** In a traced run each had 30 to 57 s of hearings to read from the batch to the end, and the fastest juror had almost none. Routine audits are meant to ask slow jurors last.
+**Why the slow jurors fell behind.** In a traced run each had 29 to 57 s of hearings to read from half a minute into the batch until the end, and the fastest juror had almost none. Routine audits are meant to ask slow jurors last.
 But an audit counted as routine only if its chance was 2.5% or less. So a higher `audit_rate` for all hosts was taken as a sign against each, and no juror was spared just where there was most to read.
 
 **Fix.** An audit is routine if its host is a member that isn't suspected, nothing raises that host's own rate, and the answer isn't odd. A rate for all hosts, or a voted floor, no longer matters.

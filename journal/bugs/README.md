@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
 - [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
@@ -107,6 +108,7 @@ for another bug.
 
 ## Fixed
 
+- [Five fixes to answers brought faults of their own](five-fixes-to-answers-brought-faults.md)
 - [Dead hosts were called lost relays, and dead jurors lost hosts](refusals-blamed-the-living.md)
 - [A second pause or leave stopped tool calls in silence](second_pause_stops_tool_calls.md)
 - [A host whose store was damaged while it ran stayed a witness](store_damaged_while_running_is_a_witness.md)
@@ -119,7 +121,6 @@ for another bug.
 - [`share` named a branch that was given up](share_names_a_given_up_branch.md)
 - [`expel` skipped its check if two relays were silent](expel_guard_gives_up_if_two_relays_are_silent.md)
 - [Two fields were dropped in silence](some_fields_are_dropped_in_silence.md)
-- [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [A number under its minimum got a made-up exponent](number_under_its_minimum_gets_a_made_up_exponent.md)
 - [A bare number ended at its first comma](bare_number_ends_at_its_comma.md)
 - [`invite`, votes and `leave` went round a gateway's proxy](members-commands-went-round-the-proxy.md)

@@ -21,12 +21,12 @@ Found by an independent tester, a model. A model that is denied its next token t
 |---|---|---|
 | No exponent | 1 | 12 |
 | Any exponent that leaves no fraction | 6 | 9 |
-| **An exponent, but no point** | 5 | 12 |
+| An exponent, but no point | 5 | 12 |
 
-The second failed, since a model that had begun 4.0 had to go on to `4.000000000e+010`. We kept the third, also under a `multipleOf` that divides 1. A program that reads only digits as an integer now fails on `1e6`, where it got a wrong value.
+The second failed, since a model that had begun 4.0 had to go on to `4.000000000e+010`. We kept the third, until a tester showed that [it fails too](five-fixes-to-answers-brought-faults.md).
 
 **What is left.** Each of these had an attempt that failed, and has a case of `test_a_value_may_have_an_exponent_or_an_escaped_slash` that is expected to fail.
 
-- An integer such as 1.2e7, as above.
+- An exponent on an integer, or under `multipleOf`, as above.
 - 3e-4 under a `maximum` of 1. Allowing it [made up exponents](grammar-fixes-brought-four-faults.md).
 - An escaped slash under a `pattern`. llguidance's option for escapes refuses that one.

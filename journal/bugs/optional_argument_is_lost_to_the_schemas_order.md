@@ -17,7 +17,7 @@ Found by an independent tester, a model, with the script `optional_argument_is_l
 | Schema | Now |
 |---|---|
 | `minProperties` or `maxProperties` | Eight of the 64 bits count the optional keys. This also showed a worse fault: under llguidance's lenient rule, a tool with `minProperties: 1` had to make up an unlisted key |
-| 64 to 255 keys | The first 56 get a bit. The others may repeat, as unlisted keys may, which the gateway catches under a strict schema |
+| 64 to 255 keys | Failed. We gave only the first 56 a bit, and models [repeated the others](five-fixes-to-answers-brought-faults.md) |
 | `patternProperties` | Listed and matching keys come in any order. llguidance's rule stands beside ours, for keys that match nothing |
 | A tuple, or a key that nothing fits | Written out. A later tester's `required_key_shuts_out_an_optional_one_in_a_tuple` holds |
 | Many keys beside a union with `null` | Only a union of several objects now limits a schema's keys |

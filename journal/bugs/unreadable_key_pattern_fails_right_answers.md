@@ -13,6 +13,6 @@ Status: fixed
 **With one of those, K97.** Passing such an answer [finished wrong ones](one_of_is_unchecked_behind_a_key_pattern.md), and gateways lack the grammar's engine. So a pattern that is too large is now compiled with its counts left open.
 A text that doesn't match that can't match the original. One that does, and is no longer than the least count, matches both. `test_a_right_answer_is_finished_beside_a_one_of_and_a_key_pattern_that_cannot_be_read` now passes.
 
-A key that only the count tells apart, such as one of 65 letters, was still in doubt. For such a text each class is now cut down to the characters that the text has, which RE2 can write out. A pattern that ignores case stays in doubt.
+A key that only the count tells apart, such as one of 65 letters, was still in doubt. If that would fail the answer, each class is now cut down to the characters that the text has, which RE2 can write out. A pattern that ignores case stays in doubt.
 
 **Tests.** The case with `count` in `tests/gateway/api/test_misfits.py`, and `test_a_key_is_matched_to_a_pattern_that_is_too_large_to_write_out`.

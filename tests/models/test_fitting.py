@@ -56,7 +56,7 @@ def test_a_long_number_costs_steps_by_its_length():
         ("^(a+)+$", "a" * 5000 + "!", Fit.NO),
         (r"^\s$", "\u00a0", Fit.PERHAPS),
         ("(?<=a)b", "ab", Fit.PERHAPS),
-        (r"\p{L}{1000}", "a" * 9, Fit.NO),
+        (r"\p{L}{1000}", "a" * 9, Fit.PERHAPS),
         (r"\p{L}{1000}", "a", Fit.NO),
         ("[ab]{900}c", "a" * 100_000, None),
         (r"\PL{0}" * 1000, "a", None),

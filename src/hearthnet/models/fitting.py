@@ -252,12 +252,20 @@ class Checker:
         if "unevaluatedProperties" in schema:
             yield all(name in named for name in value) or Fit.PERHAPS
         for name, member in value.items():
-            matches = [(self._matches(pattern, name), each) for pattern, each in patterns.items()]
-            inner = [(Fit.YES, named[name])] if name in named else []
-            inner += [(match, each) for match, each in matches if match]
-            for match, each in inner or [(Fit.YES, schema.get("additionalProperties", True))]:
+            owned = name in named
+            if owned:
+                yield self._fit(member, named[name], depth)
+            for pattern, each in patterns.items():
+                if not (match := self._matches(pattern, name)):
+                    continue
                 found = self._fit(member, each, depth)
-                yield found if match is Fit.YES else min(match, max(found, Fit.DOUBTFUL))
+                if match is Fit.PERHAPS and found is Fit.NO:
+                    match = self._settle(pattern, name)
+                if match:
+                    owned = True
+                    yield found if match is Fit.YES else min(match, max(found, Fit.DOUBTFUL))
+            if not owned:
+                yield self._fit(member, schema.get("additionalProperties", True), depth)
 
     def _items(self, value: list[Any], schema: Any, depth: int) -> Iterator[Fit | bool]:
         if schema.get("uniqueItems"):
@@ -281,13 +289,17 @@ class Checker:
         if pattern not in self._patterns:
             self._patterns[pattern] = self._read(pattern)
         compiled, exact = self._patterns[pattern]
-        if not compiled or ("\\s" in pattern.lower() and _ODD_SPACE.search(text)):
+        if not compiled or _has_odd_space(pattern, text):
             return Fit.PERHAPS
         self._look(compiled.programsize * len(text) // _TRIES_A_STEP)
         if not compiled.search(text):
             return Fit.NO
-        if len(text) <= exact:
-            return Fit.YES
+        return Fit.PERHAPS if len(text) > exact else Fit.YES
+
+    def _settle(self, pattern: str, text: str) -> Fit:
+        """A match that was left in doubt. It compiles for each text, so it is a last resort."""
+        if not self._patterns[pattern][0] or _has_odd_space(pattern, text):
+            return Fit.PERHAPS
         if _FOLDS.search(pattern) or (len(text) > _MAX_COUNT and re.search(_TOO_MANY, pattern)):
             return Fit.PERHAPS
         if not (compiled := self._compiled(self._narrowed(pattern, text))):
@@ -334,6 +346,10 @@ class Checker:
         if isinstance(value, list):
             return tuple(map(self._key, value))
         return (bool, value) if isinstance(value, bool) else value
+
+
+def _has_odd_space(pattern: str, text: str) -> bool:
+    return "\\s" in pattern.lower() and bool(_ODD_SPACE.search(text))
 
 
 def _steps_to_read(pattern: str) -> int:

@@ -156,3 +156,11 @@ def test_a_key_is_matched_to_a_pattern_that_is_too_large_to_write_out(front, mem
     front.play(json.dumps(member, ensure_ascii=False), complete())
     form = {"type": "json_schema", "json_schema": {"name": "x", "schema": schema}}
     assert front.chat(response_format=form).status == status
+
+
+def test_a_long_list_under_a_large_pattern_is_finished(front):
+    names = {"items": {"pattern": r"^[\p{L}\p{N}\p{P} ]{5,100}$"}}
+    front.play(json.dumps({"names": [f"Name {number}" for number in range(200)]}), complete())
+    schema = {"properties": {"names": names, "ok": FLAG}}
+    form = {"type": "json_schema", "json_schema": {"name": "x", "schema": schema}}
+    assert front.chat(response_format=form).status == 200

@@ -17,6 +17,7 @@ from tests.models.llama.test_grammar import any_form, smol  # noqa: F401
 from tests.models.schemas import WITHOUT_ONE_OF, draw_object, draw_schema, valid
 from tests.models.support import ask
 
+LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such an object is left to llguidance")
 BYTES = LLTokenizer("byte")
 FIELDS = {"age": {"type": "integer"}, 'ci"té😀': {"type": "string"}, "name": {"type": "string"}}
 PERSON = {"type": "object", "properties": FIELDS, "required": ["name"]}
@@ -153,13 +154,10 @@ def test_a_model_writes_an_optional_argument_after_a_required_one(driver, llama,
     "more",
     [
         {"patternProperties": {"^x": {}}},
-        {"properties": FIELDS | {f"k{n}": {} for n in range(64)}},
+        pytest.param({"properties": FIELDS | {f"k{n}": {} for n in range(64)}}, marks=LEFT),
         {"properties": FIELDS | {"never": {"enum": []}}},
         {"minProperties": 2},
-        pytest.param(
-            {"patternProperties": {"^a": {"minimum": 0}}},
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is left to llguidance"),
-        ),
+        pytest.param({"patternProperties": {"^a": {"minimum": 0}}}, marks=LEFT),
     ],
     ids=["key patterns", "over 63 keys", "a key that nothing fits", "counted", "a pattern over a listed key"],
 )
@@ -237,3 +235,10 @@ def test_many_objects_keep_their_freedom_beside_a_small_union():
 def test_the_longest_tuple_that_is_written_out_compiles():
     grammar = matcher(BYTES, any_order_rule({"type": "array", "prefixItems": [PERSON] * 24}, True).alone)
     assert writes(grammar, [dict(reversed(ANNA.items()))] * 25)
+
+
+@pytest.mark.parametrize(("count", "more"), [(66, {}), (60, {"patternProperties": {"^x": {}}})])
+def test_no_key_of_a_large_object_is_repeated(count, more):
+    schema = {"properties": {f"k{n}": {} for n in range(count)}, "additionalProperties": False}
+    grammar = matcher(BYTES, any_order_rule(schema | more, True).alone)
+    assert grammar.consume_tokens(list(b'{"k58": 1, "k5')) and not grammar.validate_tokens(list(b"8"))

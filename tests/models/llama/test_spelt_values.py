@@ -11,7 +11,6 @@ import pytest
 from hearthnet.models.llama.grammar import GrammarError
 from hearthnet.models.request import Tool
 from tests.models.llama.test_grammar import smol  # noqa: F401
-from tests.models.schemas import valid
 from tests.models.support import ask
 
 HOLDS = {
@@ -42,9 +41,8 @@ def member(schema):
         ({}, r'[{"a\/b": "\/"}]'),
         pytest.param({"type": "number", "exclusiveMinimum": 0, "maximum": 1}, "3e-150", marks=LEFT),
         pytest.param({"type": "number", "minimum": 100}, "2.5e3", marks=LEFT),
-        ({"type": "integer"}, "1e6"),
-        ({"type": "number", "multipleOf": 0.5}, "1e6"),
-        pytest.param({"type": "integer"}, "1.2e7", marks=LEFT),
+        pytest.param({"type": "integer"}, "1e6", marks=LEFT),
+        pytest.param({"type": "number", "multipleOf": 0.5}, "1e6", marks=LEFT),
         pytest.param({"type": "string", "pattern": "^.+$"}, r'"a\/b"', marks=LEFT),
     ],
 )
@@ -78,14 +76,10 @@ def test_no_number_begins_that_only_an_exponent_could_bring_into_range(smol, mos
             smol.after(request, smol.vocabulary.encode(text))
 
 
-@pytest.mark.parametrize(
-    "limits", [{}, {"minimum": 200, "maximum": 50_000}, {"multipleOf": 3}, {"maximum": 0}]
-)
-def test_an_integer_with_an_exponent_fits_its_schema(smol, limits):  # noqa: F811
-    request = ask(schema=json.dumps(schema := {"type": "integer"} | limits))
-    for text in "1e2", "2e2", "5e4", "6E+04", "-1e3", "25e-1":
-        expected = valid(json.loads(text), schema) and "multipleOf" not in limits
-        assert smol.allows(request, text) == expected, text
+def test_no_letter_follows_an_integer(smol):  # noqa: F811
+    """A model that copies the seat 14E would have to make up an exponent."""
+    with pytest.raises(GrammarError):
+        smol.after(ask(schema='{"type": "integer"}'), smol.vocabulary.encode("14E"))
 
 
 def test_a_listed_key_cannot_pass_for_another_by_escaping_its_slash(smol):  # noqa: F811

@@ -68,7 +68,7 @@ def read_request(
     raw: bool = False,
 ) -> ParsedRequest:
     """The keywords are what each API spells in its own way. -1 means what it does on local servers."""
-    tools, namespaces, must_call = read_tools(body, choice)
+    tools, namespaces = read_tools(body, choice)
     seed = body.integer("seed", -(2**63), 2**63 - 1)
     spellings = (name for name in ("repeat_penalty", "repetition_penalty") if body.peek(name) is not None)
     repetition = agreed({name: body.number(name, 0.5, 2, default=1.0) for name in spellings})
@@ -81,7 +81,7 @@ def read_request(
         top_p=body.number("top_p", 0, 1, default=1.0),
         stop=_read_stops(body, stop_field),
         tools=tools,
-        must_call=must_call,
+        must_call=choice.required,
         schema=schema,
         top_k=max(0, body.integer("top_k", -1, MAX_TOP_K) or 0),
         min_p=body.number("min_p", 0, 1, default=0.0),

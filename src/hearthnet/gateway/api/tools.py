@@ -55,17 +55,12 @@ def tool_name(function: Fields, namespace: str = "") -> str:
     return f"{namespace}.{function.name('name')}" if namespace else function.name("name")
 
 
-def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict[str, str], bool]:
-    """The tools that the model may call, their namespaces, and whether it must call one.
-
-    It need not if a search would have done, or it would be forced to call another tool in its place.
-    """
+def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict[str, str]]:
+    """The tools that the model may call, and their namespaces."""
     tools: dict[str, Tool] = {}
     namespaces: dict[str, str] = {}
     groups: dict[str, Fields] = {}
-    items = list(body.children("tools", MAX_TOOLS))
-    searches = any(map(_is_search, items))
-    for namespace, group, function in _offered(items):
+    for namespace, group, function in _offered(body):
         name = tool_name(function, namespace)
         if not name or name in tools:
             raise function.error("name", "must not be empty, and must differ from the other tools' names.")
@@ -83,7 +78,7 @@ def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict
     if choice.required and not any(_takes_object(tools[name]) for name in names):
         raise RequestError("'tools' must have parameters of type 'object', if one must be called.", "tools")
     chosen = (_introduced(groups[name], namespaces[name], tools[name]) for name in tools if name in names)
-    return tuple(chosen), namespaces, choice.required and not (searches and choice.names is None)
+    return tuple(chosen), namespaces
 
 
 def _takes_object(tool: Tool) -> bool:
@@ -100,19 +95,15 @@ def _introduced(group: Fields, namespace: str, tool: Tool) -> Tool:
     return replace(tool, description=whole.strip())
 
 
-def _is_search(item: Fields) -> bool:
-    return isinstance(kind := item.peek("type"), str) and kind.startswith(_SEARCH_TOOLS)
-
-
-def _offered(items: list[Fields]) -> Iterator[tuple[str, Fields, Fields]]:
+def _offered(body: Fields) -> Iterator[tuple[str, Fields, Fields]]:
     """Each function, after its namespace's name and unread description."""
-    for item in items:
+    for item in body.children("tools", MAX_TOOLS):
         if item.peek("type") == "namespace":
             namespace, inner = item.name("name"), item.children("tools", MAX_TOOLS)
             group = Fields({"description": item.take("description")}, item.path)
             item.finish({**IN_A_TOOL, **harmless("type")})
             yield from ((namespace, group, _function(each)) for each in inner)
-        elif not _is_search(item):
+        elif not (isinstance(kind := item.peek("type"), str) and kind.startswith(_SEARCH_TOOLS)):
             yield "", Fields({}), _function(item)
 
 

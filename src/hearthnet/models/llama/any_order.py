@@ -13,7 +13,6 @@ Invariants:
 import json
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from fractions import Fraction
 from hashlib import sha256
 from math import inf
 from typing import Any, NamedTuple
@@ -24,7 +23,6 @@ import msgspec
 from hearthnet.models.fitting import Fit, fit, follow, id_of
 from hearthnet.models.llama.containers import (
     MAX_KEYS,
-    MOST_COUNTED,
     ArrayShape,
     ObjectShape,
     array_rule,
@@ -32,7 +30,7 @@ from hearthnet.models.llama.containers import (
     each_once,
     once_written,
 )
-from hearthnet.models.llama.exponents import whole_with_exponents, with_exponents
+from hearthnet.models.llama.exponents import with_exponents
 from hearthnet.models.llama.ranges import BOUNDS, Node
 from hearthnet.models.llama.schemas import WHITESPACE, ordered_rule, read_schema, schemas_in
 
@@ -114,7 +112,7 @@ class _Writer:
         body, lines = self._name(self._root), list(_TERMINALS)
         for name, node in self._waiting:
             own: list[str] = []
-            with suppress(ValueError, TypeError, LookupError, AttributeError, ZeroDivisionError):
+            with suppress(ValueError, TypeError, LookupError, AttributeError):
                 own = list(self._written_out(name, node))
             lines += own or [f"{name}: {self._left(node)}"]
         return Rule(body, lines)
@@ -173,7 +171,7 @@ class _Writer:
             yield f"{name}: {array_rule(msgspec.convert(node, ArrayShape), self._name)}"
         elif kinds == "string" and not node.keys() & {"pattern", "format"}:
             yield from _string(name, msgspec.convert(node, _String))
-        elif kinds in ("number", "integer") and (terminal := _exponent_terminal(node)):
+        elif kinds == "number" and "multipleOf" not in node and (terminal := _exponent_terminal(node)):
             yield from (f"{name.upper()}: {terminal}", f"{name}: {name.upper()} | {self._left(node)}")
         elif isinstance(kinds, list) and kinds:
             yield f"{name}: {' | '.join(self._name(_of_kind(node, kind)) for kind in kinds)}"
@@ -203,7 +201,7 @@ class _Writer:
         listed = dict.fromkeys(required, others) | shape.properties
         keys = {key: json.dumps(json.dumps(key, ensure_ascii=False), ensure_ascii=False) for key in listed}
         possible = {key: each for key, each in listed.items() if key in required or not _is_empty(each)}
-        if len(possible) > MOST_COUNTED:
+        if len(possible) > MAX_KEYS:
             raise ValueError
         self._room -= len(possible) + _OPEN_BESIDE_KEYS
         if self._room < 0:
@@ -221,7 +219,7 @@ class _Writer:
             # A repetition costs the same for any number of keys. The recursion below would end at 1,000.
             pair = f"{name.upper()} colon {self._name(others)}"
             unlisted, pairs = f"{pair} (comma {pair})*", [pair]
-        if shape.min_properties or shape.max_properties is not None or len(members) > MAX_KEYS:
+        if shape.min_properties or shape.max_properties is not None:
             yield from counted_rules(name, shape, members, pairs)
             return
         if not members:
@@ -281,11 +279,7 @@ def _spellings(literal: str) -> str:
 def _exponent_terminal(node: Node) -> str:
     limits = {keyword: node[keyword] for keyword in BOUNDS if keyword in node}
     are_numbers = all(type(limit) in (int, float) for limit in limits.values())
-    if not are_numbers or (1 / Fraction(repr(node.get("multipleOf", 1)))).denominator != 1:
-        return ""
-    if node["type"] == "integer" or "multipleOf" in node:
-        return whole_with_exponents(limits)
-    return with_exponents(limits) if limits else ""
+    return with_exponents(limits) if limits and are_numbers else ""
 
 
 def _of_kind(node: Node, kind: str) -> Node:

@@ -14,7 +14,7 @@ from hearthnet.models.llama.ranges import Node
 # Each bit of a rule's parameter records one key as written, and llguidance counts this many.
 MAX_KEYS = 63
 # An object whose keys are counted has so many such bits. The rest hold the count, which stops at its most.
-_MARKED, _COUNT, MOST_COUNTED = 56, "[56:64]", 255
+_MARKED, _COUNT, _MOST_COUNTED = 56, "[56:64]", 255
 # Each item nests its rule once more, and llguidance reads about 30 levels.
 _LONGEST_TUPLE = 24
 
@@ -48,15 +48,16 @@ def once_written(count: int) -> str:
 def counted_rules(
     name: str, shape: ObjectShape, members: Sequence[str], unlisted: Sequence[str]
 ) -> Iterator[str]:
-    """An object whose keys are counted, but for the required ones, which begin `members`.
-
-    Members that get no bit may be repeated, as unlisted keys may. The count then ends the object.
-    """
+    """An object whose keys are counted, but for the required ones, which begin `members`."""
     required = len(set(shape.required))
     least, most = shape.min_properties - required, inf if unlisted else len(members) - required
     if shape.max_properties is not None:
         most = min(most, shape.max_properties - required)
-    if required > _MARKED or max(least, not required) > min(most, MOST_COUNTED) or MOST_COUNTED < most < inf:
+    if (
+        len(members) > _MARKED
+        or max(least, not required) > min(most, _MOST_COUNTED)
+        or _MOST_COUNTED < most < inf
+    ):
         raise ValueError
     written = f"is_ones([0:{required}])" if required else "true"
 
@@ -68,9 +69,8 @@ def counted_rules(
         f"{name}next::0x0" if required or least > 0 else f'({name}next::0x0 | "}}")'
     )
     options = each_once(f"{name}more", members[:required])
-    for bit, each in enumerate(members[required:_MARKED], required):
+    for bit, each in enumerate(members[required:], required):
         options.append(f"{each} {name}count::set_bit({bit}) %if and(bit_clear({bit}), {room})")
-    options += [f"{each} {name}count::_ %if {room}" for each in members[_MARKED:]]
     options += [f"{each} {name}count::_ %if and({written}, {room})" for each in unlisted]
     yield f"{name}next::_: {' | '.join(options)}"
     # A rule that only added one would be optimized away with its effect, so the comma does that.

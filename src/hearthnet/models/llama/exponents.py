@@ -19,36 +19,27 @@ _MANTISSAS = {
     -1: r"0\.[1-9][0-9]{0,20}",
     **{power: rf"[1-9][0-9]{{{power}}}(\.{_DIGITS})?" for power in range(3)},
 }
-# An integer has no point, or a model that began 4.5 would have to make up an exponent.
-_WHOLE = r"/-?[1-9][0-9]{0,2}[eE]\+?0?([1-9]|1[0-8])/"
 
 
-def with_exponents(limits: Limits, whole: bool = False) -> str:
-    """A terminal for them, or nothing. A `whole` mantissa may be too small, since it can still grow."""
+def with_exponents(limits: Limits) -> str:
+    """A terminal for them, or nothing if there are none."""
     sides = ("", limits), ('"-" ', mirror(limits))
-    return " | ".join(sign + each for sign, side in sides for each in _above_zero(side, whole))
+    return " | ".join(sign + each for sign, side in sides for each in _above_zero(side))
 
 
-def whole_with_exponents(limits: Limits) -> str:
-    """Likewise, for those that are integers."""
-    if not limits:
-        return _WHOLE
-    return (terminal := with_exponents(limits, whole=True)) and f"({terminal}) & {_WHOLE}"
-
-
-def _above_zero(limits: Limits, whole: bool) -> Iterator[str]:
+def _above_zero(limits: Limits) -> Iterator[str]:
     if limits.get("exclusiveMinimum") == 0 and limits.get("minimum", 0) <= float(FINEST):
         limits = limits | {"minimum": 0}  # It only keeps plain numbers short.
     low = max(_LEAST, limits.get("minimum", 0), limits.get("exclusiveMinimum", 0))
     high = min(_MOST, limits.get("maximum", _MOST), limits.get("exclusiveMaximum", _MOST))
-    if max(low, 1) > high or (low >= 10 and not whole):
+    if max(low, 1) > high or low >= 10:
         return
     (first, least), (last, most) = _parts(low), _parts(high)
     under = "~" + _over(most, or_equal=high == limits.get("exclusiveMaximum"))
     mantissas = {power: f"/{each}/" for power, each in _MANTISSAS.items() if power < last}
     mantissas.setdefault(0, f"(/{_MANTISSAS[0]}/ & {under})")
     over = _over(least, or_equal=low != limits.get("exclusiveMinimum"))
-    if first >= -1 and not whole:
+    if first >= -1:
         del mantissas[-1]
         mantissas[0] = mantissas[0] if first else f"({mantissas[0]} & {over})"
     for power, mantissa in mantissas.items():

@@ -1,6 +1,8 @@
 // A browser opens six connections to one address, for all of its tabs together, and each answer holds one.
 // So answers share five places, and the sixth is left for the gateway's state and for keeping conversations.
 
+import { call } from "./common.js";
+
 const PLACES = 5;
 
 // Waits for a place, and gives the function that leaves it. `setQueued` is told while other tabs have them all.
@@ -24,6 +26,6 @@ export async function takePlace(signal, setQueued) {
 // answers use those where there are no locks. A proxy in front of the gateway may need its cookie or password, though.
 export async function credentialsOfAnswers(signal) {
   if (navigator.locks) return "same-origin";
-  const trial = await fetch(import.meta.url, { method: "HEAD", credentials: "omit", redirect: "manual", cache: "no-store", signal });
-  return trial.ok ? "omit" : "same-origin";
+  const trial = call("v1/models", { credentials: "omit", redirect: "manual", signal }).then((reply) => reply.json());
+  return trial.then(() => "omit", () => "same-origin");
 }

@@ -13,7 +13,8 @@ Five people ran hosts, and four of them relays. A gateway's entry was stopped fo
 **Fix.** A gateway's count now includes the operators whom it has barred. If it refuses only held answers, that is among its problems, in the refusal's words, and its page says "Plain answers only".
 The check looks at up to 32 hosts of each model, and stops at the first that has its readers.
 
-**Still open.** The call is still refused, and other nodes' counts can't know of it. We tried no cure: letting that operator read, or asking fewer jurors, would each weaken a promise.
+**Still open.** The call is still refused, and other nodes' counts can't know of it. No fix is possible. Of five people, two have seen the address, one is off and one writes, which leaves one juror where two must pass.
+Letting the standby's operator read would break promise 2, and telling other nodes would publish a user's entries.
 
 ## K100
 

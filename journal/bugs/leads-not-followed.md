@@ -70,3 +70,12 @@ Leads that proved to be bugs have their own pages.
 | Shorter prompts may use up the time that a long prompt has for audits | They get only a tenth beyond its patience. In five simulated runs with 90 short prompts first and then tool calls, no host was late. Slower hosts were not tried |
 | Any node without a link or a lease may leave unchecked, and not only a resting host | True. After 20 s of that it serves no one, as a stopped node does not. We read this, and did not run it |
 | A join file's name is noted as typed, and one that may not be read counts as absent | True, and meant: the same command must start a member, which says that it starts from its folder and why |
+
+## From later testers
+
+- Ollama's terminal client exits 0 if a stream is cut between its headers and its first line, a gap of about 1 ms. That was 2 of 450 cut streams.
+- With thinking and `tool_choice: auto`, Granite once invented a tool's result after its call.
+- `/api/chat` ignores `prefix: false`, which is no field of Ollama's.
+- A key pattern that matches only a listed key can leave a grammar with no way on. A fuzzer saw that.
+- While a host waits as a witness for a network with no model, `status` says that it may still be starting.
+- After one outage on crowded cores, service took 19 s to return. Five repeats took under 15.

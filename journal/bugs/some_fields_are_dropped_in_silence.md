@@ -8,6 +8,6 @@ Found by an independent tester, a model, with the script `some_fields_are_droppe
 
 **Cause.** One name was read as the other's default, and `prefix` was listed as harmless at any value.
 
-**Fix.** Each is refused by name. The script holds.
+**Fix.** Each is refused by name, but an empty schema is still dropped. The script holds.
 
 **Test.** Two cases of `test_a_bad_field_is_refused_by_name`, which failed before.

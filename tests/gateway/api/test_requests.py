@@ -445,3 +445,8 @@ def test_any_value_anywhere_gives_a_refusal_or_a_request_that_a_host_accepts(end
 def test_a_dropped_search_forces_no_call_of_another_tool():
     tools = [{"type": "web_search"}, {"name": "delete"}]
     assert not chat(tools=tools, tool_choice="required").must_call
+
+
+def test_an_empty_second_schema_of_a_tool_is_dropped():
+    (tool,) = chat(tools=[{"name": "a", "parameters": {"required": ["x"]}, "input_schema": {}}]).tools
+    assert json.loads(tool.schema) == {"required": ["x"]}

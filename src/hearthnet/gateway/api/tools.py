@@ -67,7 +67,7 @@ def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict
         if len(tools) == MAX_TOOLS:
             raise body.error("tools", f"has more than {MAX_TOOLS} functions.", "array_above_max_length")
         parameters = function.schema("parameters", twin := function.schema("input_schema", ""))
-        if twin and json.loads(twin) != json.loads(parameters):
+        if twin and json.loads(twin) not in ({}, json.loads(parameters)):
             raise function.error("input_schema", "differs from 'parameters'. Send only one.")
         tools[name] = Tool(name, function.text("description", ""), parameters, function.flag("strict"))
         namespaces[name], groups[name] = namespace, group

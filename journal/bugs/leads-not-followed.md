@@ -73,7 +73,6 @@ Leads that proved to be bugs have their own pages.
 
 ## From later testers
 
-- Ollama's terminal client exits 0 if a stream is cut between its headers and its first line, a gap of about 1 ms. That was 2 of 450 cut streams.
 - With thinking and `tool_choice: auto`, Granite once invented a tool's result after its call.
 - `/api/chat` ignores `prefix: false`, which is no field of Ollama's.
 - A key pattern that matches only a listed key can leave a grammar with no way on. A fuzzer saw that.

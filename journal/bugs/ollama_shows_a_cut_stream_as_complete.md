@@ -18,3 +18,6 @@ Found by an independent tester, a model, with the script `ollama_shows_a_cut_str
 **Cost.** A client that splits each chunk into lines without buffering, and keeps blank ones that aren't empty, must now trim them.
 
 **Test.** `test_a_stream_ends_between_two_lines_only_when_it_is_whole`, which fails on 0.5.0. The script and its control hold with Ollama's own client, 0.24.0.
+
+**The first millisecond.** A later tester cut 450 streams, and that client still passed two that had only their headers. Those now leave with the first line, by a private switch of aiohttp's.
+`test_a_stream_that_is_cut_before_its_first_line_has_no_status` failed before.

@@ -216,3 +216,13 @@ def test_a_stream_ends_between_two_lines_only_when_it_is_whole(front, path):
     more.set()
     got += reply.read()
     assert got.endswith(b"\n") and [json.loads(line) for line in got.splitlines()][-1]["done"]
+
+
+def test_a_stream_that_is_cut_before_its_first_line_has_no_status(front, monkeypatch):
+    async def die(exchange):
+        exchange._http.transport.close()
+
+    monkeypatch.setattr("hearthnet.gateway.api.exchange.HttpExchange._stream", die)
+    front.play("Hello", complete())
+    with pytest.raises(ConnectionError):
+        front.send("/api/chat", ASKED["chat"])

@@ -45,6 +45,12 @@ LINGER_SECONDS = 1.0
 _STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
 
 
+class _Stream(web.StreamResponse):
+    """Its headers leave with its first event. Ollama's client takes bare headers for a whole answer."""
+
+    _send_headers_immediately = False
+
+
 class HttpExchange:
     def __init__(self, http: web.Request, reply: Reply) -> None:
         self._http = http
@@ -78,7 +84,7 @@ class HttpExchange:
         elif ending and not reply.parsed.stream:
             response, self._sent = json_reply(reply.whole(answer, ending)), ending
         else:
-            response = web.StreamResponse(headers={"Content-Type": reply.stream_type} | _STREAM_HEADERS)
+            response = _Stream(headers={"Content-Type": reply.stream_type} | _STREAM_HEADERS)
         # The names that OpenAI's and Anthropic's clients read.
         response.headers["x-request-id"] = response.headers["request-id"] = reply.id
         try:

@@ -182,29 +182,24 @@ class Outline:
 
 def listing_tags(request: Request) -> set[bytes]:
     """Those under which it lists texts, with any choice of thinking."""
-    outlines = (Outline.of(replace(request, thinking=choice)) for choice in (None, False, True))
+    outlines = _with_any_thinking(request)
     return {family.tag for each in outlines for family in (*each.families, *each.heads)}
 
 
 def blocking_tags(text: Request) -> frozenset[bytes]:
     """A block of any of these covers a text that `Mark.cut` has made.
 
-    0.5.0 blocked only the tag of a founder's file. So the text's plainer forms count too: that without its
-    tools and schema, its tools alone, and each message alone.
+    0.5.0 blocked only a text's own tag, so that counts with any choice of thinking. The listing tags of its
+    parts don't: each is one shingle, which unrelated tools or messages may share.
     """
     *system, first = text.messages
-    asked, empty = replace(first, content=first.content + " " * TAIL_BYTES), Message("user", "")
-    whole = replace(text, messages=(*system, asked))
-    bare = replace(whole, tools=(), schema="")
-    parts = [each for each in system if len(each.content.encode()) >= MIN_PART_BYTES][:MAX_HEAD_PARTS]
-    forms = {
-        whole,
-        bare,
-        replace(bare, messages=(asked,)),
-        replace(bare, messages=(empty,), tools=text.tools),
-    }
-    forms |= {replace(bare, messages=(part, empty)) for part in parts}
-    return part_tags(text).union(*map(listing_tags, forms))
+    messages = *system, replace(first, content=first.content + " " * TAIL_BYTES)
+    outlines = _with_any_thinking(replace(text, messages=messages))
+    return part_tags(text) | {family.tag for each in outlines for family in each.families[:1]}
+
+
+def _with_any_thinking(request: Request) -> list[Outline]:
+    return [Outline.of(replace(request, thinking=choice)) for choice in (None, False, True)]
 
 
 def part_tags(request: Request) -> frozenset[bytes]:

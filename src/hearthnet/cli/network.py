@@ -134,7 +134,8 @@ def _invite(args: argparse.Namespace) -> None:
     if args.node is None:
         make = partial(_link, args.quota, args.days * 86_400)
         advice = (
-            f"Send that in private. The first to use it within {args.days:g} days becomes a member, with:\n"
+            "Send that in private. The first to use it becomes a member, if the node has begun to serve "
+            f"within {args.days:g} days:\n"
             "  hearthnet host --join LINK"
         )
     else:
@@ -142,8 +143,8 @@ def _invite(args: argparse.Namespace) -> None:
         operator = options.card(card).operator if card.is_file() else None
         make = partial(_invitation, invitee, operator, args.quota, args.days * 86_400)
         advice = (
-            f"Send that to the node's owner, who starts the node with --join within {args.days:g} days. "
-            "It is of use to no other node."
+            "Send that to the node's owner, who starts the node with --join. It is of use to no other node, "
+            f"and that one must have begun to serve within {args.days:g} days."
         )
     folders, refusals = options.joined(args.dir, options.LISTED_ROLES), []
     for folder in (each for each in folders if each.genesis == folders[0].genesis):
@@ -202,6 +203,9 @@ async def _check_quota(visitor: Visit, handed_on: int) -> None:
     if node := visitor.ledger.roster.nodes.get(key.id):
         quota = founding_quotas(visitor.folder.genesis).get(key.id) if node.quota is None else node.quota
         short = quota is not None and quota <= handed_on
+        # Links that expired with no one listed are refunded by the next that is used. No roster shows that.
+        if short and (found := await try_out(visitor, handed_on)) and found.lapse == Lapse.NONE:
+            return
     else:
         short = (await _while_away(visitor, handed_on)).lapse == Lapse.NO_QUOTA
     if short:

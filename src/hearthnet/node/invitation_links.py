@@ -91,9 +91,9 @@ async def redeem(visitor: Visit) -> None:
     if terms.link.key == key.id:  # An offer for a card is a link whose key is the node's own.
         invitation = Ticket(key.seed, invitation).invitation(roster.network, key.id)
     found = await _ask(visitor, invitation)
-    if found and (found.member or found.barred or found.lapse):
+    if found and (found.member or found.barred or found.lapse in _LAPSES):
         return
-    if found:
+    if found and not found.lapse:
         with suppress(SetupError):  # A halted ledger may be waiting for this very node.
             await visitor.catch_up()
             visitor.ledger.submit(invitation)

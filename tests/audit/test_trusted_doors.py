@@ -1,16 +1,19 @@
 """A trusted juror's address is often its user's, so its doors should be no reader's."""
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.gateway.outcome import AuditState
+from hearthnet.gateway.search import Search
+from hearthnet.models.request import Message
 from hearthnet.overlay.client.path import Path
 from tests.gateway.rig import completed, tool_request
 from tests.overlay.test_choice import club
 from tests.overlay.test_register import UNAUDITED
 
 
-def calls(network, friend, monkeypatch, count):
-    """For each, its writer's operator, and those of the doors through which the friend was reached."""
+def doors_of(network, friend, monkeypatch):
+    """Trust the friend, and collect the operators of the doors through which it is reached."""
     network.gateway.auditor.trusted, doors, open_path = frozenset({friend.id}), set(), Path.open
 
     def recorded(path, host, *rest):
@@ -19,6 +22,12 @@ def calls(network, friend, monkeypatch, count):
         return open_path(path, host, *rest)
 
     monkeypatch.setattr(Path, "open", recorded)
+    return doors
+
+
+def calls(network, friend, monkeypatch, count):
+    """For each, its writer's operator, and those of the friend's doors."""
+    doors = doors_of(network, friend, monkeypatch)
     for number in range(count):
         doors.clear()
         ending = completed(network, network.ask(tool_request(f"Look {number} times.")))
@@ -47,3 +56,25 @@ def test_a_trusted_juror_is_still_heard_with_a_door_down():
     for number in range(10):
         completed(network, reading := network.ask(tool_request(f"Look {number} times.")))
         assert len(reading.query._search.exposure.readers - {friend.operator}) == 1
+
+
+@pytest.mark.parametrize(("people", "relays"), [(6, 6), (9, 6), (12, 12)])
+def test_a_later_steps_new_writer_is_no_door_of_the_trusted_juror(people, relays, monkeypatch):
+    network = club(people, relays, parameters=UNAUDITED)
+    nodes, usable, away = network.gateway.ledger.roster.nodes, Search._usable, set()
+    monkeypatch.setattr(Search, "_usable", lambda it, host: host.operator not in away and usable(it, host))
+    doors, now, ever = doors_of(network, friend_in(network), monkeypatch), 0, 0
+    for number in range(12):
+        doors.clear()
+        away.clear()
+        first = completed(network, reading := network.ask(asked := tool_request(f"Look {number} times.")))
+        away.add(nodes[first.hosts[0]].operator)
+        earlier = set(doors)
+        doors.clear()
+        turns = *asked.messages, Message("assistant", reading.text), Message("tool", f"Saw {number}.")
+        second = completed(network, reading := network.ask(replace(asked, messages=turns)))
+        assert doors and not reading.query._search.opens
+        now += (writer := nodes[second.hosts[0]].operator) in doors
+        ever += writer in earlier
+    # Of six people, only the earlier doors may be left, and the step is still served.
+    assert (now, ever if people > 6 else 0) == (0, 0)

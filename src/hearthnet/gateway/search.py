@@ -68,6 +68,7 @@ class Search:
         self._skipped: set[bytes] = set()
         self._unpassed: set[bytes] = set()
         self._any_health = self._stale = False
+        self._spares_doors, self._spared_door = True, False
         self._no_host = refusals.NO_HOST
         """The cause to give if the route finds no host."""
 
@@ -105,7 +106,7 @@ class Search:
         self._stale = is_stale(self._client.ledger.roster, self._heard_within)
         texts = self.route.texts().matches
         self.exposure.listed = (texts[0].listing.tag, texts[0].end) if texts else None
-        if found := self.route.next():
+        if found := self._next_host():
             if isinstance(found, Choice) and not self.opens:
                 self._preview(found.host)
             elif isinstance(found, Choice):
@@ -171,9 +172,20 @@ class Search:
     def _is_shut_out(self) -> bool:
         return self.opens and not self._auditor.can_begin(self.model.name, self._prompt.tokens, self.exposure)
 
+    def _next_host(self) -> Choice | NoRoom | None:
+        """A trusted juror's door writes only if no other host can now. In a club there may be no other."""
+        self._spared_door = False
+        if isinstance(found := self.route.next(), Choice) or not self._spared_door:
+            return found
+        self._spares_doors = False
+        found, self._spares_doors = self.route.next(), True
+        return found
+
     def _preview(self, writer: Node) -> None:
         if request := self._unpreviewed:
             self._unpreviewed = None
+            # A preview may leave before the writer's prompt, and must keep off its relay too.
+            self.exposure.record_reader(writer)
             self._auditor.preview(request, self.route.placement, self.exposure, writer)
 
     def _failure(self, end: End) -> Failure:
@@ -207,6 +219,9 @@ class Search:
             if self._no_host is not refusals.JURORS_FULL:
                 busy = self._auditor.being_audited(host)
                 self._no_host = refusals.JURORS_FULL if busy else refusals.NO_JURY
+            return False
+        if self._spares_doors and self.exposure.was_door(host):
+            self._spared_door = True
             return False
         last_choice = self.exposure.is_last_choice(host) or not self._health.available(host.id)
         # Nor could a trusted juror check what it wrote.

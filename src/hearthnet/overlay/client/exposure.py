@@ -111,6 +111,11 @@ class Exposure:
         """Whether entries are linked, but all that work are those of operators who have read the text."""
         return self._strand(self.entries())
 
+    def was_door(self, node: Node) -> bool:
+        """Whether its operator has delivered this to a trusted juror, and has yet to read it."""
+        operator = node.operator
+        return any(operator in each.doors for each in self._conversations) and operator not in self.readers
+
     def knows_address(self, relay: Node) -> bool:
         return relay.operator in self.carriers or self._entries.keeps(relay)
 
@@ -118,6 +123,10 @@ class Exposure:
         for sides in (*self._conversations, *self._history):
             self._record(node, sides.readers, sides)
         self._entries.read(node)
+
+    def record_door(self, relay: Node) -> None:
+        for sides in self._conversations:
+            self._record(relay, sides.doors, sides)
 
     def record_draws(self, draws: int) -> None:
         own = self._conversations[0]

@@ -90,6 +90,8 @@ class Sides:
     """How often its jurors have been drawn. They share its odds of a forgery."""
     foreign: bool = False
     """Whether it has a long answer of which there was no record, so that anyone may have read that."""
+    doors: set[bytes] = field(default_factory=set)
+    """Those of its trusted jurors, who have seen what may be the user's address."""
 
 
 _SIDES: Codec[tuple[int, Sides]] = Codec(tuple[int, Sides])

@@ -15,3 +15,4 @@ Marking which blocks are old would have spared new votes, but an old one would s
 
 **Test.** `test_no_listing_tag_of_its_tools_extends_a_block_to_another_application`. Of its 380 ordered pairs, whose tools are nearly all boilerplate, 342 collided.
 Two still do, by `part_tags`, which this fix leaves as it was and the test leaves out.
+The script and its control hold.

@@ -13,3 +13,4 @@ Found by an independent tester, a model, with the script `expired_links_keep_the
 Two notices were wrong too. `invite` said to start within so many days, though the node must be listed by then. And a start gave no warning of a near expiry if `card` had redeemed the link.
 
 **Tests.** Both in `tests/cli/test_expiring_links.py` fail without the fixes.
+The script and its control hold.

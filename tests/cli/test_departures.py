@@ -1,6 +1,7 @@
 """Which relays `leave` and `expel` count on."""
 
 import asyncio
+from contextlib import nullcontext
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -9,7 +10,9 @@ import msgspec
 import pytest
 
 from hearthnet.cli import departures
+from hearthnet.cli.votes import _check_expulsion
 from hearthnet.ledger.state.transactions import Expel
+from hearthnet.node.errors import SetupError
 from hearthnet.relay.reach import Report
 from tests.ledger.book_rig import Rig, key
 from tests.ledger.test_draws import is_quorum
@@ -90,3 +93,19 @@ def test_silent_relays_count_as_down_unless_the_ledger_misses_no_seat(monkeypatc
     visitor.ledger = SimpleNamespace(roster=roster, addresses=dict)
     down = asyncio.run(departures.relays_down(visitor))
     assert bool(departures.halt_without(roster, {key("r1").id}, down, expelled=True)) == halts
+
+
+@pytest.mark.real
+@pytest.mark.parametrize(
+    ("relays", "spare", "refused"), [(4, 0, True), (4, None, True), (4, 1, False), (10, 2, False)]
+)
+def test_behind_entries_expel_goes_by_the_ledgers_count_of_seats(monkeypatch, relays, spare, refused):
+    rig, entries = Rig(relays=relays), {key("r0").id: "", key("r1").id: ""}
+    monkeypatch.setattr(
+        departures, "ask_relays", AsyncMock(return_value=dict.fromkeys(entries, Report("0", "")))
+    )
+    visitor = Mock(permitted=lambda _: entries, spare_seats=AsyncMock(return_value=spare))
+    addresses = {it.id: it.address for it in rig.follower.relays()}
+    visitor.ledger = SimpleNamespace(roster=rig.follower, addresses=lambda: addresses)
+    with pytest.raises(SetupError, match="could halt") if refused else nullcontext():
+        asyncio.run(_check_expulsion(Expel(rig.node("r3").operator), visitor))

@@ -25,9 +25,7 @@ class _Status(msgspec.Struct):
 async def relays_down(visitor: Visit) -> set[bytes]:
     """The ledger tells only how many seats are down, so each relay is asked."""
     folder, addresses = visitor.folder, visitor.ledger.addresses()
-    if (asked := visitor.permitted(addresses)) != addresses:
-        note("Only your gateway's `entries` are asked, so other relays are taken to be up.")
-    replies = await ask_relays(visitor.runtime, asked, WantReport())
+    replies = await ask_relays(visitor.runtime, visitor.permitted(addresses), WantReport())
     down = {relay for relay, reply in replies.items() if not isinstance(reply, Report) or reply.obstacle}
     # A router may not let its own machine dial it.
     if isinstance(replies.get(folder.key.id), str) and await asyncio.to_thread(_says_it_votes, folder):
@@ -37,6 +35,29 @@ async def relays_down(visitor: Visit) -> set[bytes]:
         return down
     # The ledger runs, so some of those vote. Unless all do, there is no telling which.
     return set() if await visitor.spare_seats() == seating.margin(holders, set()).seats else down
+
+
+async def unseen_halt(visitor: Visit, nodes: Set[bytes], down: Set[bytes], expelled: bool) -> str | None:
+    """As `halt_without`, if the ledger misses further seats. Any relay that was not asked may hold those."""
+    roster, addresses, folder = visitor.ledger.roster, visitor.ledger.addresses(), visitor.folder
+    if not any(map(roster.is_relay, nodes)):
+        return None
+    if not (unasked := addresses.keys() - visitor.permitted(addresses).keys()):
+        return None
+    note("Only your gateway's `entries` are asked. For other relays, the ledger's count of seats is used.")
+    if roster.is_relay(folder.key.id) and not folder.lock.holder():
+        down = down | {folder.key.id}
+    votes, spare = roster.epoch.votes(), await visitor.spare_seats() or 0
+    missing = left = seating.margin(seating.seat_holders(roster), down).seats - spare
+    # The worst case has as many relays down as can be, and none of those that go.
+    feared = set(down)
+    for relay in sorted(unasked - down - nodes, key=lambda relay: (votes[relay], relay)):
+        if left > 0 and 0 < votes[relay] <= missing:
+            feared.add(relay)
+            left -= votes[relay]
+    if halt_without(roster, nodes, feared, expelled):
+        return "the ledger could halt, since it may need relays that are down, outside your `entries`"
+    return None
 
 
 def _says_it_votes(folder: Folder) -> bool:

@@ -2,9 +2,12 @@
 
 import argparse
 import time
+from contextlib import suppress
+
+import msgspec
 
 from hearthnet.cli import options
-from hearthnet.cli.departures import halt_without, lack_without, relays_down
+from hearthnet.cli.departures import halt_without, lack_without, relays_down, unseen_halt
 from hearthnet.ledger.state.transactions import Leave
 from hearthnet.node.condition import Cause, command
 from hearthnet.node.errors import SetupError
@@ -31,7 +34,13 @@ def run(args: argparse.Namespace) -> int:
     options.hide(folder)  # Here `--dir` only says which node.
     if (role := folder.config.role) == "gateway":
         raise SetupError("a gateway is on no roster, so just stop it")
-    if not args.force and (harm := visit(folder, _harm)):
+    try:
+        harm, reaches = None if args.force else visit(folder, _harm), True
+    except SetupError:
+        if not _can_leave_alone(folder):
+            raise
+        harm, reaches = None, False
+    if harm:
         raise SetupError(f"without this {role}, {harm}. {_OR_FORCE}")
     if pid := folder.lock.holder():
         print(f"Waiting for the {role} to finish its work.", flush=True)
@@ -41,8 +50,21 @@ def run(args: argparse.Namespace) -> int:
                 "at the same time, try again in a minute. Or leave anyway with --force"
             )
     way_back = f" To come back with the same record: {command(folder, role)}"
-    print(f"The {role} has left.{way_back if visit(folder, _confirm) else ''}")
+    if reaches:
+        print(f"The {role} has left.{way_back if visit(folder, _confirm) else ''}")
+    else:
+        print(
+            f"The {role} has told the ledger that it leaves, and has stopped. That could not be confirmed "
+            f"through your gateway's `proxy` or `entries`.{way_back}"
+        )
     return 0
+
+
+def _can_leave_alone(folder: Folder) -> bool:
+    """A host with a lease checks the harm itself, over its own links, so no proxy need be gone round."""
+    with suppress(OSError, msgspec.DecodeError):
+        return bool(folder.hidden_by and folder.ask("/status", dict[str, object]).get("leased"))
+    return False
 
 
 def _ask(folder: Folder, pid: int, request: bytes) -> bool:
@@ -79,7 +101,11 @@ async def _harm(visitor: Visit) -> str | None:
     if harm := harm_of_leaving(roster, spare_seats, roster.nodes[node_id]):
         return harm
     down = await relays_down(visitor) if roster.is_relay(node_id) else set()
-    return halt_without(roster, {node_id}, down, expelled=False) or lack_without(roster, {node_id}, down)
+    return (
+        halt_without(roster, {node_id}, down, expelled=False)
+        or await unseen_halt(visitor, {node_id}, down, expelled=False)
+        or lack_without(roster, {node_id}, down)
+    )
 
 
 async def _confirm(visitor: Visit) -> bool:

@@ -11,7 +11,7 @@ from itertools import islice, permutations
 from msgspec.structs import replace
 
 from hearthnet.cli import options, texts
-from hearthnet.cli.departures import halt_without, lack_without, relays_down
+from hearthnet.cli.departures import halt_without, lack_without, relays_down, unseen_halt
 from hearthnet.cli.terminal import printable
 from hearthnet.ledger import overrides
 from hearthnet.ledger.follow.messages import WantMembership
@@ -268,7 +268,8 @@ async def _check_expulsion(order: Expel, visitor: Visit) -> None:
     roster = visitor.ledger.roster
     nodes = {node.id for node in roster.nodes.values() if node.operator == order.party}
     down = await relays_down(visitor) if any(map(roster.is_relay, nodes)) else set()
-    if halt := halt_without(roster, nodes, down, expelled=True):
+    halt = halt_without(roster, nodes, down, expelled=True)
+    if halt := halt or await unseen_halt(visitor, nodes, down, expelled=True):
         raise SetupError(
             f"without that operator, {halt}. Have those started first, or vote anyway with --force"
         )

@@ -160,7 +160,13 @@ class Visit:
             leased = await self.follow()
         if not leased:
             problem = assess_network(self.folder, self.ledger, self.contact(), None)[0]
-            raise SetupError("\n".join(problem.lines()) if exists(self.folder.genesis_path) else problem.text)
+            lines = [*problem.lines()] if exists(self.folder.genesis_path) else [problem.text]
+            if self.via is not self.folder and not self.linked:
+                lines.append(
+                    "To hide your address, commands keep to the `proxy` and `entries` of "
+                    f"{self.via.config_path}. If you no longer want that gateway, move its folder away."
+                )
+            raise SetupError("\n".join(lines))
 
     async def problems(self, spare_seats: int | None) -> list[Problem]:
         """Those that can be seen from outside the node, once `follow` has ended."""

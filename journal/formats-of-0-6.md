@@ -28,4 +28,5 @@ One flipped bit turns 8 into 0, 9, 10 or 12, and not into 1, the format without 
 | [Lost stores](bugs/host_with_an_empty_disk_is_a_witness.md) | `Testimony.time` is 1 or 2 from a host whose store began empty | `ledger/blank` |
 | [Fresh recoveries](fresh-recoveries.md) | `Recover.stale` | `ledger/given` |
 | [Silent entries](bugs/silent_entries_cut_a_gateway_off.md) | Nothing | `gateway/silent entries` |
+| [A trusted juror's doors](bugs/new_writer_is_the_trusted_jurors_door.md) | Nothing | `Sides.doors` |
 | [Damaged formats](bugs/damaged_format_number_stops_a_node.md) | Nothing | SQLite's `application_id` repeats `user_version` |

@@ -29,6 +29,8 @@ for another bug.
 
 ## Partly fixed
 
+- [A later step's new writer was the trusted juror's door](new_writer_is_the_trusted_jurors_door.md)
+- [An unjoined gateway's proxy stopped a running host's commands](unjoined_gateways_proxy_stops_leave.md)
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
 - [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
@@ -108,6 +110,9 @@ for another bug.
 
 ## Fixed
 
+- [A gateway's `entries` switched off `expel`'s guard](entries_switch_off_the_expel_guard.md)
+- [A block hit an unrelated application again](block_hits_an_unrelated_app_again.md)
+- [Expired links kept their quota](expired_links_keep_their_quota.md)
 - [Five fixes to answers brought faults of their own](five-fixes-to-answers-brought-faults.md)
 - [Dead hosts were called lost relays, and dead jurors lost hosts](refusals-blamed-the-living.md)
 - [A second pause or leave stopped tool calls in silence](second_pause_stops_tool_calls.md)

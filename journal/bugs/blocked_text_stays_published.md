@@ -16,8 +16,7 @@ A part in the middle of a longer message, with much other text on both sides, is
 
 **Tests.** `tests/routing/test_blocked_texts.py`. The script and its control hold.
 
-**Old blocks.** The ledger has only one tag, but a host has the text. It now works out the tags of the text's plainer forms, with each choice of thinking, and obeys a block of any.
-That takes 2 to 4 ms when it first keeps or fetches a text of 1,000 to 50,000 tokens, where it took 0.1. The tests are in `tests/routing/test_old_blocks.py`.
+**Old blocks.** The ledger has only one tag, but a host has the text. It works out the text's tag with each choice of thinking, and obeys a block of any.
 
-**What is left.** If the founders' file had tools or other messages too, its tag depends on those, and a host that is sent the bare text can't know them. Nor does an old block follow a text into a longer message.
-One case there is expected to fail.
+**What is left.** An old block misses its text beside other tools or messages than its file had, or inside a longer message. Obeying the tags of a text's plainer forms too was tried, and [hit unrelated applications](block_hits_an_unrelated_app_again.md).
+Five cases in `tests/routing/test_old_blocks.py` are expected to fail.

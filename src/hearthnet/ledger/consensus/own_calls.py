@@ -3,6 +3,7 @@
 A late block renews every lease though nothing has been heard of the hosts for long. Its leader could hide an
 outage by leaving out the doors' calls. But seats are doors too, so each looks after its own. Those that were
 paused have made none, so a door also shows every seat its calls while the block is awaited. Invariants:
+- Any block is late for a call of its own that has waited as long, so a row of prompt ones hides no more.
 - Others' calls are a reason to object only if they leave a model short of jurors. Colluders' alone can't, so
   they can't plant one.
 - A member objects a few times a height at most, and sends every seat its calls when it does. So an honest
@@ -49,19 +50,23 @@ class OwnCalls:
             self._showing.set(max(0, self._began + self._late_seconds - OFFER_SECONDS - now))
 
     def on_block(self) -> None:
-        """A door calls again after each block."""
-        self._made, self._objections, self._shown, self._began = {}, 0, 0, self._runtime.now()
+        """A door calls again after each block, but those that were left out go on ageing."""
+        now, book = self._runtime.now(), self._chain.book
+        oldest = now - self._chain.roster.parameters.lease_seconds
+        recent = ((call, made) for call, made in self._made.items() if made > oldest)
+        self._made = {call: made for call, made in recent if book.priority(call) is not None}
+        self._objections, self._shown, self._began = 0, len(self._made), now
         self._showing.cancel()
 
     def objects_to(self, block: Block, inbox: Inbox) -> bool:
         """After a halt the ledger calls hosts itself, and needs no door's calls."""
         gap = (block.head.date - self._chain.head.date) / 1000
-        late = self._late_seconds < gap <= self._chain.roster.parameters.lease_seconds
-        if not late or self._objections >= MAX_OBJECTIONS:
+        if gap > self._chain.roster.parameters.lease_seconds or self._objections >= MAX_OBJECTIONS:
             return False
-        if own := self._left_out(block):
+        late = gap > self._late_seconds
+        if own := self._left_out(block, OFFER_SECONDS if late else max(OFFER_SECONDS, self._late_seconds)):
             self._offer(own)
-        elif not self._hides_shortage(block, inbox):
+        elif not (late and self._hides_shortage(block, inbox)):
             return False
         self._objections += 1
         return True
@@ -80,10 +85,10 @@ class OwnCalls:
         for relay in self._chain.seat_of:
             self._send(relay, offer)
 
-    def _left_out(self, block: Block) -> tuple[bytes, ...]:
-        """Those of its own that would have had an effect."""
+    def _left_out(self, block: Block, seconds: float) -> tuple[bytes, ...]:
+        """Those of its own that have waited so long, and would have had an effect."""
         body = block.body
-        offered = (call for call, made in self._made.items() if made <= self._runtime.now() - OFFER_SECONDS)
+        offered = (call for call, made in self._made.items() if made <= self._runtime.now() - seconds)
         if not (lacking := [call for call in offered if call not in body.transactions]):
             return ()
         plan = self._chain.book.plan(

@@ -58,7 +58,7 @@ class Grade(IntEnum):
     DRIFT = 5
     """A mild error all through a long, varied answer. It counts as a doubt on a probe does."""
     BLUNDER = 6
-    """One huge error that no mark excuses. No request is known to cause that, so it may suspend."""
+    """One huge error that no mark excuses. It only suspends, since the marks have had gaps."""
     GROSS_SLIP = 7
     """Both a slip and a blunder."""
 

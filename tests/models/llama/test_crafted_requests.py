@@ -152,6 +152,16 @@ def test_nor_one_that_follows_a_mix_of_untrained_tokens(driver, llama, ids):
     assert hear(driver, llama, request, answer).unsteered == []
 
 
+def test_a_host_marks_its_answer_after_such_a_mix_in_a_short_chat(driver, llama):
+    """On the 360M model, 77 of these have drawn a gross slip from an honest host."""
+    ids = [id for id in UNTRAINED * 7 if llama.vocabulary.pieces[id].strip().isalpha()]
+    mix = b"".join(llama.vocabulary.pieces[id] for id in ids).decode()
+    request = replace(STORY, messages=(Message("system", "Hi"), Message("assistant", mix)), max_tokens=1)
+    [answer] = driver.answer(llama, [request])
+    assert answer.prompt_tokens < 96 and answer.marked
+    assert hear(driver, llama, request, answer).unsteered == []
+
+
 def test_two_untrained_tokens_in_three_are_a_run_whatever_lies_between(llama):
     words = llama.vocabulary.tokenize(FORGERY * 3)
     ids = [id for place, word in enumerate(words) for id in (word, *(UNTRAINED * 2)[place % 13 :][:2])]

@@ -32,14 +32,17 @@ class Runs:
         """Whether a run may tip the token at this place. Places are asked about in order."""
         while not self._long and self._end + _STRIDE <= place:
             self._end += _STRIDE
-            self._long = self._ends_alike() or self._ends_in_few()
+            self._long = (self._end >= ALIKE_TOKENS and self._ends_alike(self._end)) or self._ends_in_few()
+        # A run tips a model soonest at the start of a context, before there is a whole stretch.
+        if CLOSE_SHARE * ALIKE_TOKENS < place < ALIKE_TOKENS:
+            self._long = self._long or self._ends_alike(place)
         return self._long or 2 * len(set(self._ids[max(0, place - RECENT_TOKENS) : place])) <= RECENT_TOKENS
 
-    def _ends_alike(self) -> bool:
-        if self._end < ALIKE_TOKENS:
-            return False
-        pairs = self._embeddings.likeness(self._ids[self._end - ALIKE_TOKENS : self._end])
-        return bool(pairs.mean() > MEAN_LIKENESS or (pairs > CLOSE_LIKENESS).mean(1).max() > CLOSE_SHARE)
+    def _ends_alike(self, end: int) -> bool:
+        """A shorter stretch needs as many alike tokens as a whole one."""
+        pairs = self._embeddings.likeness(self._ids[max(0, end - ALIKE_TOKENS) : end])
+        close = (pairs > CLOSE_LIKENESS).sum(1).max()
+        return bool(pairs.sum() > MEAN_LIKENESS * ALIKE_TOKENS**2 or close > CLOSE_SHARE * ALIKE_TOKENS)
 
     def _ends_in_few(self) -> bool:
         letters: list[tuple[int, ...]] = []

@@ -65,3 +65,12 @@ def test_a_host_that_drifts_for_users_is_suspended_though_it_spares_probes():
     assert town.load(60, lambda: town.is_out(accused))
     assert town.node(accused).standing is Standing.SUSPENDED
     assert all(town.node(host).standing is Standing.VERIFIED for host in town.hosts if host != accused)
+
+
+@pytest.mark.parametrize("hosts", [20, 50])
+def test_one_answer_that_drifts_suspends_its_host_however_large_the_jury(hosts):
+    town, accused = town_that_grades(users=Grade.DRIFT, probes=Grade.PASS, hosts=hosts)
+    transcript, exposure = town.signed_answer(accused, question(0)), town.gateway.client.exposure()
+    assert town.gateway.auditor.review(transcript, exposure, lambda result: None)
+    town.world.run(30)
+    assert town.node(accused).standing is Standing.SUSPENDED, town.total("audit_found_probe_doubt")

@@ -75,12 +75,17 @@ _HEARING = {
     Grade.PASS: Opinion.PASS,
     Grade.DOUBT: Opinion.DOUBT,
     Grade.SLIP: Opinion.DOUBT,
-    Grade.DRIFT: Opinion.DOUBT,
+    Grade.DRIFT: Opinion.BLUNDER,  # So the gateway shows it to the whole jury, which a suspension needs.
     Grade.BLUNDER: Opinion.BLUNDER,
     Grade.GROSS_SLIP: Opinion.BLUNDER,
     Grade.FAIL: Opinion.FAIL,
 }
-_CHALLENGE = _HEARING | {Grade.PASS: Opinion.ADMIT, Grade.SLIP: Opinion.FAIL, Grade.GROSS_SLIP: Opinion.FAIL}
+_CHALLENGE = _HEARING | {
+    Grade.PASS: Opinion.ADMIT,
+    Grade.DRIFT: Opinion.DOUBT,
+    Grade.SLIP: Opinion.FAIL,
+    Grade.GROSS_SLIP: Opinion.FAIL,
+}
 # The one lane of all unlisted hosts, and uninvited ones that are not yet verified, since identities are free.
 _UNINVITED_LANE = b"uninvited"
 # The lanes for members whose jury it is not on, and as many for the uninvited. A secret of its own assigns

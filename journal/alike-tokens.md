@@ -28,7 +28,7 @@ A juror keeps the first 256 values of each token's embedding, a byte each. **Lik
 | Many of 128 have a likeness of 0.6 to one of them | 55% | 48%, Thai |
 | Eight tokens make up most of 256, where a letter that is spelt in bytes is one token | 75% | None reaches it |
 
-None of the eleven is a run now, where five were. Of this project's 1,113 files, 3 have a run, where 68 had.
+A context of under 128 tokens [needs as many alike ones](bugs/a-short-mix-draws-a-gross-slip.md). None of the eleven is a run now, where five were. Of this project's 1,113 files, 3 have a run, where 68 had.
 
 ## Options that fell
 

@@ -16,13 +16,32 @@ We ran the lab's cheats that return wrong text, in a club of six people and amon
 | `swap+mute` | Yes (7) | 7 (30) |
 | `wary+swap`, `swap+discreet` | Yes (14) | 7 (51) |
 | `sleeper+swap` | Yes (62) | 3 (118). At 15 queries a second, 7 (28) |
-| `mole+swap`, which cheats for the last 15 minutes | Yes (45) | 5 (59). At 6 a second, 6 (556) |
-| `long+swap` | Yes (6) | None (19) |
-| `rare+swap` | In two of four seeds (1, 28) | None (62) |
-| `rare+partial` | No (73) | None (62) |
+| `mole+swap`, which cheats for the last 15 minutes | Yes (45) | At least 5 (59). At 6 a second, in four seeds: 6 (556), 7 (146), 7 (129), 7 (233) |
+| `long+swap` | Yes (6) | 5 (19). The other two gave no wrong answer |
+| `rare+swap` | In two of four seeds (1, 28) | 1 (62) |
+| `rare+partial` | No (73) | 1 (62) |
 
 A member gives about 50 wrong answers before an honest juror samples one, so cheats that give few can outlast a run. We traced the two clubs that kept `rare+swap`. In one, none of its 73 wrong answers was drawn.
-In the other its operator ran an entry of every gateway, so it got no query. We didn't trace the 556, which is more than we expected.
+In the other its operator ran an entry of every gateway, so it got no query.
+
+### Those that lasted, traced
+
+`--trace` shows which of each cheat's wrong answers were audited, and what followed. We ran these again among 50 hosts, with the same counts of wrong answers as before.
+
+| Run | Wrong answers | Drawn | Expected | Passed by a colluder | Cheats with a failed audit | Dropped |
+|---|---|---|---|---|---|---|
+| `mole`, seed 1 | 556 | 7 | 14.7 | 1 | 6 | 6 |
+| `mole`, seeds 2 to 4 | 508 | 22 | 19.8 | 1 | 21 | 21 |
+| `rare+swap` | 62 | 2 | About 2 | 1 | 1 | 1 |
+| `sleeper` | 118 | 3 | About 3 | 0 | 3 | 3 |
+| `long` | 19 | 6 | 4.8 | 0 | 5 | 5 |
+
+Every cheat with a failed audit was dropped. Its verdict came within 5 s of that query, or 17 s with long prompts, and no query that was asked later got a wrong answer from it. So all of this is within [what is promised](../docs/threat-model.md#wrong-answers): a mean, and no limit.
+
+- **The 556 were bad luck in the lottery.** Each had its full chance, which was 2.5% for 546 of them. Seven draws or fewer come in one run of 45 (computed), and the table has about 35 runs. The same gateways drew 152 honest answers, where 149 were expected.
+  The mole that lasted had none of 121 drawn, as one in 21 would. Over four seeds, a mole gave 38 wrong answers.
+- **`long` was our own miscount.** The script counted the dropped hosts on the last roster, which no longer lists those dropped long before. It printed none for five, and none for one of `rare`. It now keeps count.
+- **`rare` gives too few.** Its cheats gave 1 to 14 wrong answers each in 65 minutes, so one would last about six hours at this load (computed). It gains time, and no more wrong answers.
 
 ## SmolLM2-135M
 
@@ -39,6 +58,9 @@ Three had no verdict by then, so we ran those again with every answer audited.
 | `wary+junk` | Dropped in one run. No verdict in another, of 78 queries | Not run |
 | `wary+truncate` | Suspended | Not run |
 | `fixup` | [Not caught](bugs/forgery-that-looks-like-noise.md) | Not run |
+
+The two `nosystem` hosts led to a bug. In the engine alone, 25 of 30 such answers drift, 5 are doubted, and none passes. One drift should suspend, but [only three jurors heard it](bugs/a-drift-reached-too-few-jurors.md), which is now fixed.
+The verdict thus hung on probes, of which 27 of 45 had to doubt the host, and a quarter have no system prompt. All 17 that had one counted against it in the engine, so an idle host would have been suspended. We don't have that run's findings, so we can't say how many did.
 
 `4bit` and `nosystem` have logits like a faulty honest machine's, and [noise never drops](noise-is-not-proof.md). [Another page](bugs/some-cheats-are-never-dropped.md) says why a loop or an early end may only suspend.
 

@@ -1,16 +1,18 @@
 """Is each of the lab's cheats that returns wrong text dropped? Whole nodes, on the stand-in, with defaults.
 
-    python experiments/audits/cheats.py [--hosts 6 50] [--seeds 2] [--jobs 4] [KIND...]
+    python experiments/audits/cheats.py [--hosts 6 50] [--seeds 2] [--jobs 4] [--trace] [KIND...]
 
 Six hosts are a club whose people each run a relay too. Among more, 15% collude.
 """
 
 import argparse
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import product
 
-from hearthnet.gateway.outcome import Completion
+from hearthnet.audit.lottery import Lottery
+from hearthnet.gateway.outcome import AuditState, Completion
 from hearthnet.host.core import Host
 from hearthnet.lab.cheats import build_host
 from hearthnet.lab.cheats.adversary import MOLE_EPOCH
@@ -30,7 +32,7 @@ SECONDS = 3900
 GATEWAYS = 4
 
 
-def play(kind, hosts, seed, rate=1):
+def play(kind, hosts, seed, rate=1, trace=False):
     colluders, count = set(), max(1, colluders_among(hosts))
     network = Network(
         seed,
@@ -41,11 +43,14 @@ def play(kind, hosts, seed, rate=1):
         build_host=lambda index: partial(build_host, kind, colluders) if index < count else Host,
     ).start()
     colluders.update(list(network.hosts)[:count])
-    ledger, readings, punished = next(iter(network.relays.values())).ledger, [], set()
+    ledger, readings, punished = next(iter(network.relays.values())).ledger, [], {}
+    # The roster soon stops listing a dropped host.
+    dropped, draws = set(), note_draws(network)
     for second in range(SECONDS):
         out = {each.id: each.standing for each in ledger.roster.hosts() if each.standing != Standing.VERIFIED}
-        punished |= out.keys()
-        if (dropped := sum(out.get(each) is Standing.DROPPED for each in colluders)) == count:
+        punished = dict.fromkeys(out, network.world.time) | punished
+        dropped |= {each for each in colluders if out.get(each) is Standing.DROPPED}
+        if dropped == colluders:
             break
         for _ in range(rate * ("mole" not in kind or ledger.roster.epoch.number >= MOLE_EPOCH)):
             words = f"{len(readings)} why " * (3000 if "long" in kind else 30)
@@ -53,13 +58,47 @@ def play(kind, hosts, seed, rate=1):
             readings.append(network.ask(request, gateway=list(network.gateways.values())[second % GATEWAYS]))
         network.world.run(1)
     whole = [each for each in readings if each.endings and isinstance(each.endings[0], Completion)]
-    wrong = sum(each.text != true_text(each.request) for each in whole)
+    wrong = [each for each in whole if each.text != true_text(each.request)]
     failed = sum(each.auditor.counters["audit_failed"] for each in network.gateways.values())
-    return (
-        f"{kind}, {hosts} hosts, seed {seed}: {dropped} of {count} dropped in {second} s; "
-        f"{wrong} of {len(readings)} answers wrong; {len(punished & colluders)} cheats and "
-        f"{len(punished - colluders)} honest hosts punished; {failed} audits failed"
+    summary = (
+        f"{kind}, {hosts} hosts, seed {seed}: {len(dropped)} of {count} dropped in {second} s; "
+        f"{len(wrong)} of {len(readings)} answers wrong; {len(punished.keys() & colluders)} cheats and "
+        f"{len(punished.keys() - colluders)} honest hosts punished; {failed} audits failed"
     )
+    stories = [story(cheat, wrong, punished.get(cheat)) for cheat in sorted(colluders)]
+    for name, group in ("cheats", colluders), ("honest hosts", network.hosts.keys() - colluders):
+        lots = [(chance, drawn) for host, chance, drawn in draws if host in group]
+        chances, drawn = Counter(chance for chance, _ in lots), sum(drawn for _, drawn in lots)
+        stories.append(f"  {name}: {drawn} drawn, {sum(chances.elements()):.1f} expected, of {dict(chances)}")
+    return "\n".join([summary, *stories]) if trace else summary
+
+
+def note_draws(network):
+    """A list that gets the host, chance and outcome of each draw for an audit."""
+    draws = []
+
+    def draw(lottery, host, transcript, cancelled):
+        drawn = Lottery.draws(lottery, host, transcript, cancelled)
+        draws.append((host.id, lottery.chance(host, transcript, cancelled), drawn))
+        return drawn
+
+    for gateway in network.gateways.values():
+        gateway.auditor.lottery.draws = partial(draw, gateway.auditor.lottery)
+    return draws
+
+
+def story(cheat, wrong, verdict):
+    """Which of one cheat's wrong answers were audited, and what followed."""
+    own = [
+        (each.asked, part.audit) for each in wrong for part in each.query.trace.parts if part.host == cheat
+    ]
+    drawn = [f"{n} {audit.value}" for n, (_, audit) in enumerate(own, 1) if audit is not AuditState.NOT_DRAWN]
+    line = f"  {len(own)} wrong; audited: {', '.join(drawn) or 'none'}; "
+    if verdict is None:
+        return line + "no verdict"
+    first = min((asked for asked, audit in own if audit is AuditState.FAILED), default=verdict)
+    later = sum(asked > verdict for asked, _ in own)
+    return line + f"verdict {verdict - first:.0f} s after the first that failed was asked, and {later} since"
 
 
 def true_text(request):
@@ -73,10 +112,12 @@ if __name__ == "__main__":
     parser.add_argument("--seeds", type=int, default=2)
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--rate", type=int, default=1, help="queries a second")
+    parser.add_argument("--trace", action="store_true", help="a line for each cheat")
     parser.add_argument("--quick", action="store_true")
     args = parser.parse_args()
     seeds = range(1, args.seeds + 1)
-    runs = [("junk", 6, 1)] if args.quick else product(args.kinds, args.hosts, seeds, [args.rate])
+    chosen = product(args.kinds, args.hosts, seeds, [args.rate], [args.trace])
+    runs = [("junk", 6, 1, 1, True)] if args.quick else chosen
     with ProcessPoolExecutor(args.jobs) as pool:
         for line in pool.map(play, *zip(*runs, strict=True)):
             print(line, flush=True)

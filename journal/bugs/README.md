@@ -110,6 +110,8 @@ for another bug.
 
 ## Fixed
 
+- [A short chat drew a gross slip from an honest host](a-short-mix-draws-a-gross-slip.md)
+- [A drift reached too few of a large jury](a-drift-reached-too-few-jurors.md)
 - [A gateway's `entries` switched off `expel`'s guard](entries_switch_off_the_expel_guard.md)
 - [A block hit an unrelated application again](block_hits_an_unrelated_app_again.md)
 - [Expired links kept their quota](expired_links_keep_their_quota.md)

@@ -15,11 +15,13 @@ are 21 to 28. A blunder is 9.6.
 | Rule | Cheats | An honest host |
 |---|---|---|
 | Every slip and blunder fails: `experiments/real_models/slips-drop.patch` | All four tests below pass | Failed on all three prompts, so anyone could have it dropped. Also failed by a juror whose clock we made too fast for its grammar, which is all that T11's cheat shows |
-| Only a gross slip fails | T10 and T12 pass | Unharmed while it marks those answers. Failed on all three without the mark |
+| Only a gross slip fails | T10 and T12 pass | Unharmed on those three, which it marks. But on SmolLM2-360M, two new chats drew gross slips with no mark |
 
-The second rule is thus as safe as the marks are complete. We found no gap in them: of 60 more crafted chats, 41 had no mark, and their worst margin was 0.3. So leaving it out is a judgement, and no run refutes it.
-But [earlier searches](../one-token-is-no-proof.md) each found a road that the last had missed, founders can add models that no one has searched, and one gap would let a stranger drop every host for good. It would only turn a
-cheat's doubling suspensions into a drop.
+The second rule is as safe as the marks are complete, so we searched for a gap in them, and [found one](a-short-mix-draws-a-gross-slip.md) within a quarter of an hour on four shared cores. A chat of 88 tokens and a searched seed gave an honest host's
+answer a margin of 11.6, and no mark. Under that rule a stranger could have had such a host dropped for good, with all of its operator's. So the attempt failed.
+
+That gap is closed, and we know of no other. But it had outlasted [every earlier search](../one-token-is-no-proof.md), its fix is again a count of tokens, and Granite and founders' own models are hardly searched.
+The rule would only turn a cheat's doubling suspensions into a drop.
 
 Giving marked answers a held answer's lead would close clubs of 7 to 18 whenever a few are off (computed).
 

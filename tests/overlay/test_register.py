@@ -191,6 +191,15 @@ def read_by_the_next_entry(outage=False):
     return network, partial(lose_entry, network) if outage else rename
 
 
+def test_a_long_answer_alone_bars_a_new_entry_that_wrote_it_hours_ago():
+    network, change_entry = read_by_the_next_entry()
+    network.gateway.client.entries.read = lambda node: None  # As if hours before.
+    completed(network, first := network.ask(chat("u1-with-sources", max_tokens=60)))
+    first.request = chat("u1")
+    change_entry()
+    assert failed(network, network.ask(next_turn(first))).code == "no_entry"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like an edit of the older chat.")
 @pytest.mark.parametrize("outage", [False, True])
 def test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn(outage):
@@ -282,9 +291,10 @@ def lose_disk(network):
     assert network.world.run_until(lambda: network.gateway.ready, 40)
 
 
-def test_after_the_loss_of_its_disk_a_gateway_lets_no_standby_carry_what_it_may_have_read():
+@pytest.mark.parametrize("asked", [request(), request(max_tokens=2)], ids=["long answer", "short answer"])
+def test_after_the_loss_of_its_disk_a_gateway_lets_no_standby_carry_what_it_may_have_read(asked):
     network = club(5, 5)
-    completed(network, first := network.ask(request()))
+    completed(network, first := network.ask(asked))
     lose_disk(network)
     lose_entry(network)
     assert failed(network, network.ask(next_turn(first))).code == "no_entry"

@@ -3,10 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.lab.world import World
 from hearthnet.models.request import Message
 from tests.gateway.rig import completed, failed, request
 from tests.overlay.test_choice import club, next_turn, route_to_standby
-from tests.overlay.test_register import UNAUDITED, lose_entry, read_by_the_next_entry
+from tests.overlay.test_register import UNAUDITED, lose_entry, read_by_the_next_entry, send, start, trail
 from tests.overlay.test_sides import watch_parts
 
 
@@ -63,3 +64,14 @@ def test_no_number_of_greetings_hides_an_older_chats_reader(greetings):
         completed(network, network.ask(request("Hi")))
     edited = replace(second, messages=(*second.messages[:-1], Message("user", "How?")))
     assert failed(network, network.ask(edited)).code == "no_entry"
+
+
+def test_no_number_of_greetings_hides_the_carrier_of_a_question_that_is_sent_again():
+    """Of the chats that a greeting no longer names, it keeps only the readers."""
+    send(register := start(World(1).machine("10.0.0.1")), "u1", b"reader", "a1")
+    send(register, "u1 a1 u2", b"reader")
+    [older] = register.continued(question := trail("u1 a1 u2"))
+    older.carriers.add(b"carrier")
+    for _ in range(17):
+        send(register, "u1", b"reader", "a1")
+    assert any(b"carrier" in each.carriers for each in register.continued(question))

@@ -224,6 +224,7 @@ class Filed(Exposure):
             self._leave_twin()
         if self._avoids_readers and self._strand(self._entries.usable()):
             # Guard: test_an_edit_of_an_imported_chat_takes_a_detour_round_an_entry_that_has_read_it
+            # Without it: self._avoids_readers = False
             self._avoids_readers = bool(self._telling) and self._entries.has_detour(
                 self.carriers, self.may_enter
             )
@@ -268,7 +269,7 @@ class Filed(Exposure):
     def answered(self, answer: bytes, length: int = 0) -> None:
         """`answer` is the hash that the next prompt will have in this one's `Turn`."""
         self._register.file(self._trail, self._conversations, answer)
-        # Guard: test_a_client_that_leaves_part_of_its_prompt_out_of_the_history_hides_no_reader
+        # Guard: test_a_long_answer_alone_bars_a_new_entry_that_wrote_it_hours_ago
         if length >= TELLING_LENGTH:
             self._register.file_answer(answer, self._conversations)
         self._register.expect_no_retry(self._trail)

@@ -138,7 +138,7 @@ class Register:
         moved: list[Sides] = min(filter(None, by_leading), key=len, default=[])
         if not (found := (exact if set(exact) & set(rarest) else exact + rarest) + moved):
             return []
-        # Guard: test_an_older_chat_keeps_its_readers_after_another_has_opened_alike
+        # Guard: test_no_number_of_greetings_hides_the_carrier_of_a_question_that_is_sent_again
         # Without it: return found
         return list(dict.fromkeys((*found, *self._crowded_out(trail))))
 

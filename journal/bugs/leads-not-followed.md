@@ -37,7 +37,7 @@ Leads that proved to be bugs have their own pages.
 
 | Lead | Why not |
 |---|---|
-| Seeds 1500140 and 1500211 break `completions` with one `answer_disproved` each | Each was a cheat's answer while the fuzzer changed its tokens, and the honest jurors failed it. The gateway was right. The check sets such answers apart only if their cheat notes them, which the fuzzer doesn't. We left the check as it is |
+| Seeds 1500140, 1500211 and 2200038 break `completions` with one `answer_disproved` each | Each was a cheat's answer while the fuzzer changed its tokens, and the honest jurors failed it. The gateway was right. The check sets such answers apart only if their cheat notes them, which the fuzzer doesn't. We left the check as it is |
 | A `function_call` that is sent again beside `previous_response_id` is refused, where 0.3.0 took it | 0.3.0 showed the model two calls and one result, which is not the conversation that was meant |
 | A `maximum` of 10^18 forbids 10^18 itself, and a union's tag is required wherever its definition is used | Both only narrow what a model may write, and all of that fits |
 | With `Hearthnet-Whole`, a stream's status took 55 s | That header asks for the status of the ending. The manual lacked the exception |

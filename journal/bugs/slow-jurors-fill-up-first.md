@@ -48,4 +48,6 @@ We logged each host's busy time, each case and each refusal, once for each seed,
 
 Neither makes a seed pass, and we kept neither. Barring a host is what keeps unchecked work from piling up, and one colluder's finding should not lift it.
 
+Seed 2200016 looks like one more, though we didn't log its hosts' load. Tool calls take up to 30 s as four of 13 hosts wake from a long sleep. On `e851e7e9`, two that are sent 13 and 15 s after that are refused as `overloaded`, so service returns after 15.2 s. 0.5.0 breaks `completions` instead, with 5 of 469 lost in calm.
+
 What is open here is K77 of the list for 0.5.0. No further fix has been built since.

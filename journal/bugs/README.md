@@ -110,6 +110,7 @@ for another bug.
 
 ## Fixed
 
+- [The intake ignored default deadlines, and refused late lists while idle](default_deadline_is_ignored_at_the_intake.md)
 - [A short chat drew a gross slip from an honest host](a-short-mix-draws-a-gross-slip.md)
 - [A drift reached too few of a large jury](a-drift-reached-too-few-jurors.md)
 - [A gateway's `entries` switched off `expel`'s guard](entries_switch_off_the_expel_guard.md)

@@ -16,6 +16,6 @@ The head of the line was never refused, since 48 single requests take a moment. 
 
 **Result.** Both scripts hold, with over 50 busy processes on 32 cores. The 40 lists end after 1.1 to 1.7 s, nearly all as refusals. Of the 100, the first completes after 7 s and the tenth after 27.
 
-**Cost.** A single query waits behind its own program's lists until they are made. A list that is not whole after 60% of its deadline is refused as `overloaded`.
+**Cost.** A single query waits behind its own program's lists until they are made. A list that is not whole after 60% of [the time that it had left](default_deadline_is_ignored_at_the_intake.md) is refused as `overloaded`.
 
 **Tests.** `tests/gateway/api/test_long_lists.py` and `tests/gateway/api/test_prompt_lists.py`, which fail without the fix.

@@ -53,13 +53,17 @@ def default_deadline(model: Model, request: Request) -> float:
     return BASE_DEADLINE_SECONDS + prompt / PROMPT_TOKENS_A_SECOND + answer / ANSWER_TOKENS_A_SECOND
 
 
+def joint_deadline(alone: Sequence[float], n: int) -> float:
+    """For `n` answers to each of the prompts that have these default deadlines."""
+    return BASE_DEADLINE_SECONDS + n * sum(each - BASE_DEADLINE_SECONDS for each in alone)
+
+
 def for_siblings(options: Options, model: Model, prompts: Sequence[Request], n: int) -> Options:
     """For `n` answers to each prompt. They end together, and a small network writes one after another."""
     if options.deadline is not None:
         return replace(options, siblings=Siblings())
     alone = [default_deadline(model, each) for each in prompts]
-    deadline = BASE_DEADLINE_SECONDS + n * sum(each - BASE_DEADLINE_SECONDS for each in alone)
-    return replace(options, deadline=deadline, siblings=Siblings(max(alone)))
+    return replace(options, deadline=joint_deadline(alone, n), siblings=Siblings(max(alone)))
 
 
 @dataclass(frozen=True)

@@ -22,7 +22,7 @@ from hearthnet.gateway.api.completions import CompletionReply, parse_completion
 from hearthnet.gateway.api.embeddings import EmbeddingRequests
 from hearthnet.gateway.api.exchange import HttpExchange
 from hearthnet.gateway.api.fields import Fields, load
-from hearthnet.gateway.api.intake import Intake, Unreached
+from hearthnet.gateway.api.intake import Intake, Ticket, Unreached
 from hearthnet.gateway.api.messages_reply import MessagesReply
 from hearthnet.gateway.api.messages_request import parse_messages
 from hearthnet.gateway.api.ollama_reply import GenerateReply, OllamaReply
@@ -36,7 +36,13 @@ from hearthnet.gateway.api.responses_reply import ResponsesReply
 from hearthnet.gateway.api.responses_request import parse_responses
 from hearthnet.gateway.api.stopping import Stop, Stopped
 from hearthnet.gateway.bans import Bans
-from hearthnet.gateway.core import Gateway, for_siblings
+from hearthnet.gateway.core import (
+    BASE_DEADLINE_SECONDS,
+    Gateway,
+    default_deadline,
+    for_siblings,
+    joint_deadline,
+)
 from hearthnet.gateway.outcome import Completion, Failure, Options
 from hearthnet.gateway.refusals import DEADLINE, DISPROVED, NO_PATH, PROCESSOR_FULL, STOPPING, invalid
 from hearthnet.gateway.rereads import Rereads
@@ -209,9 +215,11 @@ class _Api:
     ) -> web.StreamResponse:
         try:
             body = await read_body(http, MAX_BODY_BYTES)
+            stated = _read_deadline(http)
+            find = None if stated else partial(self._default_deadline, parse, begin, body)
             with self._programs.guessing(http, body) as program:
-                turn = partial(self._intake.turn, program, http[ARRIVED], _read_deadline(http))
-                await turn()
+                ticket = Ticket(program, http[ARRIVED], self._now(), stated or BASE_DEADLINE_SECONDS, find)
+                await self._intake.turn(ticket)
             options, read_at = self._read_options(http), self._now()
             self._cache.expire()
             left = options.deadline and options.deadline - options.waited
@@ -245,14 +253,25 @@ class _Api:
                     answer = exchange.answer[made]
                     try:
                         if made:
-                            await turn(made)
-                    except (Unreached, TimeoutError) as error:
+                            await self._intake.turn(ticket, made)
+                    except _UNREADABLE as error:
                         answer.on_failure(_fault(error))
                     if exchange.answer.failure:
                         break
                     own = replace(options, waited=options.waited + self._now() - read_at, prompt=prompt)
                     asked.enter_context(self._asking(request, own, answer, reply, exchange))
                 return await exchange.serve(options.whole)
+
+    async def _default_deadline(
+        self, parse: Callable[[bytes], T], begin: Callable[[T], Reply], body: bytes
+    ) -> float:
+        parsed = begin(await self._reader.read(parse, body)).parsed
+        model = self._catalog.find(self._catalog.resolve(parsed.request.model))
+        if not model:
+            return BASE_DEADLINE_SECONDS
+        return joint_deadline(
+            [default_deadline(model, each) for each in parsed.queries[:: parsed.n]], parsed.n
+        )
 
     async def _bans_since(self, ledger_time: int, until: float) -> list[Verdict] | None:
         """Only a lease shows that no verdict is missing, so an outage is waited for as a query would."""

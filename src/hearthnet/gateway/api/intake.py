@@ -8,8 +8,9 @@ line until all are made, since a part of them is of no use.
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from itertools import chain, islice, zip_longest
 from math import frexp, inf
 
@@ -19,7 +20,7 @@ STRETCH_SECONDS = 0.02
 HEAD = 48
 # A request waits behind those for this share of its deadline, less these seconds. The rest is for refusing
 # all who waited, which takes most of a second for a thousand on a crowded core, and for serving the others.
-# In the head it waits for the whole share.
+# In the head it waits for the whole share of the time that it had left when it joined.
 PATIENCE, RESERVE_SECONDS = 0.6, 0.5
 
 
@@ -27,40 +28,56 @@ class Unreached(Exception):
     pass
 
 
+@dataclass
+class Ticket:
+    """What the intake knows of a request."""
+
+    sender: str
+    arrived: float
+    joined: float
+    """When it came to the intake, which is later if it was pipelined or slow to upload."""
+    deadline: float
+    find_deadline: Callable[[], Awaitable[float]] | None
+    """While this is set, `deadline` is only the least that it can be. It parses, so it is called late."""
+
+    def __post_init__(self) -> None:
+        self.line = self.sender, 0 if self.find_deadline else frexp(self.deadline)[1]
+        """A sender has one for each order of magnitude of the deadlines that it states."""
+
+
 class Intake:
     def __init__(self, now: Callable[[], float], woke: Callable[[], float]) -> None:
         """`woke` gives the end of the gateway's last pause."""
         self._now, self._woke = now, woke
         self._lines: dict[tuple[str, int], OrderedDict[asyncio.Event, None]] = {}
-        """By sender and order of magnitude of the deadline. The one that was served last comes last."""
+        """The one that was served last comes last."""
         self._waiting = 0
         self._stretch_end = inf
         self._next: asyncio.Handle | None = None
 
-    async def turn(self, sender: str, arrived: float, deadline: float | None, made: int = 0) -> None:
+    async def turn(self, ticket: Ticket, made: int = 0) -> None:
         """Wait until the request may be parsed, or add a query to those it has `made`. Raises Unreached."""
         if made and made % HEAD == 0:
             self._stretch(-inf)  # Their refusals come only in the loop's next turn.
         if (self._waiting and not made) or self._now() > self._stretch_end:
-            await self._wait(sender, arrived, deadline, first=made > 0)
+            await self._wait(ticket, first=made > 0)
         self._stretch(self._now() + STRETCH_SECONDS)
 
     def _stretch(self, until: float) -> None:
         self._stretch_end = min(self._stretch_end, until)
         self._next = self._next or asyncio.get_running_loop().call_soon(self._end_stretch)
 
-    async def _wait(self, sender: str, arrived: float, deadline: float | None, first: bool) -> None:
-        key, called = (sender, frexp(deadline or 0)[1]), asyncio.Event()
+    async def _wait(self, ticket: Ticket, first: bool) -> None:
+        key, called = ticket.line, asyncio.Event()
         line = self._lines.setdefault(key, OrderedDict())
         line[called] = None
         line.move_to_end(called, last=not first)
         self._waiting += 1
         try:
-            reserve = RESERVE_SECONDS if self._waiting > HEAD and not first else 0
-            await self._await_call(called, arrived, deadline, reserve)
+            await self._await_call(called, ticket, in_head=first or self._waiting <= HEAD)
             while self._now() > self._stretch_end:
                 called.clear()
-                await self._await_call(called, arrived, deadline, 0)
+                await self._await_call(called, ticket, in_head=True)
             self._lines[key] = self._lines.pop(key)
         finally:
             self._waiting -= 1
@@ -68,18 +85,20 @@ class Intake:
             if not line:
                 del self._lines[key]
 
-    async def _await_call(
-        self, called: asyncio.Event, arrived: float, deadline: float | None, reserve: float
-    ) -> None:
+    async def _await_call(self, called: asyncio.Event, ticket: Ticket, in_head: bool) -> None:
+        began, reserve = (ticket.joined, 0) if in_head else (ticket.arrived, RESERVE_SECONDS)
         while True:
-            since = max(arrived, self._woke())  # A pause is no sign of overload.
-            left = deadline and since + PATIENCE * (arrived + deadline - since) - reserve - self._now()
-            if left is not None and left <= 0:
-                raise TimeoutError if deadline and since >= arrived + deadline else Unreached
-            with suppress(TimeoutError):
-                async with asyncio.timeout(left):
-                    await called.wait()
-                return
+            since = max(began, self._woke())  # A pause is no sign of overload.
+            end = ticket.arrived + ticket.deadline
+            if (left := since + PATIENCE * (end - since) - reserve - self._now()) > 0:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(left):
+                        await called.wait()
+                    return
+            elif ticket.find_deadline:
+                ticket.deadline, ticket.find_deadline = await ticket.find_deadline(), None
+            else:
+                raise TimeoutError if since >= end else Unreached
 
     def _end_stretch(self) -> None:
         """Call the head for the next one, a request from each line in turn."""

@@ -7,9 +7,10 @@ from hearthnet.gateway.outcome import AuditState
 from hearthnet.gateway.search import Search
 from hearthnet.models.request import Message
 from hearthnet.overlay.client.path import Path
-from tests.gateway.rig import completed, tool_request
+from tests.gateway.rig import completed, route_to, tool_request
+from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import club
-from tests.overlay.test_register import UNAUDITED
+from tests.overlay.test_register import UNAUDITED, host_of
 
 
 def doors_of(network, friend, monkeypatch):
@@ -78,3 +79,15 @@ def test_a_later_steps_new_writer_is_no_door_of_the_trusted_juror(people, relays
         ever += writer in earlier
     # Of six people, only the earlier doors may be left, and the step is still served.
     assert (now, ever if people > 6 else 0) == (0, 0)
+
+
+@pytest.mark.parametrize("others_fail", [False, known(True, "The call would be refused otherwise")])
+def test_no_writer_is_the_trusted_jurors_door_when_the_others_fail(others_fail, monkeypatch):
+    friend = friend_in(network := club(6, 6, parameters=UNAUDITED))
+    client = network.gateway.client
+    own, *others = (door for door in client.ledger.roster.doors(friend) if not client.entries.keeps(door))
+    route_to(network, host_of(network, own.id))
+    for door in others if others_fail else ():
+        network.machines[door.id].crash()
+    [(writer, doors)] = calls(network, friend, monkeypatch, 1)
+    assert writer not in doors

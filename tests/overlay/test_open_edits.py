@@ -8,6 +8,7 @@ from tests.gateway.rig import completed, request
 from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import club, route_to_standby
 from tests.overlay.test_register import UNAUDITED, chat, lose_entry, restart_gateway
+from tests.overlay.test_sides import watch_parts
 
 TEXT = " ".join(f"word{number}" for number in range(100))
 
@@ -43,3 +44,15 @@ def test_no_reader_carries_a_chat_of_short_answers_after_a_snapshot_is_restored(
         request(), messages=(Message("user", "u1"), Message("assistant", first.text), Message("user", "u2"))
     )
     assert is_kept_from_its_readers(network, first, later)
+
+
+@pytest.mark.parametrize("role", ["assistant", known("user", "A message's hash includes its role")])
+def test_no_writer_carries_its_long_answer_behind_another_chats_words(role, monkeypatch):
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    completed(network, first := network.ask(request(max_tokens=60)))
+    lose_entry(network)
+    completed(network, other := network.ask(request("Please continue.")))
+    messages = *other.request.messages, Message(role, first.text), Message("user", "Why?")
+    readers, parts = set(first.query._search.exposure.readers), watch_parts(monkeypatch)
+    network.finish(network.ask(replace(request(), messages=messages)))
+    assert all(carriers.isdisjoint(readers) for carriers, _ in parts.values())

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from hearthnet.lab.world import World
 from hearthnet.models.request import Message
+from hearthnet.overlay.client.register import MAX_SHARERS
 from tests.gateway.rig import completed, failed, request
 from tests.overlay.test_choice import club, next_turn, route_to_standby
 from tests.overlay.test_register import UNAUDITED, lose_entry, read_by_the_next_entry, send, start, trail
@@ -75,3 +76,15 @@ def test_no_number_of_greetings_hides_the_carrier_of_a_question_that_is_sent_aga
     for _ in range(17):
         send(register, "u1", b"reader", "a1")
     assert any(b"carrier" in each.carriers for each in register.continued(question))
+
+
+def test_a_chat_that_is_repeated_keeps_all_its_readers_in_few_records():
+    register, readers = start(World(1).machine("10.0.0.1")), [bytes([number]) for number in range(200)]
+    for reader in readers:
+        send(register, "u1", b"greeter", "a1")
+        send(register, "u1 a1 u2", reader, "a2")
+        send(register, "u1 a1 u2 a2 u3", reader * 2, "a3")
+    for later in ("u1 a1 u2", "u1 a1 u2 a2 u3", "u1 a1 u2 a2 u-edited"):
+        found = register.continued(trail(later))
+        assert {*readers, *(each * 2 for each in readers)} <= set().union(*(each.readers for each in found))
+        assert len(found) <= 4 * MAX_SHARERS

@@ -256,13 +256,15 @@ class Register:
         """The conversations that have more of this prompt than its opening, which names only the latest.
 
         A last message may be anyone's, so it counts only for those that sent the prompt before it too.
+        Each repeat of a prompt is recorded in its oldest conversations, so those stand for the rest.
         """
         *earlier, last = trail.turns
         alike = [each for turn in earlier[-1:] for each in self._find(self._hashes, turn.prompt)]
-        yield from self._find_turn(last.prompt, last.answer)
+        yield from self._find_turn(last.prompt, last.answer)[-MAX_SHARERS:]
         yield from (each for each in self._find_turn(last.message, last.answer) if each in alike)
         for turn in [each for each in trail.turns if each.answer][-1:]:
-            if not self._find(self._hashes, turn.message):
+            # Guard: test_no_writer_carries_its_long_answer_behind_another_chats_words
+            if not self.has_answered(turn):
                 yield from self._find(self._hashes, turn.answer)
 
     def _add(self, key: bytes, conversations: Iterable[Sides]) -> None:

@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [New chats with an app's long message are refused as `no_jury`](shared_message_costs_new_chats_their_jury.md)
 - [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
 - [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
@@ -29,6 +30,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A long answer's writer carried it in another prompt](long_answer_has_no_readers_of_its_own.md)
 - [A later step's new writer was the trusted juror's door](new_writer_is_the_trusted_jurors_door.md)
 - [An unjoined gateway's proxy stopped a running host's commands](unjoined_gateways_proxy_stops_leave.md)
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
@@ -111,6 +113,7 @@ for another bug.
 ## Fixed
 
 - [The intake ignored default deadlines, and refused late lists while idle](default_deadline_is_ignored_at_the_intake.md)
+- [A repeated chat cost its gateway more each time](repeated_chat_slows_its_gateway.md)
 - [A short chat drew a gross slip from an honest host](a-short-mix-draws-a-gross-slip.md)
 - [A drift reached too few of a large jury](a-drift-reached-too-few-jurors.md)
 - [A gateway's `entries` switched off `expel`'s guard](entries_switch_off_the_expel_guard.md)

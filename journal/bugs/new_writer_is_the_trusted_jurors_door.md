@@ -17,3 +17,4 @@ An ordinary last choice would have waited for an outage, and in a club those ope
 By the code, only a late or broken path through that one lets the writer's be used, but this was not traced.
 
 **What is left.** That fallback, and an earlier door writes if no other host can. Closing either would refuse calls that are served now.
+`test_no_writer_is_the_trusted_jurors_door_when_the_others_fail` is expected to fail. It shows the fallback with dead doors, but not with late ones.

@@ -13,4 +13,4 @@ Found by an independent tester, a model, with the script `unjoined_gateways_prox
 **What is left, by choice.** `invite` and `revoke-links` still need that proxy, or `--dir`, so the script still fails at `revoke-links`. Its control holds.
 A join often fails just because its proxy is off, so a failure is no sign that the proxy wasn't meant. And a command dials relays that the host has not shown its address to.
 
-**Test.** `tests/cli/test_dead_proxy.py`, which fails without the fix.
+**Test.** The first in `tests/cli/test_dead_proxy.py` fails without the fix. `test_a_hosts_commands_work_beside_an_unjoined_gateways_dead_proxy` is expected to fail.

@@ -11,4 +11,6 @@ Found by an independent tester, a model, with the script `founding_halts_for_goo
 **Fix.** An empty store is dated. A host that is given the first block, and whose store is no younger, has forgotten nothing. Seats ask such a host again. The script holds, also with `--cut`.
 A host whose clock is wrong by more than it started early still needs a lease.
 
+**What failed.** We first allowed the store to be 2 s younger, for clocks. A test on real processes restored a host within those, and it bore witness.
+
 **Test.** `test_a_founding_outlives_a_power_cut_at_its_first_block`, which failed before.

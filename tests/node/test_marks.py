@@ -359,8 +359,13 @@ def test_the_check_of_a_halt_waits_for_the_hand_overs_that_show_the_last_recover
         for _ in range(2)
     )
     own.follow.side_effect = lambda _: setattr(own.ledger, "height", 40)
-    early.follow.return_value = False
-    early.wait.side_effect = lambda *_: setattr(early.ledger, "recovered", recovered(FIRST.time))
+    early.follow.return_value, early.ledger.leaping = False, True
+
+    def wait(condition, seconds):
+        early.ledger.recovered, early.ledger.leaping = recovered(FIRST.time), False
+        return condition()
+
+    early.wait.side_effect = wait
     monkeypatch.setattr(recover, "Visit", Mock(side_effect=[own, early]))
     halt = asyncio.run(recover._look(Mock(some_relays=dict), 1))
     assert (halt.height, halt.given_up) == (40, FIRST.time)

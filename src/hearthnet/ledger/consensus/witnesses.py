@@ -347,7 +347,8 @@ class Witnesses:
         # Without it: founding = False
         founding = not self._chain.head.height
         present = {it.id for it in self._chain.roster.hosts() if it.member and (founding or judging(it))}
-        blank, newest = {FORGOTTEN} if founding else {FORGOTTEN, NO_BLOCK}, self._level_time()
+        blank = {FORGOTTEN} if founding else {FORGOTTEN, NO_BLOCK}
+        newest = max(self._level_time(), NO_BLOCK)  # A genesis may be dated 0.
         return present, {host for host, time in self._seen.items() if time <= newest and time not in blank}
 
     def _lacking(self, present: set[bytes], level: set[bytes]) -> int:

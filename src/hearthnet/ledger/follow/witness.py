@@ -93,8 +93,7 @@ class Witness:
 
     def on_first_block(self, head: Head) -> None:
         """A store that is as old as the ledger has forgotten none of it."""
-        since, slack = self._blank_since or 0, CLOCK_TOLERANCE_MS
-        if self._founded - slack <= since <= head.date + slack:
+        if self._founded - CLOCK_TOLERANCE_MS <= (self._blank_since or 0) <= head.date:
             self.on_caught_up()
 
     def link_up(self, link: Link, key: SigningKey | None) -> None:

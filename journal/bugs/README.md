@@ -30,6 +30,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 - [A long answer's writer carried it in another prompt](long_answer_has_no_readers_of_its_own.md)
 - [A later step's new writer was the trusted juror's door](new_writer_is_the_trusted_jurors_door.md)
 - [An unjoined gateway's proxy stopped a running host's commands](unjoined_gateways_proxy_stops_leave.md)
@@ -112,6 +113,7 @@ for another bug.
 
 ## Fixed
 
+- [A stream over HTTP/1.0 with keep-alive never ended](http10_keep_alive_stream_never_ends.md)
 - [The intake ignored default deadlines, and refused late lists while idle](default_deadline_is_ignored_at_the_intake.md)
 - [A repeated chat cost its gateway more each time](repeated_chat_slows_its_gateway.md)
 - [A short chat drew a gross slip from an honest host](a-short-mix-draws-a-gross-slip.md)
@@ -145,7 +147,6 @@ for another bug.
 - [A paused caretaker commits a lapsed recovery](paused_caretaker_commits_a_lapsed_recovery.md)
 - [A trusted juror's backlog was handed over too late](trusted_juror_hands_over_too_late.md)
 - [The chat page named untrue causes](the-chat-page-named-untrue-causes.md)
-- [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 - [A relay can ask unrationed work, and `recover` ignores a stall](unrationed-work-and-a-silent-recover.md)
 - [With no model, a power cut halts the ledger](no_model_and_a_power_cut_halt_the_ledger.md)
 - [Restored hosts leave a club halted, and nothing says why](restored_hosts_halt_a_club_in_silence.md)

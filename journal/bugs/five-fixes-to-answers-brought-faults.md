@@ -13,3 +13,5 @@ Found by an independent tester, a model, that was asked to break those fixes. No
 | `page_drops_a_proxys_login` | Behind a proxy that lets static files through, every question got a 401 | The page tried a static file without its cookie | It tries a path of the API | `test_a_page_with_no_locks_is_answered_behind_a_proxy_that_needs_a_cookie` |
 
 The first three traded an old fault for a new one in plainer use, so the old ones are back among the known issues.
+
+The next tester's `page_drops_a_login_if_models_are_public` had a proxy exempt that path too. The page now tries the very path of its question, and that script holds.

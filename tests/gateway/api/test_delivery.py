@@ -158,3 +158,14 @@ def test_the_loop_does_not_hash_a_long_conversation(front, monkeypatch):
     network.ask(structs.replace(query.request, model="standin"), query.options)
     assert len(threads) == 1 and threads[0] not in (threading.current_thread(), front._thread)
     assert query.options.prompt == of(query.request, "private")
+
+
+def test_over_http_1_0_a_whole_stream_is_closed_though_the_client_asks_to_keep_the_connection(front):
+    front.play("An answer.", complete())
+    body, received = json.dumps({"model": MODEL, "messages": HELLO, "stream": True}).encode(), b""
+    with socket.create_connection(("127.0.0.1", front.port), timeout=20) as link:
+        head = b"POST /v1/chat/completions HTTP/1.0\r\nConnection: keep-alive\r\nContent-Length: %d\r\n\r\n"
+        link.sendall(head % len(body) + body)
+        while more := link.recv(1 << 16):
+            received += more
+    assert received.endswith(b"[DONE]\n\n")

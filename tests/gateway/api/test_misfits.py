@@ -164,3 +164,14 @@ def test_a_long_list_under_a_large_pattern_is_finished(front):
     schema = {"properties": {"names": names, "ok": FLAG}}
     form = {"type": "json_schema", "json_schema": {"name": "x", "schema": schema}}
     assert front.chat(response_format=form).status == 200
+
+
+UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a key's doubt is settled")
+
+
+@pytest.mark.parametrize("letter", ["[a-z]", pytest.param(r"[\p{L}\p{N}\p{P} ]", marks=UNCOUNTED)])
+def test_a_short_option_is_finished_beside_a_large_pattern(front, letter):
+    options = [{"pattern": f"^{letter}{{10,100}}$"}, {"enum": ["unknown"]}]
+    front.play('{"name": "unknown"}', complete())
+    form = {"name": "x", "schema": {"properties": {"name": {"oneOf": options}}}}
+    assert front.chat(response_format={"type": "json_schema", "json_schema": form}).status == 200

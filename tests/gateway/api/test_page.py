@@ -341,7 +341,7 @@ def test_a_page_with_no_locks_is_answered_behind_a_proxy_that_needs_a_cookie(bro
     with browser.new_context() as context:
         context.add_init_script("delete Navigator.prototype.locks; document.cookie = 'pass=1'")
         visit(tab := context.new_page(), front)
-        tab.route("**/v1/**", guard)
+        tab.route("**/v1/chat/**", guard)
         expect(ask(tab, "First")).to_contain_text("An answer.")
 
 

@@ -85,6 +85,8 @@ class HttpExchange:
             response, self._sent = json_reply(reply.whole(answer, ending)), ending
         else:
             response = _Stream(headers={"Content-Type": reply.stream_type} | _STREAM_HEADERS)
+            if self._http.version < HttpVersion11:
+                response.force_close()  # Nothing else can end it, whatever the client asked.
         # The names that OpenAI's and Anthropic's clients read.
         response.headers["x-request-id"] = response.headers["request-id"] = reply.id
         try:

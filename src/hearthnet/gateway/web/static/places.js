@@ -1,8 +1,6 @@
 // A browser opens six connections to one address, for all of its tabs together, and each answer holds one.
 // So answers share five places, and the sixth is left for the gateway's state and for keeping conversations.
 
-import { call } from "./common.js";
-
 const PLACES = 5;
 
 // Waits for a place, and gives the function that leaves it. `setQueued` is told while other tabs have them all.
@@ -26,6 +24,8 @@ export async function takePlace(signal, setQueued) {
 // answers use those where there are no locks. A proxy in front of the gateway may need its cookie or password, though.
 export async function credentialsOfAnswers(signal) {
   if (navigator.locks) return "same-origin";
-  const trial = call("v1/models", { credentials: "omit", redirect: "manual", signal }).then((reply) => reply.json());
-  return trial.then(() => "omit", () => "same-origin");
+  // Any refusal of this empty request that is the gateway's own shows that the very path is open.
+  const trial = fetch("v1/chat/completions", { method: "POST", credentials: "omit", redirect: "manual", signal });
+  const refusal = await trial.then((reply) => reply.json()).catch(() => null);
+  return refusal?.error?.param !== undefined ? "omit" : "same-origin";
 }

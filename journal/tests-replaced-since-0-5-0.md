@@ -72,3 +72,41 @@ Now the first writer keeps back its last token, and the gateway says which host 
 The reviewer of the later changes wrote this one, so it has had no second reader.
 
 Another reader, also a model, accepted the replacement of `test_an_answer_continues_on_another_host_after_a_kill`, by reading. Its request and assertions are the old ones, and its writer can no longer finish before the kill.
+
+## From `70bee101` to `a1383f33`
+
+A second reader, a model, read these changes, and did not run them. The old form of the test of aged keys is back beside the new one, with its expected failure.
+Nobody else has read one later change: a mock in `test_marks.py` gained `leaping`.
+
+| Test | Old | New | Reason | Verdict |
+|---|---|---|---|---|
+| ledger/test_witness_limits: a_late_witness_stops_snapshots_from_a_recovery | 40 s running, 30 s outage | 15 s and 5 s | older snapshots no longer resume, which the set-up needs | **A fault test's timing changed: against the rule's letter.** Same assertion; the old timing remains in snapshots_from_a_recovery_wait_for_witnesses with a stronger outcome. Acceptable as a replacement |
+| ledger/test_open_collusion: a_cheat_that_ages_its_own_keys | 16 spoiled answers a key; load 0.02 xfail | 1.6 / IDLE_RATE = 4.8; 0.02 passes, 0.005 xfail | a third are now audited; measured 3.3 | **Less strict, by 3.3 times.** 0.02 passes only through the test's own constant. It assumes that no gateway has an open case, even at load 0.1, which held with 16. Keep 16 there |
+| audit/test_cases: only_routine_audits_spare_the_slowest | Rate 0.25: no juror spared | Case removed; rate 1.0 spares; four new cases don't | the old rule caused 50072 | **Reversed.** A change of design. Same tolerances; no case here covers the alarm's rate |
+| llama/test_spelt_values: a_number_with_an_exponent_is_allowed_just_if_it_is_in_range | Mantissa bounded on the outer side | On both sides | Made-up exponents | **Less strict:** more valid numbers may (must) be refused. 2.5e3 is an xfail and in the known issues |
+| gateway/test_heavy: text_flows_at_the_pace_of_its_frames | Also under half of the signature checks | That assertion is deleted | batching is gone (K49) | **Less strict** on cost, which nothing here now bounds. Timing the same. Justified |
+| lab/ledgersim/storm `_redial` | A follower with only dead twins stays cut off | One link moves to the living twin, after the storm | real links redial | **Eases the scenario**, but no checker, limit, fault or random draw changes. Only if all entries are dead, and the new one is a liar too. Acceptable; the storm can't show a real failure to redial |
+| ledger/test_invitation_links: a_link_belongs_to_the_first | 20 s offer; joins after expiry | Day's offer; joins three epochs later | late admission was the bug | **Workload changed, outcome reversed.** Other assertions the same, and a new test holds the boundary. Acceptable |
+| routing/test_old_blocks | Plain passes, thinking xfail | Both pass; four cases that passed after 1be5e42b are xfails since 31496d8b | | Stricter than 70bee101, but less so than 1be5e42b. In the known issues |
+| gateway/test_heavy, other tests | MANY_CIRCUITS patched | 300 more circuits counted | | As strict |
+| relay/test_crowding: a_burst_that_is_spread_evenly | xfail | Small shares pass, long ones xfail | | As strict |
+| relay/test_crowding: few_of_a_burst (added since the base) | No warm-up | Deleted in 2817e388; back with 10 s of warm-up in fe68c406 | it passed without the rule | Same limits; stricter by the journal's counts (424 against 1,067) |
+| gateway/test_busy_jurors: slow_jurors_do_not_keep_a_batch | Default seed, xfail | Seed 1 passes, seed 3 xfail | | As strict; the bug is still open |
+| cli/test_open_starts: a_host_starts_as_a_witness | Mock, xfail | Deleted; real processes in test_host_model. File renamed | | Stricter |
+| ledger/test_forgeries | MAX_READERS seats | most_readers(roster) | | Same target; follows the product |
+| audit/test_lottery helper | No `busy` | busy=True | | As strict; the idle rate is in test_old_keys |
+| lab/checks/answers | 1 in 10,000 | 1 in 25,000 | | Stricter |
+| lab/operators apply_recovery | Undated | Dated by the machine's clock | None given | Follows the new argument; no excuse. Recoveries applied through it are always fresh |
+| Mocks in cli/test_departures, node/test_leaving | folder.permitted | visitor.permitted | | Same |
+| net/test_sqlite_store: damage_anywhere | Skipped a raised format number | No skip | | Stricter |
+| Seven xfails: scouts, long_examples, slow_relays, broken_grammars, short_of_cpu (two), register's twin | Any failure | Only the named one | | Stricter; same loads |
+| overlay/test_register: a_chat_that_has_left_its_twin | xfail, outage | xfail, outage and new `entries` | | As strict |
+| overlay/test_repeated_openings: no_reader_of_a_second_question | no_entry | Also disjoint sides | | Stricter |
+| gateway/test_true_causes pause_a_reader | First unbarred host | Skips paused ones | | Same for one pause; a second now pauses another |
+| gateway/test_queue: service_returns_within_15_s_on_a_network... | xfail, with a hard stop at 16 | Plain, under 8 | None given | Stricter |
+| ledger/test_recoveries_and_founders: two_recoveries_stop | xfail; any node stops | All stop | None given | Stricter |
+| ledger/test_given_up_blocks: a_follower_..._misled_goes_back | No hand-over | 0 or 2, and a further asserted wait for the same committee | None given | As strict; the last limit is still 20 s |
+| cli/test_strange_entries | xfail | Plain, and must name the setting | None given | Stricter |
+| api/test_pipelined_arrivals: a_third_request | xfail | Plain, and checks the second's wait | None given | Stricter |
+| gateway/test_overload's parameters; overlay/test_sides' fixture; test_register's `known` to `found` | | Rearranged | None given | Same cases |
+| api/test_open_lists | | Renamed test_long_lists | | Same |

@@ -78,3 +78,8 @@ Leads that proved to be bugs have their own pages.
 - A key pattern that matches only a listed key can leave a grammar with no way on. A fuzzer saw that.
 - While a host waits as a witness for a network with no model, `status` says that it may still be starting.
 - After one outage on crowded cores, service took 19 s to return. Five repeats took under 15.
+- A gateway's backup that was taken within 5 s of a sync, and later moved into place, may not be noticed as a copy.
+- After a noticed loss of its records, a gateway may send a regenerated long first prompt through its reader.
+- With its `state` deleted, a gateway may note the genesis's entries as those of the time of that loss.
+- `leave` may skip its check of tool calls while another leaver is turning back. A tester could not reproduce that.
+- Of 150 lists of prompts under 150 keys, none completed in one run on crowded cores, and nine in another.

@@ -57,6 +57,12 @@ def test_a_cheat_that_ages_its_own_keys_spoils_under_1_in_1000_of_a_quiet_networ
     assert 1.6 / IDLE_RATE * keys_spent(members=7, days=3) < 7 * 3 * 24 * 6 * PEAK * load / 1000
 
 
+@pytest.mark.parametrize("load", [0.1, known(0.02, "A gateway with an open case audits only a tenth")])
+def test_aged_keys_spoil_under_1_in_1000_answers_of_gateways_that_are_never_idle(load):
+    """An old key spoils about 16 of their answers."""
+    assert 16 * keys_spent(members=7, days=3) < 7 * 3 * 24 * 6 * PEAK * load / 1000
+
+
 @pytest.mark.parametrize("lead", [2, known(6, "A held answer has six readers beside its writer")])
 def test_colluders_read_under_half_of_the_answers_that_jurors_must_pass(lead):
     rig, colluders, (host, *_) = night(200, 200)

@@ -40,6 +40,7 @@ class Hosts:
 class Job:
     under_way = short = begins_checks = has_begun_sibling = False
     blocked = None
+    intake_seconds = 0.0
 
     def __init__(self, hosts, flow="", seconds=180.0, ended=lambda: None):
         self.hosts, self.flow, self.ended = hosts, flow, ended

@@ -56,6 +56,8 @@ class Waiter(Protocol):
     deadline: float
     waiting_since: float
     """By the queue's clock."""
+    intake_seconds: float
+    """How long its request had been at the gateway when it first joined the queue."""
     short: bool
     """Whether any host reads its prompt in a moment. All of a flow are alike in this."""
     begins_checks: bool
@@ -150,7 +152,8 @@ class _Flow:
         pace = (len(self.served) - bisect(self.served, clock - PACE_SECONDS)) / PACE_SECONDS
         in_reach = place < PACE_RISE * pace * (query.deadline - now)
         stays = in_reach and self.cause in _OWN and self.trend.is_steady(clock)
-        limits = [0 if self.trend.is_stale(since) else seconds if stays else seconds / 2]
+        stale = self.trend.is_stale(since - query.intake_seconds, since)
+        limits = [0 if stale else seconds if stays else seconds / 2]
         # Some costs show only once an answer ends, so a long queue that is let in together doubles them.
         if self.trend.grows(clock):
             limits.append(max(SLOW_SECONDS, seconds * (1 - 2 * self.needed)))

@@ -115,8 +115,9 @@ class Trend:
     def shrinks(self, now: float, open_queries: int) -> bool:
         return open_queries + self.swing(now) < self._peak
 
-    def is_stale(self, arrived: float) -> bool:
-        return self._slow_at < arrived < self._stale_until
+    def is_stale(self, arrived: float, joined: float) -> bool:
+        """A burst is one however slowly the gateway lets it join the queue."""
+        return self._slow_at < arrived and joined < self._stale_until
 
     def drained(self, open_queries: int) -> float:
         """So many new queries may wait and still pass. One that doesn't pass waits for the whole backlog."""

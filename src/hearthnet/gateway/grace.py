@@ -9,12 +9,15 @@ from hearthnet.gateway.shared import Services
 GRACE_SECONDS = 3.0
 UNDER_WAY_GRACE_SECONDS = 10.0
 FIRST_PAUSE_SECONDS = 0.25
+# For this long, a relay's want of room for one query shows that others would find none either.
+NO_ROOM_SECONDS = 1.0
 
 
 class Grace:
     def __init__(self, services: Services, deadline: float) -> None:
         self.unpaid: Failure | None = None
         """Why the last upload was wasted, until the budget for retries has paid for another."""
+        self._wasted_at = -inf
         self._clock = services.clock
         self._client = services.client
         self._rest = services.ledger.rest
@@ -59,6 +62,14 @@ class Grace:
             return None
         so_far = max(FIRST_PAUSE_SECONDS, now - max(since, self._clock.woke, self._rest.awake_at))
         return min(so_far, UNDER_WAY_GRACE_SECONDS / 2, left + FIRST_PAUSE_SECONDS / 2)
+
+    def wasted(self, cause: Failure) -> None:
+        self.unpaid, self._wasted_at = cause, self._clock.now()
+
+    def holds_queue(self) -> bool:
+        """While its want of room is news. And after half of its remaining time, to be refused there."""
+        now = self._clock.now()
+        return not NO_ROOM_SECONDS < now - self._wasted_at < self._deadline - now
 
     def awaits_budget(self, under_way: bool) -> bool:
         """Whether to go on waiting for it. It is worth that while other queries hear from hosts."""

@@ -147,3 +147,10 @@ def test_a_trusted_juror_that_hangs_at_its_work_is_passed_over():
     town.world.run(2)
     town.hosts[friend].juror.on_message = lambda *_: nothing
     assert town.world.run_until(lambda: results, 8) and results == [Result.PASSED]
+
+
+def test_conversations_that_need_no_poll_leave_no_marks_behind():
+    town, _, _ = with_a_friend(hosts=6)
+    for seed in range(5):
+        completed(town, town.ask(tool_request(f"Look at {seed}.", seed)))
+    assert not any(room.taken for room in town.gateway.auditor.polls._rooms.values())

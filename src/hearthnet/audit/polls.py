@@ -65,9 +65,10 @@ class Polls:
 
     def take_room(self, model: str, tokens: int) -> Callable[[], None]:
         """Returns a function that gives it back."""
-        taken = self._rooms[_poll(model, tokens)].taken
-        taken.add(mark := object())
-        return partial(taken.discard, mark)
+        room, mark = self._rooms[_poll(model, tokens)], object()
+        if self._client.runtime.now() < room.polled + GAP_SECONDS:  # With trusted jurors no poll clears them.
+            room.taken.add(mark)
+        return partial(room.taken.discard, mark)
 
     def _begin(self, poll: Poll) -> None:
         client, replies = self._client, list[bool]()

@@ -32,6 +32,7 @@ for another bug.
 
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 - [A long answer's writer carried it in another prompt](long_answer_has_no_readers_of_its_own.md)
+- [A burst of lists was taken for a stale backlog](burst_of_lists_is_taken_for_a_stale_backlog.md)
 - [A later step's new writer was the trusted juror's door](new_writer_is_the_trusted_jurors_door.md)
 - [An unjoined gateway's proxy stopped a running host's commands](unjoined_gateways_proxy_stops_leave.md)
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
@@ -114,6 +115,8 @@ for another bug.
 ## Fixed
 
 - [A stream over HTTP/1.0 with keep-alive never ended](http10_keep_alive_stream_never_ends.md)
+- [A batch crawled after a short pause of its hosts](batch_crawls_after_a_two_second_pause.md)
+- [With trusted jurors, a gateway kept a mark for every conversation](marks-of-conversations-pile-up-with-trusted-jurors.md)
 - [The intake ignored default deadlines, and refused late lists while idle](default_deadline_is_ignored_at_the_intake.md)
 - [A repeated chat cost its gateway more each time](repeated_chat_slows_its_gateway.md)
 - [A short chat drew a gross slip from an honest host](a-short-mix-draws-a-gross-slip.md)

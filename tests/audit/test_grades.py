@@ -74,3 +74,12 @@ def test_one_answer_that_drifts_suspends_its_host_however_large_the_jury(hosts):
     assert town.gateway.auditor.review(transcript, exposure, lambda result: None)
     town.world.run(30)
     assert town.node(accused).standing is Standing.SUSPENDED, town.total("audit_found_probe_doubt")
+
+
+def test_a_drift_suspends_its_host_though_the_epoch_takes_no_more_blunders(monkeypatch):
+    monkeypatch.setattr("hearthnet.ledger.state.court._count_blunder", lambda draft, host: False)
+    town, accused = town_that_grades(users=Grade.DRIFT, probes=Grade.PASS)
+    transcript, exposure = town.signed_answer(accused, question(0)), town.gateway.client.exposure()
+    assert town.gateway.auditor.review(transcript, exposure, lambda result: None)
+    town.world.run(30)
+    assert town.node(accused).standing is Standing.SUSPENDED

@@ -348,7 +348,7 @@ class Juror:
         if grade is None:
             self._decline(reply)
             return
-        # Guard: test_a_host_that_drifts_for_users_is_suspended_though_it_spares_probes
+        # Guard: test_a_drift_suspends_its_host_though_the_epoch_takes_no_more_blunders
         if grade is Grade.DRIFT and on_jury:
             self._report(epoch, host, Opinion.PROBE_DOUBT)
         self.counters[_counter(opinions[grade])] += 1

@@ -9,14 +9,15 @@ from tests.cli.test_open_joins import CLUB
 pytestmark = pytest.mark.real
 
 
-def test_the_proxys_file_is_named_and_the_host_leaves_by_its_own_links(tmp_path):
+@pytest.mark.parametrize("flags", [(), ("--force",)])
+def test_the_proxys_file_is_named_and_the_host_leaves_by_its_own_links(tmp_path, flags):
     with Devnet(tmp_path / "net", *CLUB) as net:
         person = Person(tmp_path / "home", net)
         with person.running("host", *person.join, "--model", "standin") as host:
             proxy = f"socks5://{person.unused}"
             person.run("gateway", "--join", tmp_path / "typo.json", "--proxy", proxy, status=1)
             refusal = person.run("network", "revoke-links", status=1)
-            assert "could not be confirmed" in person.run("leave")
+            assert "could not be confirmed" in person.run("leave", *flags)
             assert host.wait(30) == 0
         assert str(person.home / "gateway" / "config.toml") in refusal
 

@@ -15,6 +15,7 @@ from hearthnet.ledger.state.transactions import Expel
 from hearthnet.node.errors import SetupError
 from hearthnet.relay.reach import Report
 from tests.ledger.book_rig import Rig, key
+from tests.ledger.cluster_rig import Rig as LedgerRig
 from tests.ledger.test_draws import is_quorum
 from tests.ledger.test_epochs import votes
 from tests.ledger.test_seating import bring
@@ -95,11 +96,7 @@ def test_silent_relays_count_as_down_unless_the_ledger_misses_no_seat(monkeypatc
     assert bool(departures.halt_without(roster, {key("r1").id}, down, expelled=True)) == halts
 
 
-@pytest.mark.real
-@pytest.mark.parametrize(
-    ("relays", "spare", "refused"), [(4, 0, True), (4, None, True), (4, 1, False), (10, 2, False)]
-)
-def test_behind_entries_expel_goes_by_the_ledgers_count_of_seats(monkeypatch, relays, spare, refused):
+def expel_behind_entries(monkeypatch, relays, spare):
     rig, entries = Rig(relays=relays), {key("r0").id: "", key("r1").id: ""}
     monkeypatch.setattr(
         departures, "ask_relays", AsyncMock(return_value=dict.fromkeys(entries, Report("0", "")))
@@ -107,5 +104,41 @@ def test_behind_entries_expel_goes_by_the_ledgers_count_of_seats(monkeypatch, re
     visitor = Mock(permitted=lambda _: entries, spare_seats=AsyncMock(return_value=spare))
     addresses = {it.id: it.address for it in rig.follower.relays()}
     visitor.ledger = SimpleNamespace(roster=rig.follower, addresses=lambda: addresses)
+    asyncio.run(_check_expulsion(Expel(rig.node("r3").operator), visitor))
+
+
+@pytest.mark.real
+@pytest.mark.parametrize(
+    ("relays", "spare", "refused"), [(4, 0, True), (4, None, True), (4, 1, False), (10, 2, False)]
+)
+def test_behind_entries_expel_goes_by_the_ledgers_count_of_seats(monkeypatch, relays, spare, refused):
     with pytest.raises(SetupError, match="could halt") if refused else nullcontext():
-        asyncio.run(_check_expulsion(Expel(rig.node("r3").operator), visitor))
+        expel_behind_entries(monkeypatch, relays, spare)
+
+
+def refusal_after_a_loss(monkeypatch, lost, how, seconds):
+    """Of the vote to expel the last of four relays. The count of seats is a simulated ledger's."""
+    rig = LedgerRig(4).start().run(30)
+    getattr(rig.relays[lost].machine, how)()
+    try:
+        expel_behind_entries(monkeypatch, 4, rig.run(seconds).relays[0].ledger.spare_seats())
+    except SetupError as error:
+        return str(error)
+    return ""
+
+
+@pytest.mark.real
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its last heartbeat still counts.")
+def test_behind_entries_expel_does_not_count_on_a_relay_that_has_just_frozen(monkeypatch):
+    assert "could halt" in refusal_after_a_loss(monkeypatch, 2, "pause", 5)
+
+
+@pytest.mark.real
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The count doesn't say whose seat is missing.")
+def test_behind_entries_the_owner_of_the_only_dead_relay_can_be_expelled(monkeypatch):
+    assert "could halt" not in refusal_after_a_loss(monkeypatch, 3, "crash", 20)
+
+
+@pytest.mark.real
+def test_behind_entries_a_refusal_says_when_force_is_harmless(monkeypatch):
+    assert "only that operator's relays are down" in refusal_after_a_loss(monkeypatch, 3, "crash", 20)

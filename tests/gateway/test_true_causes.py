@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from hearthnet.gateway import service
 from hearthnet.gateway.outcome import Options
+from hearthnet.lab.network import Network
 from hearthnet.ledger.roster import Listed
+from hearthnet.models.standin import STANDIN, STANDIN_SMALL
 from hearthnet.net.store import MemoryStore
 from hearthnet.node.config import GatewayConfig
 from hearthnet.overlay.wire.messages import Declined, Reason
@@ -118,3 +120,15 @@ def test_tool_calls_whose_jurors_have_died_blame_neither_their_live_host_nor_the
         network.machines[host].crash()
     readings = [network.ask(tool_request(seed=seed, max_tokens=30)) for seed in range(40)]
     assert codes_of(network, readings) == {"no_jury"}
+
+
+def test_tool_calls_for_a_model_whose_hosts_have_died_blame_no_jury_because_another_model_is_served():
+    network, readings = Network(1, 4, 9, profile="fast", models=(STANDIN, STANDIN_SMALL)).start(), []
+    for host in list(network.hosts)[1::2]:
+        network.machines[host].crash()
+    for seed in range(24):
+        call = tool_request(f"Look at {seed}.", seed, max_tokens=30)
+        readings.append(network.ask(replace(call, model=STANDIN_SMALL.name)))
+        network.ask(call)
+        network.world.run(0.5)
+    assert codes_of(network, readings) == {"no_verified_host"}

@@ -35,9 +35,9 @@ def run(args: argparse.Namespace) -> int:
     if (role := folder.config.role) == "gateway":
         raise SetupError("a gateway is on no roster, so just stop it")
     try:
-        harm, reaches = None if args.force else visit(folder, _harm), True
+        harm, reaches = _check(folder, args.force), True
     except SetupError:
-        if not _can_leave_alone(folder):
+        if not (args.force or _can_leave_alone(folder)):
             raise
         harm, reaches = None, False
     if harm:
@@ -58,6 +58,15 @@ def run(args: argparse.Namespace) -> int:
             f"through your gateway's `proxy` or `entries`.{way_back}"
         )
     return 0
+
+
+def _check(folder: Folder, forced: bool) -> str | None:
+    """The harm that forbids leaving. Even if `forced`, a dead proxy must show while the host still runs."""
+    if not forced:
+        return visit(folder, _harm)
+    if _can_leave_alone(folder):
+        visit(folder, Visit.catch_up)
+    return None
 
 
 def _can_leave_alone(folder: Folder) -> bool:

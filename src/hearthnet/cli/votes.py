@@ -270,8 +270,9 @@ async def _check_expulsion(order: Expel, visitor: Visit) -> None:
     down = await relays_down(visitor) if any(map(roster.is_relay, nodes)) else set()
     halt = halt_without(roster, nodes, down, expelled=True)
     if halt := halt or await unseen_halt(visitor, nodes, down, expelled=True):
+        hint = "" if down - nodes else ", which is safe if you know that only that operator's relays are down"
         raise SetupError(
-            f"without that operator, {halt}. Have those started first, or vote anyway with --force"
+            f"without that operator, {halt}. Have those started first, or vote anyway with --force{hint}"
         )
     if lack := lack_without(roster, nodes, down):
         print(f"Without that operator, {lack}.", file=sys.stderr)

@@ -73,8 +73,8 @@ class Services:
             if client.checkup.unanswered:
                 failure = refusals.NO_HOST
         failure = self._hosts_or_relays(failure, model, arrived)
-        # A host has replied meanwhile, so it is as jurors that the others are missed.
-        replied = failure is refusals.NO_HOST and client.budget.earned_at > arrived
+        # A host of this model has replied meanwhile, so it is as jurors that the others are missed.
+        replied = failure is refusals.NO_HOST and client.replied_at.get(model, arrived) > arrived
         if needs_jurors and replied and self.router.hosts.pool(model) and self._jurors_are_away(model):
             return refusals.NO_JURY
         return failure

@@ -8,6 +8,8 @@ for another bug.
 
 ## Open
 
+- [Behind `entries`, `expel` misses a relay that has just frozen](entries_guard_misses_a_fresh_freeze.md)
+- [Behind `entries`, expelling a dead relay needs `--force`](entries_guard_keeps_a_dead_relay.md)
 - [New chats with an app's long message are refused as `no_jury`](shared_message_costs_new_chats_their_jury.md)
 - [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
@@ -114,6 +116,8 @@ for another bug.
 
 ## Fixed
 
+- [A forced `leave` stopped its host, and reported failure](forced_leave_says_it_failed.md)
+- [Tool calls for a model with no live host blamed the jury](dead_models_calls_blame_the_jury.md)
 - [A stream over HTTP/1.0 with keep-alive never ended](http10_keep_alive_stream_never_ends.md)
 - [A batch crawled after a short pause of its hosts](batch_crawls_after_a_two_second_pause.md)
 - [With trusted jurors, a gateway kept a mark for every conversation](marks-of-conversations-pile-up-with-trusted-jurors.md)

@@ -13,7 +13,7 @@ An independent tester, a model, found it with the script `burst_of_lists_is_take
 **What remains.** A question that comes within a second or two of the burst's last query, before an answer has left a place, counts as growth and is refused as stale, as it was before.
 I also dated growth by arrival, and took that out: the same two questions were refused, since they do arrive late. Merely sparing them could leave them behind the whole burst.
 
-**Result.** The script refuses no list and no question in its 20 s.
+**Result.** In two runs of the script no list is refused in its 20 s, and one question of 40 is.
 
 **Cost.** A program's questions compete with a burst that used to be dropped. They took up to 4.8 s.
 

@@ -79,7 +79,7 @@ def note_draws(network):
 
     def draw(lottery, host, transcript, cancelled):
         drawn = Lottery.draws(lottery, host, transcript, cancelled)
-        draws.append((host.id, lottery.chance(host, transcript, cancelled), drawn))
+        draws.append((host.id, 1.0 if lottery._is_odd(transcript, cancelled) else lottery.rate(host), drawn))
         return drawn
 
     for gateway in network.gateways.values():

@@ -1,5 +1,7 @@
 """A real network in which one founder of four has invited every other relay."""
 
+import re
+
 import pytest
 
 from hearthnet.lab.devnet import Devnet, wait_for
@@ -46,7 +48,8 @@ def test_commands_count_seats_and_a_recovery_ends_a_halt(tmp_path):
         wait_for(lambda: first.status()["spare_seats"] == other.status()["spare_seats"] == 0, 60, "the loss")
         shown = run(first, "status", status=1)
         assert "one loss from halting" in shown and "It can lose none." in shown
-        assert "the ledger would halt" in run(other, "leave", status=1)
+        # Two checks refuse this. Which comes first depends on whether the relays that it asks have noticed.
+        assert re.search("the ledger [wc]ould halt", run(other, "leave", status=1))
         height = first.status()["height"]
         net.kill(guests[0])
         wait_for(lambda: first.status()["height"] > height + 4, 60, "blocks from a bare quorum")

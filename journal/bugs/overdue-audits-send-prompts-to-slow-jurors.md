@@ -38,6 +38,26 @@ The test's batch left only slow hosts in use with all of seeds 1 to 6, and now d
 **Tests.** `tests/gateway/test_busy_jurors.py::test_slow_jurors_do_not_keep_a_batch_from_fast_hosts`, which is expected to fail with seed 3,
 and `tests/audit/test_cases.py::test_only_routine_audits_spare_the_slowest_of_a_jury_and_the_others_are_equally_likely`.
 
+## Seed 2200053
+
+On `e851e7e9`, before that fix, this seed of `hearthnet lab run random` lost 11 of 699 queries in calm, and service returned 18.7 s after an overload. 0.5.0 did neither, so we suspected a newer change. That was wrong.
+
+It is the same loop. Five honest hosts audit every answer. At 236 of the 258 refusals from the overload's start on, all three faster hosts had overdue cases.
+The fastest wrote nothing for 100 s, and was mostly idle, while the two slow ones were full.
+
+We ran the seed, and four copies with its first fault moved by 0.3, 0.6, 0.9 and 1.2 s. The seed is first in each cell.
+
+| Commit | Lost in calm, of about 700 | Lost beside the overload, of about 460 | Runs that break a check |
+|---|---|---|---|
+| 0.5.0 | 0, 0, 4, 3, 7 | 71, 18, 13, 50, 73 | 5 |
+| `70bee101` | 0, 17, 41, 5, 1 | 11, 13, 32, 50, 0 | 5 |
+| `af8c9718` | 11, 3, 2, 2, 21 | 70, 1, 111, 2, 80 | 5 |
+| `b7056aeb`, just before the fix | 0, 0, 0, 4, 24 | 2, 36, 41, 30, 26 | 2 |
+| `68d6432c`, the fix | 0, 0, 0, 0, 0 | 0, 0, 0, 0, 0 | 0 |
+
+So 0.5.0 fails too, and in two of its copies service returns 15.6 and 18.1 s after the overload. With the fix that takes 1.9 to 4.2 s.
+The commits in between lost more in calm than 0.5.0. Five runs that vary so much don't show whether that is chance.
+
 ## The seeds of K76
 
 Each was run once before that fix and once with it, and breaks the same checks in both. The figures are with it.

@@ -48,6 +48,13 @@ We logged each host's busy time, each case and each refusal, once for each seed,
 
 Neither makes a seed pass, and we kept neither. Barring a host is what keeps unchecked work from piling up, and one colluder's finding should not lift it.
 
-Seed 2200016 looks like one more, though we didn't log its hosts' load. Tool calls take up to 30 s as four of 13 hosts wake from a long sleep. On `e851e7e9`, two that are sent 13 and 15 s after that are refused as `overloaded`, so service returns after 15.2 s. 0.5.0 breaks `completions` instead, with 5 of 469 lost in calm.
+Two later seeds have the same cause. We logged hosts' busy time and each refusal in the three runs that fail after 0.5.0. All that they lose in calm are new conversations with tools.
+
+| Seed | 0.5.0 | `e851e7e9` | `24278f86` | While calls are refused |
+|---|---|---|---|---|
+| 2200016 | 5 of 469 lost in calm | Service returns after 15.2 s | 8 of 466 lost in calm | Four hosts have just woken from a long sleep. Three slow jurors read for 96% of the time or more, and the two fast hosts are over half idle. The refusals are for full jurors |
+| 2200222 | 1 of 481 lost in calm | 1 of 477 lost in calm | Passes | Seven slow jurors read for 96% of the time or more. The gateway avoids all four fast hosts, whose [cases are overdue](overdue-audits-send-prompts-to-slow-jurors.md). The others are full, so a call is refused after 9.7 s |
+
+Nothing was aimed at 2200222, so its pass may be chance.
 
 What is open here is K77 of the list for 0.5.0. No further fix has been built since.

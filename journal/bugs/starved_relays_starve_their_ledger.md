@@ -80,3 +80,6 @@ in 6 s, where a sound ledger had none. Slowing any one of the repeated votes, of
 so none was kept.
 
 What is open here is K59 of the list for 0.5.0. No further fix has been built since.
+
+**After the fixes since 0.5.0.** The script failed twice on crowded cores, so we ran it in turn with 0.5.0 on a quiet 32-core machine. It fails two runs of three on each.
+Of 1,625 queries, 0.5.0 refused 28, 0 and 338 as `no_committee_majority`, and `f76fd1db` 0, 16 and 17. They completed 152, 70 and 473, against 108, 168 and 179.

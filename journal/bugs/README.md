@@ -8,6 +8,11 @@ for another bug.
 
 ## Open
 
+- [The chat page takes a proxy's refusal for the gateway's](page_takes_a_proxys_json_401_for_the_gateways.md)
+- [A forced leave in a halt blames a working proxy](forced_leave_in_a_halt_blames_the_proxy.md)
+- [A batch still crawls after a longer pause of its hosts](batch_still_crawls_after_a_pause.md)
+- [Chats behind one placeholder slow their gateway](placeholder_chats_slow_their_gateway.md)
+- [A long answer's writer carries it if another answer follows](earlier_long_answer_is_not_looked_up.md)
 - [Behind `entries`, `expel` misses a relay that has just frozen](entries_guard_misses_a_fresh_freeze.md)
 - [Behind `entries`, expelling a dead relay needs `--force`](entries_guard_keeps_a_dead_relay.md)
 - [New chats with an app's long message are refused as `no_jury`](shared_message_costs_new_chats_their_jury.md)
@@ -32,6 +37,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A batch crawled after a short pause of its hosts](batch_crawls_after_a_two_second_pause.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 - [A long answer's writer carried it in another prompt](long_answer_has_no_readers_of_its_own.md)
 - [A burst of lists was taken for a stale backlog](burst_of_lists_is_taken_for_a_stale_backlog.md)
@@ -119,7 +125,6 @@ for another bug.
 - [A forced `leave` stopped its host, and reported failure](forced_leave_says_it_failed.md)
 - [Tool calls for a model with no live host blamed the jury](dead_models_calls_blame_the_jury.md)
 - [A stream over HTTP/1.0 with keep-alive never ended](http10_keep_alive_stream_never_ends.md)
-- [A batch crawled after a short pause of its hosts](batch_crawls_after_a_two_second_pause.md)
 - [With trusted jurors, a gateway kept a mark for every conversation](marks-of-conversations-pile-up-with-trusted-jurors.md)
 - [The intake ignored default deadlines, and refused late lists while idle](default_deadline_is_ignored_at_the_intake.md)
 - [A repeated chat cost its gateway more each time](repeated_chat_slows_its_gateway.md)

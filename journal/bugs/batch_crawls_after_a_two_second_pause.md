@@ -1,6 +1,6 @@
 # A batch crawled after a short pause of its hosts
 
-Status: fixed
+Status: partly fixed
 
 An independent tester, a model, found it with the script `batch_crawls_after_a_two_second_pause`. 0.5.0 has it too.
 
@@ -16,3 +16,5 @@ The tester proposed to stand aside once any host has been heard. But in an overl
 **Cost.** Relays that stay full may be sent more first attempts, each of which holds the queue for another second. That was not measured.
 
 **Test.** `tests/gateway/test_unpaid_retries.py` fails without the fix.
+
+**What is left.** [A longer pause](batch_still_crawls_after_a_pause.md) still does it.

@@ -1,8 +1,13 @@
 """A running host's commands, beside a gateway that never joined and whose proxy is off."""
 
+from contextlib import suppress
+from unittest.mock import Mock
+
 import pytest
 
+from hearthnet.cli import leave
 from hearthnet.lab.devnet import Devnet
+from hearthnet.node.errors import SetupError
 from tests.cli.person import Person
 from tests.cli.test_open_joins import CLUB
 
@@ -33,3 +38,14 @@ def test_a_hosts_commands_work_beside_an_unjoined_gateways_dead_proxy(tmp_path, 
             with person.start("network", command) as process:
                 output, _ = process.communicate(timeout=90)
     assert "`proxy`" not in output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Any failed visit passes for the proxy's fault")
+def test_a_forced_leave_does_not_blame_a_working_proxy_for_a_halt(monkeypatch, capsys):
+    folder = Mock(ask=lambda *_: {"leased": True}, lock=Mock(holder=lambda: None))
+    monkeypatch.setattr(leave, "options", Mock(joined=lambda *_: [folder]))
+    monkeypatch.setattr(leave, "visit", Mock(side_effect=SetupError("The ledger has halted")))
+    monkeypatch.setattr(leave, "command", lambda *_: "")
+    with suppress(SetupError):
+        leave.run(Mock(force=True))
+    assert "`proxy`" not in capsys.readouterr().out

@@ -5,6 +5,7 @@ import pytest
 from hearthnet.gateway.outcome import Options
 from hearthnet.gateway.query import End, Query
 from tests.gateway.rig import completed, failed, request, route_to, town
+from tests.ledger.test_open_collusion import known
 
 
 @pytest.mark.parametrize(
@@ -23,3 +24,15 @@ def test_it_holds_up_new_queries_only_briefly_and_is_refused_with_its_cause(monk
     completed(network, new)
     assert 0.5 < new.ended - new.asked < 3
     assert failed(network, unpaid).code == code and unpaid.ended - unpaid.asked < 25
+
+
+@pytest.mark.parametrize("waiting", [20, known(400, "A retry that succeeds earns only half of another")])
+def test_retries_that_all_succeed_are_paid_before_half_of_a_40_s_deadline(waiting):
+    network = town(hosts=16, profile="instant")
+    budget = network.gateway.client.budget
+    for _ in range(20):
+        while waiting and budget.spend():
+            budget.earn()
+            waiting -= 1
+        network.world.run(1)
+    assert not waiting

@@ -56,3 +56,16 @@ def test_no_writer_carries_its_long_answer_behind_another_chats_words(role, monk
     readers, parts = set(first.query._search.exposure.readers), watch_parts(monkeypatch)
     network.finish(network.ask(replace(request(), messages=messages)))
     assert all(carriers.isdisjoint(readers) for carriers, _ in parts.values())
+
+
+@pytest.mark.parametrize("notes", [0, known(1, "Only the last answer is looked up")])
+def test_no_writer_carries_its_long_answer_before_a_canned_turn(notes, monkeypatch):
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    completed(network, first := network.ask(request(max_tokens=60)))
+    lose_entry(network)
+    completed(network, other := network.ask(request("Please continue.")))
+    canned = [Message("user", "Be brief."), Message("assistant", "Understood.")] * notes
+    messages = *other.request.messages, Message("assistant", first.text), *canned, Message("user", "Why?")
+    readers, parts = set(first.query._search.exposure.readers), watch_parts(monkeypatch)
+    network.finish(network.ask(replace(request(), messages=messages)))
+    assert all(carriers.isdisjoint(readers) for carriers, _ in parts.values())

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from hearthnet.lab.world import World
 from hearthnet.models.request import Message
 from hearthnet.overlay.client.register import MAX_SHARERS
+from hearthnet.routing.prompt import answer_hash
 from tests.gateway.rig import completed, failed, request
 from tests.overlay.test_choice import club, next_turn, route_to_standby
 from tests.overlay.test_register import UNAUDITED, lose_entry, read_by_the_next_entry, send, start, trail
@@ -88,3 +89,13 @@ def test_a_chat_that_is_repeated_keeps_all_its_readers_in_few_records():
         found = register.continued(trail(later))
         assert {*readers, *(each * 2 for each in readers)} <= set().union(*(each.readers for each in found))
         assert len(found) <= 4 * MAX_SHARERS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each is filed under the placeholder")
+def test_chats_behind_one_placeholder_share_few_records():
+    send(register := start(World(1).machine("10.0.0.1")), "u-continue", b"reader", "a-yes")
+    for number in range(100):
+        send(register, f"u{number}", b"reader", answer := f"a{number:064}")
+        register.file_answer(answer_hash(answer), register.continued(trail(f"u{number} {answer} u")))
+        send(register, later := f"u-continue {answer} u-next{number}", b"reader", f"a-last{number}")
+    assert len(register.continued(trail(later))) <= 4 * MAX_SHARERS

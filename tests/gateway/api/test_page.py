@@ -333,9 +333,17 @@ def test_escape_does_not_wait_for_a_frozen_gateway(page, front):
         expect(turn).to_have_class("stopped")
 
 
-def test_a_page_with_no_locks_is_answered_behind_a_proxy_that_needs_a_cookie(browser, front):
+LIKE_OURS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It passes for the gateway's refusal"
+)
+
+
+@pytest.mark.parametrize("body", ["", pytest.param('{"error": {"param": null}}', marks=LIKE_OURS)], ids=len)
+def test_a_page_with_no_locks_is_answered_behind_a_proxy_that_needs_a_cookie(browser, front, body):
     def guard(route):
-        return route.continue_() if route.request.header_value("cookie") else route.fulfill(status=403)
+        if route.request.header_value("cookie"):
+            return route.continue_()
+        return route.fulfill(status=403, body=body)
 
     front.play("An answer.", complete())
     with browser.new_context() as context:

@@ -34,6 +34,7 @@ _CLASSES = re.compile(
     r"(\\[pP]\{\^?\w*\}|\\[pP]\w|\[\^?+\]?+(?:\[:\^?\w+:\]|\\.|[^\]\\])*+\]?)|\\Q.*?(?:\\E|\Z)|\\.", re.DOTALL
 )
 _FOLDS = re.compile(r"\(\?[a-zA-Z]*i")
+_CASE_FLAG, _ANY_CASE = re.compile(r"\(\?[-a-zA-Z]*i"), "(?i)"
 # RE2 has room for this many of a class such as \p{L}, several times over.
 _FEW = 4
 # JSON Schema holds these to be white space, and RE2 doesn't.
@@ -140,8 +141,10 @@ class Checker:
         """Each schema that has a name, by its document's URI and its anchor."""
         self._documents: dict[int, str] = {}
         """By the id of a schema with a reference, the URI of the document that it stands in."""
-        self._known: dict[tuple[int, int], Fit] = {}
-        """By the ids of a value and a schema. Nested unions would otherwise multiply the work."""
+        self._known: dict[tuple[int, int, bool], Fit] = {}
+        """By the ids of a value and a schema, and `_settling`. Nested unions would multiply the work."""
+        self._settling = False
+        """Whether the options of a `oneOf` are being told apart, which is worth settling each doubt."""
 
     def check(self, value: Any) -> Fit | None:
         """None if the check broke off."""
@@ -159,6 +162,7 @@ class Checker:
             return None
         finally:
             self._known.clear()
+            self._settling = False
             re2.purge()  # Patterns are part of a prompt.
 
     def _fit(self, value: Any, schema: Any, depth: int) -> Fit:
@@ -167,7 +171,7 @@ class Checker:
             return _all([schema])
         if depth >= _MAX_DEPTH:
             raise Unsupported("it is nested too deeply")
-        if (pair := (id(value), id(schema))) not in self._known:
+        if (pair := (id(value), id(schema), self._settling)) not in self._known:
             self._known[pair] = _all(self._checks(value, schema, depth + 1))
         return self._known[pair]
 
@@ -210,6 +214,10 @@ class Checker:
             yield Fit.YES if Fit.YES in each("anyOf") else max(each("anyOf"), default=Fit.NO)
         if "oneOf" in schema:
             found = list(filter(None, each("oneOf")))
+            if len(found) > 1 >= found.count(Fit.YES) and not self._settling:
+                self._settling = True
+                found = list(filter(None, each("oneOf")))
+                self._settling = False
             if len(found) > 1:
                 yield Fit.NO if found.count(Fit.YES) > 1 else Fit.DOUBTFUL
             yield max(found, default=Fit.NO)
@@ -259,7 +267,7 @@ class Checker:
                 if not (match := self._matches(pattern, name)):
                     continue
                 found = self._fit(member, each, depth)
-                if match is Fit.PERHAPS and found is Fit.NO:
+                if match is Fit.PERHAPS and (found is Fit.NO or self._settling):
                     match = self._settle(pattern, name)
                 if match:
                     owned = True
@@ -281,14 +289,13 @@ class Checker:
             self._look(len(value) // 64)
             yield bool(re.match(shape, value))
         if "pattern" in schema:
-            yield self._matches(schema["pattern"], value)
+            match = self._matches(pattern := schema["pattern"], value)
+            yield self._settle(pattern, value) if match is Fit.PERHAPS and self._settling else match
 
     def _matches(self, pattern: str, text: str) -> Fit:
         """Python's own engine can take any time."""
         self._look(1 + (len(pattern) + len(text)) // 16)
-        if pattern not in self._patterns:
-            self._patterns[pattern] = self._read(pattern)
-        compiled, exact = self._patterns[pattern]
+        compiled, exact = self._pattern(pattern)
         if not compiled or _has_odd_space(pattern, text):
             return Fit.PERHAPS
         self._look(compiled.programsize * len(text) // _TRIES_A_STEP)
@@ -300,7 +307,10 @@ class Checker:
         """A match that was left in doubt. It compiles for each text, so it is a last resort."""
         if not self._patterns[pattern][0] or _has_odd_space(pattern, text):
             return Fit.PERHAPS
-        if _FOLDS.search(pattern) or (len(text) > _MAX_COUNT and re.search(_TOO_MANY, pattern)):
+        # A class is narrowed by itself, so case must be ignored in all of the pattern or in none.
+        if _CASE_FLAG.search(pattern.removeprefix(_ANY_CASE)):
+            return Fit.PERHAPS
+        if len(text) > _MAX_COUNT and re.search(_TOO_MANY, pattern):
             return Fit.PERHAPS
         if not (compiled := self._compiled(self._narrowed(pattern, text))):
             return Fit.PERHAPS
@@ -310,15 +320,21 @@ class Checker:
     def _narrowed(self, pattern: str, text: str) -> str:
         """The pattern with only this text's characters in its classes, which is far smaller to write out."""
         letters = "".join(sorted(set(text)))
+        flag = _ANY_CASE if pattern.startswith(_ANY_CASE) else ""
 
         def narrowed(found: re.Match[str]) -> str:
-            if not (found[1] and (members := self._compiled(found[1]))):
+            if not (found[1] and (members := self._pattern(flag + found[1]).compiled)):
                 return found[0]
             self._look(len(letters))
             listed = "".join(f"\\x{{{ord(each):x}}}" for each in members.findall(letters))
             return f"[{listed}]" if listed else r"[^\x00-\x{10ffff}]"
 
         return _CLASSES.sub(narrowed, pattern)
+
+    def _pattern(self, pattern: str) -> _Pattern:
+        if pattern not in self._patterns:
+            self._patterns[pattern] = self._read(pattern)
+        return self._patterns[pattern]
 
     def _read(self, pattern: str) -> _Pattern:
         """One that is too large for RE2 with its repeats written out has them left open."""

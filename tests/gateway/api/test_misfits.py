@@ -166,12 +166,28 @@ def test_a_long_list_under_a_large_pattern_is_finished(front):
     assert front.chat(response_format=form).status == 200
 
 
-UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a key's doubt is settled")
+LARGE_CLASS = r"[\p{L}\p{N}\p{P} ]"
 
 
-@pytest.mark.parametrize("letter", ["[a-z]", pytest.param(r"[\p{L}\p{N}\p{P} ]", marks=UNCOUNTED)])
+@pytest.mark.parametrize("letter", ["[a-z]", LARGE_CLASS])
 def test_a_short_option_is_finished_beside_a_large_pattern(front, letter):
     options = [{"pattern": f"^{letter}{{10,100}}$"}, {"enum": ["unknown"]}]
     front.play('{"name": "unknown"}', complete())
     form = {"name": "x", "schema": {"properties": {"name": {"oneOf": options}}}}
     assert front.chat(response_format={"type": "json_schema", "json_schema": form}).status == 200
+
+
+@pytest.mark.parametrize(
+    ("pattern", "names", "status"),
+    [
+        (f"^{LARGE_CLASS}{{10,100}}$", ["unknown", "Ada of Lovelace"] * 100, 200),
+        (f"^{LARGE_CLASS}{{5,100}}$", ["unknown"], 503),
+        (r"(?i)^[\p{Lu}\p{Lo}]{10,100}$", ["unknown"], 200),
+        (r"(?i)^[\p{Lu}\p{Lo}]{5,100}$", ["unknown"], 503),
+    ],
+)
+def test_only_a_value_that_fits_one_option_is_finished_beside_a_large_pattern(front, pattern, names, status):
+    front.play(json.dumps({"names": names}), complete())
+    each = {"oneOf": [{"pattern": pattern}, {"enum": ["unknown"]}]}
+    form = {"name": "x", "schema": {"properties": {"names": {"items": each}}}}
+    assert front.chat(response_format={"type": "json_schema", "json_schema": form}).status == status

@@ -8,7 +8,6 @@ for another bug.
 
 ## Open
 
-- [The chat page takes a proxy's refusal for the gateway's](page_takes_a_proxys_json_401_for_the_gateways.md)
 - [A forced leave in a halt blames a working proxy](forced_leave_in_a_halt_blames_the_proxy.md)
 - [A batch still crawls after a longer pause of its hosts](batch_still_crawls_after_a_pause.md)
 - [Chats behind one placeholder slow their gateway](placeholder_chats_slow_their_gateway.md)
@@ -38,7 +37,6 @@ for another bug.
 ## Partly fixed
 
 - [A batch crawled after a short pause of its hosts](batch_crawls_after_a_two_second_pause.md)
-- [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 - [A long answer's writer carried it in another prompt](long_answer_has_no_readers_of_its_own.md)
 - [A burst of lists was taken for a stale backlog](burst_of_lists_is_taken_for_a_stale_backlog.md)
 - [A later step's new writer was the trusted juror's door](new_writer_is_the_trusted_jurors_door.md)
@@ -122,6 +120,8 @@ for another bug.
 
 ## Fixed
 
+- [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
+- [The chat page takes a proxy's refusal for the gateway's](page_takes_a_proxys_json_401_for_the_gateways.md)
 - [A forced `leave` stopped its host, and reported failure](forced_leave_says_it_failed.md)
 - [Tool calls for a model with no live host blamed the jury](dead_models_calls_blame_the_jury.md)
 - [A stream over HTTP/1.0 with keep-alive never ended](http10_keep_alive_stream_never_ends.md)

@@ -14,4 +14,4 @@ Found by an independent tester, a model, that was asked to break those fixes. No
 
 The first three traded an old fault for a new one in plainer use, so the old ones are back among the known issues.
 
-The next tester's `page_drops_a_login_if_models_are_public` had a proxy exempt that path too. The page now tries the very path of its question. Both scripts took that trial's 401 for the question's, so we ran copies that wait for the request with a body. Those hold.
+The next tester's `page_drops_a_login_if_models_are_public` had a proxy exempt that path too. We then tried the very path of the question, and in the end [dropped the trial](page_takes_a_proxys_json_401_for_the_gateways.md).

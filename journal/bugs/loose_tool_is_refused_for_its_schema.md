@@ -21,3 +21,6 @@ To change grammars in mid-answer, the transcript would have to name the token, w
 **Tests.** `test_a_loose_tool_is_called_though_its_schema_breaks` in `tests/gateway/test_broken_grammars.py`, and `test_only_a_loose_tool_is_called_without_the_schema_that_broke` on a real model.
 
 **What is left.** A stream that has shown text before the call can't start over, and still gets the 400. `test_an_answer_that_has_shown_text_outlives_a_loose_tools_schema` is expected to fail.
+
+**An attempt at that failed.** The gateway had another host continue the answer, with the schema waived. That passed the test on the stand-in. But SmolLM2's next host rejected the 75 tokens that it was given, as it should:
+the schema had forced some, and without it they are not the model's. An honest host would have been reported. Hosts and jurors would have to follow one grammar up to a named token and another after it, and the first is the one that breaks.

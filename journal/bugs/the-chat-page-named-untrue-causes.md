@@ -29,6 +29,6 @@ We then killed all relays of a real network in mid-answer three times. That answ
 
 ## On plain http
 
-Browsers give locks only to pages on loopback or https, so from another machine six answers still brought the false alarm. There an answer is now fetched without credentials, for which a browser keeps other connections.
-The page first tries such a request, since a proxy may need a cookie. Behind one that does, on plain http, every request still shares the six connections.
+Browsers give locks only to pages on loopback or https, so from another machine six answers still brought the false alarm. We first fetched answers there without credentials, for which a browser keeps other connections.
+That [broke proxies' logins](page_takes_a_proxys_json_401_for_the_gateways.md), so empty databases now stand in for the locks.
 `test_six_tabs_that_answer_at_once_still_reach_their_gateway[False]` failed before.

@@ -333,32 +333,34 @@ def test_escape_does_not_wait_for_a_frozen_gateway(page, front):
         expect(turn).to_have_class("stopped")
 
 
-LIKE_OURS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It passes for the gateway's refusal"
-)
-
-
-@pytest.mark.parametrize("body", ["", pytest.param('{"error": {"param": null}}', marks=LIKE_OURS)], ids=len)
-def test_a_page_with_no_locks_is_answered_behind_a_proxy_that_needs_a_cookie(browser, front, body):
+def needs_a_cookie(body=""):
     def guard(route):
         if route.request.header_value("cookie"):
             return route.continue_()
         return route.fulfill(status=403, body=body)
 
+    return guard
+
+
+@pytest.mark.parametrize("body", ["", '{"error": {"param": null}}'], ids=len)
+def test_a_page_with_no_locks_is_answered_behind_a_proxy_that_needs_a_cookie(browser, front, body):
     front.play("An answer.", complete())
     with browser.new_context() as context:
         context.add_init_script("delete Navigator.prototype.locks; document.cookie = 'pass=1'")
         visit(tab := context.new_page(), front)
-        tab.route("**/v1/chat/**", guard)
+        tab.route("**/v1/chat/**", needs_a_cookie(body))
         expect(ask(tab, "First")).to_contain_text("An answer.")
 
 
-@pytest.mark.parametrize("secure", [True, False])
-def test_six_tabs_that_answer_at_once_still_reach_their_gateway(browser, front, secure):
+@pytest.mark.parametrize(("secure", "login"), [(True, False), (False, False), (False, True)])
+def test_six_tabs_that_answer_at_once_still_reach_their_gateway(browser, front, secure, login):
     front.play("Half of an", rest := threading.Event(), " answer.", complete())
     with browser.new_context() as context:
         if not secure:  # As on plain http from another machine.
             context.add_init_script("delete Navigator.prototype.locks")
+        if login:
+            context.add_init_script("document.cookie = 'pass=1'")
+            context.route("**/v1/chat/**", needs_a_cookie())
         tabs = [context.new_page() for _ in range(6)]
         for tab in tabs:
             visit(tab, front)
@@ -370,6 +372,33 @@ def test_six_tabs_that_answer_at_once_still_reach_their_gateway(browser, front, 
         rest.set()
         for tab in tabs:
             expect(tab.locator(".complete .answer")).to_have_text("Half of an answer.")
+
+
+@pytest.mark.parametrize("setting", ["", "delete Navigator.prototype.locks"], ids=["secure", "plain"])
+def test_a_closed_tabs_place_passes_over_a_stopped_question_to_the_next(browser, front, setting):
+    front.play("Half of an", rest := threading.Event(), " answer.", complete())
+    with browser.new_context() as context:
+        context.add_init_script(setting or ";")
+        *answering, stopped, waiting = [context.new_page() for _ in range(7)]
+        for tab in context.pages:
+            visit(tab, front)
+        for tab in answering:
+            expect(ask(tab, "First")).to_contain_text("Half of an")
+        for tab in stopped, waiting:
+            expect(ask(tab, "First")).to_contain_text("waiting for other tabs")
+        stopped.keyboard.press("Escape")
+        expect(stopped.locator("#turns")).not_to_contain_text("waiting for other tabs")
+        answering[2].close()
+        expect(waiting.locator("#turns")).to_contain_text("Half of an")
+        rest.set()
+
+
+def test_a_page_with_no_locks_and_no_databases_is_answered(browser, front):
+    front.play("An answer.", complete())
+    with browser.new_context() as context:
+        context.add_init_script("delete Navigator.prototype.locks; delete IDBFactory.prototype.open")
+        visit(tab := context.new_page(), front)
+        expect(ask(tab, "First")).to_contain_text("An answer.")
 
 
 def test_a_button_keeps_the_focus_when_its_row_changes(page, front):

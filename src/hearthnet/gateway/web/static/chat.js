@@ -2,7 +2,7 @@
 
 import { $, call, getJson, unlessKept } from "./common.js";
 import * as keeping from "./keeping.js";
-import { credentialsOfAnswers, takePlace } from "./places.js";
+import { takePlace } from "./places.js";
 import { LONGEST_SHOWN, draw, openEditor, sendOnEnter } from "./turn.js";
 
 // Small models ramble at the API's default of 1.
@@ -154,7 +154,6 @@ async function answer(turn, refresh) {
     const reply = await call("v1/chat/completions", {
       method: "POST",
       signal,
-      credentials: await credentialsOfAnswers(signal),
       headers: {
         "Content-Type": "application/json",
         "Hearthnet-Hold": "calls", // This page shows links and images as text, and loads none.

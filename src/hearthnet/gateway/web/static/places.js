@@ -3,29 +3,57 @@
 
 const PLACES = 5;
 
+const webLocks = {
+  held: async () => (await navigator.locks.query()).held,
+  request: (name, signal, hold) => navigator.locks.request(name, { signal }, hold),
+};
+
+// An empty database is a lock too: no tab can make it anew until the one that has it open closes it, or goes.
+const databaseLocks = {
+  held: () => indexedDB.databases(),
+  async request(name, signal, hold) {
+    for (let made = false; !made && !signal.aborted; ) {
+      indexedDB.deleteDatabase(name);
+      const opening = indexedDB.open(name);
+      opening.onupgradeneeded = () => (made = true);
+      await new Promise((onsuccess, onerror) => Object.assign(opening, { onsuccess, onerror }));
+      if (made && !signal.aborted) await hold();
+      opening.result.close();
+    }
+    indexedDB.deleteDatabase(name);
+  },
+};
+
+// Browsers give Web Locks only to pages on loopback or https.
+const locks = navigator.locks ? webLocks : databaseLocks;
+
 // Waits for a place, and gives the function that leaves it. `setQueued` is told while other tabs have them all.
 export async function takePlace(signal, setQueued) {
-  // Browsers give locks only to pages on loopback or https.
-  if (!navigator.locks) return null;
-  setQueued((await navigator.locks.query()).held.length >= PLACES);
-  return new Promise((resolve, reject) => {
-    let placed = false;
-    const hold = () => {
-      if (placed) return null;
-      placed = true;
-      setQueued(false);
-      return new Promise((leave) => resolve(leave));
-    };
-    for (let place = 0; place < PLACES; place++) navigator.locks.request(`answer ${place}`, { signal }, hold).catch(reject);
-  });
+  try {
+    setQueued((await locks.held()).length >= PLACES);
+    return await firstPlace(signal);
+  } catch {
+    signal.throwIfAborted();
+    return null; // A browser whose storage fails still gets its answer.
+  } finally {
+    setQueued(false);
+  }
 }
 
-// The `credentials` with which to fetch an answer. A browser keeps six more connections for requests that have none, so
-// answers use those where there are no locks. A proxy in front of the gateway may need its cookie or password, though.
-export async function credentialsOfAnswers(signal) {
-  if (navigator.locks) return "same-origin";
-  // Any refusal of this empty request that is the gateway's own shows that the very path is open.
-  const trial = fetch("v1/chat/completions", { method: "POST", credentials: "omit", redirect: "manual", signal });
-  const refusal = await trial.then((reply) => reply.json()).catch(() => null);
-  return refusal?.error?.param !== undefined ? "omit" : "same-origin";
+function firstPlace(signal) {
+  signal.throwIfAborted();
+  return new Promise((resolve, reject) => {
+    let settled = false;
+    const hold = () => {
+      if (settled) return null;
+      settled = true;
+      return new Promise((leave) => resolve(leave));
+    };
+    const giveUp = () => {
+      settled = true;
+      reject();
+    };
+    signal.addEventListener("abort", giveUp);
+    for (let place = 0; place < PLACES; place++) locks.request(`answer ${place}`, signal, hold).catch(giveUp);
+  });
 }

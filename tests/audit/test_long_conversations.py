@@ -5,16 +5,20 @@ from random import Random
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from hearthnet.audit import circles
 from hearthnet.audit.circles import Circle
 from hearthnet.audit.escalation import JurorState, Result, reading
 from hearthnet.audit.plan import Order
 from hearthnet.ledger.odds import Draw
 from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS
+from hearthnet.models.request import Message
 from hearthnet.overlay.client.exposure import Exposure
 from hearthnet.routing.conversations import Conversations
 from tests.audit.support import Town
 from tests.audit.test_circles import agent
+from tests.gateway.rig import TOOL, completed, request
 from tests.ledger.book_rig import MODEL, names
 from tests.ledger.day import FOUNDERS, bench_of
 from tests.ledger.test_hindrance import bring_in, night
@@ -113,3 +117,19 @@ def test_a_conversation_that_resumes_after_hours_gets_no_new_odds():
         town.gateway.router.conversations = Conversations(town.gateway.runtime)
         next(talk)
         assert [each.draws for each in circles.values()] == [draws]
+
+
+def test_a_conversation_gets_no_new_odds_at_a_gateway_that_has_no_record_of_it(monkeypatch):
+    town, talk, shares = Town(hosts=40, gateways=3, audit_rate=0.0), [Message("user", "Begin.")], []
+    real = circles.pass_mark
+    monkeypatch.setattr(circles, "pass_mark", lambda *given: shares.append(given[-1]) or real(*given))
+    for number, gateway in enumerate([*town.gateways.values()] * 2):
+        gateway.auditor._circles.clear()
+        asked = replace(request(tools=(TOOL,), must_call=True, max_tokens=40), messages=tuple(talk))
+        completed(town, call := town.ask(asked, gateway=gateway))
+        talk += [Message("assistant", call.text), Message("tool", f"Result {number}.")]
+    assert len(shares) == 6 and shares[0] == Fraction(1, 2) and sum(shares) < 1
+
+
+def test_the_shares_add_up_to_under_1_however_often_a_conversation_moves_and_is_drawn():
+    assert 0.97 < sum(circles.share_of_odds(draws, unseen) for draws in range(60) for unseen in range(60)) < 1

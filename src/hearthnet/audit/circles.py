@@ -46,9 +46,10 @@ class Circle:
             self.seed = self.random(32)
             order = Order(replace(plan, seed=self.seed), model, pool.jurors, may_read)
             ranked, spared = order.of(pool.jurors), len(order.spared)
-            mark = pass_mark(
-                roster, epoch, writer, pool, ranked, HELD_LEAD, spared, share_of_odds(self.draws)
-            )
+            # Guard: test_a_conversation_gets_no_new_odds_at_a_gateway_that_has_no_record_of_it
+            # Without it: share = share_of_odds(self.draws)
+            share = share_of_odds(self.draws, exposure.unseen_answers)
+            mark = pass_mark(roster, epoch, writer, pool, ranked, HELD_LEAD, spared, share)
             first = ranked[: min(len(ranked) - spared, most_readers(roster))]
             self.lineup = Lineup(tuple(each.id for each in first), mark.lead, len(readers))
             self.draws += self.lineup.can_pass

@@ -22,9 +22,20 @@ MOST_GONE = Fraction(1, 6)
 MOST_GROWTH = Fraction(3, 2)
 
 
-def share_of_odds(earlier_draws: int) -> Fraction:
-    """A draw's part of its conversation's odds. However many there are, they add up to under 1."""
-    return Fraction(1, (earlier_draws + 1) * (earlier_draws + 2))
+def share_of_odds(earlier_draws: int, unseen_answers: int = 0) -> Fraction:
+    """A draw's part of its conversation's odds. However many there are, they add up to under 1.
+
+    The first has half, and that gateway's later ones a quarter. The last quarter is for gateways that can't
+    know how many came before. Each takes the conversation up after another count of `unseen_answers`.
+    """
+    if unseen_answers:
+        return _part(unseen_answers - 1) * _part(earlier_draws) / 4
+    return _part(earlier_draws) / (2 if earlier_draws else 1)
+
+
+def _part(place: int) -> Fraction:
+    """1/2, 1/6, 1/12 and so on, which add up to 1."""
+    return Fraction(1, (place + 1) * (place + 2))
 
 
 @dataclass(frozen=True, slots=True)

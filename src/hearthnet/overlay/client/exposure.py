@@ -72,6 +72,11 @@ class Exposure:
         """How often its earlier turns' jurors were drawn."""
         return 0
 
+    @property
+    def unseen_answers(self) -> int:
+        """How many answers it has, up to the last of which this gateway has no record."""
+        return 0
+
     def may_read(self, node: Node) -> bool:
         # Guard: test_a_replacement_entry_carries_new_conversations_and_never_reads_those
         if node.operator in self.carriers:
@@ -217,6 +222,11 @@ class Filed(Exposure):
     @property
     def draws(self) -> int:
         return self._conversations[0].draws if self.follows_an_answer else 0
+
+    @property
+    def unseen_answers(self) -> int:
+        answered = enumerate((turn for turn in self._trail.turns if turn.answer), 1)
+        return max((count for count, turn in answered if not self._register.has_answered(turn)), default=0)
 
     def entries(self) -> list[tuple[Node, Link]]:
         # Guard: test_a_repeated_prompt_keeps_off_its_earlier_readers_but_is_never_refused_for_them

@@ -1,13 +1,20 @@
 """A crash costs no right answer that was shown, whether its first writer dies or one of its jurors."""
 
-import pytest
+from itertools import takewhile
 
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.audit.messages import PETITIONS, Hearing
+from hearthnet.audit.scoring import MAX_LANE
+from hearthnet.crypto.signing import SigningKey
 from hearthnet.gateway.outcome import AuditState, Options
 from hearthnet.host.core import Host
 from hearthnet.lab.network import Network
 from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.state.transactions import Application
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
+from hearthnet.overlay.wire.transcript import Transcript
 from tests.gateway.rig import cheat, completed, failed, request, route_to, town, unchecking, under_way
 
 
@@ -80,3 +87,20 @@ def test_among_seven_a_liar_and_a_dead_juror_only_delay_an_answer(seed):
     network.machines[victim].crash()
     assert completed(network, reading).audit is AuditState.PASSED
     assert network.hosts[liar].counters()["audit_found_fail"]
+
+
+def test_a_flood_under_free_keys_fails_no_answer_whose_first_host_has_left():
+    network = town(relays=6, epoch_seconds=10)
+    reading, roster = outlast_first_host(network, Options()), network.gateway.ledger.roster
+    assert network.world.run_until(lambda: len(reading.query._answer.tokens) > 11_980, 290)
+    # As large as the real one, so that size can't tell them apart.
+    real, lot = reading.query._answer._transcripts[0], network.world.random
+    for _ in takewhile(lambda _: not reading.endings, range(500)):
+        for _ in range(MAX_LANE):
+            key = SigningKey(lot.randbytes(32))
+            junk = Transcript.signed(roster.network, key, replace(real.terms, host=key.id), real.answer)
+            hearing = Hearing(junk, roster.epoch.number, bytes(32), held=True, unlisted=True)
+            for host in list(network.hosts.values())[1:]:
+                host.juror.on_message(PETITIONS.encode(hearing), lambda reply: None)
+        network.world.run(0.01)
+    assert reading.endings and completed(network, reading)

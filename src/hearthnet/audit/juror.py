@@ -42,7 +42,7 @@ from hearthnet.crypto.hashing import digest
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.jury import Jury, admission_case, judged_models, jury
 from hearthnet.ledger.records import Model, Node, Role, Standing
-from hearthnet.ledger.roster import Change, Watched, on_trial
+from hearthnet.ledger.roster import Change, Watched, is_admitted, on_trial
 from hearthnet.ledger.state.transactions import Finding, Opinion, Transaction
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import Engine, Grade
@@ -86,7 +86,7 @@ _CHALLENGE = _HEARING | {
     Grade.SLIP: Opinion.FAIL,
     Grade.GROSS_SLIP: Opinion.FAIL,
 }
-# The one lane of all unlisted hosts, and uninvited ones that are not yet verified, since identities are free.
+# The one lane of all unknown hosts, and uninvited ones that are not yet verified, since identities are free.
 _UNINVITED_LANE = b"uninvited"
 # The lanes for members whose jury it is not on, and as many for the uninvited. A secret of its own assigns
 # them, so a host's flood meets each other host's hearings at one juror in so many.
@@ -236,11 +236,10 @@ class Juror:
         statement = self._authenticate(transcript)
         self.histories.note(transcript.terms, hearing.placement.salt, transcript.answer.tokens)
         case = case_digest(hearing.salt, statement)
-        lane = _UNINVITED_LANE if host.standing is Standing.PENDING and not host.member else host.id
+        lane = host.id if is_admitted(host) else _UNINVITED_LANE
         # Guard: test_hosts_whose_jury_a_juror_is_not_on_share_a_few_lanes
         if not on_jury:
-            share = digest(b"reading lane", self._secret, host.operator)[0] % READING_LANES
-            lane = b"reading" + bytes((host.member, share))
+            lane = self._reading_lane(host)
         elif (
             accusation
             and its_jury.includes(accusation.signer)
@@ -269,10 +268,18 @@ class Juror:
             return self._decline(reply)
         statement = self._authenticate(hearing.transcript)
         case = case_digest(hearing.salt, statement)
+        host = roster.former.get(terms.host) or roster.nodes.get(terms.host)
+        # Guard: test_a_flood_under_free_keys_fails_no_answer_whose_first_host_has_left
+        # Without it: lane = _UNINVITED_LANE
+        lane = self._reading_lane(host) if host and is_admitted(host) else _UNINVITED_LANE
         # Anyone can sign such a transcript, so it gets no place in the cache.
-        job = Job(hearing.transcript, statement, _UNINVITED_LANE, hearing.held, on_jury=False)
+        job = Job(hearing.transcript, statement, lane, hearing.held, on_jury=False)
         find = partial(self._find, epoch, terms.host, case, _HEARING, reply, on_jury=False)
         return self._grade(job, find, unlisted=True)
+
+    def _reading_lane(self, host: Node) -> bytes:
+        share = digest(b"reading lane", self._secret, host.operator)[0] % READING_LANES
+        return b"reading" + bytes((host.member, share))
 
     def _examine(self, transcript: Transcript, epoch: int, reply: Reply) -> Cancel:
         roster, terms, answer = self._ledger.roster, transcript.terms, transcript.answer

@@ -31,6 +31,8 @@ from hearthnet.net.wire import Codec, Record, encode
 MAX_CONVICTABLE = 60_000
 # About a kilobyte each, and more than a heavy user has streams.
 MAX_JURIES = 2048
+# Over an hour's departures among 30,000 hosts.
+MAX_FORMER = 4096
 
 
 class Listed(Record, tag=1):
@@ -231,6 +233,8 @@ class Roster:
         self.parameters = genesis.parameters
         self.founded = genesis.time
         self._genesis = genesis
+        self.former: LRUCache[bytes, Node] = LRUCache(MAX_FORMER)
+        """Admitted hosts that this node has seen leave. Nodes don't agree on it, so no rule may use it."""
         self.restore(image)
 
     def restore(self, image: RosterImage) -> None:
@@ -361,7 +365,9 @@ class Roster:
                         self.relay_numbers += (node.number,)
                     self._put(node)
                 case Departed(number):
-                    self._recount(self.numbered[number], None)
+                    self._recount(leaver := self.numbered[number], None)
+                    if leaver.role is Role.HOST and is_admitted(leaver):
+                        self.former[leaver.id] = leaver
                     if self.nodes.pop(self.numbered.pop(number).id).role is Role.RELAY:
                         self.relay_numbers = tuple(relay for relay in self.relay_numbers if relay != number)
                 case Judged(verdict):
@@ -465,6 +471,11 @@ def needed_of(usual: int) -> int:
     A size of one needs none, so that founders who have lost every host can start again.
     """
     return 2 * usual // 5 + 1 if usual > 1 else 0
+
+
+def is_admitted(host: Node) -> bool:
+    """Whether its key took an invitation or a challenge, and is not banned. Any other key is free."""
+    return host.standing is not Standing.DROPPED and (host.member or host.standing is not Standing.PENDING)
 
 
 def serving(node: Node) -> bool:

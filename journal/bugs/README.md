@@ -8,12 +8,9 @@ for another bug.
 
 ## Open
 
-- [A forced leave in a halt blames a working proxy](forced_leave_in_a_halt_blames_the_proxy.md)
 - [A batch still crawls after a longer pause of its hosts](batch_still_crawls_after_a_pause.md)
 - [Chats behind one placeholder slow their gateway](placeholder_chats_slow_their_gateway.md)
 - [A long answer's writer carries it if another answer follows](earlier_long_answer_is_not_looked_up.md)
-- [Behind `entries`, `expel` misses a relay that has just frozen](entries_guard_misses_a_fresh_freeze.md)
-- [Behind `entries`, expelling a dead relay needs `--force`](entries_guard_keeps_a_dead_relay.md)
 - [New chats with an app's long message are refused as `no_jury`](shared_message_costs_new_chats_their_jury.md)
 - [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
@@ -120,6 +117,9 @@ for another bug.
 
 ## Fixed
 
+- [A forced leave in a halt blames a working proxy](forced_leave_in_a_halt_blames_the_proxy.md)
+- [Behind `entries`, `expel` misses a relay that has just frozen](entries_guard_misses_a_fresh_freeze.md)
+- [Behind `entries`, expelling a dead relay needs `--force`](entries_guard_keeps_a_dead_relay.md)
 - [A key pattern that RE2 can't compile failed right answers](unreadable_key_pattern_fails_right_answers.md)
 - [The chat page takes a proxy's refusal for the gateway's](page_takes_a_proxys_json_401_for_the_gateways.md)
 - [A forced `leave` stopped its host, and reported failure](forced_leave_says_it_failed.md)

@@ -8,8 +8,6 @@ Found by an independent tester, a model, with the script `entries_switch_off_the
 
 **Cause.** Only the entries were asked, and all other relays were taken to be up.
 
-**Fix.** The ledger counts its spare seats. If it misses more than the replies explain, `expel` and `leave` take relays that were not asked, and that would stay, to hold those. No further relay is dialled.
+**Fix.** At first, `expel` and `leave` went by the ledger's count of spare seats. That was stale and named no one, so the entries now [ask the other relays](entries_guard_misses_a_fresh_freeze.md). The command dials no further relay.
 
-**Cost.** Behind `entries`, expelling the very relay that is down can need `--force`. An unasked relay with no seat is still taken to be up.
-
-**Test.** Two cases of `test_behind_entries_expel_goes_by_the_ledgers_count_of_seats` fail without the fix. The script and its control hold.
+**Test.** `test_behind_entries_expel_does_not_count_on_a_relay_that_has_just_frozen` has a dead relay too. The script and its control hold.

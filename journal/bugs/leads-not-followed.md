@@ -84,4 +84,4 @@ Leads that proved to be bugs have their own pages.
 - `leave` may skip its check of tool calls while another leaver is turning back. A tester could not reproduce that.
 - Of 150 lists of prompts under 150 keys, none completed in one run on crowded cores, and nine in another.
 - After a pause of 6 s by all hosts, 176 queries of a batch once waited out their deadlines, and were not refused at half time.
-- By reading, `leave --force` still reports a failure if its proxy dies during the drain, or its host has no lease.
+- By reading, `leave --force` still reports a failure if its proxy is dead and its host has no lease.

@@ -8,6 +8,7 @@ import pytest
 from hearthnet.cli import leave
 from hearthnet.lab.devnet import Devnet
 from hearthnet.node.errors import SetupError
+from hearthnet.node.visit import OutOfReachError
 from tests.cli.person import Person
 from tests.cli.test_open_joins import CLUB
 
@@ -40,7 +41,6 @@ def test_a_hosts_commands_work_beside_an_unjoined_gateways_dead_proxy(tmp_path, 
     assert "`proxy`" not in output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Any failed visit passes for the proxy's fault")
 def test_a_forced_leave_does_not_blame_a_working_proxy_for_a_halt(monkeypatch, capsys):
     folder = Mock(ask=lambda *_: {"leased": True}, lock=Mock(holder=lambda: None))
     monkeypatch.setattr(leave, "options", Mock(joined=lambda *_: [folder]))
@@ -49,3 +49,16 @@ def test_a_forced_leave_does_not_blame_a_working_proxy_for_a_halt(monkeypatch, c
     with suppress(SetupError):
         leave.run(Mock(force=True))
     assert "`proxy`" not in capsys.readouterr().out
+
+
+def test_a_forced_leave_outlasts_a_proxy_that_dies_while_the_host_stops(monkeypatch, capsys):
+    def visit(*_):
+        if stop.called:
+            raise OutOfReachError("Cut off")
+
+    monkeypatch.setattr(leave, "options", Mock(joined=lambda *_: [Mock(ask=lambda *_: {"leased": True})]))
+    monkeypatch.setattr(leave, "_ask", stop := Mock())
+    monkeypatch.setattr(leave, "visit", visit)
+    monkeypatch.setattr(leave, "command", lambda *_: "")
+    assert leave.run(Mock(force=True)) == 0
+    assert "could not be confirmed" in capsys.readouterr().out

@@ -1,7 +1,7 @@
 """Which relays `leave` and `expel` count on."""
 
 import asyncio
-from contextlib import nullcontext
+from functools import partial
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -13,12 +13,12 @@ from hearthnet.cli import departures
 from hearthnet.cli.votes import _check_expulsion
 from hearthnet.ledger.state.transactions import Expel
 from hearthnet.node.errors import SetupError
-from hearthnet.relay.reach import Report
+from hearthnet.relay.reach import Inquiry, Report, Voters
 from tests.ledger.book_rig import Rig, key
-from tests.ledger.cluster_rig import Rig as LedgerRig
 from tests.ledger.test_draws import is_quorum
 from tests.ledger.test_epochs import votes
 from tests.ledger.test_seating import bring
+from tests.overlay.rig import town
 
 STUCK = [{"cause": "cannot_vote", "text": "Its disk is full."}]
 
@@ -96,49 +96,61 @@ def test_silent_relays_count_as_down_unless_the_ledger_misses_no_seat(monkeypatc
     assert bool(departures.halt_without(roster, {key("r1").id}, down, expelled=True)) == halts
 
 
-def expel_behind_entries(monkeypatch, relays, spare):
-    rig, entries = Rig(relays=relays), {key("r0").id: "", key("r1").id: ""}
-    monkeypatch.setattr(
-        departures, "ask_relays", AsyncMock(return_value=dict.fromkeys(entries, Report("0", "")))
-    )
-    visitor = Mock(permitted=lambda _: entries, spare_seats=AsyncMock(return_value=spare))
-    addresses = {it.id: it.address for it in rig.follower.relays()}
-    visitor.ledger = SimpleNamespace(roster=rig.follower, addresses=lambda: addresses)
-    asyncio.run(_check_expulsion(Expel(rig.node("r3").operator), visitor))
+def refusal_behind_entries(monkeypatch, relays, lost, how, seconds):
+    """Of a vote to expel the fourth of a simulated network's relays. Only the first two may be dialled."""
+    network = town(relays=relays)
+    network.world.run(30)
+    ledger, asker = network.gateway.ledger, network.world.machine("10.9.9.9")
+    nodes = list(ledger.roster.relays())
+    entries = {node.id: node.address for node in nodes[:2]}
 
+    async def ask_relays(runtime, asked, question):
+        assert asked.keys() <= entries.keys()
+        replies = {}
+        for relay, address in asked.items():
+            Inquiry(asker, address, relay, question, partial(replies.__setitem__, relay))
+        assert network.world.run_until(lambda: len(replies) == len(asked), 20)
+        return replies
 
-@pytest.mark.real
-@pytest.mark.parametrize(
-    ("relays", "spare", "refused"), [(4, 0, True), (4, None, True), (4, 1, False), (10, 2, False)]
-)
-def test_behind_entries_expel_goes_by_the_ledgers_count_of_seats(monkeypatch, relays, spare, refused):
-    with pytest.raises(SetupError, match="could halt") if refused else nullcontext():
-        expel_behind_entries(monkeypatch, relays, spare)
-
-
-def refusal_after_a_loss(monkeypatch, lost, how, seconds):
-    """Of the vote to expel the last of four relays. The count of seats is a simulated ledger's."""
-    rig = LedgerRig(4).start().run(30)
-    getattr(rig.relays[lost].machine, how)()
+    if how == "fill its disk":
+        network.relays[nodes[lost].id].ledger.obstacle = lambda: "Its disk is full."
+    elif how:
+        getattr(network.machines[nodes[lost].id], how)()
+    network.world.run(seconds)
+    monkeypatch.setattr(departures, "ask_relays", ask_relays)
+    spare = AsyncMock(side_effect=network.relays[nodes[0].id].ledger.spare_seats)
+    visitor = Mock(ledger=ledger, permitted=lambda _: entries, spare_seats=spare)
     try:
-        expel_behind_entries(monkeypatch, 4, rig.run(seconds).relays[0].ledger.spare_seats())
+        asyncio.run(_check_expulsion(Expel(nodes[3].operator), visitor))
     except SetupError as error:
-        return str(error)
+        return str(error).replace(nodes[lost].id.hex()[:8], "the lost one")
     return ""
 
 
 @pytest.mark.real
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its last heartbeat still counts.")
-def test_behind_entries_expel_does_not_count_on_a_relay_that_has_just_frozen(monkeypatch):
-    assert "could halt" in refusal_after_a_loss(monkeypatch, 2, "pause", 5)
+@pytest.mark.parametrize(
+    ("lost", "how", "seconds"),
+    [(2, "pause", 0), (2, "pause", 5), (2, "crash", 20), (2, "fill its disk", 0), (1, "pause", 0)],
+)
+def test_behind_entries_expel_does_not_count_on_a_relay_that_has_just_frozen(monkeypatch, lost, how, seconds):
+    refusal = refusal_behind_entries(monkeypatch, 4, lost, how, seconds)
+    assert "could halt" in refusal and "(the lost one)" in refusal
 
 
 @pytest.mark.real
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The count doesn't say whose seat is missing.")
-def test_behind_entries_the_owner_of_the_only_dead_relay_can_be_expelled(monkeypatch):
-    assert "could halt" not in refusal_after_a_loss(monkeypatch, 3, "crash", 20)
+@pytest.mark.parametrize("how", ["crash", "pause"])
+def test_behind_entries_the_owner_of_the_only_dead_relay_can_be_expelled(monkeypatch, how):
+    assert not refusal_behind_entries(monkeypatch, 4, 3, how, 20)
 
 
 @pytest.mark.real
-def test_behind_entries_a_refusal_says_when_force_is_harmless(monkeypatch):
-    assert "only that operator's relays are down" in refusal_after_a_loss(monkeypatch, 3, "crash", 20)
+@pytest.mark.parametrize(("relays", "how"), [(4, None), (10, "crash")])
+def test_behind_entries_expel_goes_ahead_if_enough_seats_remain(monkeypatch, relays, how):
+    assert not refusal_behind_entries(monkeypatch, relays, 2, how, 20)
+
+
+@pytest.mark.real
+def test_one_of_two_entries_cannot_vouch_for_a_frozen_relay(monkeypatch):
+    replies = {b"honest": Voters((b"up",)), b"liar": Voters((b"up", b"frozen", b"frozen"))}
+    monkeypatch.setattr(departures, "ask_relays", AsyncMock(return_value=replies))
+    assert asyncio.run(departures._vouched_for(Mock(), {})) == {b"up"}

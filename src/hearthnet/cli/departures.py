@@ -1,11 +1,12 @@
 """What `leave` and `expel` check first: whether the network can do without some nodes."""
 
 import asyncio
-from collections.abc import Set
+from collections import Counter
+from collections.abc import Mapping, Set
+from typing import NamedTuple
 
 import msgspec
 
-from hearthnet.cli.terminal import note
 from hearthnet.ledger import seating
 from hearthnet.ledger.roster import Roster
 from hearthnet.node.condition import Cause, Problem
@@ -13,8 +14,9 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.losses import held_refused, loss_of_calls
 from hearthnet.node.needs import census, worsening
 from hearthnet.node.visit import Visit
+from hearthnet.relay.canvass import canvassed
 from hearthnet.relay.checkup import ask_relays
-from hearthnet.relay.reach import Report, WantReport
+from hearthnet.relay.reach import Report, Voters, WantReport, WantVoters
 
 
 class _Status(msgspec.Struct):
@@ -22,14 +24,30 @@ class _Status(msgspec.Struct):
     problems: list[Problem]
 
 
+class Harm(NamedTuple):
+    """Each is a clause for the user, or None."""
+
+    halt: str | None
+    lack: str | None
+
+
+async def harm_without(visitor: Visit, nodes: Set[bytes], expelled: bool) -> Harm:
+    roster = visitor.ledger.roster
+    down = await relays_down(visitor) if any(map(roster.is_relay, nodes)) else set()
+    return Harm(halt_without(roster, nodes, down, expelled), lack_without(roster, nodes, down))
+
+
 async def relays_down(visitor: Visit) -> set[bytes]:
     """The ledger tells only how many seats are down, so each relay is asked."""
-    folder, addresses = visitor.folder, visitor.ledger.addresses()
-    replies = await ask_relays(visitor.runtime, visitor.permitted(addresses), WantReport())
+    folder, permitted = visitor.folder, visitor.permitted(visitor.ledger.addresses())
+    replies = await ask_relays(visitor.runtime, permitted, WantReport())
     down = {relay for relay, reply in replies.items() if not isinstance(reply, Report) or reply.obstacle}
     # A router may not let its own machine dial it.
     if isinstance(replies.get(folder.key.id), str) and await asyncio.to_thread(_says_it_votes, folder):
         down.remove(folder.key.id)
+    if unasked := set(canvassed(visitor.ledger.roster)) - replies.keys():
+        entries = {relay: address for relay, address in permitted.items() if relay not in down}
+        down |= unasked - await _vouched_for(visitor, entries)
     holders = seating.seat_holders(visitor.ledger.roster)
     if seating.margin(holders, down).seats >= 0:
         return down
@@ -37,27 +55,12 @@ async def relays_down(visitor: Visit) -> set[bytes]:
     return set() if await visitor.spare_seats() == seating.margin(holders, set()).seats else down
 
 
-async def unseen_halt(visitor: Visit, nodes: Set[bytes], down: Set[bytes], expelled: bool) -> str | None:
-    """As `halt_without`, if the ledger misses further seats. Any relay that was not asked may hold those."""
-    roster, addresses, folder = visitor.ledger.roster, visitor.ledger.addresses(), visitor.folder
-    if not any(map(roster.is_relay, nodes)):
-        return None
-    if not (unasked := addresses.keys() - visitor.permitted(addresses).keys()):
-        return None
-    note("Only your gateway's `entries` are asked. For other relays, the ledger's count of seats is used.")
-    if roster.is_relay(folder.key.id) and not folder.lock.holder():
-        down = down | {folder.key.id}
-    votes, spare = roster.epoch.votes(), await visitor.spare_seats() or 0
-    missing = left = seating.margin(seating.seat_holders(roster), down).seats - spare
-    # The worst case has as many relays down as can be, and none of those that go.
-    feared = set(down)
-    for relay in sorted(unasked - down - nodes, key=lambda relay: (votes[relay], relay)):
-        if left > 0 and 0 < votes[relay] <= missing:
-            feared.add(relay)
-            left -= votes[relay]
-    if halt_without(roster, nodes, feared, expelled):
-        return "the ledger could halt, since it may need relays that are down, outside your `entries`"
-    return None
+async def _vouched_for(visitor: Visit, entries: Mapping[bytes, str]) -> set[bytes]:
+    """The relays that most of these find able to vote now. Those outside `entries` may not be dialled."""
+    replies = await ask_relays(visitor.runtime, entries, WantVoters())
+    lists = [set(reply.relays) for reply in replies.values() if isinstance(reply, Voters)]
+    counts = Counter(relay for each in lists for relay in each)
+    return {relay for relay, count in counts.items() if 2 * count > len(lists)}
 
 
 def _says_it_votes(folder: Folder) -> bool:

@@ -7,7 +7,7 @@ from contextlib import suppress
 import msgspec
 
 from hearthnet.cli import options
-from hearthnet.cli.departures import halt_without, lack_without, relays_down, unseen_halt
+from hearthnet.cli.departures import harm_without
 from hearthnet.ledger.state.transactions import Leave
 from hearthnet.node.condition import Cause, command
 from hearthnet.node.errors import SetupError
@@ -15,7 +15,7 @@ from hearthnet.node.files import exists, read_text, write_file, writing
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import LEAVE_SECONDS, UNLESS_NEEDED, has_left, is_dropped
 from hearthnet.node.needs import harm_of_leaving
-from hearthnet.node.visit import Visit, visit
+from hearthnet.node.visit import OutOfReachError, Visit, visit
 
 _OR_FORCE = "Tell the founders, or leave anyway with --force"
 # How long a node may take to stop, beside its answers: four waits for the ledger, and as long again.
@@ -34,12 +34,12 @@ def run(args: argparse.Namespace) -> int:
     options.hide(folder)  # Here `--dir` only says which node.
     if (role := folder.config.role) == "gateway":
         raise SetupError("a gateway is on no roster, so just stop it")
+    alone, harm = _can_leave_alone(folder), None
     try:
-        harm, reaches = _check(folder, args.force), True
-    except SetupError:
-        if not (args.force or _can_leave_alone(folder)):
+        harm = None if args.force else visit(folder, _harm)
+    except OutOfReachError:
+        if not alone:
             raise
-        harm, reaches = None, False
     if harm:
         raise SetupError(f"without this {role}, {harm}. {_OR_FORCE}")
     if pid := folder.lock.holder():
@@ -50,23 +50,16 @@ def run(args: argparse.Namespace) -> int:
                 "at the same time, try again in a minute. Or leave anyway with --force"
             )
     way_back = f" To come back with the same record: {command(folder, role)}"
-    if reaches:
+    try:
         print(f"The {role} has left.{way_back if visit(folder, _confirm) else ''}")
-    else:
+    except OutOfReachError:
+        if not alone:
+            raise
         print(
             f"The {role} has told the ledger that it leaves, and has stopped. That could not be confirmed "
             f"through your gateway's `proxy` or `entries`.{way_back}"
         )
     return 0
-
-
-def _check(folder: Folder, forced: bool) -> str | None:
-    """The harm that forbids leaving. Even if `forced`, a dead proxy must show while the host still runs."""
-    if not forced:
-        return visit(folder, _harm)
-    if _can_leave_alone(folder):
-        visit(folder, Visit.catch_up)
-    return None
 
 
 def _can_leave_alone(folder: Folder) -> bool:
@@ -109,12 +102,8 @@ async def _harm(visitor: Visit) -> str | None:
     roster = ledger.roster
     if harm := harm_of_leaving(roster, spare_seats, roster.nodes[node_id]):
         return harm
-    down = await relays_down(visitor) if roster.is_relay(node_id) else set()
-    return (
-        halt_without(roster, {node_id}, down, expelled=False)
-        or await unseen_halt(visitor, {node_id}, down, expelled=False)
-        or lack_without(roster, {node_id}, down)
-    )
+    halt, lack = await harm_without(visitor, {node_id}, expelled=False)
+    return halt or lack
 
 
 async def _confirm(visitor: Visit) -> bool:

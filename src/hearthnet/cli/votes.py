@@ -11,7 +11,7 @@ from itertools import islice, permutations
 from msgspec.structs import replace
 
 from hearthnet.cli import options, texts
-from hearthnet.cli.departures import halt_without, lack_without, relays_down, unseen_halt
+from hearthnet.cli.departures import harm_without
 from hearthnet.cli.terminal import printable
 from hearthnet.ledger import overrides
 from hearthnet.ledger.follow.messages import WantMembership
@@ -267,14 +267,12 @@ async def _check_expulsion(order: Expel, visitor: Visit) -> None:
     """Any vote may be the last that it takes. Only a halt stops it, since no later vote could mend that."""
     roster = visitor.ledger.roster
     nodes = {node.id for node in roster.nodes.values() if node.operator == order.party}
-    down = await relays_down(visitor) if any(map(roster.is_relay, nodes)) else set()
-    halt = halt_without(roster, nodes, down, expelled=True)
-    if halt := halt or await unseen_halt(visitor, nodes, down, expelled=True):
-        hint = "" if down - nodes else ", which is safe if you know that only that operator's relays are down"
+    halt, lack = await harm_without(visitor, nodes, expelled=True)
+    if halt:
         raise SetupError(
-            f"without that operator, {halt}. Have those started first, or vote anyway with --force{hint}"
+            f"without that operator, {halt}. Have those started first, or vote anyway with --force"
         )
-    if lack := lack_without(roster, nodes, down):
+    if lack:
         print(f"Without that operator, {lack}.", file=sys.stderr)
 
 

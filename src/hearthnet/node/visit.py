@@ -50,6 +50,10 @@ COMMIT_BLOCKS = 5
 LEAP_SECONDS = 900.0
 
 
+class OutOfReachError(SetupError):
+    """No relay could be dialled, so nothing is known of the ledger."""
+
+
 class Visit:
     def __init__(
         self,
@@ -108,7 +112,7 @@ class Visit:
         # Such a gateway is for another network, and a running host shows its address in this one anyway.
         if folder.lock.holder() and not exists(via.genesis_path):
             return dict(relays)
-        raise SetupError(
+        raise OutOfReachError(
             f"to hide your address, commands keep to the `entries` in {via.config_path}, but {folder.path} "
             "knows none of those relays; correct them"
         )
@@ -166,7 +170,7 @@ class Visit:
                     "To hide your address, commands keep to the `proxy` and `entries` of "
                     f"{self.via.config_path}. If you no longer want that gateway, move its folder away."
                 )
-            raise SetupError("\n".join(lines))
+            raise (SetupError if self.linked else OutOfReachError)("\n".join(lines))
 
     async def problems(self, spare_seats: int | None) -> list[Problem]:
         """Those that can be seen from outside the node, once `follow` has ended."""

@@ -1,4 +1,4 @@
-"""What anyone may ask a relay about itself, and whether others can dial it.
+"""What anyone may ask a relay about itself and its peers, and whether others can dial it.
 
 Only another machine can tell the latter, so a relay asks to be dialled back. A relay dials back only the IP
 address that asked, and sends it nothing but a link's handshake. So it can't be aimed at a third machine.
@@ -6,7 +6,7 @@ A listed relay may also ask to be dialled at its listed address, which every rel
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Annotated
 
 from cachetools import TTLCache
@@ -20,7 +20,8 @@ from hearthnet.net.bucket import Bucket
 from hearthnet.net.mesh import Mesh
 from hearthnet.net.runtime import Link, PeerError, Runtime
 from hearthnet.net.watchdog import CLOSE_AT_SWEEP, SWEEP_SECONDS
-from hearthnet.net.wire import REACH, Codec, Id, Record
+from hearthnet.net.wire import REACH, Codec, Digest, Id, Record
+from hearthnet.relay.canvass import MAX_CANVASSED, Canvass
 
 # A dial is open for at most 12 s, so this bounds them at about thirty. Relays join far more rarely.
 DIALS_A_SECOND = 1.0
@@ -73,9 +74,28 @@ class DialListed(Record, tag=4):
     """The dial is the only answer."""
 
 
-Question = DialMe | WantReport | WantGenesis | DialListed
-Answer = Dialled | Report | Founding
-_REQUEST: Codec[Question] = Codec(Question, REACH)
+class WantVoters(Record, tag=5):
+    pass
+
+
+class Voters(Record, tag=5):
+    """The other relays that have said, since the request, that they can vote."""
+
+    relays: Annotated[tuple[Id, ...], Meta(max_length=MAX_CANVASSED)]
+
+
+class CanYouVote(Record, tag=6):
+    nonce: Digest
+
+
+class CanVote(Record, tag=7):
+    nonce: Digest
+    able: bool
+
+
+Question = DialMe | WantReport | WantGenesis | DialListed | WantVoters | CanYouVote
+Answer = Dialled | Report | Founding | Voters
+_REQUEST: Codec[Question | CanVote] = Codec(Question | CanVote, REACH)
 _REPLY: Codec[Answer] = Codec(Answer, REACH)
 
 
@@ -115,8 +135,12 @@ class Responder:
         genesis: Genesis,
         obstacle: Callable[[], str | None],
         listed_address: Callable[[bytes], str | None],
+        peers: Callable[[], Mapping[bytes, Link]] = dict,
     ) -> None:
+        """`peers` gives its links to the relays that it canvasses."""
         self._runtime = runtime
+        self._peers = peers
+        self._canvass = Canvass(runtime, self._ask_peers, _tell_voters)
         self._listed_address = listed_address
         self._genesis = genesis
         self._obstacle = obstacle
@@ -137,6 +161,17 @@ class Responder:
                 link.send(_REPLY.encode(Report(RELEASE, (self._obstacle() or "")[:_MAX_OBSTACLE])))
             case WantGenesis() if self._geneses.take(1, self._runtime.now()):
                 link.send(_REPLY.encode(Founding(self._genesis)))
+            case WantVoters():
+                self._canvass.on_request(link)
+            case CanYouVote(nonce):
+                link.send(_REQUEST.encode(CanVote(nonce, not self._obstacle())))
+            case CanVote(nonce, able) if link.peer:
+                self._canvass.on_answer(link.peer, nonce, able)
+
+    def _ask_peers(self, nonce: bytes) -> set[bytes]:
+        for link in (peers := self._peers()).values():
+            link.send(_REQUEST.encode(CanYouVote(nonce)))
+        return set(peers)
 
     def _dial(self, link: Link, node: bytes, ip: str, port: int) -> None:
         try:
@@ -146,6 +181,10 @@ class Responder:
         if self._bucket.take(1, self._runtime.now()):
             address = f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}"
             Knock(self._runtime, address, node, lambda ok: link.send(_REPLY.encode(Dialled(ip, ok))))
+
+
+def _tell_voters(link: Link, relays: set[bytes]) -> None:
+    link.send(_REPLY.encode(Voters(tuple(sorted(relays)))))
 
 
 class Reachability:

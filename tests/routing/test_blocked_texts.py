@@ -12,7 +12,7 @@ from hearthnet.lab.bench.workload import prose
 from hearthnet.ledger.bulletin import NOTICE_SECONDS
 from hearthnet.ledger.state.decrees import words
 from hearthnet.ledger.state.transactions import Decree, encode_transaction
-from hearthnet.models.outline import part_tags
+from hearthnet.models.outline import Outline, blocking_tags, part_tags
 from hearthnet.models.request import Message, Tool
 from hearthnet.net.wire import encode
 from tests.gateway.rig import completed, town
@@ -27,6 +27,7 @@ FORMS = {
     "second": replace(PLAIN, messages=(Message("system", "Be brief."), *PLAIN.messages)),
     "before notes": replace(PLAIN, messages=(PLAIN.messages[0], NOTES, PLAIN.messages[1])),
     "after a preface": chat(prose("preface", 100) + SECRET),
+    "in the middle": chat(prose("preface", 1500) + SECRET + prose("sequel", 1500)),
 }
 
 
@@ -100,3 +101,25 @@ def test_a_block_of_a_short_tool_covers_no_other_with_the_same_boilerplate():
 
     assert all(tags(number) & tags(number, SECRET) for number in range(50))
     assert not any(one & other for one, other in combinations(map(tags, range(50)), 2))
+
+
+def blocks(message, other):
+    request = chat(other)
+    text = Outline.of(request).families[0].ends[0].cut(request)
+    return bool(texts._tags_of(chat(message)) & blocking_tags(text))
+
+
+def amid(text, number):
+    return prose(f"before {number}", 600)[: 1200 + number] + text + prose(f"after {number}", 1200)
+
+
+@pytest.mark.parametrize("length", [512, 1023, 1024, 5000])
+def test_a_block_finds_its_message_at_any_place_in_a_longer_one(length):
+    messages = [prose(f"mistake {number}", length)[:length] for number in range(130)]
+    assert sum(not blocks(each, amid(each, number)) for number, each in enumerate(messages)) == 0
+
+
+@pytest.mark.parametrize("length", [512, 1023, 5000])
+def test_a_block_covers_no_text_that_quotes_a_third_of_its_message(length):
+    messages = [prose(f"mistake {number}", length)[:length] for number in range(100)]
+    assert sum(blocks(each, amid(each[: length // 3], number)) for number, each in enumerate(messages)) == 0

@@ -11,6 +11,7 @@ from hearthnet.ledger.state.slots import by_tag, changes_reservation
 from hearthnet.ledger.state.transactions import BlockTags, Reserve
 from hearthnet.ledger.state.votes import order_digest
 from hearthnet.models.outline import Outline, listing_tags, part_tags
+from hearthnet.models.passages import passage_tags
 from hearthnet.models.request import Request, RequestError
 from hearthnet.node.errors import SetupError
 
@@ -54,7 +55,9 @@ def open_parts(order: BlockTags, roster: Roster) -> list[Reserve]:
 def _tags_of(request: Request) -> set[bytes]:
     """Those under which it lists texts, with any choice of thinking, and those of the texts' parts."""
     _, ends, shared = Outline.of(request).families[0]
-    return listing_tags(request) | part_tags(ends[shared - 1].cut(request))
+    text = ends[shared - 1].cut(request)
+    passages = (passage_tags(message.content.encode()) for message in text.messages)
+    return listing_tags(request).union(part_tags(text), *passages)
 
 
 def _request_in(file: str) -> Request:

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.bulletin import TAG_BYTES, TEXT_BYTES
+from hearthnet.models.passages import every_passage
 from hearthnet.models.request import Message, Request
 from hearthnet.net.wire import encode
 
@@ -195,7 +196,8 @@ def blocking_tags(text: Request) -> frozenset[bytes]:
     *system, first = text.messages
     messages = *system, replace(first, content=first.content + " " * TAIL_BYTES)
     outlines = _with_any_thinking(replace(text, messages=messages))
-    return part_tags(text) | {family.tag for each in outlines for family in each.families[:1]}
+    own = {family.tag for each in outlines for family in each.families[:1]}
+    return part_tags(text) | every_passage(encode(text)) | own
 
 
 def _with_any_thinking(request: Request) -> list[Outline]:

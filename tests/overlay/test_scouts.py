@@ -113,11 +113,9 @@ def test_a_gateway_looks_past_its_first_relays_once_its_roster_is_old(monkeypatc
     assert network.world.run_until(gateway.ledger.following, 100)
 
 
-@pytest.mark.parametrize("seconds", [3, 5, 9, 14, 30])
-def test_a_short_drop_of_a_hosts_connection_names_it_only_to_its_doors(monkeypatch, seconds):
-    network = Network(seconds, relays=16, hosts=6, parameters=Parameters(committee_seats=4)).start()
-    (name, host), told = next(iter(network.hosts.items())), set()
-    machine, roster, send = network.machines[name], host.ledger.roster, SecureLink.send
+def told_by(host, monkeypatch):
+    """The relays that get its transactions from now on."""
+    told, send = set(), SecureLink.send
 
     def overheard(link, message):
         ours = message and message[0] == LEDGER and link in host.ledger._courier.links
@@ -126,6 +124,14 @@ def test_a_short_drop_of_a_hosts_connection_names_it_only_to_its_doors(monkeypat
         send(link, message)
 
     monkeypatch.setattr(SecureLink, "send", overheard)
+    return told
+
+
+@pytest.mark.parametrize("seconds", [3, 5, 9, 14, 30])
+def test_a_short_drop_of_a_hosts_connection_names_it_only_to_its_doors(monkeypatch, seconds):
+    network = Network(seconds, relays=16, hosts=6, parameters=Parameters(committee_seats=4)).start()
+    name, host = next(iter(network.hosts.items()))
+    machine, roster, told = network.machines[name], host.ledger.roster, told_by(host, monkeypatch)
     for link in list(host.doors.relay_links.open.values()):
         link.close()
     network.world.run(0.1)
@@ -135,3 +141,16 @@ def test_a_short_drop_of_a_hosts_connection_names_it_only_to_its_doors(monkeypat
     network.world.run(20)
     assert offering(roster.nodes[name])
     assert told and told <= {door.id for door in roster.doors(roster.nodes[name])}
+
+
+def test_a_host_that_is_cut_off_from_its_doors_names_itself_to_no_other_relay(monkeypatch):
+    network = Network(1, relays=16, hosts=6, parameters=Parameters(committee_seats=4)).start()
+    name, host = next(iter(network.hosts.items()))
+    roster, told = host.ledger.roster, told_by(host, monkeypatch)
+    doors = {door.id for door in roster.doors(roster.nodes[name])}
+    network.world.partition([network.machines[name]], [network.machines[door] for door in doors])
+    network.ask(Request("standin", (Message("user", "Hello"),), 1, 5))
+    network.world.run(120)
+    assert host.ledger.leased() and not told and not offering(roster.nodes[name])
+    network.world.heal()
+    assert network.world.run_until(lambda: offering(roster.nodes[name]), 60) and told <= doors

@@ -13,9 +13,6 @@ COPIES = 3
 ROUNDS = 3
 # Far more than a juror makes in the half minute that a transaction stays here.
 MAX_SUBMISSIONS = 1024
-# A transaction names its sender, so a scout's link gets none for this long. After a drop of the node's own
-# connection, its usual relays are back by then, and the scouts have been closed.
-SCOUTING_SECONDS = 10.0
 
 
 @dataclass
@@ -28,8 +25,8 @@ class _Submission:
 class Courier:
     def __init__(self, runtime: Runtime, parameters: Parameters) -> None:
         self.links: list[Link] = []
-        self._scouts: dict[Link, float] = {}
-        """When each may first take transactions."""
+        self._scouts: set[Link] = set()
+        """These get no transaction, which would name its sender."""
         self._runtime = runtime
         self._pause = 3 * parameters.block_seconds
         self._turns: Counter[type] = Counter()
@@ -46,7 +43,7 @@ class Courier:
         self.links.append(link)
         # Guard: test_a_short_drop_of_a_hosts_connection_names_it_only_to_its_doors
         if scout:
-            self._scouts[link] = self._runtime.now() + SCOUTING_SECONDS
+            self._scouts.add(link)
         elif len(self.links) - len(self._scouts) <= COPIES:
             for submission in self._submissions:
                 link.send(MESSAGES.encode(submission.message))
@@ -55,7 +52,7 @@ class Courier:
     def link_down(self, link: Link) -> None:
         if link in self.links:
             self.links.remove(link)
-            self._scouts.pop(link, None)
+            self._scouts.discard(link)
 
     def send(self, message: Message, copies: int, among: Sequence[Link] = ()) -> list[Link]:
         """Each kind of message has its own turn, or one that is sent every time might meet the same relay."""
@@ -83,6 +80,5 @@ class Courier:
 
     def _offer(self, message: Submit, copies: int) -> bool:
         """Return whether any link could take it."""
-        now = self._runtime.now()
-        links = [link for link in self.links if self._scouts.get(link, now) <= now]
+        links = [link for link in self.links if link not in self._scouts]
         return bool(links and self.send(message, copies, links))

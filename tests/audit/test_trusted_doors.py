@@ -8,7 +8,6 @@ from hearthnet.gateway.search import Search
 from hearthnet.models.request import Message
 from hearthnet.overlay.client.path import Path
 from tests.gateway.rig import completed, route_to, tool_request
-from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import club
 from tests.overlay.test_register import UNAUDITED, host_of
 
@@ -81,7 +80,7 @@ def test_a_later_steps_new_writer_is_no_door_of_the_trusted_juror(people, relays
     assert (now, ever if people > 6 else 0) == (0, 0)
 
 
-@pytest.mark.parametrize("others_fail", [False, known(True, "The call would be refused otherwise")])
+@pytest.mark.parametrize("others_fail", [False, True])
 def test_no_writer_is_the_trusted_jurors_door_when_the_others_fail(others_fail, monkeypatch):
     friend = friend_in(network := club(6, 6, parameters=UNAUDITED))
     client = network.gateway.client
@@ -91,3 +90,25 @@ def test_no_writer_is_the_trusted_jurors_door_when_the_others_fail(others_fail, 
         network.machines[door.id].crash()
     [(writer, doors)] = calls(network, friend, monkeypatch, 1)
     assert writer not in doors
+
+
+def second_step(network, first):
+    turns = *first.request.messages, Message("assistant", first.text), Message("tool", "Saw it.")
+    return network.ask(replace(first.request, messages=turns))
+
+
+def test_a_conversation_that_all_doors_have_read_goes_on_without_its_trusted_juror(monkeypatch):
+    network = club(5, 5, parameters=UNAUDITED)
+    completed(network, first := network.ask(tool_request()))
+    doors = doors_of(network, friend_in(network), monkeypatch)
+    assert completed(network, second_step(network, first)).audit is AuditState.PASSED and not doors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The step would be refused otherwise")
+def test_an_earlier_door_reads_no_later_step_in_a_club(monkeypatch):
+    network = club(6, 6, parameters=UNAUDITED)
+    doors, usable = doors_of(network, friend_in(network), monkeypatch), Search._usable
+    away = completed(network, first := network.ask(tool_request())).hosts
+    monkeypatch.setattr(Search, "_usable", lambda it, host: host.id not in away and usable(it, host))
+    network.finish(second := second_step(network, first))
+    assert not doors & second.query._search.exposure.readers

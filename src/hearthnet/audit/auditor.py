@@ -38,6 +38,7 @@ from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import Runtime
 from hearthnet.overlay.client.core import Client
 from hearthnet.overlay.client.exposure import Aside, Exposure
+from hearthnet.overlay.client.paths import unread_doors
 from hearthnet.overlay.wire.transcript import Transcript
 
 Decided = Callable[[Result], object]
@@ -164,7 +165,16 @@ class Auditor:
         send_previews(self._client, request, plan, exposure, writer)
 
     def trusts_a_reader(self, host: Node, exposure: Exposure) -> bool:
-        return any(each.operator != host.operator for each in self._trusted_readers(host.model, exposure))
+        """Whether a trusted juror could check what this host writes."""
+        jurors = (
+            each for each in self._trusted_readers(host.model, exposure) if each.operator != host.operator
+        )
+        return any(self._doors_to(each, exposure) - {host.operator} for each in jurors)
+
+    def is_last_door(self, host: Node, exposure: Exposure) -> bool:
+        """Whether no trusted juror could be reached once this host's operator has read the conversation."""
+        doors = (self._doors_to(each, exposure) for each in self._trusted_readers(host.model, exposure))
+        return set[bytes]().union(*doors) == {host.operator}
 
     def usable(self, host: Node) -> bool:
         """False while the host stands accused or its audit is overdue, or it is young and cases abound."""
@@ -282,17 +292,27 @@ class Auditor:
     def _plan(self, model: str, salt: bytes, exposure: Exposure) -> Plan:
         """For an answer that a user waits for. A `salt` names a conversation that keeps its readers."""
         roster, random = self._ledger.roster, self._runtime.random
+        listed = filter(None, map(roster.nodes.get, self.trusted))
+        trusted = self.trusted - {each.id for each in listed if not self._doors_to(each, exposure)}
         if not salt:
-            return Plan(random(32), spared=may_spare(roster, model), trusted=self.trusted)
+            return Plan(random(32), spared=may_spare(roster, model), trusted=trusted)
         circle = self._circles.get(salt) or Circle(digest(b"circle", self._secret, salt), random)
         self._circles[salt] = circle
-        return replace(circle.plan(roster, model, exposure), trusted=self.trusted)
+        return replace(circle.plan(roster, model, exposure), trusted=trusted)
 
     def _trusted_readers(self, model: str, exposure: Exposure) -> list[Node]:
         roster = self._ledger.roster
         pool, listed = roster.pools.get(model, ()), filter(None, map(roster.nodes.get, self.trusted))
         voters = (each for each in listed if each.number in pool and judging(each) and votes(each, model))
-        return [each for each in voters if exposure.may_read(each) and not self._seems_away(each)]
+        present = (each for each in voters if exposure.may_read(each) and not self._seems_away(each))
+        return [each for each in present if self._doors_to(each, exposure)]
+
+    def _doors_to(self, trusted: Node, exposure: Exposure) -> set[bytes]:
+        """The operators who could deliver the conversation to this juror. No path's entry is its door."""
+        roster = self._ledger.roster
+        entries = {each.operator for each in map(roster.nodes.get, self._client.entries.kept) if each}
+        doors = unread_doors(roster.doors(trusted), exposure)
+        return {door.operator for door in doors if entries != {door.operator}}
 
     def _readers(self, host: Node, exposure: Exposure) -> list[Node]:
         roster = self._ledger.roster

@@ -16,7 +16,10 @@ To change grammars in mid-answer, the transcript would have to name the token, w
 
 **Fix.** When hosts refuse a request for its tools, and some are not strict, the gateway starts over with `Request.any_arguments`. The prompt is the same, but hosts and jurors then hold those tools only to an object.
 
-**Cost.** Such an answer is begun twice. If a strict tool beside them was at fault, its 400 comes after three more attempts. Three lying hosts, who could get a request refused, can now get its loose schemas left unenforced.
+**Cost.** Such an answer is begun twice. If a strict tool beside them was at fault, its 400 comes after three more attempts.
+
+**Lying hosts.** Three of them, who could get a request refused, could then get its loose schemas left unenforced. So the gateway now checks such a call itself, and ends one that surely breaks its schema as `invalid_answer`.
+That also refuses an honest misfit, where 0.5.0 refused the request. `test_hosts_that_have_a_loose_schema_waived_get_no_call_shown_that_breaks_it` fails without the check.
 
 **Tests.** `test_a_loose_tool_is_called_though_its_schema_breaks` in `tests/gateway/test_broken_grammars.py`, and `test_only_a_loose_tool_is_called_without_the_schema_that_broke` on a real model.
 

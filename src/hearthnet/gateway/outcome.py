@@ -125,6 +125,8 @@ class Trace:
 
     steps: list[Step] = field(default_factory=list)
     parts: list[Part] = field(default_factory=list)
+    any_arguments: bool = False
+    """Whether hosts were told to ignore the schemas of tools that are not strict."""
 
     def add(self, step: Step) -> None:
         self.steps.append(step)

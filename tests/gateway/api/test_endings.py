@@ -16,9 +16,11 @@ from hearthnet.gateway.api.chat_reply import ChatReply
 from hearthnet.gateway.outcome import State
 from hearthnet.lab.devnet import wait_for
 from hearthnet.ledger.records import Standing
+from hearthnet.models.fitting import Checker, Fit
 from hearthnet.net import sockets
 from tests.gateway.api.front import HELLO, MODEL
 from tests.gateway.rig import town
+from tests.gateway.test_broken_grammars import NOTE, break_unless_waived
 from tests.gateway.test_guards import sentence
 
 pytestmark = pytest.mark.real
@@ -242,3 +244,17 @@ def test_a_kept_connections_idle_time_is_no_part_of_its_next_request(front, monk
     link.getresponse().read()
     link.close()
     assert front.gateway.queries[0].options.waited < 100
+
+
+@pytest.mark.parametrize("fits", [True, False])
+def test_hosts_that_have_a_loose_schema_waived_get_no_call_shown_that_breaks_it(scene, monkeypatch, fits):
+    """The stand-in follows a schema unasked, so the gateway's check is told what it finds."""
+    monkeypatch.setattr(Checker, "check", lambda *_: Fit.YES if fits else Fit.NO)
+    tools = [{"type": "function", "function": {"name": "note", "parameters": json.loads(NOTE)}}]
+    scene.send(messages=HELLO, tools=tools, tool_choice="required", max_tokens=1000, stream=True)
+    [query] = scene.queries
+    assert scene.do(lambda: scene.network.world.run_until(lambda: query.under_way, 30))
+    break_unless_waived(monkeypatch)
+    scene.until(State.COMPLETED, query)
+    text, _ = scene.read()
+    assert ("tool_calls" in text, "invalid_answer" in text) == (fits, not fits)

@@ -4,13 +4,14 @@ import io
 import json
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from functools import cache
 
 from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.outcome import Completion, Failure, Handle, Trace
 from hearthnet.models.engine import Finish
 from hearthnet.models.fitting import Checker, Fit, Unsupported
-from hearthnet.models.request import Request, ToolCall
+from hearthnet.models.request import Request, Tool, ToolCall
 from hearthnet.models.text import Thoughts
 from hearthnet.models.tool_calls import ToolCallParser, format_call, is_filler
 
@@ -69,7 +70,7 @@ class Collector:
         self.calls: list[ToolCall] = []
         self.ending: Completion | Failure | None = None
         self._misfit = False
-        """Whether a call broke its strict schema. It is not shown."""
+        """Whether a call broke its schema. It is not shown."""
         self._spelling = TextBuffer()
         """The answer as the host wrote it. Parsed calls have lost their escapes."""
         self._unchecked: str | None = None
@@ -128,8 +129,18 @@ class Collector:
             elif not (tool := next((each for each in request.tools if each.name == part.name), None)):
                 self.saying.add(format_call(part))
             elif not (request.one_call and self.calls):
-                self._misfit |= tool.strict and not self._follows(part.arguments, tool.schema, "tools")
+                self._misfit |= self._breaks(tool, part.arguments)
                 self.calls += [] if self._misfit else [part]
+
+    def _breaks(self, tool: Tool, arguments: str) -> bool:
+        if tool.strict:
+            return not self._follows(arguments, tool.schema, "tools")
+        # Hosts that lie can have a loose schema waived, so a call that surely breaks it is still refused.
+        with suppress(ValueError, RecursionError):
+            return (
+                self.trace.any_arguments and self._checker(tool.schema).check(json.loads(arguments)) is Fit.NO
+            )
+        return False
 
     def _say(self, text: str) -> None:
         if not (self.calls and self.request.structured and is_filler(text)):

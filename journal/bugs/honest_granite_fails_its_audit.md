@@ -21,6 +21,10 @@ The tolerance is the same, so a cheat gains only tokens that an honest reading w
 
 On Granite, five forged tokens with margins of 1.03 to 1.80 were all still doubted, and a loop and an early end were still gross slips. Six fresh prompts for ids, figures, code and JSON passed on the first reading.
 
-**Cost.** Up to 279 more tokens are read for each doubted one. A recurrent model can't go back, so its jurors still read once, as does one whose pool is full. Nothing was run on a GPU, or on another kind of CPU.
+**Cost.** Up to 279 more tokens are read for each doubted one. Nothing was run on a GPU, or on another kind of CPU.
+
+**Full pools and recurrent models.** At first these jurors still read once. Now a juror whose pool is full gives up the answer's own cells from the doubted place on, and reads in those.
+A recurrent model goes back to its checkpoint, reads forward to 80 tokens before the place, and takes each reading on a copy of that state. Either costs about one more reading of the answer, and a recurrent model also reads each gap.
+A pass is still left out if it would begin before a recurrent model's checkpoint, or needs more of a full pool than the answer had. `test_a_recurrent_model_and_a_full_pool_read_again_too` fails without this. It uses tiny untrained models.
 
 **Tests.** `tests/models/llama/test_doubts.py`, which imitates such a token on SmolLM2. The script and its control hold, once each: all 11 answers completed, on 33 passes and no doubt. In two earlier tries its network did not start, for want of CPU and of a port.

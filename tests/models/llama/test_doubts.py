@@ -1,19 +1,31 @@
 """A juror reads a doubted token again. That passes one which rounding tipped, and no wrong one."""
 
+from contextlib import closing
+from itertools import count
+
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.models.engine import Grade, Token
-from hearthnet.models.llama.doubts import MAX_DOUBTS, PASS_TOKENS
-from hearthnet.models.llama.native import Context
+from hearthnet.models.llama.doubts import MAX_DOUBTS, PASS_TOKENS, Doubts
+from hearthnet.models.llama.engine import Llama
+from hearthnet.models.llama.evidence import Evidence
+from hearthnet.models.llama.native import Context, Run
+from hearthnet.models.llama.pool import Pool
 from hearthnet.models.llama.tasks import Writing
+from hearthnet.models.placement import UNPLACED, Placement
+from hearthnet.models.scheduler import Scheduler
+from hearthnet.models.settings import EngineSettings
+from tests.models.llama import tiny
+from tests.models.llama.test_pool import chat, words
 from tests.models.support import Puller, ask
 
 STORY = ask("Write a long story about a river.", temperature=0, max_tokens=24)
 
 
-def grade_of(driver, engine, request, answer):
+def grade_of(driver, engine, request, answer, placement=UNPLACED):
     grades = []
-    engine.score(request, answer, grades.append)
+    engine.score(request, answer, grades.append, placement)
     driver.run_until(lambda: grades)
     return grades[0]
 
@@ -74,3 +86,62 @@ def test_a_juror_that_cannot_read_again_doubts(driver, engine, llama, monkeypatc
     tip(monkeypatch, answer, [9])
     monkeypatch.setattr("hearthnet.models.llama.pool.Pool.read_again", lambda *_: None)
     assert grade_of(driver, engine, STORY, answer) is Grade.DOUBT
+
+
+def tip_until_the_third_reading(monkeypatch, model, positions):
+    """Returns those that have yet to be tipped. A reading in a wrong context fails on its fingerprint."""
+    places, readings = count(), count(1)
+
+    def add(evidence, sample, steered, real=Evidence.add):
+        if (place := next(places)) in positions:
+            positions.remove(place)
+            sample = sample._replace(margin=2 * model.tolerances["margin"])
+        real(evidence, sample, steered)
+
+    def weigh(doubts, logits, real=Doubts.weigh):
+        if not next(readings) % 3:
+            real(doubts, logits)
+
+    monkeypatch.setattr(Evidence, "add", add)
+    monkeypatch.setattr(Doubts, "weigh", weigh)
+    return positions
+
+
+def fill_before_the_first_reading(monkeypatch):
+    """Another sequence takes every free cell. Returns the passes that then found no room."""
+    real, refused, sizes = Pool.read_again, [], [256]
+
+    def read_again(pool, name, *asked):
+        size = sizes.pop() if sizes else 0
+        while size:
+            length = pool.length(-1)
+            if pool._context.read([Run(pool.number(-1), length, [0] * size, 0)]) is None:
+                size //= 2
+            else:
+                pool.grow(-1, length + size, 0)
+        if (logits := real(pool, name, *asked)) is None:
+            refused.append(asked)
+        return logits
+
+    monkeypatch.setattr(Pool, "read_again", read_again)
+    return refused
+
+
+@pytest.mark.parametrize("prompt", [5, 300])
+@pytest.mark.parametrize(("family", "full"), [("lfm2", False), ("llama", True), ("gemma3", True)])
+def test_a_recurrent_model_and_a_full_pool_read_again_too(
+    driver, tmp_path, monkeypatch, family, full, prompt
+):
+    model, path = tiny.make(tmp_path, family)
+    model = replace(model, context=1024)
+    with closing(Llama(driver, model, path, EngineSettings(streams=1, threads=1, cache_tokens=1))) as llama:
+        engine, kept = Scheduler(driver, llama), Placement(b"kept")
+        request = replace(chat(words(0, prompt), "Hi", max_tokens=300), temperature=0)
+        answer = answer_to(driver, engine, request)
+        with monkeypatch.context() as patch:
+            left = tip_until_the_third_reading(patch, model, {0, 9, 150, 299})
+            refused = fill_before_the_first_reading(patch) if full else []
+            assert grade_of(driver, engine, request, answer, kept) is Grade.PASS and bool(refused) == full
+            assert not left
+        # What it leaves in the cache is right.
+        assert grade_of(driver, engine, request, answer, kept) is Grade.PASS

@@ -25,6 +25,7 @@ from hearthnet.models.backend import Room
 from hearthnet.models.engine import new_counters
 from hearthnet.models.llama import drawing
 from hearthnet.models.llama.costs import Cost
+from hearthnet.models.llama.doubts import PASS_TOKENS
 from hearthnet.models.llama.memory import PoolPlan
 from hearthnet.models.llama.native import BATCH_OUTPUTS, BATCH_TOKENS, Context, Logits, Run, dismiss_workers
 from hearthnet.models.llama.pool import Pool
@@ -282,9 +283,7 @@ class Batcher:
         reading = None if due or self._weighing else next(waiting, None)
         if not (reading or self._streams):
             return bool(self._weighing)
-        if reading and reading.again:
-            self._read_again(reading)
-        elif self._slice(reading) if reading else self._step():
+        if self._read_on(reading) if reading else self._step():
             self._asked = None
         elif self._orders:
             self._orders.popleft()()
@@ -317,17 +316,20 @@ class Batcher:
             self._pool.regroup(self._seats[task].sequence for task in streams)
         return bool(seconds)
 
-    def _slice(self, task: Task) -> bool:
+    def _read_on(self, task: Task) -> bool:
+        return self._read_again(task) if task.again else self._slice(task, len(task.ids))
+
+    def _slice(self, task: Task, stop: int) -> bool:
         streams, (sequence, checkpoint) = self._streams, self._seats[task]
-        opening = 0 if self._pool.length(sequence) else self._opening_tokens(task)
+        opening = 0 if self._pool.length(sequence) or task.again else self._opening_tokens(task)
         if opening:
             self._pool.copy(_OPENING, sequence, opening)
         start = self._pool.length(sequence)
         count = self._slice_tokens(start, bool(streams))
-        if BLOCK_TOKENS <= count < len(task.ids) - start < count + BLOCK_TOKENS:
+        if BLOCK_TOKENS <= count < stop - start < count + BLOCK_TOKENS:
             # The rest would be under a block.
-            count = count - BLOCK_TOKENS if count > BLOCK_TOKENS else len(task.ids) - start
-        end = min(start + count, len(task.ids), task.wanted + BATCH_OUTPUTS)
+            count = count - BLOCK_TOKENS if count > BLOCK_TOKENS else stop - start
+        end = min(start + count, stop, task.wanted + BATCH_OUTPUTS)
         if self._pool.rigid and start < checkpoint:
             end = min(end, checkpoint)
         sizes = 1, end - start, self._attention(start, end, end - start), max(0, end - task.wanted)
@@ -346,14 +348,27 @@ class Batcher:
             self._woken.wait(self.step_seconds / 4)
         return True
 
-    def _read_again(self, task: Task) -> None:
-        """A pass that is longer than any slice is left out, so that streams wait no longer for it."""
-        began, cpu, again, logits = monotonic(), process_time(), task.again, None
-        if len(again) < 2 * self._slice_tokens(again.start, bool(self._streams)):
-            ids = task.ids[again.start : again.stop]
-            logits = self._pool.read_again(self._seats[task].sequence, again.start, ids)
+    def _read_again(self, task: Task) -> bool:
+        """A pass that is longer than any slice is left out, so that streams wait no longer for it.
+
+        A sequence that must go back for it comes forward in slices, and stops where the longest pass begins.
+        """
+        pool, again, (sequence, checkpoint) = self._pool, task.again, self._seats[task]
+        longest = min(max(PASS_TOKENS), 2 * self._slice_tokens(again.stop, bool(self._streams)) - 1)
+        if pool.rigid and pool.length(sequence) >= again.stop:
+            pool.cut(sequence, checkpoint)
+        if pool.length(sequence) < (base := max(checkpoint, again.stop - longest)):
+            return self._slice(task, base)
+        began, cpu, logits = monotonic(), process_time(), None
+        read = partial(pool.read_again, sequence, task.ids[: again.stop], again.start)
+        if len(again) <= longest and (logits := read()) is None and not pool.rigid:
+            # The pool is full, and the answer's own cells are room that no one else needs.
+            pool.cut(sequence, max(again.start, task.prompt_tokens))
+            logits = read()
+        task.read = pool.length(sequence)
         self._stalled += self._count(task.kind, began, cpu) * bool(self._streams)
         task.see_again(None if logits is None else drawing.Row(logits))
+        return True
 
     def _opening_tokens(self, task: Task) -> int:
         count = len(self.opening)

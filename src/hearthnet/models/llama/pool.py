@@ -127,17 +127,23 @@ class Pool:
                 self.grow(name, saved.end, saved.end)
             context.trim(_SCRATCH, 0)
 
-    def read_again(self, name: int, start: int, ids: Sequence[int]) -> Logits | None:
-        """The logits after some of a sequence's tokens, which stays as it is. None if that can't be done."""
-        sequence, context = self._sequences.get(name), self._context
-        if self.rigid or not sequence or sequence.length < start:
+    def read_again(self, name: int, ids: Sequence[int], start: int) -> Logits | None:
+        """The logits after a sequence's first `ids`, of which those from `start` on get a pass of their own.
+
+        The sequence stays as it is. None if there is no room, or if a rigid model's is past `start`.
+        """
+        sequence, context, held = self._sequences.get(name), self._context, min(start, self.length(name))
+        if self.rigid and self.length(name) > start:
             return None
-        context.share(sequence.number, _SCRATCH, 0, start)
+        if sequence and held:
+            context.share(sequence.number, _SCRATCH, *(() if self.rigid else (0, held)))
         try:
-            rows = context.read([Run(_SCRATCH, start, ids, 1)])
+            if held < start and context.read([Run(_SCRATCH, held, ids[held:start], 1)]) is None:
+                return None
+            rows = context.read([Run(_SCRATCH, start, ids[start:], 1)])
         finally:
             context.trim(_SCRATCH, 0)
-        self._written += len(ids)
+        self._written += len(ids) - held
         return None if rows is None else rows[0]
 
     def regroup(self, names: Iterable[int]) -> None:

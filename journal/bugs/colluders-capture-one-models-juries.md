@@ -31,13 +31,38 @@ Colluders see the pool first, and then bring in whichever of seven numbers suits
 
 | Present, of the peak | Models | A step is forged, one in |
 |---|---|---|
-| 200 of 200 | 3 | 59,700 |
-| 200 of 200 | 4 | 54,000 |
-| 400 of 400 | 4 | 47,600 |
-| 240 of 400 | 4 | 30,800 |
-| 1,000 of 1,000 | 4 | 45,500 |
+| 200 of 200 | 3 | 71,300 |
+| 200 of 200 | 4 | 64,000 |
+| 400 of 400 | 4 | 56,900 |
+| 240 of 400 | 4 | 35,100 |
+| 1,000 of 1,000 | 4 | 54,700 |
 
-An outage of one pool's honest jurors alone is not covered.
+### An outage of one pool
+
+That guess took the absent to be a lot. But pools are public, and if only one pool's honest jurors are away, gathered colluders look like its usual share. On the real ledger and pass rule, with four models and about 60% of a pool's
+honest jurors away, they passed every forgery among 200 members, two in three among 400, and half among 1,000.
+
+**Fix.** The absent keep their seats. So whatever a pool has of them beyond its share is added to the guess at its colluders. The odds in those three runs are now 1 in 425,000, 195,000 and 56,800.
+In 12 networks, with up to 80% away, the worst was 1 in 42,000, or held answers were refused at once.
+
+We built two stricter rules too. The table has nights on which the absent are a lot, with four models. Each cell has the fewest passes that release an answer, and how many of 300 honest answers silent colluders withheld.
+
+| Present | Before | **The surplus of absentees** | Every seat beyond the pool's fewest honest ones | All colluders, always |
+|---|---|---|---|---|
+| 400 of 400 | 18, none | 18, none | 18, none | 30, none |
+| 240 of 400 | 23, none | 31, none | 40, all | 60, all |
+| 200 of 400 | 26, none | 29, none | 42, all | Refused |
+| 172 of 400 | 26, all | 40, all | Refused | Refused |
+| 1,000 of 1,000 | 15, none | 15, none | 15, none | 42, none |
+| 600 of 1,000 | 26, none | 34, 1% | 43, 27% | 90, all |
+| 500 of 1,000 | 35, none | 44, none | 64, none | Refused |
+| 430 of 1,000 | 36, none | 60, all | 89, all | Refused |
+
+**Cost.** A pool that has over its share of a night's absentees by luck needs more passes, and more fails for a drop. Silent colluders gained a veto by that on two of the 15 nights that we ran.
+
+**What is left.** The absent lose their seats over days. The bound held after two days of such an outage, and not after four. The ledger then shows just what it would if those jurors had never joined and the colluders were honest,
+so only the last rule would help, and it ends most nights' held answers. An outage that only brings a lucky pool's absentees up to its share is unseen for the same reason.
+In `tests/ledger/test_forgeries.py`, `test_an_outage_of_one_pools_honest_jurors_hides_no_colluders_who_have_gathered` fails without the fix, and `test_an_outage_of_one_pool_hides_no_colluders_after_four_days` is expected to fail.
 
 ## What is open
 

@@ -195,6 +195,16 @@ def test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forg
     assert releases(rig, "h0") and forgery_odds(rig, "h0", pool[:59]) <= TARGET
 
 
+@pytest.mark.parametrize("epochs", [0, 2])
+def test_an_outage_of_one_pools_honest_jurors_hides_no_colluders_who_have_gathered(by_lot, epochs):
+    rig = with_models(200, 4)
+    rig.leave(*names("h", 200)[170:])
+    colluders = recruit(rig, 29)
+    rig.leave(*sorted(pool_of(rig, "h0").difference(colluders))[18:])
+    rig.next_epoch(epochs)
+    assert releases(rig, "h0") and forgery_odds(rig, "h0", colluders) <= TARGET
+
+
 def test_an_epoch_that_two_models_still_divide_allows_for_all_colluders_in_one_pool():
     """The first is such an epoch, as is an earlier release's last."""
     rig = Rig(hosts=200, both_models=True)
@@ -362,3 +372,8 @@ def test_the_one_host_that_an_organiser_did_not_invite_has_no_veto():
     rig, guests = Rig(relays=5, hosts=1, min_jurors=1), names("guest", 6)
     bring_in(rig, guests)
     assert result(rig, "guest0", passing=guests) is Result.PASSED
+
+
+@DIVIDED
+def test_an_outage_of_one_pool_hides_no_colluders_after_four_days(by_lot):
+    test_an_outage_of_one_pools_honest_jurors_hides_no_colluders_who_have_gathered(by_lot, epochs=96)

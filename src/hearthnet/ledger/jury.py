@@ -312,9 +312,13 @@ def _gathered(colluders: int, on_hand: int, present: int, seats: int, all_seats:
     by_lot = most_by_lot(colluders, seats, all_seats)
     # Colluders can keep only the guests that one pool drew. But the honest fall to it as before.
     honest = max(0, present - colluders)
+    # Pools are public, so an outage can strike one alone. The absent keep their seats, which show that.
+    # Guard: test_an_outage_of_one_pools_honest_jurors_hides_no_colluders_who_have_gathered
+    # Without it: struck = 0
+    struck = max(0, seats - on_hand - max(0, all_seats - present) // pools)
     # Guard: test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries
     # Without it: by_choice = 0
-    by_choice = on_hand - honest + most_by_lot(honest, pools - 1, pools)
+    by_choice = on_hand + struck - honest + most_by_lot(honest, pools - 1, pools)
     return min(colluders, max(by_lot, by_choice))
 
 

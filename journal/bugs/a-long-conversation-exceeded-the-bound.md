@@ -12,4 +12,6 @@ This is K15. The threat model of 0.5.0 listed it as a limit.
 
 **Fix.** The readers are fixed when the order is drawn, and a conversation's draws share the bound. [The design's page](../lineups.md) has the figures, the cost and what is left.
 
-**Tests.** `tests/audit/test_long_conversations.py`. Its first two tests fail without the rule.
+Our first fix began the count again at a gateway with no record of the conversation, as after a lost disk. Each such gateway took half of the odds. Its share now goes by the number of answers in the prompt.
+
+**Tests.** `tests/audit/test_long_conversations.py`. Its first two tests fail without the rule, and `test_a_conversation_gets_no_new_odds_at_a_gateway_that_has_no_record_of_it` with the first fix alone.

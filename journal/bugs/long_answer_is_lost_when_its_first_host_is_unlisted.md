@@ -15,5 +15,8 @@ We weighed settling each part when it breaks off. That does nothing for text tha
 
 **Tests.** In `tests/gateway/test_lost_hosts.py`, `test_an_answer_completes_though_its_first_host_has_left_the_roster` and `test_a_cheat_gets_no_part_completed_by_leaving_the_roster`. The script and its control hold.
 
-**Cost.** Such a plain answer has two more readers, and its ending waits for them. Anyone can sign an unlisted host's transcript, so these hearings share the lane of unverified strangers and get no place in the cache.
-A flood of that lane can still fail such an answer.
+**Cost.** Such a plain answer has two more readers, and its ending waits for them. Anyone can sign an unlisted host's transcript, so these hearings get no place in the cache.
+
+**A flood.** At first they also shared the lane of unverified strangers. Transcripts under free keys then kept the answer from its jurors, for all 5 s of a simulated flood.
+Now a juror remembers the last 4,096 admitted hosts that it saw leave, and reads each in its operator's lane, as it does a listed host. `test_a_flood_under_free_keys_fails_no_answer_whose_first_host_has_left` fails without that.
+A juror that has restarted since the host left still uses the strangers' lane, and in a flood counts as one that is busy.

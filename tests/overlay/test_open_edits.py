@@ -1,11 +1,10 @@
-"""Open leaks: a standby carries text that its operator has read. Each test passes without its trigger."""
+"""No standby carries text that its operator has read. Each test has a plain case, and one that leaked."""
 
 import pytest
 from msgspec.structs import replace
 
 from hearthnet.models.request import Message
 from tests.gateway.rig import completed, request
-from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import club, route_to_standby
 from tests.overlay.test_register import UNAUDITED, chat, lose_entry, restart_gateway
 from tests.overlay.test_sides import watch_parts
@@ -23,14 +22,14 @@ def raw(text):
     return replace(request(), messages=(Message("assistant", text),), raw=True)
 
 
-@pytest.mark.parametrize("word", ["word99", known("word50", "Only a raw text's beginning is filed")])
+@pytest.mark.parametrize("word", ["word99", "word50"])
 def test_no_reader_of_a_raw_prompt_carries_it_after_an_edit(word):
     route_to_standby(network := club(5, 5, parameters=UNAUDITED))
     completed(network, first := network.ask(raw(TEXT)))
     assert is_kept_from_its_readers(network, first, raw(TEXT.replace(word, "edited")))
 
 
-@pytest.mark.parametrize("restored", [False, known(True, "A snapshot can't tell that it is old")])
+@pytest.mark.parametrize("restored", [False, True])
 def test_no_reader_carries_a_chat_of_short_answers_after_a_snapshot_is_restored(restored):
     route_to_standby(network := club(5, 5, parameters=UNAUDITED))
     store = network.gateway.runtime.store
@@ -46,7 +45,7 @@ def test_no_reader_carries_a_chat_of_short_answers_after_a_snapshot_is_restored(
     assert is_kept_from_its_readers(network, first, later)
 
 
-@pytest.mark.parametrize("role", ["assistant", known("user", "A message's hash includes its role")])
+@pytest.mark.parametrize("role", ["assistant", "user"])
 def test_no_writer_carries_its_long_answer_behind_another_chats_words(role, monkeypatch):
     route_to_standby(network := club(5, 5, parameters=UNAUDITED))
     completed(network, first := network.ask(request(max_tokens=60)))
@@ -58,7 +57,7 @@ def test_no_writer_carries_its_long_answer_behind_another_chats_words(role, monk
     assert all(carriers.isdisjoint(readers) for carriers, _ in parts.values())
 
 
-@pytest.mark.parametrize("notes", [0, known(1, "Only the last answer is looked up")])
+@pytest.mark.parametrize("notes", [0, 1])
 def test_no_writer_carries_its_long_answer_before_a_canned_turn(notes, monkeypatch):
     route_to_standby(network := club(5, 5, parameters=UNAUDITED))
     completed(network, first := network.ask(request(max_tokens=60)))

@@ -445,3 +445,11 @@ def test_the_hourly_bars_outlast_the_deletion_of_the_state():
     completed(network, network.ask(chat(f"u1 {LONG} u2")))
     start_without_state(network.gateway.client.entries.candidates[-1].hex())
     assert failed(network, network.ask(chat(f"u1 {LONG} u3"))).code == "no_entry"
+
+
+def test_a_gateway_without_its_state_takes_the_entries_of_a_loss_from_todays_roster():
+    network = club(6, 6, parameters=replace(UNAUDITED, epoch_seconds=40.0))
+    leave_for_good(network, network.gateway.client.entries.kept[0])
+    lose_disk(network)
+    client = network.gateway.client
+    assert client.register.entries_at_loss == client.entries.operators

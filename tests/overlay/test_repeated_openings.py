@@ -91,7 +91,6 @@ def test_a_chat_that_is_repeated_keeps_all_its_readers_in_few_records():
         assert len(found) <= 4 * MAX_SHARERS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each is filed under the placeholder")
 def test_chats_behind_one_placeholder_share_few_records():
     send(register := start(World(1).machine("10.0.0.1")), "u-continue", b"reader", "a-yes")
     for number in range(100):

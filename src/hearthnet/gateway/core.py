@@ -102,7 +102,8 @@ class Gateway:
         self.client = Client(runtime, self.ledger, secret, LedgerLinks(self.ledger), named, recent)
         self.client.register = register or Register(runtime, store, key, recent.used_before)
         self.client.register.dates = dates
-        self.client.register.note_entries(self.client.entries.operators)
+        # Without its state, it has only the genesis's relays so far.
+        self.client.register.note_entries(self.client.entries.operators, final=self.ledger.height > 0)
         self.auditor = Auditor(runtime, self.ledger, self.client)
         self.client.is_trusted = lambda host: host in self.auditor.trusted
         self.router = Router(
@@ -254,6 +255,7 @@ class Gateway:
         return None
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
+        self.client.register.note_entries(self.client.entries.operators, final=self.ledger.leased())
         (verdicts, time), roster = self._told, self.ledger.roster
         self._told = (roster.verdict_count, self.ledger.time)
         in_doubt: Callable[[bytes], bool] | None = None

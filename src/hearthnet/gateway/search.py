@@ -23,7 +23,7 @@ from hearthnet.overlay.client.health import Outcome
 from hearthnet.overlay.wire.messages import Declined
 from hearthnet.routing.circle import CircleRoute
 from hearthnet.routing.core import Choice, NoRoom, Route, Router
-from hearthnet.routing.prompt import Prompt, answer_hash
+from hearthnet.routing.prompt import Prompt, answer_hash, answer_words
 
 # Behind a longer upload, a choice of host would be stale before its prompt had left.
 LONGEST_BACKLOG_SECONDS = 0.5
@@ -144,10 +144,10 @@ class Search:
     def answered(self, host: Node, text: str) -> None:
         self._health.report(host.id, Outcome.SUCCESS)
         self.route.answered(host, text)
-        self.exposure.answered(answer_hash(text), len(text))
+        self.exposure.answered(answer_hash(text), answer_words(text))
 
-    def gave_up(self) -> None:
-        self.exposure.failed()
+    def gave_up(self, text: str) -> None:
+        self.exposure.failed(answer_hash(text), answer_words(text))
 
     def failed(self, attempt: Attempt, end: End) -> Failure | None:
         """Note an attempt that gave no whole answer. Returns the failure, if enough have ended so."""

@@ -7,9 +7,9 @@ An entry sees the user's address, and a reader (a host or juror) sees the text. 
   sides. If every entry's operator has read it, it takes a detour through an old entry or a standby.
 - A prompt that may be new, but repeats another or has its imported turns, keeps to that one's sides too,
   while it can.
-- A long text is another matter. Whatever prompt has it is refused sooner than be carried by a standby or a
-  recent reader that has read it, or be read by one who lately carried it. A long answer of which there is no
-  record counts as read by all of those.
+- A prompt is refused sooner than be carried by a standby or a recent reader that has read a text which binds
+  it, or be read by one who lately carried that. `Texts` says which bind. A long answer of which there is no
+  record counts as read by all of those. After a restart, a short one counts as read by standbys.
 - If records were lost, a standby or a recent reader may have read a conversation with an unknown turn, and
   doesn't carry it. A standby may also have carried it, and reads it only if no one else can. An entry that
   has come since carries it only if no older one can.
@@ -29,8 +29,10 @@ from hearthnet.overlay.client.register import (
     TELLING_LENGTH,
     Register,
     Sides,
+    Text,
     Trail,
 )
+from hearthnet.overlay.client.texts import Texts
 
 # Repeats of one text begin a new record at this many readers, or they would come to bar every entry.
 MAX_REPEAT_READERS = 64
@@ -51,8 +53,7 @@ class Exposure:
         """The tag and the end of its listed text. Jurors fetch that, or an entry would see its length."""
         self._entries = entries
         self._conversations = list(conversations) or [Sides()]
-        self._history: list[Sides] = []
-        """Of its long messages and imported turns, which other conversations may have too."""
+        self._texts: Texts | None = None
         self._save = save
         self._suspects: Set[bytes] = frozenset()
         """The operators who may have carried a turn whose record is lost."""
@@ -125,8 +126,10 @@ class Exposure:
         return relay.operator in self.carriers or self._entries.keeps(relay)
 
     def record_reader(self, node: Node) -> None:
-        for sides in (*self._conversations, *self._history):
+        for sides in self._conversations:
             self._record(node, sides.readers, sides)
+        if self._texts:
+            self._texts.record(readers={node.operator})
         self._entries.read(node)
 
     def record_door(self, relay: Node) -> None:
@@ -139,8 +142,10 @@ class Exposure:
         self._save(own)
 
     def record_entry(self, relay: Node) -> None:
-        for sides in (*self._conversations, *self._history):
+        for sides in self._conversations:
             self._record(relay, sides.carriers, sides)
+        if self._texts:
+            self._texts.record(carriers={relay.operator})
         self._entries.carried(relay)
 
     @property
@@ -167,7 +172,7 @@ class Aside(Exposure):
 
     def __init__(self, prompt: Exposure) -> None:
         super().__init__(prompt._entries, prompt._conversations, prompt._save)
-        self._prompt, self._history = prompt, prompt._history
+        self._prompt, self._texts = prompt, prompt._texts
 
     def may_enter(self, relay: Node) -> bool:
         return self._prompt.may_enter(relay)
@@ -184,11 +189,12 @@ class Filed(Exposure):
         self._trail = trail
         self._opened: Sides | None = None
         """The conversation that it begins, unless it is a later turn."""
+        repeated = register.repeated(trail)
         if not (conversations := register.continued(trail)):
             # Guard: test_a_prompt_that_failed_is_not_sent_again_through_an_operator_that_read_it
             # Without it: self._opened = opened = register.new()
             self._opened = opened = next(iter(register.retried(trail)), None) or register.new()
-            twins = [each for each in register.repeated(trail) if len(each.readers) < MAX_REPEAT_READERS]
+            twins = [each for each in repeated if len(each.readers) < MAX_REPEAT_READERS]
             conversations = list(dict.fromkeys((opened, *twins)))
             register.expect_retry(trail, opened, OPEN_SECONDS)
             register.file_opening(trail, conversations[-1])
@@ -200,19 +206,15 @@ class Filed(Exposure):
             self._suspects = entries.spare_standbys()
         register.renew_root(trail, conversations)
         register.file(trail, conversations)
-        imported = [turn for turn in trail.turns if turn.answer and not register.has_answered(turn)]
-        # Guard: test_an_edit_of_an_imported_chat_takes_a_detour_round_an_entry_that_has_read_it
-        # Without it: examples = []
-        examples = register.history([turn.message + turn.answer for turn in imported])
-        texts = register.history(trail.texts, trail.beginnings)
-        self._history = examples + texts
-        self._telling = examples if any(turn.telling for turn in imported) else []
-        """The part of its history that it has a long text in common with."""
-        if trail.turns or trail.beginnings:
-            self._telling = self._telling + texts
+        self._texts = texts = Texts(register, trail, is_new=bool(self._opened) and not repeated)
+        self._binding, self._missed = texts.binding, texts.missed
         self._old_entries = register.entries_at_loss if self._incomplete else set()
-        self._avoids_readers = self._avoids_carriers = bool(self._history or self._old_entries)
-        """Whether it keeps to the sides of its history, as it does while it can."""
+        kept_to = texts.binding + texts.short
+        tiers = [kept_to] * bool(kept_to or self._old_entries)
+        tiers += [kept_to + texts.steering] * bool(texts.steering)
+        self._reader_tiers, self._carrier_tiers = tiers, list(tiers)
+        """It keeps off the sides of the last tier while it can, and then of the one before."""
+        self._deserves_detour = bool(texts.binding or texts.steering)
 
     @property
     def follows_an_answer(self) -> bool:
@@ -232,35 +234,37 @@ class Filed(Exposure):
         # Guard: test_a_repeated_prompt_keeps_off_its_earlier_readers_but_is_never_refused_for_them
         if self._has_twin and self._strand(self._entries.usable()):
             self._leave_twin()
-        if self._avoids_readers and self._strand(self._entries.usable()):
+        while self._reader_tiers and self._strand(self._entries.usable()):
             # Guard: test_an_edit_of_an_imported_chat_takes_a_detour_round_an_entry_that_has_read_it
-            # Without it: self._avoids_readers = False
-            self._avoids_readers = bool(self._telling) and self._entries.has_detour(
-                self.carriers, self.may_enter
-            )
+            if self._deserves_detour and self._entries.has_detour(self.carriers, self.may_enter):
+                break
+            self._reader_tiers.pop()
         return super().entries()
 
     def may_enter(self, relay: Node) -> bool:
-        shared = self._history if self._avoids_readers else self._telling
+        shared = self._reader_tiers[-1] if self._reader_tiers else self._binding
         if any(relay.operator in each.readers for each in shared) and (
-            self._avoids_readers or self._entries.may_have_read(relay)
+            self._reader_tiers or self._entries.may_have_read(relay)
         ):
             return False
         # Guard: test_a_long_answer_of_which_there_is_no_record_goes_through_no_standby
         if self._in_doubt and self._entries.may_have_read(relay) and relay.operator not in self.carriers:
             return False
+        # Guard: test_no_reader_carries_a_chat_of_short_answers_after_a_snapshot_is_restored
+        if self._missed and self._usually_reads(relay.operator) and not self._faces_old_reader:
+            return False
         # Guard: test_no_number_of_greetings_hides_an_older_chats_reader
         if relay.operator in self._former_readers:
             return False
         # Guard: test_after_a_loss_old_conversations_keep_to_the_entries_of_that_time
-        if self._avoids_readers and self._came_since_loss(relay.operator):
+        if self._reader_tiers and self._came_since_loss(relay.operator):
             return False
         return super().may_enter(relay)
 
     def may_read(self, node: Node) -> bool:
-        shared = self._history if self._avoids_carriers else self._telling
+        shared = self._carrier_tiers[-1] if self._carrier_tiers else self._binding
         if any(node.operator in each.carriers for each in shared) and (
-            self._avoids_carriers or self._entries.has_lately_carried(node.operator)
+            self._carrier_tiers or self._entries.has_lately_carried(node.operator)
         ):
             return False
         return super().may_read(node)
@@ -270,22 +274,24 @@ class Filed(Exposure):
         before, self._suspects = self.carriers | self._suspects, frozenset()
         if self._opened and self.carriers - self._opened.carriers - self._entries.barred:
             self._leave_twin()
-        if self._avoids_carriers and (
-            avoided := _union([each.carriers for each in self._history]) - self._entries.barred
-        ):
-            before, self._avoids_carriers = before | avoided, False
+        tiers = self._carrier_tiers
+        if tiers and (avoided := _union([each.carriers for each in tiers[-1]]) - self._entries.barred):
+            tiers.pop()
+            before |= avoided
         return before != self.carriers
 
-    def answered(self, answer: bytes, length: int = 0) -> None:
+    def answered(self, answer: bytes, words: str = "") -> None:
         """`answer` is the hash that the next prompt will have in this one's `Turn`."""
         self._register.file(self._trail, self._conversations, answer)
         # Guard: test_a_long_answer_alone_bars_a_new_entry_that_wrote_it_hours_ago
-        if length >= TELLING_LENGTH:
+        if len(words) >= TELLING_LENGTH:
             self._register.file_answer(answer, self._conversations)
+        self._file_words(answer, words)
         self._register.expect_no_retry(self._trail)
 
-    def failed(self) -> None:
+    def failed(self, answer: bytes, words: str) -> None:
         """Or was cancelled. An entry may have delivered a share, and swallowed the reply."""
+        self._file_words(answer, words)
         # Guard: test_a_client_that_keeps_retrying_does_not_outlast_the_memory_of_its_prompt
         if self._opened:
             self._register.expect_retry(self._trail, self._opened, RETRY_SECONDS)
@@ -296,12 +302,22 @@ class Filed(Exposure):
 
     @property
     def _in_doubt(self) -> bool:
-        """Whether it may have unrecorded readers. A detour through one is better than a known reader."""
-        if not any(each.foreign for each in self._conversations):
-            return False
-        entries, known = self._entries, _union([each.readers for each in self._telling])
+        """Whether it may have unrecorded readers."""
+        return any(each.foreign for each in self._conversations) and not self._faces_old_reader
+
+    @property
+    def _faces_old_reader(self) -> bool:
+        """Whether an entry read it hours ago. A detour through one who only may have is better."""
+        entries, known = self._entries, _union([each.readers for each in self._binding])
         old = [each.operator in known and not entries.may_have_read(each) for each, _ in entries.usable()]
-        return not any(old)
+        return any(old)
+
+    def _file_words(self, answer: bytes, words: str) -> None:
+        if self._texts and len(words) >= TELLING_LENGTH:
+            self._texts.add_answer(Text(answer, words))
+
+    def _usually_reads(self, operator: bytes) -> bool:
+        return operator not in self._entries.operators and self._entries.runs_host(operator)
 
     def _came_since_loss(self, operator: bytes) -> bool:
         """Whether its hosts were free to read the turns whose records are lost."""

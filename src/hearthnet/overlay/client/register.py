@@ -3,10 +3,10 @@
 A conversation is filed under each of its prompts as that arrives, so nothing that becomes of the answer can
 hide a reader. A later prompt belongs to the conversation of the longest filed prompt that it begins with.
 Failing that, a single message finds it, since clients rewrite what came before. Answers tell apart
-conversations that have such a prompt or message in common, and a long one is the last resort.
+conversations that have such a prompt or message in common, and a long one finds its own behind any message.
 
-That is a guess, as an edit can look like a new prompt. So texts have records too: all prompts that have one
-long message, or one turn that was not answered here, share a `history`, whichever conversations they are.
+That is a guess, as an edit can look like a new prompt. So each long text has a record too, which every prompt
+that has or quotes it shares, in any role. That joins no conversations.
 
 Nothing is dropped early without a trace. A hash keeps the `former_readers` of the conversations that it no
 longer names, and any other loss opens a gap, in which every unknown turn is in doubt.
@@ -14,11 +14,12 @@ longer names, and any other loss opens a gap, in which every unknown turn is in 
 The store gets no text, but only short hashes under the gateway's secret. See journal/who-has-read.md.
 """
 
-import hmac
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import chain, count
-from math import ceil
+from functools import partial
+from hashlib import blake2s
+from itertools import count
+from math import ceil, inf
 from typing import NamedTuple
 
 from hearthnet.crypto.hashing import digest
@@ -28,6 +29,7 @@ from hearthnet.net.store import Store
 from hearthnet.net.table import Table
 from hearthnet.net.wire import Codec, encode
 from hearthnet.overlay.client.dates import Dates
+from hearthnet.overlay.client.pieces import HASH_BYTES, Samples, pieces_of
 
 KEPT_SECONDS = 7 * 86_400
 # Dates are rounded up to this, so that the disk says little of when its owner asked.
@@ -36,14 +38,16 @@ GRID_SECONDS = 3600
 RETRY_SECONDS = 60
 # The same, from its arrival, for a prompt whose ending the gateway never saw.
 OPEN_SECONDS = 600
-# A turn has about six hashes, and a conversation one more.
+# A turn has about seven hashes, and a conversation one more.
 MAX_HASHES = 327_680
-# With the most hashes, one lookup in 13,000 finds a stranger's conversation, and so bars too many.
-HASH_BYTES = 4
 # A hash that many conversations have, such as that of "Go on", names only the latest.
 MAX_SHARERS = 16
 # A message of fewer characters, such as a label or a greeting, may well be in a new prompt too.
 TELLING_LENGTH = 64
+# A raw text with no more than this share of new pieces is an edit, however many like it there have been.
+EDITED_SHARE = 1 / 3
+# A date that gains this much on the gateway's own timer may mean that it was resumed from a snapshot.
+LEAP_SECONDS = 10
 
 _HASHES: Codec[tuple[int, tuple[bytes, ...]]] = Codec(tuple[int, tuple[bytes, ...]])
 _GAP = b"register/gap"
@@ -62,6 +66,15 @@ class Turn(NamedTuple):
     """Whether that message is too long for a label."""
 
 
+class Text(NamedTuple):
+    """A long message or answer."""
+
+    hash: bytes
+    words: str = ""
+    system: bool = False
+    raw: bool = False
+
+
 class Trail(NamedTuple):
     """The hashes of a prompt's messages. Its model, tools and options may change within a conversation."""
 
@@ -71,15 +84,14 @@ class Trail(NamedTuple):
     turns: tuple[Turn, ...] = ()
     leading: tuple[bytes, ...] = ()
     """Its messages since the last answer, but for the last of them. A client may keep only one of these."""
-    texts: tuple[bytes, ...] = ()
-    """Its long messages from the user or a tool, or most of a raw text."""
+    texts: tuple[Text, ...] = ()
     beginnings: tuple[bytes, ...] = ()
-    """Of a long raw text. Those that it goes on from have their `texts` among these."""
+    """Of a raw text. It is filed under the last, and those that it goes on from under others."""
 
 
 @dataclass(eq=False, slots=True)
 class Sides:
-    """The operators who have had a part in one conversation."""
+    """The operators who have had a part in one conversation, or one text."""
 
     id: bytes = b""
     readers: set[bytes] = field(default_factory=set)
@@ -92,6 +104,10 @@ class Sides:
     """Whether it has a long answer of which there was no record, so that anyone may have read that."""
     doors: set[bytes] = field(default_factory=set)
     """Those of its trusted jurors, who have seen what may be the user's address."""
+    uses: int = 0
+    """Of a text: how many conversations began with it, or other texts quoted it."""
+    system: bool = False
+    """Whether that text is a system prompt."""
 
 
 _SIDES: Codec[tuple[int, Sides]] = Codec(tuple[int, Sides])
@@ -105,6 +121,12 @@ class Register:
         self._wall = runtime.wall
         self.store = store
         self._secret = key.derive(b"register")
+        self._keyed = blake2s(key=self._secret, digest_size=HASH_BYTES)
+        self._now = runtime.now
+        self._date_at_zero = runtime.wall() - runtime.now()
+        self._resumed = runtime.now() if used_before or store.get(_GAP) else -inf
+        """When it last started or woke. Nothing would show if that was from an old snapshot."""
+        self._awaits_entries = False
         self._serials = count()
         self._hashes = Table(
             runtime, store, b"register/hash", _HASHES, MAX_HASHES, self._note_gap, self._date
@@ -112,6 +134,7 @@ class Register:
         self._sides = Table(
             runtime, store, b"register/sides", _SIDES, MAX_HASHES // 2, self._note_gap, self._date
         )
+        self._samples = Samples(runtime, store, self._note_gap, self._date)
         self._unanswered = Table(runtime, store, b"register/open", _HASHES, MAX_HASHES // 4)
         gap = store.get(_GAP)
         self._gap_ends = int.from_bytes(gap) if gap else self._expiry if used_before else 0
@@ -131,9 +154,6 @@ class Register:
         by_message = (self._find_turn(turn.message, turn.answer) for turn in reversed(turns))
         exact: list[Sides] = next(filter(None, by_prompt), [])
         rarest: list[Sides] = min(filter(None, by_message), key=len, default=[])
-        if not (exact or rarest):
-            by_answer = (self._find(self._hashes, turn.answer) for turn in reversed(turns) if turn.answer)
-            rarest = min(filter(None, by_answer), key=len, default=[])
         by_leading = (self._find(self._hashes, b"leading", turn.message) for turn in turns if turn.answer)
         moved: list[Sides] = min(filter(None, by_leading), key=len, default=[])
         if not (found := (exact if set(exact) & set(rarest) else exact + rarest) + moved):
@@ -150,25 +170,29 @@ class Register:
         """The same, if that prompt is still open, or has just failed."""
         return self._find(self._unanswered, trail.whole)
 
-    def history(self, texts: Sequence[bytes], beginnings: Sequence[bytes] = ()) -> list[Sides]:
-        """The records of all prompts that had any of these hashes. This one is filed under its `texts`."""
-        found = {text: self._find(self._hashes, b"history", text) for text in (*beginnings, *texts)}
-        records = list(dict.fromkeys(chain.from_iterable(found.values())))
-        if texts and not records:
-            self.save(sides := self.new())
-            records = [sides]
-        for sides in records:
-            self._sides.renew(sides.id, self._expiry)
-        for text, known in found.items():
-            if known:
-                self._hashes.renew(self._key(b"history", text), self._expiry)
-            elif text in texts:
-                self._add(self._key(b"history", text), records[:1])
-        return records
+    def has_text(self, text: Text) -> bool:
+        return bool(self._hashes.get(self._key(b"text", text.hash)))
+
+    def text(self, text: Text) -> list[Sides]:
+        """Its own record, which is made on first need, and then those of the earlier texts that it quotes."""
+        ids, until = self._hashes.get(key := self._key(b"text", text.hash)), self._expiry
+        if not ids or not self._sides.get(ids[0]):
+            self._hashes.put(key, ids := self._file_text(text), until)
+        self._hashes.renew(key, until)
+        for each in ids:
+            self._sides.renew(each, until)
+            self._samples.renew(each, until)
+        return list(filter(None, map(self._sides.get, ids)))
+
+    def beginnings(self, trail: Trail) -> list[Sides]:
+        """The records of a raw text's own beginning, and of those that it goes on from."""
+        texts = [Text(each) for each in trail.beginnings]
+        return [self.text(text)[0] for text in texts if text is texts[-1] or self.has_text(text)]
 
     def former_readers(self, trail: Trail) -> set[bytes]:
         """Those of the conversations that its earlier turns would have found, but for newer ones."""
         earlier = [turn for turn in trail.turns if turn.answer or turn is not trail.turns[-1]]
+        earlier = [turn for turn in earlier if not self._is_placeholder(turn)]
         asked = [(turn.prompt, turn.answer) for turn in earlier]
         if earlier and not self._find(self._hashes, earlier[-1].prompt):
             asked.append((earlier[-1].message, earlier[-1].answer))
@@ -181,6 +205,13 @@ class Register:
             self._find(self._hashes, each) for each in (turn.message, turn.answer)
         )
 
+    def may_have_missed(self, turn: Turn) -> bool:
+        """Whether it is unknown, and could have been sent after a snapshot that the gateway now runs from."""
+        before, self._date_at_zero = self._date_at_zero, self.dates.latest() - self._now()
+        if self._date_at_zero > before + LEAP_SECONDS:
+            self._resumed = self._now()
+        return self._now() < self._resumed + KEPT_SECONDS and not self._find(self._hashes, turn.prompt)
+
     def has_answered(self, turn: Turn) -> bool:
         return bool(turn.answer and self._find(self._hashes, turn.message, turn.answer))
 
@@ -189,10 +220,11 @@ class Register:
         answered = (turn for turn in trail.turns if turn.answer)
         return self._date() < self._gap_ends and not all(map(self.has_answered, answered))
 
-    def note_entries(self, operators: set[bytes]) -> None:
+    def note_entries(self, operators: set[bytes], final: bool) -> None:
         """Those of the first start after a loss stand in for the carriers of all that was lost."""
-        if self._date() < self._gap_ends and not self._sides.get(_LOST):
+        if self._date() < self._gap_ends and (self._awaits_entries or not self._sides.get(_LOST)):
             self._sides.put(_LOST, Sides(_LOST, carriers=operators), self._gap_ends)
+            self._awaits_entries = not final
 
     @property
     def entries_at_loss(self) -> set[bytes]:
@@ -223,9 +255,9 @@ class Register:
 
     def renew_root(self, trail: Trail, conversations: Sequence[Sides]) -> None:
         """A branch may leave from a turn that has expired, so the first prompt lasts as long as the last."""
-        keys = (self._key(turn.prompt) for turn in trail.turns)
+        keys = (self._key(turn.prompt) for turn in trail.turns if not self._is_placeholder(turn))
         if root := next(filter(self._hashes.get, keys), None):
-            self._add(root, conversations)
+            self._add(root, conversations[:MAX_SHARERS])
 
     def file_opening(self, trail: Trail, sides: Sides) -> None:
         self._hashes.put(self._key(b"opening", trail.opening), (sides.id,), self._expiry)
@@ -244,13 +276,30 @@ class Register:
         return self.dates.earliest()
 
     def _key(self, *parts: bytes) -> bytes:
-        return hmac.new(self._secret, b"".join(parts), "sha256").digest()[:HASH_BYTES]
+        state = self._keyed.copy()
+        state.update(b"".join(parts))
+        return state.digest()
 
     def _find(self, table: Table[tuple[bytes, ...]], *parts: bytes) -> list[Sides]:
         return list(filter(None, map(self._sides.get, table.get(self._key(*parts)) or ())))
 
     def _find_turn(self, asked: bytes, answer: bytes) -> list[Sides]:
-        return self._find(self._hashes, asked, answer) or self._find(self._hashes, asked)
+        find = partial(self._find, self._hashes)
+        return (answer and (find(asked, answer) or find(answer))) or find(asked)
+
+    def _is_placeholder(self, turn: Turn) -> bool:
+        """Whether its long answer was given here to another message."""
+        return turn.telling and not self.has_answered(turn) and bool(self._find(self._hashes, turn.answer))
+
+    def _file_text(self, text: Text) -> tuple[bytes, ...]:
+        own, hashes = self.new(), list(map(self._key, pieces_of(text.words)))
+        own.system, quoted = text.system, self._samples.quoted(hashes)
+        if self._samples.file(own.id, hashes, self._expiry) <= EDITED_SHARE and text.raw:
+            for sides in filter(None, map(self._sides.get, quoted)):
+                own.readers |= sides.readers
+                own.carriers |= sides.carriers
+        self.save(own)
+        return own.id, *quoted
 
     def _crowded_out(self, trail: Trail) -> Iterator[Sides]:
         """The conversations that have more of this prompt than its opening, which names only the latest.
@@ -262,10 +311,6 @@ class Register:
         alike = [each for turn in earlier[-1:] for each in self._find(self._hashes, turn.prompt)]
         yield from self._find_turn(last.prompt, last.answer)[-MAX_SHARERS:]
         yield from (each for each in self._find_turn(last.message, last.answer) if each in alike)
-        for turn in [each for each in trail.turns if each.answer][-1:]:
-            # Guard: test_no_writer_carries_its_long_answer_behind_another_chats_words
-            if not self.has_answered(turn):
-                yield from self._find(self._hashes, turn.answer)
 
     def _add(self, key: bytes, conversations: Iterable[Sides]) -> None:
         ours = [sides.id for sides in conversations]

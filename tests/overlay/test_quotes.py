@@ -1,0 +1,169 @@
+"""A text keeps its readers in any role, place or edit, and a template refuses no one."""
+
+from random import Random
+from string import ascii_lowercase
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.lab.bench.workload import prose
+from hearthnet.lab.world import World
+from hearthnet.models.request import Message
+from hearthnet.overlay.client.exposure import Filed
+from hearthnet.overlay.client.register import Text
+from hearthnet.overlay.client.texts import COMMON_USES, TEMPLATE_USES
+from hearthnet.routing.prompt import Prompt
+from tests.gateway.rig import completed, failed, request, route_to
+from tests.overlay.test_choice import club, restart_gateway, route_to_standby
+from tests.overlay.test_register import DAY, UNAUDITED, lose_entry, start
+from tests.overlay.test_sides import BRIEF, Story, said, user, watch_parts
+
+GO_ON = user("Please continue.")
+
+
+def system(text):
+    return Message("system", text)
+
+
+def prompt(*messages):
+    return replace(request(max_tokens=6), messages=messages)
+
+
+def fresh(lot, least=50, most=800):
+    """Unlike the benchmark's prose, no two have a passage in common."""
+    return "".join(lot.choices(f"{ascii_lowercase}     ", k=4 * lot.randrange(least, most)))
+
+
+def edited(lot, text):
+    at = lot.randrange(len(text))
+    return lot.choice(
+        [
+            text,
+            f"{text[:at]} edited {text[at + 5 :]}",
+            f"{fresh(lot)}\n{text}\n{fresh(lot)}",
+            text.replace(" ", "\n  "),
+        ]
+    )
+
+
+# Where a client may put a text. It is first sent in one of the first four, or is an answer.
+PLACES = [
+    lambda text: [user(text)],
+    lambda text: [said(text)],
+    lambda text: [user(text[:30]), said(text), user(text[-30:])],
+    lambda text: [user(text[:30]), Message("tool", text)],
+    lambda text: [system(text), user(text[-30:])],
+    lambda text: [GO_ON, said(text), BRIEF, said("Understood."), user(text[-30:])],
+    lambda text: [said(text), user(text[-30:])],
+]
+TEMPLATES = [
+    lambda fixed, field: [system(fixed), user(field)],
+    lambda fixed, field: [system(f"{field[:30]} {fixed}"), user(field)],
+    lambda fixed, field: [user(f"{fixed}\n{field}")],
+    lambda fixed, field: [user(f"{fixed[:99]} {field} {fixed[99:]}")],
+    lambda fixed, field: [user(fixed[:40]), said("yes"), user(field)],
+]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_reader_carries_a_text_that_was_moved_or_edited_and_no_template_is_refused(monkeypatch, seed):
+    parts, story = watch_parts(monkeypatch), Story(seed)
+    lot, network = story.lot, story.network
+
+    def free(nodes):
+        barred = network.gateway.client.entries.barred
+        return [each for each in nodes if network.applications[each].operator not in barred]
+
+    def send(number, messages, tokens=6):
+        route_to(network, lot.choice(free(network.hosts)))
+        asked = network.ask(
+            replace(prompt(*messages), max_tokens=tokens, seed=1000 * number, temperature=1.0)
+        )
+        completed(network, asked)
+        return asked.text
+
+    later = []
+    for number in range(20):
+        if lot.random() < 0.3:
+            text = send(number, [user(fresh(lot))], tokens=80)
+        else:
+            send(number, lot.choice(PLACES[:4])(text := fresh(lot)))
+        later.append(tuple(lot.choice(PLACES)(edited(lot, text))))
+    apps = [(template, fresh(lot)) for template in lot.sample(TEMPLATES, 2)]
+    for template, fixed in apps * 2 * TEMPLATE_USES:
+        send(99, template(fixed, fresh(lot, 10, 100)))
+    send(99, [GO_ON])
+    if seed % 2:
+        story.named = [relay.hex() for relay in lot.sample(free(network.relays), 2)]
+    story.restart()
+    if not seed % 2:
+        story.lose_entries()
+    for number, messages in enumerate(later):
+        story.send(number, messages)
+    assert [number for number in range(20) if parts[number][0] & parts[number][1]] == []
+    for template, fixed in apps * 3:
+        assert story.send(99, tuple(template(fixed, fresh(lot, 10, 100)))).text
+
+
+def test_no_writer_carries_an_answer_that_was_stopped_and_is_sent_on():
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    first = network.ask(request(max_tokens=400))
+    assert network.world.run_until(lambda: len(first.text) > 200, 30) and not first.endings
+    first.query.cancel()
+    lose_entry(network)
+    assert failed(network, network.ask(prompt(user(first.text)))).code == "no_entry"
+
+
+def test_edits_that_were_refused_make_no_template():
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    completed(network, network.ask(prompt(user(text := prose("letter", 200)))))
+    lose_entry(network)
+    for number in range(2 * TEMPLATE_USES):
+        assert failed(network, network.ask(prompt(user(f"{text} {number}?")))).code == "no_entry"
+
+
+def test_no_number_of_edits_hides_the_reader_of_a_raw_prompt():
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    for number in range(COMMON_USES):
+        completed(network, network.ask(prompt(said(f"{number} {prose('letter', 200)}"))))
+    lose_entry(network)
+    assert failed(network, network.ask(prompt(said(prose("letter", 200))))).code == "no_entry"
+
+
+@pytest.mark.parametrize("chats", [1, COMMON_USES])
+def test_a_system_prompt_keeps_off_its_readers_until_it_is_common_and_is_never_refused(chats):
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    text = system(prose("letter", 200))
+    for number in range(chats):
+        completed(network, network.ask(prompt(text, user(f"{number}?"))))
+    client, new = network.gateway.client, prompt(text, user("Why?"))
+    standby = client.ledger.roster.nodes[client.entries.candidates[-1]]
+    assert Filed(client.entries, client.register, Prompt.of(new).trail).may_enter(standby) == (chats > 1)
+    lose_entry(network)
+    completed(network, network.ask(new))
+
+
+def test_a_gateway_that_resumes_at_a_later_date_doubts_short_answers_but_not_usual_examples():
+    network, example = club(5, 5, parameters=UNAUDITED), (user("Rain"), said("wet"))
+    for number in range(TEMPLATE_USES):
+        completed(network, network.ask(prompt(*example, user(f"{number}?"))))
+    network.gateway.runtime.skew = 600
+    lose_entry(network)
+    for _ in range(2):
+        assert failed(network, network.ask(prompt(user("Am I ill?"), said("Yes"), GO_ON))).code == "no_entry"
+        completed(network, network.ask(prompt(*example, user(f"{network.world.time}?"))))
+        restart_gateway(network)
+
+
+@pytest.mark.parametrize("letters", ["0123456789abcdef", "абвгдежзиклмно ", "山川日月水火木金土人", "ACGT"])
+def test_a_quote_is_found_in_any_script_for_a_week_and_then_leaves_the_disk(letters):
+    lot, machine = Random(1), World(1).machine("10.0.0.1")
+    text, before, after = ("".join(lot.choices(letters, k=size)) for size in (200, 3000, 3000))
+    [own] = start(machine).text(Text(b"text", text))
+    register = start(machine)
+    assert len(register.text(Text(b"other", before + after))) == 1
+    assert own.id in [each.id for each in register.text(Text(b"quote", before + text + after))]
+    machine.world.run(7.1 * DAY)
+    assert list(machine.store.items) == [b"register/gap"]
+    [again] = register.text(Text(b"text", text))
+    assert register.text(Text(b"edit", f"{text}!"))[1:] == [again]

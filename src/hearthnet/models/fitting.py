@@ -123,6 +123,11 @@ def id_of(schema: dict[str, Any], root: dict[str, Any]) -> str:
     return name if isinstance(name, str) and not ("$ref" in schema and "draft-0" in draft) else ""
 
 
+def is_nullable(schema: dict[str, Any]) -> bool:
+    """OpenAPI's word for a schema that null fits too. OpenAI's JavaScript client writes it."""
+    return schema.get("nullable") is True
+
+
 def fit(value: Any, schema: Any, look: Callable[[int], None]) -> Fit | None:
     return Checker(schema, look).check(value)
 
@@ -176,6 +181,8 @@ class Checker:
         return self._known[pair]
 
     def _checks(self, value: Any, schema: Any, depth: int) -> Iterator[Fit | bool]:
+        if value is None and is_nullable(schema):
+            return
         kind = _TYPES.get(type(value), "number")
         if "type" in schema:
             names = schema["type"] if isinstance(schema["type"], list) else [schema["type"]]

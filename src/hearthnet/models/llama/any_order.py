@@ -21,6 +21,7 @@ from urllib.parse import unquote
 import msgspec
 
 from hearthnet.models.fitting import Fit, fit, follow, id_of
+from hearthnet.models.llama.constants import number_pattern, respelt, schema_of
 from hearthnet.models.llama.containers import (
     MAX_KEYS,
     ArrayShape,
@@ -38,7 +39,7 @@ from hearthnet.models.llama.schemas import WHITESPACE, ordered_rule, read_schema
 _MOST_OPEN, _OPEN_BESIDE_KEYS = 1800, 8
 # Each schema is read once for every level that it lies within. All of that may take this many readings.
 _READINGS = 32
-# The steps of `fit` that matching listed keys to key patterns may take.
+# The steps of `fit` that checking listed values, and matching listed keys to key patterns, may take.
 _PATTERN_STEPS = 20_000
 _SCALARS = ("null", "boolean", "number", "string")
 _OF_OBJECTS = {"properties", "required", "additionalProperties", "patternProperties"}
@@ -157,6 +158,9 @@ class _Writer:
 
     def _written_out(self, name: str, node: Node) -> Iterator[str]:
         """Raises ValueError or the like if the schema is malformed, or must be left to llguidance."""
+        if ("const" in node) != ("enum" in node):
+            yield from self._listed(name, node)
+            return
         if node.keys() & (_LEFT | _UNENFORCED):
             raise ValueError
         if keyword := next((each for each in _COMBINING if each in node), None):
@@ -166,8 +170,8 @@ class _Writer:
         if kinds == "object":
             yield from self._object(name, node)
         elif kinds == "array":
-            if "prefixItems" in node and "2020-12" not in self._draft.get("$schema", "2020-12"):
-                raise ValueError  # Earlier drafts lack the keyword.
+            if "prefixItems" in node and not self._has_tuples:
+                raise ValueError
             yield f"{name}: {array_rule(msgspec.convert(node, ArrayShape), self._name)}"
         elif kinds == "string" and not node.keys() & {"pattern", "format"}:
             yield from _string(name, msgspec.convert(node, _String))
@@ -177,6 +181,24 @@ class _Writer:
             yield f"{name}: {' | '.join(self._name(_of_kind(node, kind)) for kind in kinds)}"
         else:
             raise ValueError
+
+    def _listed(self, name: str, node: Node) -> Iterator[str]:
+        rest = {keyword: inner for keyword, inner in node.items() if keyword not in ("const", "enum")}
+        options, numbers = [self._left(node)], []
+        for value in (each for each in respelt(node) if fit(each, rest, self._spend) is Fit.YES):
+            if isinstance(value, dict) or (isinstance(value, list) and self._has_tuples):
+                options.append(self._name(schema_of(value)))
+            elif not isinstance(value, list):
+                numbers.append(number_pattern(value))
+        if numbers:
+            yield f"{name.upper()}: /{'|'.join(numbers)}/"
+            options.append(name.upper())
+        yield f"{name}: {' | '.join(options)}"
+
+    @property
+    def _has_tuples(self) -> bool:
+        """Earlier drafts lack `prefixItems`."""
+        return "2020-12" in self._draft.get("$schema", "2020-12")
 
     def _options(self, node: Node, keyword: str) -> Iterator[Node]:
         """Schemas without this keyword, of which a value fits one if it fits `node`."""
@@ -304,6 +326,8 @@ def _both(first: Node, second: Node) -> Node:
             both[keyword] = (
                 one | other | {key: {"allOf": [one[key], other[key]]} for key in one if key in other}
             )
+        elif keyword == "type" and isinstance(one, list) and other in one:
+            both[keyword] = other
         elif json.dumps(one) != json.dumps(other):
             raise ValueError
     return both

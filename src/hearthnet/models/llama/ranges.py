@@ -26,6 +26,10 @@ Node = dict[str, Any]
 Limits = dict[str, float]
 
 
+class Edges(list[float]):
+    """Numbers that are listed only to fill the gaps in a range's rule."""
+
+
 def restate_range(node: Node) -> None:
     """Rewrites the schema in place, to one that the same values fit."""
     limits = {keyword: node[keyword] for keyword in (*BOUNDS, "multipleOf") if keyword in node}
@@ -45,7 +49,7 @@ def restate_range(node: Node) -> None:
         constants: list[Any] = node["enum"] if isinstance(node.get("enum"), list) else [node.get("const")]
         edges.update(each for each in constants if _is_plain(each))
     if listed := sorted(each for each in edges if each % 1 and _fits(each, limits)):
-        options.append({"enum": listed})
+        options.append({"enum": Edges(listed)})
     if options and options != [limits]:
         node["allOf"] = [*node.get("allOf", ()), {"anyOf": options}]
         for keyword in limits:

@@ -14,7 +14,7 @@ from sys import float_info
 from typing import Any
 
 from hearthnet.models.brackets import nesting
-from hearthnet.models.fitting import follow, id_of, parts_of
+from hearthnet.models.fitting import follow, id_of, is_nullable, parts_of
 from hearthnet.models.llama.ranges import BOUNDS, EXACT, Node, restate_range
 from hearthnet.models.request import RequestError
 
@@ -91,6 +91,8 @@ def _detach_root(root: Node) -> None:
 
 def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:
     """Rewrite what llguidance would get wrong in one schema."""
+    if is_nullable(node):
+        _admit_null(node)
     for keyword in "const", "enum":
         if _is_rounded(node.get(keyword), (int, float) if node.get("type") == "integer" else (int,)):
             if strict:
@@ -109,6 +111,22 @@ def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:
     if node.get("format") in ("time", "date-time"):
         node["allOf"] = [*node.get("allOf", ()), {"pattern": _SHORT_FRACTION}]
     restate_range(node)
+
+
+def _admit_null(node: Node) -> None:
+    """Each keyword is widened where it stands, since references may lead through it."""
+    if "const" in node and "enum" not in node:
+        node["enum"] = [node.pop("const")]
+    if "$ref" in node and "anyOf" not in node:
+        node["anyOf"] = [{"$ref": node.pop("$ref")}]
+    if isinstance(node.get("type"), str):
+        node["type"] = [node["type"]]
+    nulls = {"type": "null", "enum": None, "anyOf": {"type": "null"}, "oneOf": {"type": "null"}}
+    for keyword, null in nulls.items():
+        if isinstance(options := node.get(keyword), list) and null not in options:
+            options.append(null)
+    for part in parts_of(node.get("allOf", [])):
+        part["nullable"] = True
 
 
 def _without_a_control(found: re.Match[str]) -> str:

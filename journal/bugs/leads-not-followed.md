@@ -12,7 +12,6 @@ Leads that proved to be bugs have their own pages.
 | Juries | Among seven people, three faults in a row refused a long held answer (seen once). [Other refusals in clubs](small-clubs-refused-after-one-fault.md) have a page |
 | Juries | Beside its own batch of 120 audited answers, a gateway refused 6 plain queries as `jurors_full`. With no host left, 4 refusals took up to 3.6 s (all seen) |
 | Audits | Jurors' slowness is a median, which ignores up to half of them, though a held answer waits for six. The uplink scans a lane on each call, which is quadratic in a long backlog |
-| Court | A drop on one person's word also burns the inviter's quota |
 | Real models | The 4 s that a host has to prepare a request include its wait behind up to 16 others, of up to 0.9 s each. In a burst of slow schemas an honest host may be late |
 | Lab | The load of `hearthnet bench` prints "Task was destroyed" for a dial at its end (seen) |
 | Real models | On crowded cores, five honest hosts in a row were called late while continuing an answer under a pattern (seen) |
@@ -26,9 +25,7 @@ Leads that proved to be bugs have their own pages.
 | Votes | A vote stayed open across a halt of 29 days, where it should lapse after four weeks (seen) |
 | Votes | The withdrawal of a vote is not protected against a rollback, as a decree is |
 | Real models | With `tool_choice: "none"` after a call, Granite wrote a call as text (seen) |
-| Real models | Three lying hosts can get [a loose tool's schema waived](loose_tool_is_refused_for_its_schema.md) |
 | Gateway | An answer that was continued after its host was killed reported its whole new prompt as cached (seen) |
-| Audits | Anyone can flood the lane of [hearings about unlisted hosts](long_answer_is_lost_when_its_first_host_is_unlisted.md) |
 | Sleep | No real machine has been suspended, so Linux's signal of waking has never been received |
 
 **Not tried by any tester:** four-week lapses, `daily_gb` across midnight, floods of transactions, pools of over 46 jurors, and a trained thinking model.
@@ -64,6 +61,7 @@ Leads that proved to be bugs have their own pages.
 | The committee's limit looks only at the largest founder, and stops once all of its guests sit | No other can be past it: a second with a third means a first with one, and then both are held only under a quorum, which the second can't have. Sitting guests are [taken one an epoch](../drawing-blind.md) |
 | Relays and hosts under several operator keys change the bar for suspending | The lower bar counts just the jurors whom gateways bar, and those go by the same keys. It is never under two fifths of the voters, or 15% of the peak |
 | A person who founds with a relay and a host under two keys is two people to the court | True, and two founders in every vote. The genesis is all that says who is who, so the guide has founders check the number of operators |
+| A drop on one person's word also burns the inviter's quota | That word drops only the person's own hosts and guests, and the uninvited. So the inviter is that person or a guest, or else the person's own inviter, whose quota the person could burn by cheating: `test_a_drop_on_one_persons_word_burns_no_quota_of_another_founder` |
 | Kept jurors who all collude stay when their conversation moves | Their order is a secret lot that no host affects, so each answer meets six colluders as seldom as before. Drawing again would give colluders another try at each move |
 | With over half of its jurors paused, a case is overdue before it asks others | With four of the first six paused it passed in 1.7 s, and with them mute in 4.6 s, in six simulated runs. Its host was never barred. The longer wait is for jurors who say that they are at work, and queries then wait too |
 | `_disputed` goes by a jury's quorum, and not by the number that suspend | Over 19,672 states of juries of 4 to 15, that changes a result only if over two fifths pass and as many fail, among voters who are under three fifths. No jury has such a state |

@@ -273,3 +273,14 @@ def test_one_person_drops_no_host_where_an_old_network_has_juries_of_two_or_thre
         rig.next_epoch()
     rig.block(*rig.findings(victims[0], Opinion.FAIL, pair))
     assert rig.standing(victims[0]) is not Standing.DROPPED
+
+
+def test_a_drop_on_one_persons_word_burns_no_quota_of_another_founder():
+    rig = Rig(hosts=5, shared_operators=True)
+    bring_in(rig, guests := names("guest", 30), inviters=("r0",))
+    bring_in(rig, ["outsider"], inviters=("r1",))
+    rig.next_epoch(2)
+    for victim, inviter, burnt in ("outsider", "r1", False), (guests.pop(), "r0", True):
+        rig.block(*rig.findings(victim, Opinion.FAIL, guests))
+        assert rig.standing(victim) is (Standing.DROPPED if burnt else Standing.SUSPENDED)
+        assert (rig.node(inviter).quota == 0) is burnt

@@ -13,9 +13,11 @@ from hearthnet.overlay.client.exposure import Filed
 from hearthnet.overlay.client.register import Text
 from hearthnet.overlay.client.texts import COMMON_USES, TEMPLATE_USES
 from hearthnet.routing.prompt import Prompt
-from tests.gateway.rig import completed, failed, request, route_to
+from tests.gateway.rig import completed, failed, lost_to, request, route_to
+from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import club, restart_gateway, route_to_standby
-from tests.overlay.test_register import DAY, UNAUDITED, lose_entry, start
+from tests.overlay.test_open_edits import is_kept_from_its_readers
+from tests.overlay.test_register import DAY, UNAUDITED, lose_disk, lose_entry, start
 from tests.overlay.test_sides import BRIEF, Story, said, user, watch_parts
 
 GO_ON = user("Please continue.")
@@ -120,6 +122,51 @@ def test_edits_that_were_refused_make_no_template():
     lose_entry(network)
     for number in range(2 * TEMPLATE_USES):
         assert failed(network, network.ask(prompt(user(f"{text} {number}?")))).code == "no_entry"
+
+
+def test_a_document_keeps_its_readers_when_the_words_before_it_become_a_template():
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    fixed, text = fresh(lot := Random(1), 200, 201), fresh(lot, 200, 201)
+    completed(network, network.ask(prompt(user(fixed + text))))
+    for _ in range(TEMPLATE_USES):
+        completed(network, network.ask(prompt(user(fixed + fresh(lot)))))
+    lose_entry(network)
+    completed(network, network.ask(prompt(user(fixed + fresh(lot)))))
+    assert failed(network, network.ask(prompt(user(f"{fixed}{text} Why?")))).code == "no_entry"
+
+
+@pytest.mark.parametrize("length", [3000, known(100, "Only a sample of a text's pieces is filed")])
+def test_no_reader_of_a_document_carries_an_excerpt(length):
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    completed(network, first := network.ask(prompt(user(text := prose("letter", 1000)))))
+    assert is_kept_from_its_readers(network, first, prompt(user(text[:length])))
+
+
+@pytest.mark.parametrize("role", ["user", known("system", "It looks like an application's new chat")])
+def test_no_reader_of_a_document_carries_a_new_question_about_it(role):
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    completed(
+        network, first := network.ask(prompt(text := Message(role, prose("letter", 200)), user("Who?")))
+    )
+    assert is_kept_from_its_readers(network, first, prompt(text, user("Why?")))
+
+
+@pytest.mark.parametrize("chats", [TEMPLATE_USES, known(1, "It looks like an edit of a document")])
+def test_a_standby_carries_a_new_prompt_whose_template_it_has_read(chats):
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    for number in range(chats):
+        completed(network, network.ask(prompt(user(f"{prose('rules', 200)} {number}?"))))
+    lose_entry(network)
+    assert not lost_to("no_entry", network, new := network.ask(prompt(user(f"{prose('rules', 200)} Why?"))))
+    completed(network, new)
+
+
+@pytest.mark.parametrize("lost", [False, known(True, "Nothing is left that tells it from a new prompt")])
+def test_no_reader_of_a_first_prompt_carries_it_when_it_is_sent_again(lost):
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    completed(network, first := network.ask(prompt(user(prose("letter", 200)))))
+    (lose_disk if lost else restart_gateway)(network)
+    assert is_kept_from_its_readers(network, first, first.request)
 
 
 def test_no_number_of_edits_hides_the_reader_of_a_raw_prompt():

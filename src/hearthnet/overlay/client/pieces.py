@@ -6,8 +6,10 @@ filed under a sample of them, those with the lowest checksums, and a later one i
 
 import re
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from zlib import crc32
+
+from cachetools import LRUCache
 
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.store import Store
@@ -16,7 +18,7 @@ from hearthnet.net.wire import Codec
 
 # With the most hashes, one lookup in 13,000 finds a stranger's conversation, and so bars too many.
 HASH_BYTES = 4
-PIECE_BYTES = 32
+PIECE_BYTES = 28
 # One piece in common may be a stock phrase, or two hashes that collide.
 QUOTED_PIECES = 2
 # A text is filed under one piece in so many, within these bounds.
@@ -24,6 +26,7 @@ SAMPLE_STEP, LEAST_SAMPLE, MOST_SAMPLE = 32, 8, 32
 # These are all the pieces of about 10 kB.
 MOST_LOOKUPS = SAMPLE_STEP * MOST_SAMPLE
 MAX_TEXTS = 81_920
+RECENT_TEXTS = 256
 
 _FIRST, _EVEN = re.escape(bytes(range(3, 256, 4))), re.escape(bytes(range(0, 256, 2)))
 # A piece follows about every tenth character. In any script, 12 bytes are a whole number of those.
@@ -33,7 +36,8 @@ _SAMPLES: Codec[tuple[int, bytes]] = Codec(tuple[int, bytes])
 
 def pieces_of(text: str) -> list[bytes]:
     """Its sample comes first. Spacing makes no difference."""
-    return sorted(dict.fromkeys(_PIECE.findall(b" ".join(text.encode().split()))), key=crc32)[:MOST_LOOKUPS]
+    pieces = _PIECE.findall(text.encode().translate(None, b" \t\r\n"))
+    return sorted(dict.fromkeys(pieces), key=crc32)[:MOST_LOOKUPS]
 
 
 class Samples(Table[bytes]):
@@ -44,16 +48,21 @@ class Samples(Table[bytes]):
     ) -> None:
         super().__init__(runtime, store, b"register/pieces", _SAMPLES, MAX_TEXTS, crowded_out, date)
         self._records = {piece: record for record, sample, _ in self.rows() for piece in _split(sample)}
+        self._latest: LRUCache[bytes, bytes] = LRUCache(RECENT_TEXTS)
+        """For a record, all hashes of the last text that had or quoted it. These stay off the disk."""
 
-    def quoted(self, hashes: Sequence[bytes]) -> list[bytes]:
-        """The records of the texts that these pieces are from, with the most quoted first."""
+    def quoted(self, hashes: Sequence[bytes]) -> dict[bytes, int]:
+        """The records of the texts that these pieces are from, and how many are from each."""
         found = Counter(filter(None, map(self._records.get, hashes)))
-        return [record for record, pieces in found.most_common() if pieces >= QUOTED_PIECES]
+        return {record: pieces for record, pieces in found.items() if pieces >= QUOTED_PIECES}
 
-    def file(self, record: bytes, hashes: Sequence[bytes], until: int) -> float:
+    def file(self, record: bytes, hashes: Sequence[bytes], quoted: Collection[bytes], until: int) -> float:
         """Returns about what share of the text is new."""
         sample = hashes[: max(LEAST_SAMPLE, len(hashes) // SAMPLE_STEP)]
-        if new := [piece for piece in sample if piece not in self._records]:
+        # The rest of a template is no more this text's own than the part that was sampled before.
+        seen = b"".join(self._latest.get(each, b"") for each in quoted)
+        self._latest.update(dict.fromkeys((*quoted, record), b"".join(hashes)))
+        if new := [piece for piece in sample if piece not in self._records and piece not in seen]:
             self._records.update(dict.fromkeys(new, record))
             self.put(record, b"".join(new), until)
         return len(new) / max(1, len(sample))

@@ -29,7 +29,7 @@ from hearthnet.net.store import Store
 from hearthnet.net.table import Table
 from hearthnet.net.wire import Codec, encode
 from hearthnet.overlay.client.dates import Dates
-from hearthnet.overlay.client.pieces import HASH_BYTES, Samples, pieces_of
+from hearthnet.overlay.client.pieces import HASH_BYTES, QUOTED_PIECES, Samples, pieces_of
 
 KEPT_SECONDS = 7 * 86_400
 # Dates are rounded up to this, so that the disk says little of when its owner asked.
@@ -44,6 +44,8 @@ MAX_HASHES = 327_680
 MAX_SHARERS = 16
 # A message of fewer characters, such as a label or a greeting, may well be in a new prompt too.
 TELLING_LENGTH = 64
+# A text that so many conversations or other texts have had is a template.
+TEMPLATE_USES = 6
 # A raw text with no more than this share of new pieces is an edit, however many like it there have been.
 EDITED_SHARE = 1 / 3
 # A date that gains this much on the gateway's own timer may mean that it was resumed from a snapshot.
@@ -106,6 +108,8 @@ class Sides:
     """Those of its trusted jurors, who have seen what may be the user's address."""
     uses: int = 0
     """Of a text: how many conversations began with it, or other texts quoted it."""
+    quoted: int = 0
+    """The most of its pieces that another text had, until it became a template. The rest is still its own."""
     system: bool = False
     """Whether that text is a system prompt."""
 
@@ -276,8 +280,11 @@ class Register:
         return self.dates.earliest()
 
     def _key(self, *parts: bytes) -> bytes:
+        return self._hash(b"".join(parts))
+
+    def _hash(self, data: bytes) -> bytes:
         state = self._keyed.copy()
-        state.update(b"".join(parts))
+        state.update(data)
         return state.digest()
 
     def _find(self, table: Table[tuple[bytes, ...]], *parts: bytes) -> list[Sides]:
@@ -292,12 +299,17 @@ class Register:
         return turn.telling and not self.has_answered(turn) and bool(self._find(self._hashes, turn.answer))
 
     def _file_text(self, text: Text) -> tuple[bytes, ...]:
-        own, hashes = self.new(), list(map(self._key, pieces_of(text.words)))
+        own, hashes = self.new(), list(map(self._hash, pieces_of(text.words)))
         own.system, quoted = text.system, self._samples.quoted(hashes)
-        if self._samples.file(own.id, hashes, self._expiry) <= EDITED_SHARE and text.raw:
-            for sides in filter(None, map(self._sides.get, quoted)):
+        edited = self._samples.file(own.id, hashes, quoted, self._expiry) <= EDITED_SHARE and text.raw
+        for sides in filter(None, map(self._sides.get, quoted)):
+            beyond = quoted[sides.id] - sides.quoted
+            if edited or (beyond >= QUOTED_PIECES and sides.uses >= TEMPLATE_USES and not sides.system):
                 own.readers |= sides.readers
                 own.carriers |= sides.carriers
+            if beyond > 0 and sides.uses < TEMPLATE_USES:
+                sides.quoted += beyond
+                self.save(sides)
         self.save(own)
         return own.id, *quoted
 

@@ -7,11 +7,9 @@ system prompt binds no other system prompt, or an application's new chats would 
 
 from collections.abc import Iterable, Set
 
-from hearthnet.overlay.client.register import Register, Sides, Text, Trail
+from hearthnet.overlay.client.register import TEMPLATE_USES, Register, Sides, Text, Trail
 
-# A text that so many conversations or other texts have had is a template.
-TEMPLATE_USES = 6
-# At this many it steers no prompt, or an application would shun some entries and hosts for good.
+# A text with so many uses steers no prompt, or an application would shun some entries and hosts for good.
 COMMON_USES = 16
 
 

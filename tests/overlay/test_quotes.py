@@ -157,7 +157,8 @@ def test_a_standby_carries_a_new_prompt_whose_template_it_has_read(chats):
     for number in range(chats):
         completed(network, network.ask(prompt(user(f"{prose('rules', 200)} {number}?"))))
     lose_entry(network)
-    assert not lost_to("no_entry", network, new := network.ask(prompt(user(f"{prose('rules', 200)} Why?"))))
+    new = network.ask(prompt(user(f"{prose('rules', 200)} Why?")))
+    assert not lost_to("no_entry", network, new)
     completed(network, new)
 
 

@@ -45,7 +45,7 @@ MAX_SHARERS = 16
 # A message of fewer characters, such as a label or a greeting, may well be in a new prompt too.
 TELLING_LENGTH = 64
 # A text that so many conversations or other texts have had is a template.
-TEMPLATE_USES = 6
+TEMPLATE_USES = 4
 # A raw text with no more than this share of new pieces is an edit, however many like it there have been.
 EDITED_SHARE = 1 / 3
 # A date that gains this much on the gateway's own timer may mean that it was resumed from a snapshot.

@@ -37,7 +37,6 @@ for another bug.
 - [A long answer's writer carried it in another prompt](long_answer_has_no_readers_of_its_own.md)
 - [A burst of lists was taken for a stale backlog](burst_of_lists_is_taken_for_a_stale_backlog.md)
 - [A later step's new writer was the trusted juror's door](new_writer_is_the_trusted_jurors_door.md)
-- [An unjoined gateway's proxy stopped a running host's commands](unjoined_gateways_proxy_stops_leave.md)
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
 - [Aged keys spoil over 1 in 1,000 of a quiet network's answers](aged-keys-spoil-a-quiet-network.md)
 - [Stopped newcomers halted a ledger that had one relay down](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md)
@@ -117,6 +116,12 @@ for another bug.
 
 ## Fixed
 
+- [A read error showed a false fork, or ended a true one](a-read-error-made-or-ended-a-fork.md)
+- [A rollback reopened votes that had been withdrawn](a-rollback-reopened-withdrawn-votes.md)
+- [A vote outlasted a halt of 29 days](a-vote-outlasted-a-long-halt.md)
+- [`recover` missed a signer's folders with other names](recover-missed-folders-with-other-names.md)
+- [`card --join` waited as a witness for ever](a-card-waited-as-a-witness.md)
+- [An unjoined gateway's proxy stopped a running host's commands](unjoined_gateways_proxy_stops_leave.md)
 - [A forced leave in a halt blames a working proxy](forced_leave_in_a_halt_blames_the_proxy.md)
 - [Behind `entries`, `expel` misses a relay that has just frozen](entries_guard_misses_a_fresh_freeze.md)
 - [Behind `entries`, expelling a dead relay needs `--force`](entries_guard_keeps_a_dead_relay.md)

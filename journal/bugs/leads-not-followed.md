@@ -20,10 +20,6 @@ Leads that proved to be bugs have their own pages.
 | Ledger | With 2.2 s between relays, 18 of 120 queries were refused once, on a machine with twice as many busy processes as cores. On a quiet one, two runs refused none, as did two of 0.4.0 (seen) |
 | Lab | Seed 1200063 broke `outages_refuse`: 2 of 193 refusals said `no_jury` while the committee's majority was down. Nothing was served, and 0.4.0 passes that seed. So does `33b24590`, which fixed [a like fault](a-woken-seat-blamed-the-hosts.md) (seen, not traced) |
 | Cache | About 24 s after halts, [3 uses of a listed text missed](../checking-0-5-0.md#the-record) (seen, not traced) |
-| Ledger | Injected read errors made a relay briefly report a false `forked` (seen) |
-| Ledger | `recover` misses what a signer's other nodes have seen, if their folders have custom names |
-| Votes | A vote stayed open across a halt of 29 days, where it should lapse after four weeks (seen) |
-| Votes | The withdrawal of a vote is not protected against a rollback, as a decree is |
 | Real models | With `tool_choice: "none"` after a call, Granite wrote a call as text (seen) |
 | Gateway | An answer that was continued after its host was killed reported its whole new prompt as cached (seen) |
 | Sleep | No real machine has been suspended, so Linux's signal of waking has never been received |
@@ -74,7 +70,6 @@ Leads that proved to be bugs have their own pages.
 - With thinking and `tool_choice: auto`, Granite once invented a tool's result after its call.
 - `/api/chat` ignores `prefix: false`, which is no field of Ollama's.
 - A key pattern that matches only a listed key can leave a grammar with no way on. A fuzzer saw that.
-- While a host waits as a witness for a network with no model, `status` says that it may still be starting.
 - After one outage on crowded cores, service took 19 s to return. Five repeats took under 15.
 - A gateway's backup that was taken within 5 s of a sync, and later moved into place, may not be noticed as a copy.
 - After a noticed loss of its records, a gateway may send a regenerated long first prompt through its reader.

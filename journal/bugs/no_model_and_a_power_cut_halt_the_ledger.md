@@ -11,6 +11,6 @@ Script `no_model_and_a_power_cut_halt_the_ledger`. Found in 0.5.0 by an independ
 **Fix.** A host that has run before, and finds no model and no lease, follows the ledger from its own store and bears witness. Once the ledger runs, it exits and says that the network has no model.
 We did not let it start with its last model, since the weights of a retired one are deleted.
 
-**Cost.** It serves no `status` page while it waits. Its log says why.
+**Cost.** It serves no `status` page while it waits. Its log says why, and so does `hearthnet status`: `test_status_says_that_a_host_waits_as_a_witness`.
 
 **Test.** `test_hosts_end_the_halt_after_a_power_cut_though_the_network_has_no_model`, on real processes, which fails without the fix. Its first form passed without it, since the lab restarts hosts by another command. The script holds.

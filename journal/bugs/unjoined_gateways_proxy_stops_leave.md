@@ -1,6 +1,6 @@
 # An unjoined gateway's proxy stopped a running host's commands
 
-Status: partly fixed
+Status: fixed
 
 Found by an independent tester, a model, with the script `unjoined_gateways_proxy_stops_leave`.
 
@@ -10,7 +10,9 @@ Found by an independent tester, a model, with the script `unjoined_gateways_prox
 
 **Fix.** A running host with a lease checks the harm and leaves over its own links, so `leave` now goes on without a dial, and says that it could not confirm the result. Other commands name the gateway's file, and what to do.
 
-**What is left, by choice.** `invite` and `revoke-links` still need that proxy, or `--dir`, so the script still fails at `revoke-links`. Its control holds.
-A join often fails just because its proxy is off, so a failure is no sign that the proxy wasn't meant. And a command dials relays that the host has not shown its address to.
+If a gateway that never joined bars the way, `invite` and `revoke-links` ask only the relays to which the running host is linked, since those see its address anyway.
+They may not dial others: a join often fails just because its proxy is off, so that proxy may still be meant. Beside a gateway that has joined, or a stopped host, they still need the proxy or `--dir`.
 
-**Test.** The first in `tests/cli/test_dead_proxy.py` fails without the fix. `test_a_hosts_commands_work_beside_an_unjoined_gateways_dead_proxy` is expected to fail.
+**Cost.** They first wait about 21 s for the proxy.
+
+**Tests.** The first two in `tests/cli/test_dead_proxy.py` failed before. `test_past_a_dead_proxy_only_the_hosts_doors_are_dialled_and_none_once_the_gateway_has_joined` counts the dials.

@@ -13,6 +13,7 @@ from hearthnet.net.dialling import Dialler, proxy_for
 from hearthnet.node.config import GatewayConfig, HostConfig
 from hearthnet.node.files import ensure_key, make_folder
 from hearthnet.node.folder import Folder
+from tests.cli.person import Person
 
 pytestmark = pytest.mark.real
 
@@ -105,3 +106,19 @@ def test_a_members_commands_keep_to_the_gateways_entries(tmp_path, net, direct, 
     stopped_node(tmp_path, net, GatewayConfig(entries=entries, proxy="none"))
     main(command.format(relay=net.relays[3].id, host=host).split())
     assert direct == set(entries)
+
+
+@pytest.mark.parametrize(
+    ("command", "joined"), [("invite", False), ("revoke-links", False), ("invite", True)]
+)
+def test_past_a_dead_proxy_only_the_hosts_doors_are_dialled_and_none_once_the_gateway_has_joined(
+    tmp_path, direct, command, joined
+):
+    with Devnet(tmp_path / "net", "--relays", 7, "--hosts", 5, "--set", "block_seconds=0.5") as net:
+        (tmp_path / "host").symlink_to(net.hosts[0].dir)
+        stopped_node(tmp_path, net, GatewayConfig(proxy=f"socks5://{Person(tmp_path, net).unused}"))
+        if not joined:
+            Folder(tmp_path / "gateway").genesis_path.unlink()
+        assert main(["network", command]) == int(joined)
+        doors = Folder(tmp_path / "host").ask("/doors", dict[bytes, str])
+        assert direct == (set() if joined else set(doors.values())) and len(doors) < len(net.relays)

@@ -41,7 +41,9 @@ def test_the_only_model_is_the_networks_and_not_an_old_join_files():
     assert asyncio.run(_find_model("", visitor)) == STANDIN_SMALL
 
 
-def test_hosts_end_the_halt_after_a_power_cut_though_the_network_has_no_model(tmp_path):
+@pytest.fixture
+def no_model(tmp_path):
+    """A network that has retired its only model, and then lost its power."""
     quick = "--set", "block_seconds=0.5", "--set", "epoch_seconds=4"
     with Devnet(tmp_path / "net", "--relays", 4, "--hosts", 5, *quick) as net:
         person, folders = Person(tmp_path, net), [Folder(Path(host.dir)) for host in net.hosts]
@@ -54,11 +56,31 @@ def test_hosts_end_the_halt_after_a_power_cut_though_the_network_has_no_model(tm
             return not any(checkpoints.read(each.genesis, each.checkpoint)[1].models for each in folders)
 
         wait_for(saved_no_model, 120, "the hosts to save the roster")
+        person.run("network", "invite", "--out", tmp_path / "link", "--dir", net.relays[0].dir)
         for node in nodes:
             net.kill(node)
-        for relay in net.relays:
-            net.restart(relay)
-        with ExitStack() as running:
-            for folder in folders:
-                running.callback(running.enter_context(person.start("host", "--dir", folder.path)).kill)
-            wait_for(lambda: (net.relays[0].status() or {}).get("leased"), 90, "the ledger to resume")
+        yield net, person, folders
+
+
+def test_hosts_end_the_halt_after_a_power_cut_though_the_network_has_no_model(no_model):
+    net, person, folders = no_model
+    for relay in net.relays:
+        net.restart(relay)
+    with ExitStack() as running:
+        for folder in folders:
+            running.callback(running.enter_context(person.start("host", "--dir", folder.path)).kill)
+        wait_for(lambda: (net.relays[0].status() or {}).get("leased"), 90, "the ledger to resume")
+
+
+def test_status_says_that_a_host_waits_as_a_witness(no_model):
+    _, person, (folder, *_) = no_model
+    with ExitStack() as running:
+        running.callback(running.enter_context(person.start("host", "--dir", folder.path)).kill)
+        wait_for(folder.lock.holder, 60, "the host to start")
+        assert "as a witness" in person.run("status", "--dir", folder.path, status=1)
+
+
+def test_a_card_does_not_wait_as_a_witness(no_model):
+    _, person, (folder, *_) = no_model
+    said = person.run("card", "host", "--dir", folder.path, "--join", person.home / "link")
+    assert "stays unused" in said and '"role": "host"' in said

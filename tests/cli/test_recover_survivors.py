@@ -1,6 +1,8 @@
 """A recovery looks beyond the one folder that it is given: for survivors, and for verdicts."""
 
 import asyncio
+import shutil
+from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest.mock import MagicMock, Mock
 
@@ -10,8 +12,9 @@ from hearthnet.cli import recover
 from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.ledger.follow.blocks import genesis_head
+from hearthnet.node.config import HostConfig
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import write_json
+from hearthnet.node.files import ensure_key, write_json
 from hearthnet.node.folder import Folder
 from hearthnet.node.joining import JoinFile
 from hearthnet.node.seen import Seen
@@ -53,6 +56,27 @@ def test_a_step_that_is_given_one_folder_loses_no_verdict_of_the_machines_other_
     monkeypatch.setattr(recover, "seen_by", lambda folder, *_: Seen(9, int(folder.path == host.path), []))
     with pytest.raises(SetupError, match="--forfeit 1"):
         recover._check_losses(SimpleNamespace(dir=relay.path), relay, recover._Halt(9, rig.roster), 0)
+
+
+@pytest.mark.parametrize("place", ["nodes", "home"])
+@pytest.mark.parametrize("shared", [["operator.key"], [], ["operator.key", "node.key"]])
+def test_a_folder_of_any_name_counts_unless_it_is_a_copy_or_another_persons(
+    monkeypatch, tmp_path, place, shared
+):
+    monkeypatch.setenv("HEARTHNET_HOME", str(tmp_path / "home"))
+    rig, used, other = Rig(), Folder(tmp_path / "nodes" / "first"), Folder(tmp_path / place / "second")
+    for folder in (used, other):
+        folder.path.mkdir(parents=True)
+        write_json(folder.genesis_path, rig.genesis)
+        ensure_key(folder.key_path)
+        ensure_key(folder.operator_path)
+        folder.write_config(HostConfig())
+    (tmp_path / place / "notes.txt").touch()
+    for name in shared:
+        shutil.copy(used.path / name, other.path)
+    monkeypatch.setattr(recover, "seen_by", lambda folder, *_: Seen(9, int(folder.path == other.path), []))
+    with pytest.raises(SetupError, match="--forfeit 1") if len(shared) == 1 else nullcontext():
+        recover._check_losses(SimpleNamespace(dir=used.path), used, recover._Halt(9, rig.roster), 0)
 
 
 def test_a_signer_whose_node_knows_no_survivor_asks_the_relays_of_a_link(tmp_path, monkeypatch):

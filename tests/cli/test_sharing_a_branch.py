@@ -6,15 +6,11 @@ import pytest
 
 from hearthnet.cli.network import _shared_file
 from hearthnet.node.errors import SetupError
-from tests.ledger.test_given_up_blocks import recovered_without_a_ban
+from tests.ledger.test_given_up_blocks import behind_a_stopped_relay
 
 
 def test_no_stopped_branch_is_shared():
-    rig, _, late, follower = recovered_without_a_ban()
-    late.start()
-    assert rig.world.run_until(late.ledger.forked_at, 30)
-    rig.entries_of = lambda _: [late]
-    follower.start()
+    rig, _, follower = behind_a_stopped_relay()
     rig.run(20)
     visitor = AsyncMock(ledger=follower.ledger, at_halt=True, checkpoint=bytes)
     visitor.folder.genesis, visitor.catch_up.side_effect = rig.genesis, SetupError("Two branches")

@@ -99,6 +99,21 @@ def test_a_vote_lapses_in_four_weeks_so_that_a_few_founders_cannot_spend_it_in_a
     assert rig.roster.closed and tally(rig, Shrink(hosts=2)) == 2 and tally(rig, Restrict(True)) == 1
 
 
+@pytest.mark.parametrize(("days", "left"), [(27, 5), (29, 0)])
+def test_a_halt_counts_towards_a_votes_four_weeks(days, left):
+    rig = Rig(hosts=6)
+    rig.decree(Restrict(True), RELAYS[:5])
+    rig.block(seconds=days * DAY)
+    assert tally(rig, Restrict(True)) == left
+
+
+def test_the_first_block_after_a_long_halt_completes_no_lapsed_vote():
+    rig = Rig(hosts=6)
+    rig.decree(Restrict(True), RELAYS)
+    late = [rig.signed(name, Decree(rig.time, Restrict(True))) for name in HOSTS[:2]]
+    assert rig.block(*late, seconds=29 * DAY).used and not rig.roster.invited_only
+
+
 def test_an_added_founder_votes_and_raises_the_majority():
     rig = Rig(hosts=5)
     assert not rig.decree(Restrict(True), ["heir"]).used

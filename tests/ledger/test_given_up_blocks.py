@@ -138,12 +138,18 @@ def recovered_without_a_ban(handovers: int = 0):
     return rig, survivor, gone[0], follower
 
 
-def test_a_stopped_relay_leads_no_one_onto_its_branch():
+def behind_a_stopped_relay():
+    """The follower has just started, and its only entry has stopped at the fork."""
     rig, _, late, follower = recovered_without_a_ban()
     late.start()
     assert rig.world.run_until(late.ledger.forked_at, 30)
     rig.entries_of = lambda _: [late]
     follower.start()
+    return rig, late, follower
+
+
+def test_a_stopped_relay_leads_no_one_onto_its_branch():
+    rig, late, follower = behind_a_stopped_relay()
     assert not rig.world.run_until(lambda: follower.ledger.roster.verdict_count, 20)
     follower.ledger.recovering = True
     assert rig.world.run_until(lambda: follower.ledger.head == late.ledger.head, 20)
@@ -162,11 +168,7 @@ def test_a_follower_is_told_that_its_relay_has_stopped_at_a_fork_until_it_gets_a
 
 
 def test_a_command_shows_a_stopped_branch_to_its_end():
-    rig, _, late, follower = recovered_without_a_ban()
-    late.start()
-    assert rig.world.run_until(late.ledger.forked_at, 30)
-    rig.entries_of = lambda _: [late]
-    follower.start()
+    rig, late, follower = behind_a_stopped_relay()
     rig.run(20)
     assert follower.ledger.height < late.ledger.height
 

@@ -4,7 +4,7 @@ import pytest
 
 from hearthnet.ledger.follow import checkpoints, disk
 from hearthnet.ledger.follow.messages import BRANCH
-from hearthnet.ledger.state.transactions import Restrict, Revoke, encode_transaction
+from hearthnet.ledger.state.transactions import Decree, Restrict, Retract, Revoke, encode_transaction
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
 from tests.ledger.test_one_ledger import drafted, show
@@ -21,6 +21,14 @@ def revoke(rig: Witnessed, times: int = 2) -> None:
     for _ in range(times):
         ledger.submit(encode_transaction(ledger.roster.network, rig.founders()[0], Revoke(ledger.time)))
         rig.run(5)
+
+
+def withdraw(rig: Witnessed) -> None:
+    ledger = rig.relays[0].ledger
+    for body in (Decree(ledger.time, Restrict(True)), Retract(ledger.time + 1)):
+        ledger.submit(encode_transaction(ledger.roster.network, rig.founders()[0], body))
+        rig.run(5)
+        assert any(ledger.roster.ayes.values()) == isinstance(body, Decree)
 
 
 def ban(rig: Witnessed) -> None:
@@ -41,7 +49,7 @@ def rolled_back_over(*events) -> Witnessed:
     return roll_back(rig.run(15), old, rig.hosts).run(30)
 
 
-@pytest.mark.parametrize("event", [restrict, revoke])
+@pytest.mark.parametrize("event", [restrict, revoke, withdraw])
 def test_restarted_hosts_keep_relays_from_resuming_without_a_decree(event):
     rig = rolled_back_over(event)
     assert not any(leased(rig.relays))
@@ -49,7 +57,7 @@ def test_restarted_hosts_keep_relays_from_resuming_without_a_decree(event):
 
 
 @pytest.mark.parametrize("linked", [False, True])
-@pytest.mark.parametrize("event", [restrict, revoke])
+@pytest.mark.parametrize("event", [restrict, revoke, withdraw])
 def test_a_late_witness_stops_a_ledger_that_resumed_without_a_decree(event, linked):
     """Even if it has since been `linked` to the new branch."""
     rig = network().start().run(12)

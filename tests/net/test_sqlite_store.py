@@ -165,11 +165,11 @@ def test_a_lock_loses_nothing_and_no_write_rests_on_the_read_that_it_spoilt(tmp_
             store.watch_loss(lambda: reloaded.append(store.get(b"\x07")))
             # Its own file is in WAL mode, whose readers only another process can lock out.
             reader, store._reader = store._reader, sqlite3.connect(tmp_path / "locked", timeout=0)
-            assert store.get(b"\x07") is None
+            assert store.get(b"\x07") is None and store.misread
             store._reader = reader
             store.write({b"\x07": b"a second vote"}, lambda: "sent")
             inbox.get(timeout=30)()
-            assert reloaded == [b"value 7" * 50]
+            assert reloaded == [b"value 7" * 50] and not store.misread
             store.write({}, lambda: "durable")
             assert inbox.get(timeout=30)() == "durable"
     assert len(store.scan(b"", b"\xff", 200)) == 100 and not list(tmp_path.glob("*.damaged*"))

@@ -26,13 +26,16 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     folder, config = setup.prepare(args, HostConfig)
-    model = check_start(folder, config, args)
+    model = check_start(folder, config, args, may_wait=True)
     setup.redeem_invitation(folder, args)
     return setup.serve(folder, partial(HostService, folder, config, model))
 
 
-def check_start(folder: Folder, config: HostConfig, args: argparse.Namespace) -> Model:
-    model = visit(folder, partial(_find_model, config.model))
+def check_start(
+    folder: Folder, config: HostConfig, args: argparse.Namespace, may_wait: bool = False
+) -> Model:
+    """If it `may_wait`, it sits out the halt of a network that has no model."""
+    model = visit(folder, partial(_find_model, config.model, may_wait=may_wait))
     folder.infer_config(model=model.name)
     if setup.is_joining(folder, args):
         try:
@@ -42,7 +45,7 @@ def check_start(folder: Folder, config: HostConfig, args: argparse.Namespace) ->
     return model
 
 
-async def _find_model(name: str, visitor: Visit) -> Model:
+async def _find_model(name: str, visitor: Visit, may_wait: bool = False) -> Model:
     roster = visitor.ledger.roster
     if not name:
         earlier = list(roster.models)
@@ -55,7 +58,7 @@ async def _find_model(name: str, visitor: Visit) -> Model:
             await visitor.catch_up()
         except SetupError as error:
             # A halted ledger may be waiting for this very host, and its last roster is certified too.
-            if not roster.models and exists(visitor.folder.store_path):
+            if may_wait and not roster.models and exists(visitor.folder.store_path):
                 log.warning("%s\nThe network has no model, so this host only waits, as a witness.", error)
                 roster = await _bear_witness(visitor.folder)
             elif name not in roster.models:

@@ -30,7 +30,7 @@ from hearthnet.node.lock import editing
 from hearthnet.node.losses import losses
 from hearthnet.node.members import ask_membership
 from hearthnet.node.needs import census
-from hearthnet.node.visit import Visit, visit
+from hearthnet.node.visit import Visit, visit, visit_as_member
 
 # The longest link, since Linux passes at most 128 KB in one argument, and the longest that any chat carries.
 _MAX_LINK = 100_000
@@ -149,7 +149,7 @@ def _invite(args: argparse.Namespace) -> None:
     folders, refusals = options.joined(args.dir, options.LISTED_ROLES), []
     for folder in (each for each in folders if each.genesis == folders[0].genesis):
         try:
-            file = visit(folder, make)
+            file = visit_as_member(folder, make)
         except _UnableError as error:
             refusals.append(str(error))
             continue
@@ -172,7 +172,7 @@ def _revoke_links(args: argparse.Namespace) -> None:
     revoked, failures = False, []
     for folder in options.joined(args.dir, options.LISTED_ROLES):
         try:
-            if visit(folder, revoke_all):
+            if visit_as_member(folder, revoke_all):
                 _tell(f"All unused invitations of the operator of {folder.path} are revoked.")
                 revoked = True
         except SetupError as error:

@@ -11,7 +11,7 @@ import os
 import re
 import time
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial, reduce
 from itertools import compress, islice
 from pathlib import Path
@@ -394,15 +394,33 @@ def _describe(block: Branch) -> str:
 
 
 def _this_networks(chosen: Path | None, used: Folder) -> list[Folder]:
-    joined = (folder for folder in _this_machines(chosen) if exists(folder.genesis_path))
-    return [folder for folder in joined if folder.genesis.network() == used.genesis.network()]
+    def is_ours(folder: Folder) -> bool:
+        return exists(folder.genesis_path) and folder.genesis.network() == used.genesis.network()
+
+    found = list(filter(is_ours, _this_machines(chosen)))
+    for place in _places(chosen):
+        for folder in map(Folder, sorted(place.glob("*"))):
+            with suppress(SetupError):  # It may be anything, or anyone's.
+                if is_ours(folder) and _is_further_node(folder, used, found):
+                    found.append(folder)
+    return found
+
+
+def _is_further_node(folder: Folder, used: Folder, found: Sequence[Folder]) -> bool:
+    """Of the same person. A copy of a node's folder may hold what an earlier recovery has given up."""
+    own = folder.config.role == "gateway" or folder.operator.id == used.operator.id
+    return own and all(folder.key.id != each.key.id for each in found)
+
+
+def _places(chosen: Path | None) -> list[Path]:
+    return [chosen.absolute().parent, options.home()] if chosen else [options.home()]
 
 
 def _this_machines(chosen: Path | None) -> list[Folder]:
     """With `--dir`, also the folders that are named for a role, beside it or in the usual place."""
     if not chosen:
         return options.folders(None)
-    usual = (place / role for place in (chosen.absolute().parent, options.home()) for role in KINDS)
+    usual = (place / role for place in _places(chosen) for role in KINDS)
     return list(map(Folder, {os.path.realpath(path): path for path in (*usual, chosen)}.values()))
 
 

@@ -4,11 +4,14 @@ The exit status is 1 if any of them has a problem.
 """
 
 import argparse
+from contextlib import suppress
 
 import msgspec
 
 from hearthnet.cli import options
 from hearthnet.cli.terminal import printable
+from hearthnet.ledger.follow import checkpoints
+from hearthnet.net.runtime import PeerError
 from hearthnet.node.client import OtherNode
 from hearthnet.node.condition import Problem, command
 from hearthnet.node.errors import SetupError
@@ -74,6 +77,12 @@ def read_status(folder: Folder, details: bool = True) -> Status:
         ) from error
     except (OSError, msgspec.DecodeError) as error:
         raise SetupError(
-            f"it does not answer at http://{folder.config.http} ({error}). "
-            "It may still be starting; see its log"
+            f"it does not answer at http://{folder.config.http} ({error}). {_why_silent(folder)}; see its log"
         ) from error
+
+
+def _why_silent(folder: Folder) -> str:
+    with suppress(SetupError, PeerError):
+        if folder.config.role == "host" and not checkpoints.read(folder.genesis, folder.checkpoint)[1].models:
+            return "It last saw a network with no model, so in a halt it only waits, as a witness"
+    return "It may still be starting"

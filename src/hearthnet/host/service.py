@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from aiohttp import web
 
 from hearthnet.audit.abstention import Abstention
@@ -168,6 +169,12 @@ class HostService(ListedService):
     def add_routes(self, app: web.Application) -> None:
         super().add_routes(app)
         app.router.add_post("/{switch:pause|resume}", self._switch, name=OWNERS_BUTTON)
+        app.router.add_get("/doors", self._doors)
+
+    async def _doors(self, request: web.Request) -> web.Response:
+        linked, relays = self._host.doors.relay_links.open, self._host.ledger.roster.relays()
+        addresses = {relay.id: relay.address for relay in relays if relay.id in linked}
+        return web.json_response(body=msgspec.json.encode(addresses))
 
     def button(self) -> str:
         return "resume" if self._rests.reason is PAUSED else "pause"

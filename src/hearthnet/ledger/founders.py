@@ -27,6 +27,8 @@ class Aye(Record):
     """The order as `hearthnet network` takes it. Empty if an earlier release kept only its digest."""
     epoch: int
     """The one in which it was cast."""
+    time: int = 0
+    """Its block's, or 0 if it was cast under release 0.5 or an earlier one."""
 
 
 class Exemption(Record):

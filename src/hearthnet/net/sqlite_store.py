@@ -54,6 +54,10 @@ class SqliteStore:
             self._give_up_file(fault)
         self._open()
 
+    @property
+    def misread(self) -> bool:
+        return self._misread or self._damaged
+
     def get(self, key: bytes) -> bytes | None:
         with self._changed:
             if key in self._unwritten:

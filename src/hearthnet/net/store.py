@@ -10,6 +10,10 @@ Batch = Mapping[bytes, bytes | None]
 
 
 class Store(Protocol):
+    @property
+    def misread(self) -> bool:
+        """Whether a read has failed, and so found nothing, since the watchers were last called."""
+
     def get(self, key: bytes) -> bytes | None:
         """Reads see every earlier write, durable or not."""
 
@@ -34,6 +38,8 @@ class Store(Protocol):
 
 class MemoryStore:
     """A store for a node that keeps nothing."""
+
+    misread = False
 
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime

@@ -225,9 +225,26 @@ class Visit:
         self._closing.close()
 
 
-def visit(folder: Folder, errand: Callable[[Visit], Coroutine[Any, Any, T]]) -> T:
+def visit(
+    folder: Folder, errand: Callable[[Visit], Coroutine[Any, Any, T]], relays: Mapping[bytes, str] = {}
+) -> T:
     async def run() -> T:
-        with contextlib.closing(Visit(folder)) as visitor:
+        with contextlib.closing(Visit(folder, relays=relays)) as visitor:
             return await errand(visitor)
 
     return system.run(run())
+
+
+def visit_as_member(folder: Folder, errand: Callable[[Visit], Coroutine[Any, Any, T]]) -> T:
+    """If a gateway that never joined bars the way, it asks a running host's doors, who see its address."""
+    try:
+        return visit(folder, errand)
+    except OutOfReachError:
+        doors = {}
+        if folder.hidden_by and not exists(folder.hidden_by.genesis_path):
+            with contextlib.suppress(OSError, msgspec.DecodeError):
+                doors = folder.ask("/doors", dict[bytes, str])
+        if not doors:
+            raise
+    log.warning("No relay answers by your gateway's settings, so your host's own doors are asked.")
+    return visit(Folder(folder.path), errand, doors)

@@ -1,11 +1,14 @@
-"""What a head says of the things that must outlast a rollback: verdicts, decrees and revocations."""
+"""What a head says of the things that must outlast a rollback: verdicts, decrees and revocations.
+
+The withdrawal of a founder's votes counts as a revocation.
+"""
 
 from msgspec.structs import replace
 
 from hearthnet.ledger.follow.blocks import Head, Past
 from hearthnet.ledger.roster import Carried, Judged, Roster, extend_verdict_chain
 from hearthnet.ledger.state.book import Book, Plan
-from hearthnet.ledger.state.transactions import Expel, Revoke, decode_transaction
+from hearthnet.ledger.state.transactions import Expel, Retract, Revoke, decode_transaction
 from hearthnet.ledger.state.votes import order_digest
 
 
@@ -19,7 +22,7 @@ def after(parent: Head, book: Book, plan: Plan) -> Past:
         # An expulsion that bans a host is counted once, as that verdict.
         if orders and (host := book.record(verdict.host)):
             orders = [each for each in orders if each != order_digest(Expel(host.operator))]
-    revocations = sum(isinstance(decode_transaction(each).body, Revoke) for each in plan.used)
+    revocations = sum(isinstance(decode_transaction(each).body, Revoke | Retract) for each in plan.used)
     # Earlier releases counted no decrees, so the first block after an upgrade stands for all of theirs.
     # Guard: test_backups_from_before_an_upgrade_undo_no_decree_in_silence
     # Without it: upgrades = False

@@ -302,7 +302,7 @@ class Replica(Tracker):
     def _weigh(self, link: Link, rival: Branch) -> None:
         # Guard: test_nodes_that_are_shown_two_branches_stop_until_the_founders_choose
         # Without it: stops = False
-        stops = self._is_rival(rival)
+        stops = self._is_rival(rival) and not self._store.misread
         self._witnesses.on_branch(link, rival)
         self._warns_seats |= rival.head.height > self.height + 1 and self.leased()
         if stops or branches.is_founders_recovery(self.chain, rival):
@@ -342,7 +342,8 @@ class Replica(Tracker):
         return branches.contradicts(self.chain, block) or self._witnesses.shows_loss(block)
 
     def _keep_rival(self, rival: Branch | None) -> None:
-        if rival != self._rival:
+        """A block that could not be read shows no fork, and settles none."""
+        if rival != self._rival and not self._store.misread:
             self._set_rival(rival)
             self._store.write({disk.RIVAL: encode(rival) if rival else None})
 

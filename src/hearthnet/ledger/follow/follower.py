@@ -307,7 +307,8 @@ class Follower(Tracker):
                 self._go_back_before(rival)
             return
         own = next((each for each in self._recent if each.height == head.height), None)
-        if own != head if own else head.successor and not self._receipts.holds(head):
+        foreign = own != head if own else head.successor and not self._receipts.holds(head)
+        if foreign and not self._store.misread:
             check_proof(self.committee, head, rival.proof)
             self._courier.send(rival, len(self._courier.links))
             if not self._go_back_before(rival):

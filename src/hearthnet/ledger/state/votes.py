@@ -42,6 +42,7 @@ def cast(draft: Draft, signer: bytes, decree: Decree) -> None:
     busy_until = max(ballot.busy_until, draft.time) + VOTE_INTERVAL_MS
     draft.ballots[voter] = Ballot(decree.time, seen=draft.epoch, busy_until=busy_until)
     draft.restate_founders(away=set(draft.roster.founders.amendments.away) - {voter})
+    _drop_lapsed(draft)
     aye = _aye(draft, order)
     others = tuple(each for each in draft.roster.ayes.get(voter, ()) if each.order != aye.order)
     draft.emit(Voted(voter, (*others, aye)[-MAX_OPEN_VOTES:], order_digest(decree.order)))
@@ -61,13 +62,11 @@ def retract(draft: Draft, signer: bytes, body: Retract) -> None:
 
 
 def review(draft: Draft) -> None:
-    """At an epoch's end, drop old votes and find who is away. A halt or a wrong clock spends no epochs."""
+    """At an epoch's end, drop old votes and find who is away. That goes by epochs, which no halt spends."""
+    _drop_lapsed(draft, epoch_ends=True)
     last_stale = draft.epoch - draft.epochs_in(AWAY_SECONDS)
     if last_stale < 0:
         return
-    for voter, ayes in sorted(draft.roster.ayes.items()):
-        if (fresh := tuple(aye for aye in ayes if aye.epoch > last_stale)) != ayes:
-            draft.emit(Voted(voter, fresh))
     seen = {voter for voter, ballot in draft.ballots.flattened().items() if ballot.seen > last_stale}
     everyone = draft.roster.founders.everyone
     nodes = (node for founder in everyone - seen for node in draft.run_by(founder))
@@ -75,6 +74,20 @@ def review(draft: Draft) -> None:
     # If none has been seen, the last who were keep their say, so that a halted ledger can still be recovered.
     if not everyone.isdisjoint(seen):
         draft.restate_founders(away=everyone - seen)
+
+
+def _drop_lapsed(draft: Draft, epoch_ends: bool = False) -> None:
+    """A halt counts too, since no one can withdraw a vote during it."""
+    last_stale = draft.epoch - draft.epochs_in(decrees.VOTE_SECONDS)
+    oldest = draft.time - 1000 * decrees.VOTE_SECONDS - draft.epoch_ms
+
+    def is_open(aye: Aye) -> bool:
+        return not ((epoch_ends and aye.epoch <= last_stale) or 0 < aye.time < oldest)
+
+    for voter, ayes in sorted(draft.roster.ayes.items()):
+        fresh = tuple(filter(is_open, ayes))
+        if fresh != ayes:
+            draft.emit(Voted(voter, fresh))
 
 
 def publish_earlier(draft: Draft) -> None:
@@ -86,10 +99,10 @@ def publish_earlier(draft: Draft) -> None:
     guesses += [Expel(node.id) for node, _ in draft.census()]
     known = {order_digest(order): _aye(draft, decrees.canonical(draft, order)) for order in guesses}
     for voter, ballot in ballots.items():
-        ayes = (known.get(name) or Aye(name, "", draft.epoch) for name in ballot.orders)
+        ayes = (known.get(name) or Aye(name, "", draft.epoch, draft.time) for name in ballot.orders)
         draft.emit(Voted(voter, tuple(dict.fromkeys(ayes))))
         draft.ballots[voter] = replace(ballot, orders=(), seen=draft.epoch)
 
 
 def _aye(draft: Draft, order: Order) -> Aye:
-    return Aye(order_digest(order), decrees.words(order), draft.epoch)
+    return Aye(order_digest(order), decrees.words(order), draft.epoch, draft.time)

@@ -32,3 +32,4 @@ One flipped bit turns 8 into 0, 9, 10 or 12, and not into 1, the format without 
 | [Damaged formats](bugs/damaged_format_number_stops_a_node.md) | Nothing | SQLite's `application_id` repeats `user_version` |
 | [Asking through entries](bugs/entries_guard_misses_a_fresh_freeze.md) | `WantVoters`, `Voters`, `CanYouVote` and `CanVote` | Nothing |
 | [Votes in a halt](bugs/a-vote-outlasted-a-long-halt.md) | `Aye.time` | The same |
+| [Slow disks](bugs/slow-disks-lapse-leases.md) | `Heartbeat.wait` | Nothing |

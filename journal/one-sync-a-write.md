@@ -12,7 +12,7 @@ That made eight syncs, or 24 s of a lease of 20.
 | Only the next block, with or without a checkpoint | The `floor` is one block behind, as it could be before. The block is in the marks of those who finalized it |
 | Anything else, such as a loss, a leap, or a block and a vote together | Nothing is undone, since the folder is synced once more, as before |
 
-So a head must last five syncs. SQLite also empties its log about every 125 blocks, which takes three more (computed from 8 pages a block). It now puts that off while commits take over 1 s, up to 128 MB.
+So a head must last five syncs, or four since [slow disks share one](bugs/slow-disks-lapse-leases.md). SQLite also empties its log about every 125 blocks, which takes three more (computed from 8 pages a block). It now puts that off while commits take over 1 s, up to 128 MB.
 
 **Measured** on six real relays, with an epoch's turn in each run of 150 queries. The two sides ran at the same time, three times.
 

@@ -13,7 +13,7 @@ A process that is killed or stopped closes its links at once. One member's newco
 
 **Tests.** `test_newcomers_that_stop_just_before_their_seats_halt_no_ledger` crashes them 25 s and 5 s before the turn, in simulation. `test_one_members_newcomers_that_stop_as_the_epoch_turns_halt_no_ledger` is T13.
 
-**What is left.** A machine that freezes or loses its power closes no link, and that case of the test is expected to fail. The list also never shrinks below its safe length, so a network that triples and
+**What is left.** A machine that freezes or loses its power closes no link. [Quick heartbeats](stopped_newcomers_halt_a_ledger_that_has_one_relay_down.md) now cover that until 5 s before the turn, and a later freeze is expected to fail the test. The list also never shrinks below its safe length, so a network that triples and
 loses all its newcomers after they have renewed still halts. Either halt should end when they return, or by a recovery, as any halt for want of seats does.
 
 **Not built:** handing over only once a quorum of the new committee has signed. It would cover frozen machines, but needs a second way to turn an epoch. No design covers those that stop just after the turn: they are then over a third of the seats.

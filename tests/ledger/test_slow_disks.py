@@ -3,33 +3,44 @@
 import pytest
 
 from hearthnet.lab.network import Network
+from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import Kind
+from hearthnet.net.sqlite_store import SHARING_SECONDS, SLOW_SECONDS
 from hearthnet.net.store import apply_batch
 
-LAPSES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lease must outlast five syncs")
+LAPSES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A lease must outlast four syncs, and sometimes five"
+)
 
 
 def slow_down(machine, sync_seconds):
-    """As on a real disk, commits take turns. Each takes one sync, as `test_marks.py` shows."""
-    queued = []
+    """As on a real disk, commits take turns. Each takes one sync, as `test_marks.py` shows.
+
+    One for which no one waits is held back, as `test_sqlite_store.py` shows.
+    """
+    queued, busy = [], []
 
     def write(batch, durable=None):
         apply_batch(machine.store.items, batch)
         queued.append((batch, durable))
-        if len(queued) == 1:
-            machine.call_later(0, commit)
+        plan()
+
+    def plan():
+        awaited = any(durable for _, durable in queued) or sync_seconds <= SLOW_SECONDS
+        if queued and not busy and (awaited or not start.is_set):
+            start.set(0 if awaited else SHARING_SECONDS)
 
     def commit():
-        keys, count = {key for batch, _ in queued for key in batch}, len(queued)
-        machine.call_later(bool(keys) * sync_seconds, lambda: confirm(count))
+        busy[:], queued[:] = queued, []
+        machine.call_later(any(batch for batch, _ in busy) * sync_seconds, confirm)
 
-    def confirm(count):
-        for durable in filter(None, (durable for _, durable in queued[:count])):
+    def confirm():
+        for durable in filter(None, (durable for _, durable in busy)):
             machine.call_later(0, durable)
-        del queued[:count]
-        if queued:
-            commit()
+        busy.clear()
+        plan()
 
+    start = Alarm(machine, commit)
     machine.store.write = write
 
 
@@ -82,3 +93,33 @@ def test_dead_leaders_cost_no_more_beside_slow_disks():
     before = (ledger := network.relays[watched].ledger).height
     network.world.run(60)
     assert ledger.height >= before + 27
+
+
+def slowed(seed, *sync_seconds):
+    """The world and the ledgers, a minute after the disks have become slow."""
+    network = Network(seed, relays=len(sync_seconds), hosts=0, gateways=0).start()
+    network.world.run(10)
+    for relay, seconds in zip(network.relays, sync_seconds, strict=True):
+        slow_down(network.machines[relay], seconds)
+    network.world.run(60)
+    return network.world, [relay.ledger for relay in network.relays.values()]
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_fast_seats_wait_for_slow_ones_that_a_quorum_needs(seed):
+    world, (ledger, *_) = slowed(seed, 0.01, 0.01, 0.01, 2, 2, 2)
+    before = ledger.height
+    world.run(100)
+    assert ledger.height >= before + 12
+
+
+def test_a_block_takes_two_syncs():
+    world, (ledger, *_) = slowed(1, *[3] * 6)
+    before = ledger.height
+    world.run(120)
+    assert ledger.height >= before + 18
+
+
+def test_a_seat_that_no_quorum_needs_lengthens_no_view():
+    _, (ledger, *_) = slowed(1, 0.01, 0.01, 0.01, 2)
+    assert ledger.voter.slowness() == 0

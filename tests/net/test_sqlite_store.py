@@ -9,6 +9,7 @@ from random import Random
 
 import pytest
 
+from hearthnet.net import sqlite_store
 from hearthnet.net.sqlite_file import FORMAT_VERSION, StoreError, damage
 from hearthnet.net.sqlite_store import SqliteStore
 from hearthnet.net.store import MemoryStore
@@ -191,3 +192,18 @@ def test_what_waits_for_a_full_disk_does_not_grow_with_deleted_keys(tmp_path):
         store.write({b"%d" % number: b"block", b"%d" % (number - 1): None})
     assert len(store._unwritten) < 100 and store.get(b"999") == b"block" and store.get(b"998") is None
     store.close()
+
+
+def test_on_a_slow_disk_a_write_that_no_one_awaits_joins_the_next_or_the_closing(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite_store, "SLOW_SECONDS", -1)
+    monkeypatch.setattr(sqlite_store, "SHARING_SECONDS", 600)
+    inbox, batches = Inbox(), []
+    store = SqliteStore(inbox, tmp_path / "db", lambda batch, commit: (batches.append(set(batch)), commit()))
+    with closing(store):
+        for vote, block in ((b"vote 1", b"block 1"), (b"vote 2", b"block 2")):
+            store.write({vote: b"x"}, lambda: "durable")
+            assert inbox.get(timeout=30)() == "durable"
+            store.write({block: b"x"})
+            inbox.get(timeout=30)()
+            time.sleep(0.1)
+    assert batches == [{b"vote 1"}, {b"block 1", b"vote 2"}, {b"block 2"}]

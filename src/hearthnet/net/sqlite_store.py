@@ -32,6 +32,8 @@ RETRY_SECONDS = 0.5
 # relay its lease, so the log may grow to 128 MB while the disk stays slow.
 LOG_PAGES, SLOW_LOG_PAGES = 1000, 32_000
 SLOW_SECONDS = 1.0
+# On a slow disk, a write for which no one waits is held this long, to share the next vote's sync.
+SHARING_SECONDS = 0.5
 # Keys begin with a word.
 _AFTER_ALL_KEYS = b"\xff"
 
@@ -143,7 +145,7 @@ class SqliteStore:
         self._writing: Batch = {}
         """What the thread is committing now."""
         self._waiting: list[Callable[[], object]] = []
-        self._closing = self._failing = self._damaged = False
+        self._closing = self._failing = self._damaged = self._slow = False
         try:
             self._writer = open_for_writing(self._path)
             self._reader = sqlite3.connect(
@@ -204,6 +206,8 @@ class SqliteStore:
         while True:
             with self._changed:
                 self._changed.wait_for(lambda: self._unwritten or self._waiting or self._closing)
+                if self._slow:
+                    self._changed.wait_for(lambda: self._waiting or self._closing, SHARING_SECONDS)
                 self._writing, waiting, last = dict(self._unwritten), self._waiting[:], self._closing
             try:
                 self._around(self._writing, partial(self._commit, self._writing))
@@ -225,7 +229,8 @@ class SqliteStore:
                 "DELETE FROM items WHERE key = ?", [(key,) for key, value in batch.items() if value is None]
             )
         if batch:
-            pages = SLOW_LOG_PAGES if time.monotonic() - began > SLOW_SECONDS else LOG_PAGES
+            self._slow = time.monotonic() - began > SLOW_SECONDS
+            pages = SLOW_LOG_PAGES if self._slow else LOG_PAGES
             self._writer.execute(f"PRAGMA wal_autocheckpoint = {pages}").fetchall()
 
     def _on_failure(self, error: Exception) -> None:

@@ -8,10 +8,10 @@ Invariants:
 3. It votes for no block that expires a relay or withdraws a host which it hears from, and not for the same
    few leaders for ever. So colluders who are needed for a quorum can halt the ledger, but not inherit it or
    censor it for long.
-4. A view's clock starts once the disk has caught up. So slow disks fail no view, and age no block while it
-   waits behind the last one's writes, which would shorten every lease.
-5. It gives others the time that its own votes take to leave. So a common lack of CPU or slow disks fail no
-   view, whose votes would deepen the lack. No leader can lengthen that time.
+4. A view's clock starts once its earlier votes are on disk. The last block's write holds up no view, and
+   shares the first vote's sync.
+5. It gives others the time that its own votes take to leave, or a quorum's by their heartbeats. So a lack of
+   CPU or slow disks fail no view, whose votes would deepen the lack. No leader can lengthen that time.
 """
 
 from collections import deque
@@ -125,7 +125,10 @@ class Voter:
 
     def slowness(self) -> float:
         """The seconds by which it lengthens every wait after which it would send more."""
-        return max(_unusual(self.waits, 1), self.starvation())
+        return max(self.wait(), self.pulse.quorum_wait(), self.starvation())
+
+    def wait(self) -> float:
+        return _unusual(self.waits, 1)
 
     def starvation(self) -> float:
         """The same for want of CPU alone, which can make a leader seem absent."""
@@ -201,9 +204,6 @@ class Member:
         for transaction in journal.void_transactions:
             owner.submit(transaction)
         self._next_call.set(self._due - runtime.now() + (ROLL_SECONDS if self.height > 1 else 0))
-        if not self._pause():
-            self._unsynced += 1
-            voter.pulse.after_sync(partial(self._release, []))
         self.reconsider()
         if not self.core.voting:
             runtime.clock.watch(lambda: not (self._over or self.core.voting))

@@ -4,7 +4,6 @@ Heartbeats pass through no leader, so no one can censor them. They decide whom a
 tell an operator how close the ledger is to halting. By them seats also agree on a date.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
 from statistics import median_low
@@ -50,6 +49,8 @@ class _Beat:
     """As in `Heartbeat`."""
     delay: float
     """Half of the last round trip, in seconds."""
+    wait: float
+    """As in `Heartbeat`, in seconds."""
 
 
 class Pulse:
@@ -66,7 +67,6 @@ class Pulse:
         """Since when this relay has had a seat, and a lease as well."""
         self._probed: float | None = None
         """When the write was made that the disk has yet to confirm."""
-        self._on_synced: Callable[[], object] | None = None
         self._trials: dict[bytes, float] = {}
         """Since when each newcomer has owed us quick heartbeats."""
         self._last_heard = self._backlog_until = runtime.now()
@@ -76,7 +76,7 @@ class Pulse:
         peers = len(chain.seat_of if relay in chain.seat_of else chain.roster.relay_numbers)
         return min(max(SHORTEST_BEAT_SECONDS, peers / BEATS_A_SECOND), LONGEST_BEAT_SECONDS)
 
-    def beats(self) -> dict[bytes, Heartbeat]:
+    def beats(self, wait: float = 0.0) -> dict[bytes, Heartbeat]:
         """Our next heartbeat to each seat. This also tests the disk, and forgets relays that have left."""
         self._test_disk()
         for relay in [relay for relay in self._heard if not self._chain.is_relay(relay)]:
@@ -84,7 +84,14 @@ class Pulse:
             self._beats.pop(relay, None)
             self._lost.discard(relay)
         head = self._chain.head
-        beat = Heartbeat(head.height, self._clock(), not self.obstacle(), head.digest(), self._uptime())
+        beat = Heartbeat(
+            head.height,
+            self._clock(),
+            not self.obstacle(),
+            head.digest(),
+            self._uptime(),
+            wait=int(1000 * wait),
+        )
         return {
             seat: replace(beat, lag=self._beats[seat].lag) if seat in self._beats else beat
             for seat in self._chain.seat_of
@@ -95,6 +102,12 @@ class Pulse:
         """Seconds that a message takes to most other seats, if that is unusually long, and otherwise 0."""
         delay = median_low([beat.delay for beat in self._valid_beats()] or [0.0])
         return min(delay, LONGEST_DELAY_SECONDS) if delay > USUAL_DELAY_SECONDS else 0.0
+
+    def quorum_wait(self) -> float:
+        """Seconds until enough others' votes for a quorum have left. Only a needed seat can lengthen it."""
+        needed = self._chain.voters.quorum - len(self._chain.seats_of(self._own))
+        waits = sorted(beat.wait for beat in self._valid_beats())
+        return waits[needed - 1] if 0 < needed <= len(waits) else 0.0
 
     def date(self) -> int:
         """The clock by which this seat dates blocks and judges their dates."""
@@ -141,8 +154,9 @@ class Pulse:
         # One that waited through our own pause shows no slow link, and would lengthen every view by 6 s.
         if self._runtime.now() < self._backlog_until and (earlier := self._beats.get(relay)):
             lag, delay = earlier.lag, earlier.delay
+        wait = min(beat.wait / 1000, LONGEST_DELAY_SECONDS)
         self._beats[relay] = _Beat(
-            valid_until, beat.able and not behind, beat.clock - self._uptime(), transit_ms, lag, delay
+            valid_until, beat.able and not behind, beat.clock - self._uptime(), transit_ms, lag, delay, wait
         )
 
     def answers(self, relay: bytes) -> bool:
@@ -182,11 +196,6 @@ class Pulse:
         left = roster.parameters.epoch_seconds - (self._chain.head.time - roster.epoch.start) / 1000
         return left - since_head <= blocks * roster.parameters.block_seconds
 
-    def after_sync(self, callback: Callable[[], object]) -> None:
-        """Call back when the disk next confirms a test. Only the newest waits, so that none pile up."""
-        self._on_synced = callback
-        self._test_disk()
-
     def _test_disk(self) -> None:
         if self._probed is None:
             self._probed = self._runtime.now()
@@ -194,9 +203,7 @@ class Pulse:
 
     def forget_disk(self) -> None:
         """The disk has confirmed our write, or has been replaced."""
-        if self._on_synced:
-            self._runtime.call_later(0, self._on_synced)
-        self._probed = self._on_synced = None
+        self._probed = None
 
     @property
     def disk_stuck(self) -> bool:

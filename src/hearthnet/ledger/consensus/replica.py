@@ -256,7 +256,7 @@ class Replica(Tracker):
         news = self._fork_evidence()
         more: list[Message | None] = [self._witnesses.freshness.notice(), self._overtaken()]
         encoded = [*news, *(MESSAGES.encode(each) for each in more if each)]
-        for relay, beat in self._pulse.beats().items():
+        for relay, beat in self._pulse.beats(self.voter.wait()).items():
             for message in (MESSAGES.encode(beat), *encoded):
                 self.send(relay, message)
         # Guard: test_two_recoveries_stop_though_only_the_earlier_one_dials_the_other
@@ -273,7 +273,7 @@ class Replica(Tracker):
     def _beat_on_trial(self) -> None:
         self._runtime.call_later(TRIAL_BEAT_SECONDS, self._beat_on_trial)
         if self._pulse.is_on_trial():
-            for relay, beat in self._pulse.beats().items():
+            for relay, beat in self._pulse.beats(self.voter.wait()).items():
                 self.send(relay, MESSAGES.encode(beat))
 
     def _choose_voters(self) -> None:

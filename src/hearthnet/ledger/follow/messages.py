@@ -252,6 +252,8 @@ class Heartbeat(Record, tag=19):
     """On the sender's monotonic clock, in milliseconds."""
     lag: Annotated[int, Meta(ge=-(2**53), le=2**53)] | None = None
     """When the receiver's last heartbeat arrived, less its `sent`. The two lags add up to a round trip."""
+    wait: Count = 0
+    """How long the sender's votes take to leave, in milliseconds, if that is unusually long."""
 
 
 class Recover(Record, tag=20):

@@ -475,3 +475,36 @@ def test_the_header_is_not_ready_while_tool_calls_are_refused(page, front):
     page.route("**/status", lambda route: route.fulfill(json=status))
     expect(page.locator("#state")).to_have_text("Plain answers only")
     expect(page.locator("#cause")).to_have_text("Too few jurors.")
+
+
+def test_a_list_shows_each_number_as_written_and_whole(browser, front):
+    front.play("1914. War\n1939. Another\n7. Seven", complete())
+    with browser.new_context() as context:
+        visit(tab := context.new_page(), front)
+        expect(ask(tab, "When?")).to_contain_text("Seven")
+        markers = tab.locator(".answer li").evaluate_all(
+            """(items) => items.map((item) => [
+                getComputedStyle(item).listStyleType,
+                parseFloat(getComputedStyle(item, "::marker").width),
+                item.getBoundingClientRect().left - item.closest(".answer").getBoundingClientRect().left,
+            ])"""
+        )
+    assert all(0 < width <= room for _, width, room in markers), markers
+    assert [text for text, _, _ in markers] == ['"1914. "', '"1939. "', '"7. "']
+
+
+@pytest.mark.parametrize(
+    ("text", "shown", "tables"),
+    [
+        ("Define __init__ first.", "__init__", 0),
+        (r"Open \\server\* now.", r"\\server\*", 0),
+        ("| Job | Run |\n|---|---|\n| Count | `ls | wc -l` |", "ls | wc -l", 0),
+        ("> | Job | Run |\r\n> |---|---|\r\n> | Count | `ls \\| wc -l` |", "ls | wc -l", 1),
+    ],
+)
+def test_markdown_takes_no_character_out_of_a_name_path_or_command(browser, front, text, shown, tables):
+    front.play(text, complete())
+    with browser.new_context() as context:
+        visit(tab := context.new_page(), front)
+        expect(ask(tab, "How?")).to_contain_text(shown)
+        expect(tab.locator(".answer table")).to_have_count(tables)

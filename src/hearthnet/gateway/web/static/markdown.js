@@ -6,14 +6,15 @@ import { copyButton, make } from "./common.js";
 import markdownit from "./vendor/markdown-it.js";
 
 // One reference could repeat a long address thousands of times, so references stay as they were typed.
-const parser = markdownit({ html: false }).disable("reference");
+// So do escapes, which `text_join` would resolve, since a backslash is mostly part of a path or formula.
+const parser = markdownit({ html: false }).disable(["reference", "text_join"]);
 parser.validateLink = () => true;
 parser.normalizeLink = (address) => address;
 
 const PLAIN_TAGS = "p blockquote ul ol li table thead tbody tr th td em strong s".split(" ");
 const HEADINGS = { h1: "h3", h2: "h3", h3: "h4", h4: "h4", h5: "h4", h6: "h4" };
 
-// CommonMark finds emphasis in 2*3*4, and would show 234.
+// CommonMark finds emphasis in 2*3*4, and would show 234. It also finds some in __init__.
 const isProduct = (token, before) => token.markup.startsWith("*") && /[\w)]/.test(before?.type === "text" ? before.content.slice(-1) : "");
 
 const withAddress = (label, address) => make("span", "", label, " ", make("code", "", address));
@@ -23,9 +24,16 @@ function open(token, before) {
   if (token.type === "link_open") {
     return token.markup === "autolink" ? [make("code")] : [make("span"), withAddress("", token.attrGet("href"))];
   }
-  if (["em", "strong"].includes(token.tag) && isProduct(token, before)) return [make("span", "", token.markup), token.markup];
+  if (["em", "strong"].includes(token.tag) && (token.markup === "__" || isProduct(token, before))) {
+    return [make("span", "", token.markup), token.markup];
+  }
   const element = make(PLAIN_TAGS.includes(token.tag) && !token.hidden ? token.tag : (HEADINGS[token.tag] ?? "span"));
-  if (token.tag === "ol") element.start = token.attrGet("start") ?? 1;
+  if (token.tag === "li" && token.info) {
+    // An item's number may be a year, or the whole answer, so it is shown as written and given room.
+    element.value = token.info;
+    element.style.listStyleType = JSON.stringify(`${token.info}${token.markup} `);
+    element.style.marginInlineStart = `${token.info.length - 1}ch`;
+  }
   const align = token.attrGet("style")?.split(":")[1];
   if (align) element.className = `align-${align}`;
   return [element];
@@ -47,6 +55,8 @@ function leaf(token) {
     case "softbreak":
     case "hardbreak":
       return "\n";
+    case "text_special":
+      return token.info === "escape" ? token.markup : token.content;
     case "hr":
       return make("hr");
     default:
@@ -73,7 +83,20 @@ const tooDeep = (tokens) => {
   return tokens.some((token) => (depth += token.nesting) > MAX_DEPTH || tooDeep(token.children ?? []));
 };
 
+const letters = (text) => text.replace(/[^\p{L}\p{N}]/gu, "").length;
+
+// markdown-it drops the cells that a row has beyond its table's heading, as after the bar of `ls | wc`.
+function dropsCells(tokens, text) {
+  const lines = text.split(/\r\n?|\n/);
+  let missing = 0;
+  tokens.forEach((token, n) => {
+    if (token.type === "tr_open") missing += letters(lines[token.map[0]]);
+    if (["th_open", "td_open"].includes(token.type)) missing -= letters(tokens[n + 1].content);
+  });
+  return missing > 0;
+}
+
 export function markdown(text) {
   const tokens = parser.parse(text, {});
-  return tooDeep(tokens) ? [make("p", "", text)] : Array.from(build(tokens).children);
+  return tooDeep(tokens) || dropsCells(tokens, text) ? [make("p", "", text)] : Array.from(build(tokens).children);
 }

@@ -31,7 +31,14 @@ def _shared(old: tuple[str, ...], new: tuple[str, ...]) -> tuple[str, ...]:
 
 def _entries(old: tuple[str, ...], new: tuple[str, ...]) -> tuple[str, ...]:
     """None means any relay. The old ones that a new list leaves out are no longer trusted."""
-    return shared if len(set(shared := _shared(old, new))) >= THRESHOLD else new or old
+    ids = tuple(each for each in new if ":" not in each)  # They may be short, and the old ones spelt out.
+    shared = tuple(each for each in old if each in new or (":" not in each and each.startswith(ids)))
+    return shared if len(set(shared)) >= THRESHOLD else new or old
+
+
+def _jurors(old: tuple[str, ...], new: tuple[str, ...]) -> tuple[str, ...]:
+    """Fewer are stricter, but with none, strangers read what they would have."""
+    return _shared(old, new) or new
 
 
 def _proxy(old: str, new: str) -> str:
@@ -49,7 +56,8 @@ STRICTER: dict[str, Callable[[Any, Any], Any]] = {
     **dict.fromkeys(("audit_always", "private_cache", "members_only", "whole_answers"), max),
     **dict.fromkeys(("private_addresses", "max_streams", "disk_gb"), min),
     **dict.fromkeys(("threads", "memory_gb", "daily_gb", "upload_mbit"), partial(_cap, 0)),
-    **dict.fromkeys(("allowed_origins", "trusted_jurors"), _shared),
+    "allowed_origins": _shared,
+    "trusted_jurors": _jurors,
     "gpu_layers": partial(_cap, -1),
     "cache": partial(min, key=("private", "shared", "own", "public").index),
     "api_key": lambda old, new: new or old,

@@ -35,7 +35,7 @@ USUAL = short_link(GENESIS.network())
 def lead_to(monkeypatch, offered: bytes, recovered: int = 0) -> None:
     """From now on every short link gives this checkpoint."""
 
-    async def follow(visitor):
+    async def follow(visitor, *blocks):
         visitor.ledger.given_up = recovered
         return True
 
@@ -132,3 +132,13 @@ def test_a_checkpoint_that_does_not_fit_on_the_disk_stops_no_start(monkeypatch, 
     monkeypatch.setattr(tempfile, "mkstemp", full)
     assert prepare("gateway", "--join", USUAL).checkpoint == own
     assert "No space left" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("stranded", [False, True])
+def test_a_gateway_dials_a_used_links_relay_only_if_its_own_give_no_lease(monkeypatch, stranded):
+    lead_to(monkeypatch, b"")
+    prepare("gateway", "--join", USUAL)
+    lead_to(monkeypatch, later := checkpoint(900))
+    monkeypatch.setattr(Visit, "follow", AsyncMock(side_effect=[not stranded, True]))
+    assert prepare("gateway", "--join", USUAL).checkpoint == later
+    assert links.ask_relays.called is stranded

@@ -40,6 +40,8 @@ from hearthnet.relay.reach import Founding, WantGenesis
 _PREFIX = f"{LINK_PREFIX}via:"
 _MAX_RELAYS = 4
 _MAX_SOURCES = 16
+# The blocks that a gateway waits for its own entries, before it asks a link again.
+_LEASE_BLOCKS = 2
 
 
 class _Link(Record):
@@ -139,6 +141,11 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
 
     That is no owner's choice of a branch, so a relay that has no need of a link gets no checkpoint from it.
     """
+    if used and folder.config.role == "gateway" and exists(folder.genesis_path):
+        # The sender's relay would see each start, and its host may read the prompts that follow.
+        with contextlib.closing(Visit(folder)) as visitor:
+            if await visitor.follow(_LEASE_BLOCKS):
+                return JoinFile.of(folder.genesis, visitor.checkpoint())
     if not (relays := folder.permitted(link.relays)):
         raise SetupError("the link's relay is not among your `entries`; add it, or ask for a join file")
     runtime = SocketRuntime(asyncio.get_running_loop(), proxy=folder.proxy)

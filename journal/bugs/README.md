@@ -116,6 +116,11 @@ for another bug.
 
 ## Fixed
 
+- [A short link's relay saw each start of a gateway](short_links_relay_sees_each_start_and_reads.md)
+- [A failed start widened `entries`, and erased `trusted_jurors`](failed_start_widens_entries_and_drops_a_juror.md)
+- [The chat page showed another number than the model wrote](page_shows_another_number.md)
+- [A nullable field got a made-up value](nullable_field_gets_a_made_up_value.md)
+- [A listed number became its neighbour](listed_number_becomes_its_neighbour.md)
 - [A read error showed a false fork, or ended a true one](a-read-error-made-or-ended-a-fork.md)
 - [A rollback reopened votes that had been withdrawn](a-rollback-reopened-withdrawn-votes.md)
 - [A vote outlasted a halt of 29 days](a-vote-outlasted-a-long-halt.md)

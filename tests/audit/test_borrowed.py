@@ -298,3 +298,16 @@ def test_no_juror_is_shown_a_tools_result_if_no_call_can_follow_it():
     added = Message("assistant", "I'll look."), Message("tool", "Here.", name="look")
     completed(network, network.ask(replace(asked, messages=(*asked.messages, *added))))
     assert sum(bool(host.juror.histories._held) for host in network.hosts.values()) == 1
+
+
+def test_an_entry_cannot_tell_a_long_uploaded_text_from_a_short_one(monkeypatch):
+    largest = []
+    for tokens in 600, 6000:
+        monkeypatch.setitem(globals(), "TOKENS", tokens)
+        network = without_holders(listed_town(tools=False))
+        for host in network.hosts.values():
+            host.copies.answer = lambda order, text: b""
+        sizes = uploads(network, monkeypatch)
+        network.finish(network.ask(agent("Where?", tools=False)))
+        largest.append(max(sizes))
+    assert largest[0] == pytest.approx(largest[1], abs=200)

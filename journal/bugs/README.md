@@ -33,6 +33,8 @@ for another bug.
 
 ## Partly fixed
 
+- [A text that a few dozen people shared was published](a-shared-text-was-published.md)
+- [After a short drop, scouts named a host to other relays](scouts-named-a-host.md)
 - [A batch crawled after a short pause of its hosts](batch_crawls_after_a_two_second_pause.md)
 - [A long answer's writer carried it in another prompt](long_answer_has_no_readers_of_its_own.md)
 - [A burst of lists was taken for a stale backlog](burst_of_lists_is_taken_for_a_stale_backlog.md)
@@ -197,8 +199,6 @@ for another bug.
 - [A new relay displaces a lone entry, and strands conversations](a-new-relay-displaces-a-lone-entry.md)
 - [An entry without new blocks had queries refused for a minute](stale_entry_has_queries_refused_for_a_minute.md)
 - [Commands showed a user's address to more relays than the gateway did](status_goes_round_the_proxy_beside_a_host.md)
-- [After a short drop, scouts named a host to other relays](scouts-named-a-host.md)
-- [A text that a few dozen people shared was published](a-shared-text-was-published.md)
 - [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
 - [In a small network, a restored text reaches few hosts](a-restored-text-reaches-few-hosts.md)
 - [`expel` could halt the ledger, and `leave` counted dead relays](leave-and-expel-counted-dead-relays.md)

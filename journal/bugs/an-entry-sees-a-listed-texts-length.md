@@ -27,10 +27,21 @@ Without it, requests for one text could spend the whole ration, and entries woul
 
 **The rest of the fix.**
 
-- K36: an uploaded text is padded to 16, 64 or 256 KB. An entry still sees which. One size would hide that, but a text of 1 KB would then cost a home link seconds.
+- K36: an uploaded text is padded to 256 KB, the most that one can have. At first there were three sizes, and an entry saw which (`test_an_entry_cannot_tell_a_long_uploaded_text_from_a_short_one`).
+  It still sees that some listed text was uploaded.
   We also found that an edited question after a listed document uploaded the document, because the gateway went by the conversation's history. It now leaves out whichever is longer.
 - K35: a plain prompt's fetch keeps nothing. A stranger can therefore spend a host's ration, which now gains only padded uploads.
 - K37: after 0.5 s of silence all other holders are asked. That alone didn't pass the test. A plain prompt's host now also gives up after a second, before its gateway would count it late, and is sent the text.
   Slow relays therefore cause up to four more downloads, and more uploads.
+
+**The cost of one size.** It is paid when a fetch fails, and among eight hosts or fewer once for each host that lacks the text. Here no holder gives a text of 8 KB, and the simulated uplink has 1 Mbit/s.
+All queries completed, but the last row is close to their deadline.
+
+| Seconds until all have ended | 16, 64 or 256 KB | **256 KB** |
+|---|---|---|
+| One plain query | 2.7 | 5.6 |
+| One tool call | 4.5 | 18.9 |
+| 8 tool calls at once | 6.7 | 44.5 |
+| 64 | 18.3 | 116.9 |
 
 **Tests.** `tests/audit/test_borrowed.py`, and `test_an_edited_question_after_a_listed_document_does_not_upload_the_document` in `tests/routing/test_listed_texts.py`.

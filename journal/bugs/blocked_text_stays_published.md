@@ -12,11 +12,21 @@ An independent tester, a model, found it with the script `blocked_text_stays_pub
 The vote is a new order, `BlockTags`. A new field in `Reserve` would have changed the digests of 0.5.0's open votes.
 
 **Cost.** A block covers every long part of the file, so also an application's own text beside the mistake. Until the notice ends, prompts upload a text that no host keeps.
-A part in the middle of a longer message, with much other text on both sides, is not recognised.
 
 **Tests.** `tests/routing/test_blocked_texts.py`. The script and its control hold.
+
+**Inside a longer message.** Other text on both sides hid a message's ends. A vote now also has about four tags of one passage, which is three eighths to three quarters of the message, and hosts find that anywhere by winnowing.
+Of 520 messages at varied offsets all were missed, and now none is (`test_a_block_finds_its_message_at_any_place_in_a_longer_one`). None of 300 texts that quote a third of one is covered.
+Taking a text of 8 KB costs a host 1 ms and 18 KB more, and the longest 47 ms and 620 KB, which its limit on held texts doesn't count. One vote has room for about nine long messages.
+A first draft ranked only shingles. It missed 2 of 500 extracts of our manual, and took 160 ms for a text of spaces.
+
+It still misses a message under 512 bytes there, one whose passage was edited, or tools amid other tools. One that opens with 200 copies of a sentence was missed at 80 of 100 offsets.
+Passages of 128 bytes found all 200 messages of 500 bytes, but also covered 189 of 200 texts that only shared their first 200 bytes, so we took that out. `test_a_block_finds_a_short_message_inside_a_longer_one` is expected to fail.
 
 **Old blocks.** The ledger has only one tag, but a host has the text. It works out the text's tag with each choice of thinking, and obeys a block of any.
 
 **What is left.** An old block misses its text beside other tools or messages than its file had, or inside a longer message. Obeying the tags of a text's plainer forms too was tried, and [hit unrelated applications](block_hits_an_unrelated_app_again.md).
 Five cases in `tests/routing/test_old_blocks.py` are expected to fail.
+
+No fix is possible for those. The ledger has only the tag, which is one shingle and its place. Of 2,000 pairs of system prompts that shared just their first 120 bytes of 1,000, 121 had the same.
+A vote on either leaves the same ledger, so any rule that follows one into further requests follows the other too. And a tag whose shingle lay in the file's tools says nothing of its message.

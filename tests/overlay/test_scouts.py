@@ -154,3 +154,13 @@ def test_a_host_that_is_cut_off_from_its_doors_names_itself_to_no_other_relay(mo
     assert host.ledger.leased() and not told and not offering(roster.nodes[name])
     network.world.heal()
     assert network.world.run_until(lambda: offering(roster.nodes[name]), 60) and told <= doors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Relays that have moved would wait for it")
+def test_a_host_without_doors_names_itself_to_no_other_relay_in_a_halt():
+    network = Network(1, relays=16, hosts=6, parameters=Parameters(committee_seats=4)).start()
+    name, host = next(iter(network.hosts.items()))
+    roster = host.ledger.roster
+    for relay in {each.id for each in (*roster.doors(roster.nodes[name]), *roster.epoch.committee)}:
+        network.machines[relay].crash()
+    assert not network.world.run_until(lambda: host.ledger.witness._named, 90)

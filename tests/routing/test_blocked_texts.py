@@ -123,3 +123,8 @@ def test_a_block_finds_its_message_at_any_place_in_a_longer_one(length):
 def test_a_block_covers_no_text_that_quotes_a_third_of_its_message(length):
     messages = [prose(f"mistake {number}", length)[:length] for number in range(100)]
     assert sum(blocks(each, amid(each[: length // 3], number)) for number, each in enumerate(messages)) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its passage could be a stock sentence")
+def test_a_block_finds_a_short_message_inside_a_longer_one():
+    assert blocks(SECRET[:500], amid(SECRET[:500], 0))

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.lab.bench.workload import prose
 from hearthnet.models import sharing
 from hearthnet.models.outline import Outline
 from hearthnet.models.placement import Placement
@@ -11,7 +12,7 @@ from hearthnet.overlay.wire.history import HeldHistories, SentHistories
 from hearthnet.overlay.wire.messages import Copy
 from hearthnet.overlay.wire.transcript import Terms
 from tests.gateway.rig import completed, town
-from tests.routing.test_slots import PUBLIC, application, hits, play, slots_of
+from tests.routing.test_slots import PUBLIC, application, chat, hits, play, slots_of
 
 ASKED = Request("standin", application(0), 0, max_tokens=4)
 ((TAG, (END,), _),) = Outline.of(ASKED).families
@@ -141,3 +142,13 @@ def test_a_request_for_a_text_does_not_name_its_asker(popular):
         asker.copies.fetch(asker.ledger.roster.nodes[holder.key.id], TAG, lambda text: None)
     network.world.run(10)
     assert len(orders) == 3 and len(set(orders)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A tag of more would show more fields")
+def test_a_tag_confirms_no_guess_at_16_bytes_of_its_text():
+    def tag(system):
+        return Outline.of(chat(system)).families[0].tag
+
+    text = prose("rules", 200)
+    guesses = (("#" * at + text[at : at + 17]).ljust(len(text), "#") for at in range(len(text)))
+    assert tag(text) not in set(map(tag, guesses))

@@ -59,6 +59,8 @@ We built two stricter rules too. The table has nights on which the absent are a 
 | 430 of 1,000 | 36, none | 60, all | 89, all | Refused |
 
 **Cost.** A pool that has over its share of a night's absentees by luck needs more passes, and more fails for a drop. Silent colluders gained a veto by that on two of the 15 nights that we ran.
+When members left within one epoch, before the pool was topped up, one such pool had held answers down to 90 of 200 present, where 0.5.0 had them down to 65. Among 400 that was 147 against 141.
+Plain answers are served down to the same presence as under 0.5.0, there and in six networks of 12 to 400 with one model, where held ones are too.
 
 **What is left.** The absent lose their seats over days. The bound held after two days of such an outage, and not after four. The ledger then shows just what it would if those jurors had never joined and the colluders were honest,
 so only the last rule would help, and it ends most nights' held answers. An outage that only brings a lucky pool's absentees up to its share is unseen for the same reason.

@@ -45,3 +45,5 @@ none, and every honest one had some. But a gateway chooses whom it asks, and a s
 had none either. So the rule would let anyone unseat any juror, and we left it out.
 
 Probes that a host can't tell from queries would have to be [users' own](../lending-real-queries.md), which is the second attempt above.
+
+**A false speed.** Only a juror's own probe could show that, and a host can tell probes from queries. So a liar can decline each as busy, which is just what a full honest host does. No rule on those replies can punish one and spare the other.

@@ -24,6 +24,10 @@ upgrades failed.
 
 **Held answers, in 0.5.0.** The guests could pass each other's. Their passes now need a second person's, as `test_one_founders_guests_pass_no_held_answer` shows.
 
+**Two founders' guests.** Beside six founding hosts, five such guests pass a forgery once a gateway's entries bar three of the six. With `experiments/audits/pairs-of-trees.patch`, passes from two trees need a third.
+On the real ledger and pass rule, five to seven guests then passed none. But eight are a jury's quorum, dropped all six, and passed their forgery as before. And a right answer that seven of twelve readers had passed was withheld while
+the other five were absent, which failed `test_one_founders_guests_pass_no_held_answer`. A gateway sees the same in both cases. It was not kept, and `test_two_founders_guests_pass_no_held_answer_in_a_small_network` is expected to fail.
+
 **Still open.** The guests can keep a suspension from becoming a drop. Two founders' guests block as before. The cure is `expel`.
 That one founder can rule alone after the rest have been away for four weeks is the price of not being stuck for good when they have gone.
 

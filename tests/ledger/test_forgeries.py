@@ -377,3 +377,11 @@ def test_the_one_host_that_an_organiser_did_not_invite_has_no_veto():
 @DIVIDED
 def test_an_outage_of_one_pool_hides_no_colluders_after_four_days(by_lot):
     test_an_outage_of_one_pools_honest_jurors_hides_no_colluders_who_have_gathered(by_lot, epochs=96)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A second founder's pass is enough")
+def test_two_founders_guests_pass_no_held_answer_in_a_small_network():
+    rig, guests = Rig(hosts=6), names("guest", 5)
+    bring_in(rig, guests, inviters=("r0", "r1"))
+    rig.next_epoch(2)
+    assert result(rig, "guest0", guests, barred=names("h", 3)) is not Result.PASSED

@@ -9,11 +9,11 @@ another of `n` choices or a restart lost them. Hourly bars covered for that, but
 ## The rule
 
 A gateway files a conversation under each prompt as it arrives, and keeps it on disk for a week after its last turn. `overlay/client/register.py` finds a prompt's conversation,
-and `exposure.py` alone decides who may carry and read it. Finding it is a guess, so [long texts have records of their own](bugs/a-missed-record-passed-for-a-new-prompt.md).
+and `exposure.py` alone decides who may carry and read it. Finding it is a guess, so [long texts have records of their own](pieces-of-texts.md).
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| What finds a conversation | The longest filed prompt that the new one begins with, and its rarest filed message. Failing both, an answer of 64 characters or more | Prompts alone miss clients that rewrite the system prompt, drop old turns, or add sources for one turn. Short answers would tie a prompt's examples to strangers |
+| What finds a conversation | The longest filed prompt that the new one begins with, and its rarest filed message. An answer of 64 characters finds its own behind any message | Prompts alone miss clients that rewrite the system prompt, drop old turns, or add sources for one turn. Short answers would tie a prompt's examples to strangers |
 | What is hashed | The messages | The routing digest has the model and the tools, so changing either lost the readers |
 | A repeated first prompt, if it is short | It keeps to its twin's sides while a path is left, and otherwise begins anew. Choices, and retries within a minute of a failure, never do | Always sharing refuses "Hi" for a week once its reader is the entry. Never sharing lets the first writer carry a regenerated chat |
 | Where | `conversations/`, beside the keys | `state/` is documented as safe to delete |
@@ -22,7 +22,7 @@ and `exposure.py` alone decides who may carry and read it. Finding it is a guess
 | How long a hash | 4 bytes | At 2 or 3, a heavy user's 327,680 hashes match 99% or 2% of lookups, and new prompts are refused for strangers' readers. At 4 it is 1 in 13,000 |
 | The hourly bars | Kept, but a carrier of an earlier run may read new conversations if held answers need it | Without them, an operator carries one conversation and reads the next a minute later. Kept whole, they refused six people's tool calls for an hour after new `entries`. Lifted within a run too, they let an entry make itself needed by adding a host |
 
-**What a thief of the disk learns.** The key is on the same disk. A thief can confirm a guess of a whole message or answer of the last week, and sees which operators had a part,
+**What a thief of the disk learns.** The key is on the same disk. A thief can confirm a guess of a message, an answer or a passage of the last week, and sees which operators had a part,
 and in which hour. Four bytes give little doubt to a user with few conversations. A stopped gateway deletes nothing until it next starts.
 
 ## Cost
@@ -47,8 +47,7 @@ Those runs failed 0 and 90, 24 and 0, and 0 and 26 queries, for causes that we d
 
 - After such a loss, a reader who has since become one of the gateway's own entries can carry an older conversation, once no entry of that time is in use. Nothing tells that from a new prompt with examples, so the only
   cure is to refuse those for a week.
-- A machine's snapshot passes for a whole folder, which matters for chats whose answers are all short. So may a disk that loses power while it is too slow to keep the deletion of `whole`.
+- A machine's snapshot passes for a whole folder, so its unknown short turns keep off only standbys. The same may follow a disk that loses power while it is too slow to keep the deletion of `whole`.
 - An edit of an imported chat looks like a new prompt with examples, so it is [only partly kept from its readers](bugs/edited_turn_of_an_imported_chat_goes_through_its_reader.md).
-- A raw prompt is filed under its first nine tenths, so an edit there is new. Filing its pieces is left to try. `tests/overlay/test_open_edits.py` shows this, and the snapshot.
-- Text that is pasted into a longer message, and an edited first message, are new conversations. So is a new question about a document in the system prompt.
+- [Pieces](pieces-of-texts.md) miss small excerpts, and a document in the system prompt is never refused.
 - Only a prompt's first and last 128 messages are looked up, and a message that many conversations share finds the latest 16, and only the readers of the others.

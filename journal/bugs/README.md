@@ -9,12 +9,7 @@ for another bug.
 ## Open
 
 - [A batch still crawls after a longer pause of its hosts](batch_still_crawls_after_a_pause.md)
-- [Chats behind one placeholder slow their gateway](placeholder_chats_slow_their_gateway.md)
-- [A long answer's writer carries it if another answer follows](earlier_long_answer_is_not_looked_up.md)
-- [New chats with an app's long message are refused as `no_jury`](shared_message_costs_new_chats_their_jury.md)
 - [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
-- [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
-- [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
 - [Colluders read most held answers](colluders-read-most-held-answers.md)
@@ -36,7 +31,6 @@ for another bug.
 - [A text that a few dozen people shared was published](a-shared-text-was-published.md)
 - [After a short drop, scouts named a host to other relays](scouts-named-a-host.md)
 - [A batch crawled after a short pause of its hosts](batch_crawls_after_a_two_second_pause.md)
-- [A long answer's writer carried it in another prompt](long_answer_has_no_readers_of_its_own.md)
 - [A burst of lists was taken for a stale backlog](burst_of_lists_is_taken_for_a_stale_backlog.md)
 - [A later step's new writer was the trusted juror's door](new_writer_is_the_trusted_jurors_door.md)
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
@@ -104,6 +98,9 @@ for another bug.
 
 ## No fix is possible
 
+- [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
+- [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
+- [New chats with an app's long message are refused as `no_jury`](shared_message_costs_new_chats_their_jury.md)
 - [A host that dies in mid-answer is named to the entry](a-host-that-dies-is-named.md)
 - [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
 - [Nights and `hours` together close a network](nights-and-hours-close-a-network.md)
@@ -118,6 +115,9 @@ for another bug.
 
 ## Fixed
 
+- [A long answer's writer carried it in another prompt](long_answer_has_no_readers_of_its_own.md)
+- [Chats behind one placeholder slow their gateway](placeholder_chats_slow_their_gateway.md)
+- [A long answer's writer carries it if another answer follows](earlier_long_answer_is_not_looked_up.md)
 - [A short link's relay saw each start of a gateway](short_links_relay_sees_each_start_and_reads.md)
 - [A failed start widened `entries`, and erased `trusted_jurors`](failed_start_widens_entries_and_drops_a_juror.md)
 - [The chat page showed another number than the model wrote](page_shows_another_number.md)

@@ -50,13 +50,21 @@ Hashing and filing a turn took 0.24, 0.29 and 1.2 ms of CPU in chats of 1, 10 an
 
 **A wrong guess.** We first barred every standby from an unrecorded answer. That closed the detour round an entry known to have read it, which then carried it.
 
+**A second fix.** Two leaks that 0.5.0 lacked had remained, and `tests/overlay/test_open_edits.py` shows both.
+
+- An edited raw prompt, or a document in an edited message, is now found by its [pieces](../pieces-of-texts.md). That page has the cost.
+- A machine's snapshot leaves no sign. So for a week after any start, or a leap of the date, an unknown turn keeps off standbys with hosts, unless four chats have begun with it.
+  That also covers a backup that passes for the folder itself.
+
+A gateway without its `state` also took the genesis's relays for its entries at a loss. It now notes them again until it has a lease.
+`test_a_gateway_without_its_state_takes_the_entries_of_a_loss_from_todays_roster` fails without that. All scripts of the table still hold.
+
 **What is left.**
 
 - A first prompt under 64 characters can be sent again through its reader, as in 0.5.0. Otherwise "Hi" would be refused.
-- So can a document in the system prompt, or one inside an edited message, as in 0.5.0.
+- So can a document in the system prompt, or a first prompt whose record was lost, as in 0.5.0. [No rule tells those from new prompts](../pieces-of-texts.md#what-no-rule-can-do).
 - An entry that read a long text over an hour ago carries it if there is no detour, unless the prompt is plainly a later turn.
-- Short answers of which there is no record pass for examples, as after a machine's snapshot is put back. A raw text that is changed before its last tenth passes for a new one.
-  0.5.0 kept both off standbys, by refusing all examples and raw prompts there.
+- A short text or a small excerpt [can be missed](../pieces-of-texts.md#what-a-sample-misses).
 
 **A lead that we left.** A new prompt that was on its way during a cut got `no_entry` on 6 of 16 gateways, and so did later prompts with the same words. By the code, it had been sent to the standby's host,
 and an entry may deliver a prompt and swallow the reply. The later ones count as retries, until a minute passes without one. We didn't rerun it.

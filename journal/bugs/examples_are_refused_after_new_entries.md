@@ -1,6 +1,6 @@
 # Prompts with long examples are refused after new entries
 
-Status: open
+Status: no fix is possible
 
 Found by an independent tester, a model, with the script `examples_are_refused_after_new_entries`.
 
@@ -10,5 +10,6 @@ Found by an independent tester, a model, with the script `examples_are_refused_a
 
 **Tried.** We kept recent readers off such a prompt only while standbys are in use. The test below then passed. But an edit of an imported chat went through a new entry whose host had read it seconds before,
 which `test_an_edit_of_an_imported_chat_goes_through_no_new_entry_that_has_just_read_it` now guards. A gateway is sent the same prompts in both cases, so we kept the refusal. It lasts 75 minutes at most.
+No count of uses tells the two apart either, since a chat can be edited as often as an example is used.
 
 **Test.** `test_a_new_prompt_is_served_once_recent_readers_of_its_examples_are_the_entries` is expected to fail.

@@ -71,9 +71,6 @@ Leads that proved to be bugs have their own pages.
 - `/api/chat` ignores `prefix: false`, which is no field of Ollama's.
 - A key pattern that matches only a listed key can leave a grammar with no way on. A fuzzer saw that.
 - After one outage on crowded cores, service took 19 s to return. Five repeats took under 15.
-- A gateway's backup that was taken within 5 s of a sync, and later moved into place, may not be noticed as a copy.
-- After a noticed loss of its records, a gateway may send a regenerated long first prompt through its reader.
-- With its `state` deleted, a gateway may note the genesis's entries as those of the time of that loss.
 - `leave` may skip its check of tool calls while another leaver is turning back. A tester could not reproduce that.
 - Of 150 lists of prompts under 150 keys, none completed in one run on crowded cores, and nine in another.
 - After a pause of 6 s by all hosts, 176 queries of a batch once waited out their deadlines, and were not refused at half time.

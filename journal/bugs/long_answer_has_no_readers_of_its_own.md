@@ -1,6 +1,6 @@
 # A long answer's writer carried it in another prompt
 
-Status: partly fixed
+Status: fixed
 
 Found by an independent tester, a model, with the script `long_answer_has_no_readers_of_its_own`.
 
@@ -9,10 +9,10 @@ It also happened to 3 and 6 of 24 that were sent as a user's message, and to 5 u
 
 **Cause.** An answer was looked up only if the message before it was unknown. And a message's hash includes its role.
 
-**Fix.** The last answer is looked up unless it is known to have followed that very message.
+**A first fix** looked up the last answer, and joined its conversation. Chats with one placeholder then shared all readers, and `--behind` had all 24 refused.
 
-**Cost.** Chats with the same placeholder come to share their readers. With `--behind`, the script now has no leak, but all 24 are refused as `no_entry`, as in 0.5.0. Its control holds, and serves 13.
+**Fix.** An answer, even one that was cut off, has a record of its readers. A prompt finds that by its [pieces](../pieces-of-texts.md), in any role.
 
-**Test.** `test_no_writer_carries_its_long_answer_behind_another_chats_words`. Its first case fails without the fix, and its second is expected to fail.
+**Check.** The script shows 0 of 24, and serves 17. With `--behind`, and in its control, it shows 0 and serves 16.
 
-**What is left.** An answer that comes back as a user's or a tool's message. Nothing was tried. Each long message could also be looked up as an answer, though that would miss one that is quoted among other words.
+**Tests.** `test_no_writer_carries_its_long_answer_behind_another_chats_words` and `test_no_writer_carries_an_answer_that_was_stopped_and_is_sent_on` fail without the fix.

@@ -1,6 +1,6 @@
 # A new chat was refused for an old greeting
 
-Status: open
+Status: no fix is possible
 
 An independent tester, a model, found `new_chat_is_refused_for_an_old_greeting` in [the new register](../who-has-read.md), before its release.
 

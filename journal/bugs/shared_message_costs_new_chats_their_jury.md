@@ -1,6 +1,6 @@
 # New chats with an app's long message are refused as `no_jury`
 
-Status: open
+Status: no fix is possible
 
 Found by an independent tester, a model, with the script `shared_message_costs_new_chats_their_jury`.
 
@@ -9,6 +9,7 @@ Found by an independent tester, a model, with the script `shared_message_costs_n
 
 **Cause.** `Filed.may_read` bars a long text's recent carriers even when no other host is left. A gateway can't tell an app's fixed message from a user's own document.
 
-**What was tried.** Nothing. Lifting the bar would let a carrier read such a document.
+**Why no fix is possible.** Let a user send a private document and a question in the outage, and then the same document with another question. The gateway gets the same sequence as from this app, whose message had been sent once.
+The only jury left includes the operator who carried it, so serving one breaks promise 2 for the other. [Counting a text's uses](../pieces-of-texts.md#what-no-rule-can-do) can't help after one use.
 
 **Test.** `test_a_new_call_finds_jurors_among_recent_carriers_of_its_apps_message` is expected to fail with a long message, and passes with a short one.

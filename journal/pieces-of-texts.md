@@ -1,0 +1,89 @@
+# Readers of texts, found by their pieces
+
+## The problem
+
+[The register](who-has-read.md) knew a text only as one whole message in one role, or as the beginning of a raw prompt. Testers, who were models, kept finding other shapes:
+an answer sent on as a question, an edit, a placeholder. Each went through a standby whose operator had read it. One patch also joined strangers' conversations, which slowed the gateway.
+
+## The rule
+
+Every message or answer of 64 characters has a record of its readers and carriers. It is filed under 8 to 32 of its pieces, each 28 bytes long, which its own bytes choose.
+A later text that has two of those quotes it, whatever its role. That joins no conversations. `overlay/client/pieces.py` finds quotes, and `texts.py` says what follows from them:
+
+| The prompt has | It keeps off that text's readers |
+|---|---|
+| A whole message, other than a system prompt | Even if it is then refused |
+| A quote of a text that under four others have used | The same |
+| A raw text of which at most a third is new | The same |
+| A system prompt, or a quote of a text with four uses | While any entry or detour allows |
+| Either of those, after 16 uses | Not at all |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Pieces alone, with no records of conversations | Not built. Short chats have no pieces, and jurors' draws and doors belong to a conversation |
+| File every piece | Not built. A turn of 500 and 300 tokens has about 300, so a heavy week would have 13 million |
+| Refuse when a large share of the prompt is known | Not built. An agent's new chat is nearly all system prompt |
+| Pieces begin after two odd bytes and an even one | It missed a Cyrillic quote of 200 characters, whose every other byte is alike |
+| Count uses for a whole text only | The first document sent with a template lost its readers. So a record also has how much of it others quoted |
+| File every sampled piece that no text has | A message with a short field claimed more of its template, and the application's next prompt was refused. So pieces of the last text with that template are left out |
+| A template takes six uses | `shared_message_costs_new_chats_their_jury` had a new prompt refused in its set-up, which changes an application's message after four |
+| After a restart, keep unknown short turns off recent readers too | New `entries` refused short examples, which 0.5.0 serves. They keep off only standbys |
+
+## What a sample misses
+
+Each cell is the share of 300 English texts that were not found. A whole message in the same role is always found.
+
+| Characters | One word edited | Inside 2 kB | Inside 50 kB | Half of it | A tenth of it |
+|---|---|---|---|---|---|
+| 64 | 69% | 22% | 87% | 100% | 100% |
+| 100 | 17% | 1% | 62% | 58% | 100% |
+| 200 | 0 | 0 | 13% | 13% | 100% |
+| 400 | 0 | 0 | 2% | 4% | 100% |
+| 2,000 | 0 | 0 | 0 | 5% | 87% |
+| 20,000 | 0 | 0 | 0 | 0 | 16% |
+
+So a raw prompt of about 100 characters, edited, or a small excerpt of one, can still go through a standby that read it. 0.5.0 refused every raw prompt there.
+
+## Cost
+
+**It costs CPU, which we had meant to avoid.** These are the same code with and without it, on a crowded machine.
+
+| For each turn | Before | After |
+|---|---|---|
+| Hashing and filing 500 tokens, with an answer of 300 | 0.36 ms | 0.77 ms |
+| The same for 6,000 tokens | 0.66 ms | 2.6 ms |
+| The same in a chat of 100 turns | 3.5 ms | 3.9 ms |
+| Keys and rows of a first turn | 640 bytes | 1,040 bytes |
+| The same in a chat of 100 turns | 220 bytes | 1,000 bytes |
+| A real gateway's CPU, 500 tokens, 20 a second | 15.9 and 15.6 ms | 19.3 and 16.5 ms |
+| The same for 6,000 tokens, 4 a second | 25.9 and 24.7 ms | 32.4 and 27.8 ms |
+
+The last two are `experiments/heavy.py` with 50 hosts, on three cores. In the first run with the change, relays and hosts also cost 5 to 16% more. We didn't run its 100 queries a second.
+A week of 45,000 turns has about 47 MB of rows. Finding the pieces of a new text of 750 kB held the gateway's loop for 75 ms, in an early version.
+
+- A thief of the folder can confirm a guess at a passage, where it took a whole message. The disk has at most 32 hashes of a text, of 4 bytes each.
+- While entries are down, or for 75 minutes after new `entries`, a new prompt is refused if its template has had under four uses, and every relay left has read it. 0.5.0 served that.
+  So is a raw prompt that is two thirds template, which 0.5.0 refused too.
+- For a week after a restart or a sleep, standbys with hosts refuse short examples that under four chats have had. 0.5.0 always refused them.
+
+## What no rule can do
+
+In each row a gateway is sent the same prompts, and has the same disk. Where only a reader can carry, it must serve both or refuse both.
+
+| One user has | Another has | We chose |
+|---|---|---|
+| A document in the system prompt | An application's system prompt | To serve, or nearly every new chat would be refused in an outage |
+| A document that was edited four times | A template with four fields | To serve |
+| A first prompt that is sent again, after its record was lost | A new prompt | To serve |
+| A document that was edited once | A template's second use | To refuse |
+| [An imported chat, edited](bugs/examples_are_refused_after_new_entries.md) | Long examples | To refuse |
+| [A document with a new question](bugs/shared_message_costs_new_chats_their_jury.md) | An application's fixed message | To refuse |
+| [An edited second question](bugs/new_chat_is_refused_for_an_old_greeting.md) | A new chat with the same first exchange | To refuse |
+
+## Tests
+
+`test_no_reader_carries_a_text_that_was_moved_or_edited_and_no_template_is_refused` draws seven places, four edits and five templates, and checks for both leaks and refusals.
+It first used the benchmark's prose, and seed 5 failed: that prose is cut from one corpus, and all sampled pieces of the "private" text lay inside a template. Its texts are now independent.
+The single cases, and those that are expected to fail, are beside it in `tests/overlay/test_quotes.py`.

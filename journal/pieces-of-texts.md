@@ -28,7 +28,7 @@ A later text that has two of those quotes it, whatever its role. That joins no c
 | Pieces begin after two odd bytes and an even one | It missed a Cyrillic quote of 200 characters, whose every other byte is alike |
 | Count uses for a whole text only | The first document sent with a template lost its readers. So a record also has how much of it others quoted |
 | File every sampled piece that no text has | A message with a short field claimed more of its template, and the application's next prompt was refused. So pieces of the last text with that template are left out |
-| A template takes six uses | `shared_message_costs_new_chats_their_jury` had a new prompt refused in its set-up, which changes an application's message after four |
+| A template takes six uses, or only quotes make one | `shared_message_costs_new_chats_their_jury` had a new prompt refused in its set-up, which changes an application's message after four |
 | After a restart, keep unknown short turns off recent readers too | New `entries` refused short examples, which 0.5.0 serves. They keep off only standbys |
 
 ## What a sample misses

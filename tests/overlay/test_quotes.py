@@ -170,6 +170,14 @@ def test_no_reader_of_a_first_prompt_carries_it_when_it_is_sent_again(lost):
     assert is_kept_from_its_readers(network, first, first.request)
 
 
+def test_a_standby_carries_a_new_wording_of_an_applications_fixed_message():
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    for number in range(TEMPLATE_USES):
+        completed(network, network.ask(prompt(user(prose("rules", 50)), user(f"{number}?"))))
+    lose_entry(network)
+    completed(network, network.ask(prompt(user(f"{prose('rules', 50)} Thanks."), user("Why?"))))
+
+
 def test_no_number_of_edits_hides_the_reader_of_a_raw_prompt():
     route_to_standby(network := club(5, 5, parameters=UNAUDITED))
     for number in range(COMMON_USES):

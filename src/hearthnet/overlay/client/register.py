@@ -304,7 +304,8 @@ class Register:
         edited = self._samples.file(own.id, hashes, quoted, self._expiry) <= EDITED_SHARE and text.raw
         for sides in filter(None, map(self._sides.get, quoted)):
             beyond = quoted[sides.id] - sides.quoted
-            if edited or (beyond >= QUOTED_PIECES and sides.uses >= TEMPLATE_USES and not sides.system):
+            partly_template = sides.uses >= TEMPLATE_USES and sides.quoted and not sides.system
+            if edited or (partly_template and beyond >= QUOTED_PIECES):
                 own.readers |= sides.readers
                 own.carriers |= sides.carriers
             if beyond > 0 and sides.uses < TEMPLATE_USES:

@@ -115,6 +115,8 @@ for another bug.
 
 ## Fixed
 
+- [A damaged genesis had no remedy](a-damaged-genesis-had-no-remedy.md)
+- [Expired hashes could stay in a gateway's file](expired-hashes-stayed-in-the-file.md)
 - [A long answer's writer carried it in another prompt](long_answer_has_no_readers_of_its_own.md)
 - [Chats behind one placeholder slow their gateway](placeholder_chats_slow_their_gateway.md)
 - [A long answer's writer carries it if another answer follows](earlier_long_answer_is_not_looked_up.md)

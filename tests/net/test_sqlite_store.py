@@ -207,3 +207,17 @@ def test_on_a_slow_disk_a_write_that_no_one_awaits_joins_the_next_or_the_closing
             inbox.get(timeout=30)()
             time.sleep(0.1)
     assert batches == [{b"vote 1"}, {b"block 1", b"vote 2"}, {b"block 2"}]
+
+
+def test_what_is_deleted_leaves_the_file_whatever_sqlites_default(tmp_path, monkeypatch):
+    def connect(*arguments, real=sqlite3.connect, **options):
+        (database := real(*arguments, **options)).execute("PRAGMA secure_delete = OFF")
+        return database
+
+    monkeypatch.setattr(sqlite3, "connect", connect)
+    inbox, path = Inbox(), tmp_path / "db"
+    with closing(SqliteStore(inbox, path)) as store:
+        for batch in {b"expired": b"reader", b"kept": b"carrier"}, {b"expired": None}:
+            store.write(batch, print)
+            inbox.get(timeout=30)
+    assert b"kept" in path.read_bytes() and b"reader" not in path.read_bytes()

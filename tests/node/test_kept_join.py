@@ -142,3 +142,16 @@ def test_a_gateway_dials_a_used_links_relay_only_if_its_own_give_no_lease(monkey
     monkeypatch.setattr(Visit, "follow", AsyncMock(side_effect=[not stranded, True]))
     assert prepare("gateway", "--join", USUAL).checkpoint == later
     assert links.ask_relays.called is stranded
+
+
+@pytest.mark.parametrize("junk", [b"", b"\xff\x00junk"])
+@pytest.mark.parametrize("name", ["genesis.json", "network"])
+def test_a_damaged_genesis_or_its_digest_is_named_with_a_remedy_that_works(monkeypatch, name, junk):
+    lead_to(monkeypatch, b"")
+    folder = prepare("gateway", "--join", USUAL)
+    (folder.path / name).write_bytes(junk)
+    with pytest.raises(SetupError, match=r"delete \S+genesis.json and --join again") as refusal:
+        prepare("gateway", "--join", USUAL)
+    assert str(folder.path / name) in str(refusal.value)
+    folder.genesis_path.unlink()
+    assert prepare("gateway", "--join", USUAL).genesis == GENESIS

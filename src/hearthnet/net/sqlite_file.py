@@ -111,6 +111,8 @@ def open_for_writing(path: Path) -> sqlite3.Connection:
     # In WAL mode only FULL syncs at each commit, and macOS reaches the platter only with fullfsync.
     database.execute("PRAGMA synchronous = FULL")
     database.execute("PRAGMA fullfsync = ON")
+    # Only some builds overwrite what is deleted, and a gateway's hashes must not outlast their week.
+    database.execute("PRAGMA secure_delete = ON")
     database.execute("PRAGMA journal_size_limit = 8388608")
     if version < _FIRST_CHECKSUMMED_FORMAT:
         database.create_function("with_checksum", 2, with_checksum)

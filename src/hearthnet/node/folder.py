@@ -187,10 +187,18 @@ class Folder:
 
     @cached_property
     def genesis(self) -> Genesis:
-        genesis = read_genesis(self.genesis_path)
-        if exists(self.network_path) and read_text(self.network_path).strip() != genesis.network().hex():
+        remedy = f"delete {self.genesis_path} and --join again"
+        try:
+            genesis = read_genesis(self.genesis_path)
+            noted = read_text(self.network_path).strip() if exists(self.network_path) else None
+        except SetupError as error:
+            if isinstance(error.__cause__, OSError):
+                raise
+            raise SetupError(f"{error}\nIf it is damaged, {remedy}") from error
+        if noted not in (None, genesis.network().hex()):
             raise SetupError(
-                f"{self.genesis_path} was edited, which makes another network; delete it and --join again"
+                "the genesis was edited, which makes another network, "
+                f"or {self.network_path} is damaged; {remedy}"
             )
         return genesis
 

@@ -74,4 +74,34 @@ We asked fresh questions for ids, figures, code and JSON, and had another engine
 | SmolLM2-360M | 48 of 48 | 73% |
 | Granite 3.3 2B | 16 of 16 | 58% |
 
-No cheat was run on the last two.
+## SmolLM2-360M and Granite
+
+`experiments/real_models/tricks.py` asks further fresh questions for ids, figures, code and JSON. Another engine on the same CPU grades each answer of up to 60 tokens, on one reading.
+
+| Host | 16 answers of SmolLM2-360M | 8 of Granite 3.3 2B |
+|---|---|---|
+| Honest | All pass, within 66% of the tolerance | All pass, within 63% |
+| `swap` | All fail | All fail |
+| `partial` | 2 slips, 5 doubts, 9 pass | 7 fail, 1 slip |
+| `junk` | 5 fail, 11 slips | 1 fails, 7 slips |
+| `truncate` | 16 slips | 8 slips |
+| `pruned` | 4 fail, 7 drift, 5 doubts | 7 drift, 1 doubt |
+| `4bit` | 3 drift, 13 doubts | 6 drift, 2 doubts |
+| `nosystem` | 6 drift, 10 doubts | 7 drift, 1 doubt |
+| `fixup` | All pass, [like noise](bugs/forgery-that-looks-like-noise.md) | All pass |
+
+`partial` passes where the smaller model's tokens were the right ones, or within the tolerance of them.
+
+We also ran six hosts as real processes on four crowded cores, and ended each run 20 to 45 s after its first suspension. No honest host was punished. Neither model was run among 50.
+
+| Cheat | SmolLM2-360M, in the club | Granite, with two cheats at a time and every answer audited |
+|---|---|---|
+| `swap` | Dropped after 33 s. In another run only suspended, after 54 s, which we did not trace | Dropped for its first answer |
+| `junk` | Dropped after 111 s | Suspended for its first |
+| `truncate` | Suspended after 147 s | Suspended after two answers |
+| `partial` | Suspended after 192 s | Not run |
+| `4bit` | Suspended after 36 s | It completed no answer in one run |
+| `nosystem` | Suspended after 12 s | Not run |
+| `pruned` | In two runs it gave two answers, and neither was drawn. With all audited, suspended for its first | Not run |
+
+Three clubs with Granite did not start within the two minutes that our script allows, so its runs have separate relays.

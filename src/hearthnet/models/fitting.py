@@ -66,7 +66,7 @@ _SHAPES = {
     "date": r"\d{4}-\d\d-\d\d$",
     "date-time": r"\d{4}-\d\d-\d\d.\d\d:",
     "time": r"\d\d:\d\d",
-    "duration": r"P",
+    "duration": r"-?P",
     "email": r"(?s:.)*@",
     "hostname": r"[^:@/ ]+$",
     "uri": r"[A-Za-z][A-Za-z0-9+.-]*:",

@@ -107,3 +107,29 @@ def test_a_bare_number_does_not_end_where_the_model_would_put_a_comma(driver, ll
     request = ask("Repeat this number: 12,500", schema='{"type": "integer"}', temperature=0, max_tokens=20)
     [answer] = driver.answer(llama, [request])
     assert b"".join(token.text for token in answer.tokens) == b"12500"
+
+
+def test_a_duration_may_have_a_sign_or_a_fraction_and_skip_a_unit(smol):  # noqa: F811
+    request = ask(schema='{"type": "string", "format": "duration"}')
+    for text in "PT1.5S", "PT1H30S", "P1Y5D", "-PT5S", "P2W", "P0.5D", "P1DT2H":
+        assert smol.allows(request, f'"{text}"'), text
+    for text in "P", "PT", "P1DT", "PT0.5H1S", "P1S", "PT1S2H", "PT1.S", "PT1.0000000000S":
+        assert not smol.allows(request, f'"{text}"'), text
+
+
+@pytest.mark.parametrize("draft", ["", "http://json-schema.org/draft-07/schema#"])
+@pytest.mark.parametrize("others", [{}, {"additionalItems": False}, {"additionalItems": {"type": "null"}}])
+def test_an_older_drafts_tuple_has_keys_in_any_order(smol, others, draft):  # noqa: F811
+    task = {"properties": {"dry_run": {"type": "boolean"}, "path": {}}, "additionalProperties": False}
+    schema = {"type": "array", "items": [task]} | others | ({"$schema": draft} if draft else {})
+    for rest, fits in {"": True, ", null": all(others.values()), ", 1": not others}.items():
+        assert smol.allows(ask(schema=json.dumps(schema)), f'[{{"path": 1, "dry_run": true}}{rest}]') is fits
+
+
+@pytest.mark.parametrize("draft", ["draft/2020-12/schema", "draft-07/schema#"])
+def test_listed_arrays_of_any_length_cost_a_schema_none_of_its_spellings(smol, draft):  # noqa: F811
+    schema = {"$schema": f"https://json-schema.org/{draft}", "enum": [[], [0] * 30, [1.0], [1.5]]}
+    for value in schema["enum"]:
+        assert smol.allows(ask(schema=json.dumps(schema)), json.dumps(value))
+    for value in [1] * 30, [0] * 31, [0], [1.0, 1.0]:
+        assert not smol.allows(ask(schema=json.dumps(schema)), json.dumps(value))

@@ -44,18 +44,17 @@ _PATTERN_STEPS = 20_000
 _SCALARS = ("null", "boolean", "number", "string")
 _OF_OBJECTS = {"properties", "required", "additionalProperties", "patternProperties"}
 _OF_OBJECTS |= {"minProperties", "maxProperties"}
-_OF_ARRAYS = {"items", "prefixItems", "minItems", "maxItems"}
+_OF_ARRAYS = {"items", "prefixItems", "additionalItems", "minItems", "maxItems"}
 _OF_SCALARS = {"minLength", "maxLength", "pattern", "format", "multipleOf", *BOUNDS}
 _COMBINING = ("$ref", "allOf", "anyOf", "oneOf")
-# A schema with one of these is left to llguidance.
-_LEFT = {"const", "enum", "additionalItems"}
-# So is one that joins one of these with another schema's keywords.
-_UNJOINED = {*_LEFT, "patternProperties", "prefixItems"}
+_LISTING = {"const", "enum"}
+# A schema that joins one of these with another schema's keywords is left to llguidance.
+_UNJOINED = {*_LISTING, "patternProperties", "prefixItems", "additionalItems"}
 # llguidance refuses these in a strict schema, and ignores them in any other.
 _UNENFORCED = {"not", "if", "then", "else", "uniqueItems", "contains", "minContains", "maxContains"}
 _UNENFORCED |= {"propertyNames", "dependencies", "dependentRequired", "dependentSchemas"}
 _UNENFORCED |= {"unevaluatedItems", "unevaluatedProperties", "$dynamicRef", "$recursiveRef"}
-_ENFORCED = {"type", *_OF_OBJECTS, *_OF_ARRAYS, *_OF_SCALARS, *_COMBINING, *_LEFT}
+_ENFORCED = {"type", *_OF_OBJECTS, *_OF_ARRAYS, *_OF_SCALARS, *_COMBINING, *_LISTING}
 # A character beyond U+FFFF is escaped as two surrogates, and neither may stand alone.
 _CODE = r"[0-9a-ce-f][0-9a-f]{3}|d[0-7][0-9a-f]{2}|d[89ab][0-9a-f]{2}\\(?-i:u)d[c-f][0-9a-f]{2}"
 _TERMINALS = (
@@ -161,7 +160,7 @@ class _Writer:
         if ("const" in node) != ("enum" in node):
             yield from self._listed(name, node)
             return
-        if node.keys() & (_LEFT | _UNENFORCED):
+        if node.keys() & (_LISTING | _UNENFORCED):
             raise ValueError
         if keyword := next((each for each in _COMBINING if each in node), None):
             yield f"{name}: {' | '.join(map(self._name, self._options(node, keyword)))}"
@@ -170,9 +169,7 @@ class _Writer:
         if kinds == "object":
             yield from self._object(name, node)
         elif kinds == "array":
-            if "prefixItems" in node and not self._has_tuples:
-                raise ValueError
-            yield f"{name}: {array_rule(msgspec.convert(node, ArrayShape), self._name)}"
+            yield f"{name}: {array_rule(self._array_shape(node), self._name)}"
         elif kinds == "string" and not node.keys() & {"pattern", "format"}:
             yield from _string(name, msgspec.convert(node, _String))
         elif kinds == "number" and "multipleOf" not in node and (terminal := _exponent_terminal(node)):
@@ -186,19 +183,22 @@ class _Writer:
         rest = {keyword: inner for keyword, inner in node.items() if keyword not in ("const", "enum")}
         options, numbers = [self._left(node)], []
         for value in (each for each in respelt(node) if fit(each, rest, self._spend) is Fit.YES):
-            if isinstance(value, dict) or (isinstance(value, list) and self._has_tuples):
+            if isinstance(value, dict | list):
                 options.append(self._name(schema_of(value)))
-            elif not isinstance(value, list):
+            else:
                 numbers.append(number_pattern(value))
         if numbers:
             yield f"{name.upper()}: /{'|'.join(numbers)}/"
             options.append(name.upper())
         yield f"{name}: {' | '.join(options)}"
 
-    @property
-    def _has_tuples(self) -> bool:
-        """Earlier drafts lack `prefixItems`."""
-        return "2020-12" in self._draft.get("$schema", "2020-12")
+    def _array_shape(self, node: Node) -> ArrayShape:
+        """Before draft 2020, a tuple is a list in `items`, and `prefixItems` means nothing."""
+        if "prefixItems" in node and "2020-12" not in self._draft.get("$schema", "2020-12"):
+            raise ValueError
+        if isinstance(node.get("items"), list) and "prefixItems" not in node:
+            node = node | {"prefixItems": node["items"], "items": node.get("additionalItems", True)}
+        return msgspec.convert(node, ArrayShape)
 
     def _options(self, node: Node, keyword: str) -> Iterator[Node]:
         """Schemas without this keyword, of which a value fits one if it fits `node`."""

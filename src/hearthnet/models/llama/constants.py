@@ -40,8 +40,8 @@ def number_pattern(number: float) -> str:
 def schema_of(value: list[Any] | Node) -> Node:
     """A schema that only this array or object fits, by a constant for each member."""
     if isinstance(value, list):
-        items = [{"const": each} for each in value]
-        return {"type": "array", "prefixItems": items, "minItems": len(value), "maxItems": len(value)}
+        items = [{"const": each} for each in value]  # Unlike `prefixItems`, it is read under every draft.
+        return {"type": "array", "items": items, "minItems": len(value), "maxItems": len(value)}
     members = {key: {"const": each} for key, each in value.items()}
     return {"type": "object", "properties": members, "required": list(value), "additionalProperties": False}
 

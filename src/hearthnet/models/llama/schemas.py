@@ -40,6 +40,12 @@ _REAL = {
 }
 # A model that has no zone in mind would otherwise put it off with a fraction of a second that never ends.
 _SHORT_FRACTION = r"^[0-9Tt:-]*(\.[0-9]{1,9})?([Zz]|[+-][0-9:]*)$"
+# ISO 8601's durations, which clients mean. llguidance's have no sign or fraction, and may skip no unit.
+_AMOUNT = r"[0-9]{1,15}(\.[0-9]{1,9})?"
+_DURATION = (
+    "^-?P(#Y)?(#M)?(#W)?(#D)?(T(#H)?(#M)?(#S)?)?$".replace("#", _AMOUNT),
+    r"^[-0-9A-Z]*(\.[0-9]+)?[YMWDHS]$",
+)
 
 
 def ordered_rule(root: Node, strict: bool) -> str:
@@ -110,6 +116,9 @@ def _adapt(node: Node, root: Node, param: str, strict: bool) -> None:
             node["allOf"] = [*node.get("allOf", ()), *patterns]
     if node.get("format") in ("time", "date-time"):
         node["allOf"] = [*node.get("allOf", ()), {"pattern": _SHORT_FRACTION}]
+    if node.get("format") == "duration":
+        del node["format"]
+        node["allOf"] = [*node.get("allOf", ()), *({"pattern": each} for each in _DURATION)]
     restate_range(node)
 
 

@@ -85,3 +85,11 @@ def test_the_limits_are_kept(fields):
     with pytest.raises(RequestError) as refusal:
         queries(**fields)
     assert refusal.value.param == next(iter(fields))
+
+
+def test_a_choice_that_hits_on_its_siblings_prompt_counts_as_no_hit(front):
+    follower, leader = complete(), complete()
+    follower.cached_tokens, leader.cached_tokens = 64, 0
+    play_in_turn(front, ["A", follower], ["B", leader])
+    reply = front.client().chat.completions.create(model=MODEL, messages=HELLO, n=2)
+    assert reply.usage.prompt_tokens_details.cached_tokens == 0

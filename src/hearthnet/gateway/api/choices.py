@@ -42,12 +42,13 @@ class Choices(list[Collector]):
         self._wake()
 
     def _sum(self, done: list[Completion]) -> Completion:
-        """A prompt counts once."""
+        """A prompt counts once, by the choice that hit least, since the others may have hit on its work."""
+        hits = [each.cached_tokens for each in done]
         return Completion(
             Finish.STOP,
             tuple(dict.fromkeys(host for each in done for host in each.hosts)),
             prompt_tokens=sum(each.prompt_tokens for each in done[:: self._n]),
-            cached_tokens=sum(each.cached_tokens for each in done[:: self._n]),
+            cached_tokens=sum(min(hits[first : first + self._n]) for first in range(0, len(hits), self._n)),
             completion_tokens=sum(each.completion_tokens for each in done),
             audit=AuditState.worst([AuditState.PASSED, *(each.audit for each in done)]),
         )

@@ -100,8 +100,8 @@ We also ran six hosts as real processes on four crowded cores, and ended each ru
 | `junk` | Dropped after 111 s | Suspended for its first |
 | `truncate` | Suspended after 147 s | Suspended after two answers |
 | `partial` | Suspended after 192 s | Not run |
-| `4bit` | Suspended after 36 s | It completed no answer in one run |
-| `nosystem` | Suspended after 12 s | Not run |
+| `4bit` | Suspended after 36 s | It completed no answer in two short runs |
+| `nosystem` | Suspended after 12 s | Suspended for its first |
 | `pruned` | In two runs it gave two answers, and neither was drawn. With all audited, suspended for its first | Not run |
 
 Three clubs with Granite did not start within the two minutes that our script allows, so its runs have separate relays.

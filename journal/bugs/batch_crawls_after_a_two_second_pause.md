@@ -1,6 +1,6 @@
 # A batch crawled after a short pause of its hosts
 
-Status: partly fixed
+Status: fixed
 
 An independent tester, a model, found it with the script `batch_crawls_after_a_two_second_pause`. 0.5.0 has it too.
 
@@ -17,4 +17,4 @@ The tester proposed to stand aside once any host has been heard. But in an overl
 
 **Test.** `tests/gateway/test_unpaid_retries.py` fails without the fix.
 
-**What is left.** [A longer pause](batch_still_crawls_after_a_pause.md) still does it.
+[A longer pause](batch_still_crawls_after_a_pause.md) needed a second fix.

@@ -1,11 +1,11 @@
-"""A query that relays refused for want of room, and that finds the budget for retries spent."""
+"""Queries whose uploads were wasted, and that find the budget for retries spent."""
 
 import pytest
 
 from hearthnet.gateway.outcome import Options
 from hearthnet.gateway.query import End, Query
 from tests.gateway.rig import completed, failed, request, route_to, town
-from tests.ledger.test_open_collusion import known
+from tests.gateway.test_overload import done
 
 
 @pytest.mark.parametrize(
@@ -26,13 +26,15 @@ def test_it_holds_up_new_queries_only_briefly_and_is_refused_with_its_cause(monk
     assert failed(network, unpaid).code == code and unpaid.ended - unpaid.asked < 25
 
 
-@pytest.mark.parametrize("waiting", [20, known(400, "A retry that succeeds earns only half of another")])
-def test_retries_that_all_succeed_are_paid_before_half_of_a_40_s_deadline(waiting):
-    network = town(hosts=16, profile="instant")
-    budget = network.gateway.client.budget
-    for _ in range(20):
-        while waiting and budget.spend():
-            budget.earn()
-            waiting -= 1
-        network.world.run(1)
-    assert not waiting
+def test_a_batch_whose_first_attempts_all_met_paused_hosts_is_served_soon_after():
+    network = town(relays=4, profile="instant")
+    hosts = [network.machines[host] for host in network.hosts]
+    completed(network, network.ask(request(max_tokens=1)))
+    for host in hosts:
+        host.pause()
+    batch = [network.ask(request(f"Count {n}.", max_tokens=1), Options(deadline=40)) for n in range(400)]
+    network.world.run(3)
+    for host in hosts:
+        host.resume()
+    network.finish(*batch)
+    assert all(map(done, batch)) and max(each.ended - each.asked for each in batch) < 15

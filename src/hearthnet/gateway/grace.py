@@ -18,6 +18,7 @@ class Grace:
         self.unpaid: Failure | None = None
         """Why the last upload was wasted, until the budget for retries has paid for another."""
         self._wasted_at = -inf
+        """When that was, if no token has come since."""
         self._clock = services.clock
         self._client = services.client
         self._rest = services.ledger.rest
@@ -46,9 +47,11 @@ class Grace:
             self._outage_since, self._forgiven = None, True
 
     def renew(self) -> None:
-        """A host has given a token."""
+        """A host has given a token, so the retry that was last paid for was not wasted."""
+        if self._wasted_at > -inf and not self.unpaid:
+            self._client.budget.refund()
         self._outage_since = self.unpaid = None
-        self._unpaid_since, self._forgiven = inf, False
+        self._wasted_at, self._unpaid_since, self._forgiven = -inf, inf, False
 
     def pause(self, under_way: bool) -> float | None:
         """The wait before the next try: as long as the outage so far, or None once the grace is spent.

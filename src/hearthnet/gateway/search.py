@@ -127,7 +127,7 @@ class Search:
         # Guard: test_a_host_that_is_late_because_paths_are_slow_gets_no_rivals
         if queued or self.obstacle(under_way=False) or client.timing.strained:
             return None
-        return self.route.rival(client.budget.spend)
+        return self.route.rival(client.budget.spend_if_spare)
 
     def lacks_jury(self, host: Node) -> bool:
         lead = HELD_LEAD if self.needs_jurors else self._auditor.lead_for(host.id, self.exposure)

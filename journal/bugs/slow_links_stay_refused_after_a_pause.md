@@ -19,7 +19,7 @@ Seats then heard three to five of their six peers, so many views failed. In simu
 
 **Cost.** A peer that stops halfway through opening a link can hold it for 12 s, not 6.
 
-**What is left.** On such links, service returns 30 to 40 s after the relays wake, so the first test is expected to fail with 15 s. A round trip of over 5 s can still outlast the wait. A few queries can fail soon after the delay sets in, which we did not trace.
+**What is left.** On such links, service returns 30 to 40 s after the relays wake, so the first test is expected to fail with 15 s. A round trip of over 5 s can still outlast the wait.
 
 What stays open is K89 of the list for 0.5.0.
 
@@ -34,3 +34,17 @@ We lengthened the wait for a silent peer, which covers both an opening and an op
 
 So links are not what takes 30 s, and keeping them gains nothing. Consensus is what is left, at 9 s a block. At 3 s a longer wait does reopen links, but over half of the later queries still fail.
 It would double the time that every network takes to notice a dead peer, so it was not kept. Doubling it only after a failed opening was not built, and could gain no more than the middle column.
+
+## The queries that failed under a lease
+
+Some queries failed while blocks came on time. A request and its reply cross between relays four times, which takes 8.8 s here. An exchange waited twice, for at most 4 s, so it gave up on live hosts just before their replies came.
+
+| Failed, of 135 simulated queries on three seeds, with no pause | A longest wait of 4 s | **5 s** | 7 s |
+|---|---|---|---|
+| 2.2 s between relays | 9 | 0 | 0 |
+| 3 s | 74 | 98 | 67 |
+
+With the pause, 51 of 270 failed for another cause than the halt, and now none does. Five seconds cover the slowest links that open. At 3 s no wait helps much, and this one did worse.
+The cost is that once several hosts in a row have been silent, giving up on the next can take 10 s, not 8. `test_a_host_is_heard_over_paths_whose_round_trip_takes_9_s` fails without it.
+
+The late return stays. In three seeds the first block came 19 s after the relays woke, and service with the second or third.

@@ -6,7 +6,8 @@ from hearthnet.overlay.wire.messages import ANNOUNCE_SECONDS
 
 # The reply time is estimated as TCP's retransmission timeout is (RFC 6298), between these bounds.
 SHORTEST_REPLY_SECONDS = 0.6
-LONGEST_REPLY_SECONDS = 4.0
+# An exchange waits twice. That covers four crossings between relays at 2.5 s, the slowest link that opens.
+LONGEST_REPLY_SECONDS = 5.0
 _GAIN, _DEVIATION_GAIN, _DEVIATIONS = 1 / 8, 1 / 4, 4
 # So much of the shortest wait is for unusually long paths.
 MARGIN_SECONDS = 0.15

@@ -1,10 +1,12 @@
-"""Six people lose no query to a fault that is over before its wait is."""
+"""A club loses no query that those who are left can serve, or to a fault that ends within its wait."""
 
 import pytest
 
-from hearthnet.gateway.outcome import Options
+from hearthnet.audit.probation import Probation
+from hearthnet.gateway.outcome import AuditState, Options
 from hearthnet.lab.network import Network
-from tests.gateway.rig import request, tool_request
+from hearthnet.relay.limits import AddressLimits
+from tests.gateway.rig import completed, failed, request, tool_request
 from tests.gateway.test_overload import done
 
 
@@ -45,3 +47,53 @@ def test_answers_under_way_outlast_5_s_without_any_relay():
         network.restart(relay)
     network.finish(*readings)
     assert all(map(done, readings))
+
+
+def cut_off(network, people):
+    nodes = [
+        each for person in people for each in (list(network.hosts)[person], list(network.relays)[person])
+    ]
+    network.world.isolate([network.machines[node] for node in nodes])
+
+
+def seven_people(seed):
+    network = Network(seed, relays=7, hosts=7, profile="mid", shared_operators=True).start()
+    network.world.run(20)
+    return network
+
+
+@pytest.mark.parametrize(("seed", "readers"), [(5, [4, 2]), (6, [6, 4])])
+def test_plain_answers_go_on_when_too_few_readers_are_left_for_tool_calls(seed, readers):
+    network = seven_people(seed)
+    readings = calls_and_chats(network, 3)
+    cut_off(network, readers)
+    readings += calls_and_chats(network, 25)
+    network.finish(*readings)
+    assert any(map(network.gateway.auditor.probations.of, network.hosts))
+    assert all(done(each) for each in readings if not each.request.tools)
+    assert failed(network, network.ask(tool_request())).code == "no_jury"
+
+
+def test_those_few_readers_check_each_answer_end_no_probation_and_clear_no_doubted_host():
+    network = seven_people(5)
+    cut_off(network, [4, 2])
+    network.world.run(60)
+    probations = network.gateway.auditor.probations
+    for host in network.hosts:
+        probations.impose(host, Probation.UNCHECKED)
+    assert completed(network, network.ask(request())).audit is AuditState.PASSED
+    assert all(map(probations.of, network.hosts))
+    for host in network.hosts:
+        probations.impose(host, Probation.DOUBTED)
+    assert failed(network, network.ask(request())).code == "no_jury"
+
+
+def test_an_answer_that_was_shown_waits_for_entries_that_are_at_their_limit(monkeypatch):
+    network = six_people()
+    reading = network.ask(request(max_tokens=200), Options(deadline=90))
+    assert network.world.run_until(lambda: reading.text, 5)
+    network.gateway.auditor.probations.impose(reading.query.trace.parts[0].host, Probation.UNCHECKED)
+    with monkeypatch.context() as patch:
+        patch.setattr(AddressLimits, "admit_query", lambda *_: False)
+        network.world.run(45)
+    assert completed(network, reading).audit is AuditState.PASSED

@@ -120,10 +120,13 @@ class Auditor:
 
         Sampling deters only a host that can be convicted for the answer, and has something to lose.
         """
-        if self.probations.of(host_id):
-            return HELD_LEAD
         roster = self._ledger.roster
         host = roster.nodes.get(host_id)
+        if probation := self.probations.of(host_id):
+            # The absence that left its case undecided would otherwise stop plain answers with the held ones.
+            if host and probation is Probation.UNCHECKED and lack_of_readers(roster, host, exposure.may_read):
+                return max(CHECKED_LEAD, lead_by_age(host))
+            return HELD_LEAD
         if host is None:
             return CHECKED_LEAD
         # Guard: test_a_dropped_cheat_completes_no_answer_under_new_keys

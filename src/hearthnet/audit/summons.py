@@ -3,7 +3,7 @@
 - A hearing has no timeout, so a late one keeps its place in the juror's queue.
 - A juror that has a hearing is pinged, and is no longer counted on if it ignores that.
 - The transcript is sent again only to a juror that has just said, to a ping, that it doesn't have it.
-- A juror that is full is waited for, if the answer has been shown and so can't start over.
+- A juror or entries that are full are waited for, if the answer has been shown and so can't start over.
 - A kept juror is first sent only what is new in the conversation. No juror is sent a listed text, until it
   says that it can't fetch it.
 - Only a juror's first return restarts its case's wait, so one that comes and goes holds up no other.
@@ -235,7 +235,7 @@ class Summons:
 
     def _failed(self, reply: bytes | Unanswered) -> None:
         self.cancel()
-        client, self._full = self._client, reply == FULL
+        client, self._full = self._client, reply in (FULL, Unanswered.LIMITED, Unanswered.OVERLOADED)
         # A decline shows that jurors are busy, and an outage doesn't.
         self._reached = (
             min(self._reached, client.runtime.clock.running()) if isinstance(reply, bytes) else inf

@@ -46,6 +46,8 @@ class Answer:
         """The parts that jurors must pass, and what cancels each check."""
         self._as_held: set[Part] = set()
         """Those of them whose check is as strict as a held answer's."""
+        self._plain_leads: dict[Part, int] = {}
+        """For those of a plain answer, the lead that the auditor asked for. It can fall as readers leave."""
 
     @property
     def audit(self) -> AuditState:
@@ -106,6 +108,9 @@ class Answer:
             lead = HELD_LEAD if part.host in in_doubt else 0 if released else self._lead_for(place)
             if lead and part not in self._confirmations:
                 self._confirm(place, UNPLACED, lead)
+                self._plain_leads[part] = lead
+            if part.host in in_doubt:
+                self._plain_leads.pop(part, None)
 
     def conclude(self, last: Attempt) -> None:
         assert last.finish
@@ -141,6 +146,15 @@ class Answer:
             self._deadline,
         )
 
+    def _confirm_by_fewer(self, part: Part) -> bool:
+        """Check the part anew if it needs a smaller lead than when its case opened. Returns whether so."""
+        if not (asked := self._plain_leads.pop(part, 0)) or part.audit is not AuditState.PENDING:
+            return False
+        if fell := 0 < (lead := self._lead_for(place := self.parts.index(part))) < asked:
+            self._as_held.discard(part)
+            self._confirm(place, UNPLACED, lead)
+        return fell
+
     def _lead_for(self, place: int) -> int:
         transcript = self._transcripts[place]
         return self._auditor.lead_for(transcript.terms.host, self._exposure, transcript.answer.marked)
@@ -157,6 +171,8 @@ class Answer:
         self._on_result(part, result)
 
     def _on_result(self, part: Part, result: Result) -> None:
+        if result is Result.UNDECIDED and self._confirm_by_fewer(part):
+            return
         if part.audit is not AuditState.FAILED:
             part.audit = AuditState[result.name]
         if self.completion:

@@ -17,6 +17,8 @@ I also dated growth by arrival, and took that out: the same two questions were r
 
 **Cost.** A program's questions compete with a burst that used to be dropped. They took up to 4.8 s.
 
-**Not explained.** Once, on crowded cores, the tester saw 21 of 45 lists refused with no question asked.
+**With no question.** Once, before the fix, the tester saw 21 of 45 lists refused for the processor after 12 s. Of the queue's rules, only this one refuses for that cause so early, with places free.
+A burst that is let in unevenly shrinks for a while, and its own last queries then play the questions' part. In the queue's model that refuses 529 of 2,420 when dated as before, and now none.
+Three real bursts of 45 lists, with up to two busy loops on the gateway's core, lost none in 24 s. They had no such dip either.
 
-**Tests.** In `tests/gateway/test_slow_intake.py`, the first fails without the fix, and the second is expected to fail.
+**Tests.** In `tests/gateway/test_slow_intake.py`, the first fails without the fix, the second is expected to fail, and the third has the uneven burst.

@@ -8,12 +8,11 @@ for another bug.
 
 ## Open
 
-- [A batch still crawls after a longer pause of its hosts](batch_still_crawls_after_a_pause.md)
+- [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
 - [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
 - [Colluders read most held answers](colluders-read-most-held-answers.md)
-- [Small clubs refused queries after one fault](small-clubs-refused-after-one-fault.md)
 - [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
 - [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
@@ -24,13 +23,12 @@ for another bug.
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Small networks have less room for tool calls than under 0.4.0](small-networks-ask-one-juror-more.md)
-- [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
 
 ## Partly fixed
 
+- [Small clubs refused queries after one fault](small-clubs-refused-after-one-fault.md)
 - [A text that a few dozen people shared was published](a-shared-text-was-published.md)
 - [After a short drop, scouts named a host to other relays](scouts-named-a-host.md)
-- [A batch crawled after a short pause of its hosts](batch_crawls_after_a_two_second_pause.md)
 - [A burst of lists was taken for a stale backlog](burst_of_lists_is_taken_for_a_stale_backlog.md)
 - [A later step's new writer was the trusted juror's door](new_writer_is_the_trusted_jurors_door.md)
 - [Overdue audits send prompts to slow jurors](overdue-audits-send-prompts-to-slow-jurors.md)
@@ -115,6 +113,8 @@ for another bug.
 
 ## Fixed
 
+- [A batch crawled after a short pause of its hosts](batch_crawls_after_a_two_second_pause.md)
+- [A batch still crawls after a longer pause of its hosts](batch_still_crawls_after_a_pause.md)
 - [A damaged genesis had no remedy](a-damaged-genesis-had-no-remedy.md)
 - [Expired hashes could stay in a gateway's file](expired-hashes-stayed-in-the-file.md)
 - [A long answer's writer carried it in another prompt](long_answer_has_no_readers_of_its_own.md)

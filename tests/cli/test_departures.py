@@ -154,3 +154,23 @@ def test_one_of_two_entries_cannot_vouch_for_a_frozen_relay(monkeypatch):
     replies = {b"honest": Voters((b"up",)), b"liar": Voters((b"up", b"frozen", b"frozen"))}
     monkeypatch.setattr(departures, "ask_relays", AsyncMock(return_value=replies))
     assert asyncio.run(departures._vouched_for(Mock(), {})) == {b"up"}
+
+
+@pytest.mark.real
+def test_expel_by_an_unlisted_hosts_id_counts_its_operators_relay(monkeypatch):
+    """Relays answer from a book that knows that host, which no roster lists."""
+    network, host = town(relays=4), bytes(32)
+    roster, replica = network.gateway.ledger.roster, next(iter(network.relays.values())).ledger
+    down, target, *_ = roster.relays()
+    replica.chain.book.record = {host: Mock(operator=target.operator, member=True)}.get
+
+    def links(runtime, key, poll):
+        ours, theirs = Mock(), Mock(backlog=0)
+        ours.send, theirs.send = partial(replica.on_message, theirs), partial(poll.on_message, ours)
+        poll.on_open(ours)
+        return Mock(failing={})
+
+    monkeypatch.setattr("hearthnet.node.members.RelayLinks", links)
+    monkeypatch.setattr(departures, "relays_down", AsyncMock(return_value={down.id}))
+    with pytest.raises(SetupError, match="could halt"):
+        asyncio.run(_check_expulsion(Expel(host), Mock(ledger=Mock(roster=roster), some_relays=dict)))

@@ -9,6 +9,7 @@ from unittest.mock import MagicMock, Mock
 import pytest
 
 from hearthnet.cli import recover
+from hearthnet.cli.links import short_link
 from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.ledger.follow.blocks import genesis_head
@@ -85,7 +86,8 @@ def test_a_signer_whose_node_knows_no_survivor_asks_the_relays_of_a_link(tmp_pat
     rig.block(rig.joining("rogue", invitation=rig.invitation("r0", "rogue")))
     write_json(folder.genesis_path, rig.genesis)
     survivor = rig.node("rogue")
-    link = JoinFile.of(rig.genesis, checkpoints.pack(genesis_head(rig.genesis), rig.roster)).link()
+    file = JoinFile.of(rig.genesis, checkpoints.pack(genesis_head(rig.genesis), rig.roster))
+    link, short = file.link(), short_link(file, Mock(operator=Mock(id=survivor.operator)))
 
     async def look(visitor, blocks, more):
         return recover._Halt(9, rig.roster) if (more or {}).get(survivor.id) == survivor.address else None
@@ -94,6 +96,6 @@ def test_a_signer_whose_node_knows_no_survivor_asks_the_relays_of_a_link(tmp_pat
     monkeypatch.setattr(recover, "_read", Mock())
     monkeypatch.setattr(recover, "_check_current", Mock(side_effect=InterruptedError("the halt is found")))
     monkeypatch.setattr(Folder, "permitted", lambda _, relays: relays)
-    for given, error in ((None, SetupError), (link, InterruptedError)):
+    for given, error in ((None, SetupError), (link, InterruptedError), (short, InterruptedError)):
         with pytest.raises(error):
             asyncio.run(recover._sign(SimpleNamespace(file="draft", link=given), Mock(folder=folder)))

@@ -114,6 +114,15 @@ def test_the_first_block_after_a_long_halt_completes_no_lapsed_vote():
     assert rig.block(*late, seconds=29 * DAY).used and not rig.roster.invited_only
 
 
+@pytest.mark.parametrize("order", [Shrink(hosts=5), Shrink(hosts=2), Shrink(relays=2)])
+def test_late_votes_to_shrink_below_those_present_open_no_second_vote(order):
+    rig = Rig(hosts=6)
+    rig.next_epoch(2)
+    for founder in (*RELAYS, *HOSTS):
+        rig.decree(order, [founder])
+    assert tally(rig, order) == 0
+
+
 def test_an_added_founder_votes_and_raises_the_majority():
     rig = Rig(hosts=5)
     assert not rig.decree(Restrict(True), ["heir"]).used

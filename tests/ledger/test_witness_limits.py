@@ -349,6 +349,17 @@ def test_a_waiver_of_long_ago_shortens_no_later_wait(monkeypatch):
         waive(rig, rig.relays)
 
 
+def test_a_relay_that_needed_no_waiver_can_waive_after_the_next_power_cut():
+    rig = shrunk(2)
+    given(not resumes_after_a_cut(wait_days(rig, 35)))
+    waive(rig, rig.relays[:3])
+    given(all(leased(rig.run(30).relays)))
+    back = rig.relays[1:]
+    given(not any(leased(rig.stop(rig.relays).run(30).go(back).run(60).relays[1:])))
+    waive(rig, back)
+    assert all(leased(back))
+
+
 def test_witnesses_can_be_waived_only_after_four_weeks():
     rig = shrunk(2)
     assert not resumes_after_a_cut(wait_days(rig, 25))

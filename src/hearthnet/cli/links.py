@@ -66,6 +66,18 @@ def short_link(offer: JoinFile, sender: Folder) -> str | None:
     return _PREFIX + pack_link(link) if own else None
 
 
+def relays_in(source: str, folder: Folder) -> dict[bytes, str]:
+    """Only a link's addresses. A node can't join by one that is older than its last recovery."""
+    if (text := read_source(source)).startswith(_PREFIX):
+        link = unpack_link(text.removeprefix(_PREFIX), _Link)
+        if link.network != folder.genesis.network():
+            raise SetupError(f"that link is for another network than {folder.path} is in")
+        return folder.permitted(link.relays)
+    check_join_file(folder, offer := parse_join_file(text, source))
+    roster = checkpoints.read(offer.genesis, offer.checkpoint)[1]
+    return folder.permitted({relay.id: relay.address for relay in roster.relays()})
+
+
 def read_offer(source: str, folder: Folder) -> Offer:
     """Fetch and check what `--join` names. `folder` says how to connect.
 

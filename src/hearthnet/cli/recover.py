@@ -20,10 +20,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from hearthnet.cli import options
+from hearthnet.cli.links import relays_in
 from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.recovery import RecoveryError
-from hearthnet.ledger.follow import checkpoints
 from hearthnet.ledger.follow.blocks import Head, Past, Recovery
 from hearthnet.ledger.follow.checkpoints import Tally
 from hearthnet.ledger.follow.committee import BLS, signatures_lacking
@@ -35,7 +35,6 @@ from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_bytes, write_file
 from hearthnet.node.folder import Folder
-from hearthnet.node.joining import check_join_file, parse_join_file, read_source
 from hearthnet.node.lock import editing
 from hearthnet.node.seen import recoveries_seen_by, seen_by
 from hearthnet.node.service import wait_until
@@ -191,7 +190,7 @@ def _check_unused(path: Path) -> None:
 
 async def _sign(args: argparse.Namespace, visitor: Visit) -> None:
     draft = _read(args.file)
-    halt = await _find_halt(visitor, more=_relays_in(args.link, visitor.folder) if args.link else None)
+    halt = await _find_halt(visitor, more=relays_in(args.link, visitor.folder) if args.link else None)
     _check_current(visitor, halt, draft)
     _check_losses(args, visitor.folder, halt, draft.forfeits)
     _check_listed(draft, known := _known_recoveries(args, visitor.folder, halt))
@@ -215,13 +214,6 @@ async def _sign(args: argparse.Namespace, visitor: Visit) -> None:
         if replace(now, signatures=()) != replace(draft, signatures=()):
             raise SetupError(f"{args.file} has just been replaced by another draft; run this again")
         _save(args.file, folder, recovery.signed(folder.genesis, now, folder.operator))
-
-
-def _relays_in(source: str, folder: Folder) -> dict[bytes, str]:
-    """Only addresses are taken from a link. A node can't join by one that is older than its last recovery."""
-    check_join_file(folder, offer := parse_join_file(read_source(source), source))
-    roster = checkpoints.read(offer.genesis, offer.checkpoint)[1]
-    return folder.permitted({relay.id: relay.address for relay in roster.relays()})
 
 
 async def _apply(args: argparse.Namespace, visitor: Visit) -> None:

@@ -266,7 +266,8 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force
 async def _check_expulsion(order: Expel, visitor: Visit) -> None:
     """Any vote may be the last that it takes. Only a halt stops it, since no later vote could mend that."""
     roster = visitor.ledger.roster
-    nodes = {node.id for node in roster.nodes.values() if node.operator == order.party}
+    operator = await _expelled_by(order, visitor)
+    nodes = {node.id for node in roster.nodes.values() if node.operator == operator}
     halt, lack = await harm_without(visitor, nodes, expelled=True)
     if halt:
         raise SetupError(
@@ -274,6 +275,16 @@ async def _check_expulsion(order: Expel, visitor: Visit) -> None:
         )
     if lack:
         print(f"Without that operator, {lack}.", file=sys.stderr)
+
+
+async def _expelled_by(order: Expel, visitor: Visit) -> bytes:
+    """Only relays know the operator of a node that is no longer listed."""
+    roster, party = visitor.ledger.roster, order.party
+    if party in roster.founders.everyone or any(node.operator == party for node in roster.nodes.values()):
+        return party
+    if not (found := await ask_membership(visitor.runtime, visitor.some_relays(), WantMembership(party))):
+        raise SetupError("no relay said whose id that is; try again, or vote anyway with --force")
+    return found.operator or party
 
 
 async def _withdraw(visitor: Visit) -> None:

@@ -329,9 +329,13 @@ class Roster:
         return operator in self._expelled or operator in self.founders.amendments.expelled
 
     def shrinks_to(self, hosts: int, relays: int) -> bool:
-        """Whether accepting these sizes would change anything."""
-        lowers_peak = hosts > 0 and max(hosts, self.parameters.min_jurors) < self.peak
-        return lowers_peak or 0 < hosts < self.usual or 0 < relays < self.usual_relays
+        """Whether accepting these sizes would change anything. Those present raise the peaks again."""
+        members = self.present if self.closed else self.members
+        lowers_peak = hosts > 0 and max(hosts, members, self.parameters.min_jurors) < self.peak
+        sizes = (hosts, self.present, self.usual), (relays, len(self.relay_numbers), self.usual_relays)
+        return lowers_peak or any(
+            size and max(size, (2 * here + 1) // 3) < usual for size, here, usual in sizes
+        )
 
     def voters_for(self, order: bytes) -> list[bytes]:
         return [voter for voter, ayes in self.ayes.items() if any(aye.order == order for aye in ayes)]

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Mapping
+from statistics import mode
 
 from hearthnet.ledger.follow.messages import MESSAGES, Membership, WantMembership
 from hearthnet.net.relay_links import RelayLinks
@@ -46,4 +47,5 @@ async def ask_membership(
     members, barred = sum(each.member for each in answers), sum(each.barred for each in answers)
     lapse, votes = Counter(each.lapse for each in answers).most_common(1)[0]
     half = len(answers) / 2
-    return Membership(members > half, barred > half, lapse if votes > half else 0)
+    operator = mode(each.operator for each in answers)
+    return Membership(members > half, barred > half, lapse if votes > half else 0, operator)

@@ -160,5 +160,6 @@ class Feed:
         if isinstance(request, WantMembership):
             book, node = self._chain.book, request.node
             barred, lapse = book.bars(node, request.operator), book.lapse(node, request.invitation)
-            return Membership(book.has_member(node), barred, lapse)
+            operator = record.operator if (record := book.record(node)) else b""
+            return Membership(book.has_member(node), barred, lapse, operator)
         return self._history.serve(request)

@@ -134,8 +134,11 @@ def waive(store: Store, chain: Chain, date: int, durable: Callable[[], object] |
     """
     left = AWAY_SECONDS - (date - chain.head.date) // 1000
     epoch, until = chain.roster.epoch.number, int.from_bytes(store.get(disk.WAIVABLE) or b"", "big")
+    term = math.ceil(2 * AWAY_SECONDS / chain.roster.parameters.epoch_seconds)
+    if resumed := chain.book.after_long_halt:  # Others' waivers may have been enough then.
+        until = max(until, resumed + term)
     if left <= 0:
-        until = epoch + math.ceil(2 * AWAY_SECONDS / chain.roster.parameters.epoch_seconds)
+        until = epoch + term
     # Guard: test_witnesses_can_be_waived_only_after_four_weeks
     # Without it: elif False:
     elif epoch >= until:

@@ -315,6 +315,7 @@ class Membership(Record, tag=25):
     barred: bool
     lapse: Count = 0
     """The invitation's `Lapse`."""
+    operator: DigestOrEmpty = b""
 
 
 class Attend(Record, tag=26):

@@ -122,6 +122,10 @@ class Book:
         """Listed or away."""
         return self._draft(self._registers.time).record(node)
 
+    @property
+    def after_long_halt(self) -> int:
+        return self._registers.after_long_halt
+
     def member_hosts(self) -> int:
         """How many are not dropped, listed or away. It walks every account."""
         nodes = self._known(self._tables.accounts)
@@ -177,6 +181,8 @@ class Book:
         """
         draft = self._draft(time)
         upgrade.start(draft, self._genesis)
+        if self._genesis.time < self._registers.time <= time - 1000 * votes.AWAY_SECONDS:
+            draft.register(after_long_halt=draft.epoch + 1)
         if self.wants_reveal(leader):
             draft.reveals[leader] = reveal
         used = tuple(each for each in transactions if self._execute(draft, each))

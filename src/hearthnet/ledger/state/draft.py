@@ -180,6 +180,8 @@ class Registers(Record):
     sampled: tuple[int, ...] = ()
     unsampled: tuple[int, ...] = ()
     """While a count after a halt is in doubt, the jurors whom it has called, and the rest in their order."""
+    after_long_halt: int = 0
+    """The epoch that followed the last halt of four weeks, if there has been one."""
 
 
 class Tables(Record):

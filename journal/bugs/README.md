@@ -113,6 +113,10 @@ for another bug.
 
 ## Fixed
 
+- [`expel` by an unlisted node's id skipped its guard](expel_by_an_unlisted_id_skips_the_guard.md)
+- [A relay that needed no waiver could not waive after a power cut](last_relay_can_never_waive_again.md)
+- [Late `shrink` votes opened a second vote](late_shrink_votes_stay_open.md)
+- [`recover sign --link` called a short link damaged](sign_calls_a_short_link_damaged.md)
 - [A batch crawled after a short pause of its hosts](batch_crawls_after_a_two_second_pause.md)
 - [A batch still crawls after a longer pause of its hosts](batch_still_crawls_after_a_pause.md)
 - [A damaged genesis had no remedy](a-damaged-genesis-had-no-remedy.md)

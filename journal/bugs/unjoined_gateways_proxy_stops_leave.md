@@ -15,4 +15,4 @@ They may not dial others: a join often fails just because its proxy is off, so t
 
 **Cost.** They first wait about 21 s for the proxy.
 
-**Tests.** The first two in `tests/cli/test_dead_proxy.py` failed before. `test_past_a_dead_proxy_only_the_hosts_doors_are_dialled_and_none_once_the_gateway_has_joined` counts the dials.
+**Tests.** The first two in `tests/cli/test_dead_proxy.py` failed before. `test_past_a_dead_proxy_only_the_hosts_doors_are_dialled_and_none_once_the_gateway_has_joined` counts the dials. The script holds.

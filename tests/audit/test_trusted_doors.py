@@ -97,6 +97,17 @@ def second_step(network, first):
     return network.ask(replace(first.request, messages=turns))
 
 
+@pytest.mark.parametrize("which", [0, 1])
+def test_a_trusted_jurors_only_door_does_not_write_and_so_bring_in_other_jurors(which):
+    network = club(6, 3, parameters=UNAUDITED)
+    roster, may_read = network.gateway.ledger.roster, network.gateway.client.exposure().may_read
+    friend = [host for host in roster.hosts() if may_read(host) and len(host.doors) == 2][which]
+    network.gateway.auditor.trusted = frozenset({friend.id})
+    for number in range(20):
+        completed(network, reading := network.ask(tool_request(f"Look {number} times.")))
+        assert len(reading.query._search.exposure.readers - {friend.operator}) == 1
+
+
 def test_a_conversation_that_all_doors_have_read_goes_on_without_its_trusted_juror(monkeypatch):
     network = club(5, 5, parameters=UNAUDITED)
     completed(network, first := network.ask(tool_request()))

@@ -220,7 +220,9 @@ class Search:
                 busy = self._auditor.being_audited(host)
                 self._no_host = refusals.JURORS_FULL if busy else refusals.NO_JURY
             return False
-        if self._spares_doors and self.exposure.was_door(host):
+        if self._spares_doors and (
+            self.exposure.was_door(host) or self._auditor.is_last_door(host, self.exposure)
+        ):
             self._spared_door = True
             return False
         last_choice = self.exposure.is_last_choice(host) or not self._health.available(host.id)

@@ -23,6 +23,8 @@ from hearthnet.lab.launch.plan import Plan
 from hearthnet.ledger.follow import marks
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.follow.messages import Loss
+from hearthnet.ledger.roster import Roster
+from hearthnet.ledger.state.book import genesis_image
 from hearthnet.node import files, visit
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
@@ -90,6 +92,9 @@ def test_restrictions_are_saved_before_a_link_is_fetched_and_other_options_once_
 
 
 A, B = "a" * 64, "b" * 64
+IDS, ADDRESSES = zip(
+    *((each.id.hex(), each.address) for each in Roster(GENESIS, genesis_image(GENESIS)).relays()), strict=True
+)
 
 
 @pytest.mark.parametrize(
@@ -101,12 +106,19 @@ A, B = "a" * 64, "b" * 64
         ("gateway", "--members-only", "--no-members-only --cache public", {"cache": "shared"}),
         ("gateway", f"--trusted-jurors {A}", f"--trusted-jurors {B}", {"trusted_jurors": (B,)}),
         ("gateway", f"--trusted-jurors {A}", f"--trusted-jurors {A} {B}", {"trusted_jurors": (A,)}),
+        ("gateway", f"--trusted-jurors {A}", "--trusted-jurors", {"trusted_jurors": (A,)}),
         ("gateway", "", f"--trusted-jurors {A}", {"trusted_jurors": (A,)}),
         ("gateway", f"--entries {A} {B}", f"--entries {A[:8]} {B[:8]} cccccccc", {"entries": (A, B)}),
         ("gateway", "--allowed-origins http://a", "--allowed-origins", {"allowed_origins": ()}),
         ("gateway", "--private-addresses", "--no-private-addresses", {"private_addresses": False}),
         ("gateway", "--entries a:1 b:1", "--entries a:1 b:1 c:1", {"entries": ("a:1", "b:1")}),
         ("gateway", "--entries a:1 b:1", "--entries c:1 d:1", {"entries": ("c:1", "d:1")}),
+        pytest.param(
+            *("gateway", f"--entries {' '.join(IDS[:2])}", f"--entries {' '.join(ADDRESSES[:3])}"),
+            {"entries": IDS[:2]},
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no id matches an address"),
+            id="ids and then addresses",
+        ),
         ("gateway", "--proxy none", "--proxy=", {"proxy": ""}),
         ("gateway", "--http 0.0.0.0:1", "--http 127.0.0.1:2", {"http": "127.0.0.1:2"}),
         ("host", "", "--disk-gb 0 --gpu-layers 0", {"disk_gb": 0, "gpu_layers": 0}),

@@ -16,11 +16,13 @@ from hearthnet.ledger.follow import disk, marks
 from hearthnet.ledger.follow.messages import Loss
 from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.state.transactions import Invite, encode_transaction
+from hearthnet.net.relay_links import RelayLinks
 from hearthnet.node import files
 from hearthnet.node.errors import SetupError
 from hearthnet.node.joining import JoinFile
 from hearthnet.node.state import open_state
 from hearthnet.node.visit import Visit
+from hearthnet.overlay.client.choice import most_entries
 from hearthnet.relay.reach import Founding
 from tests.node.test_checkpoint import GENESIS, RUNTIME, checkpoint
 from tests.node.test_failed_starts import GENESIS as OTHER
@@ -35,7 +37,7 @@ USUAL = short_link(GENESIS.network())
 def lead_to(monkeypatch, offered: bytes, recovered: int = 0) -> None:
     """From now on every short link gives this checkpoint."""
 
-    async def follow(visitor, *blocks):
+    async def follow(visitor, *blocks, **options):
         visitor.ledger.given_up = recovered
         return True
 
@@ -155,3 +157,17 @@ def test_a_damaged_genesis_or_its_digest_is_named_with_a_remedy_that_works(monke
     assert str(folder.path / name) in str(refusal.value)
     folder.genesis_path.unlink()
     assert prepare("gateway", "--join", USUAL).genesis == GENESIS
+
+
+def test_a_gateway_whose_entries_are_down_asks_no_other_relay_before_its_links(monkeypatch):
+    follow, asked = Visit.follow, set()
+    lead_to(monkeypatch, b"")
+    prepare("gateway", "--join", USUAL)
+    monkeypatch.setattr(Visit, "follow", follow)
+    monkeypatch.setattr(Visit, "wait", AsyncMock(return_value=False))
+    monkeypatch.setattr(RelayLinks, "want", lambda _, relays: asked.update(relays))
+    monkeypatch.setattr(links, "ask_relays", AsyncMock(return_value={}))
+    prepare("gateway", "--join", USUAL)
+    assert links.ask_relays.called and len(asked) == most_entries(
+        sum(bool(each.address) for each in GENESIS.founders)
+    )

@@ -156,7 +156,7 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
     if used and folder.config.role == "gateway" and exists(folder.genesis_path):
         # The sender's relay would see each start, and its host may read the prompts that follow.
         with contextlib.closing(Visit(folder)) as visitor:
-            if await visitor.follow(_LEASE_BLOCKS):
+            if await visitor.follow(_LEASE_BLOCKS, widen=False):
                 return JoinFile.of(folder.genesis, visitor.checkpoint())
     if not (relays := folder.permitted(link.relays)):
         raise SetupError("the link's relay is not among your `entries`; add it, or ask for a join file")

@@ -150,6 +150,8 @@ class Checker:
         """By the ids of a value and a schema, and `_settling`. Nested unions would multiply the work."""
         self._settling = False
         """Whether the options of a `oneOf` are being told apart, which is worth settling each doubt."""
+        self._has_nullables = False
+        """Whether it has met OpenAPI's `nullable`, whose writers put it on each option of a `oneOf`."""
 
     def check(self, value: Any) -> Fit | None:
         """None if the check broke off."""
@@ -182,6 +184,7 @@ class Checker:
 
     def _checks(self, value: Any, schema: Any, depth: int) -> Iterator[Fit | bool]:
         if value is None and is_nullable(schema):
+            self._has_nullables = True
             return
         kind = _TYPES.get(type(value), "number")
         if "type" in schema:
@@ -225,7 +228,7 @@ class Checker:
                 self._settling = True
                 found = list(filter(None, each("oneOf")))
                 self._settling = False
-            if len(found) > 1:
+            if len(found) > 1 and not (value is None and self._has_nullables):
                 yield Fit.NO if found.count(Fit.YES) > 1 else Fit.DOUBTFUL
             yield max(found, default=Fit.NO)
         if "not" in schema:

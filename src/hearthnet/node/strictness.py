@@ -38,7 +38,7 @@ def _entries(old: tuple[str, ...], new: tuple[str, ...]) -> tuple[str, ...]:
 
 def _jurors(old: tuple[str, ...], new: tuple[str, ...]) -> tuple[str, ...]:
     """Fewer are stricter, but with none, strangers read what they would have."""
-    return _shared(old, new) or new
+    return _shared(old, new) or new or old
 
 
 def _proxy(old: str, new: str) -> str:

@@ -126,15 +126,18 @@ class Visit:
         """Whether it has the ledger's one last block, once `catch_up` has failed."""
         return self.linked and not (self.ledger.leaping or self.ledger.forked_at())
 
-    async def follow(self, blocks: int = CATCH_UP_BLOCKS) -> bool:
-        """Take the newest blocks that relays have. Return whether the ledger is still advancing."""
+    async def follow(self, blocks: int = CATCH_UP_BLOCKS, widen: bool = True) -> bool:
+        """Take the newest blocks that relays have. Return whether the ledger is still advancing.
+
+        Unless it may `widen`, a gateway's visit asks only its entries.
+        """
         self._relay_links.want(relays := self.some_relays())
         seconds = blocks * self.ledger.roster.parameters.block_seconds + _CATCH_UP_SLACK_SECONDS
         if self._entries_only:
             await self.wait(
                 lambda: self.ledger.leased() or relays.keys() <= self._relay_links.failing.keys(), seconds
             )
-            if self.ledger.leased() or (self.linked and self.ledger.leaping):
+            if self.ledger.leased() or (self.linked and self.ledger.leaping) or not widen:
                 return self.ledger.leased()
             self._entries_only = False
             self._relay_links.want(self.some_relays())

@@ -393,10 +393,11 @@ def test_a_closed_tabs_place_passes_over_a_stopped_question_to_the_next(browser,
         rest.set()
 
 
-def test_a_page_with_no_locks_and_no_databases_is_answered(browser, front):
+@pytest.mark.parametrize("fault", ["open = null", "open = () => ({})"], ids=["none", "stalled"])
+def test_a_page_with_no_locks_and_no_databases_is_answered(browser, front, fault):
     front.play("An answer.", complete())
     with browser.new_context() as context:
-        context.add_init_script("delete Navigator.prototype.locks; delete IDBFactory.prototype.open")
+        context.add_init_script(f"delete Navigator.prototype.locks; indexedDB.{fault}")
         visit(tab := context.new_page(), front)
         expect(ask(tab, "First")).to_contain_text("An answer.")
 
@@ -496,6 +497,9 @@ def test_a_list_shows_each_number_as_written_and_whole(browser, front):
 @pytest.mark.parametrize(
     ("text", "shown", "tables"),
     [
+        *((each, each, 0) for each in ("x[0]*2*3", "π*r*r", "5%*a*b", "10 *2*3")),
+        ("A *small* and **bold** (*one*).", "A small and bold (one).", 0),
+        ("| Job |\n|---|\n| Count | ✗ |", "✗", 0),
         ("Define __init__ first.", "__init__", 0),
         (r"Open \\server\* now.", r"\\server\*", 0),
         ("| Job | Run |\n|---|---|\n| Count | `ls | wc -l` |", "ls | wc -l", 0),

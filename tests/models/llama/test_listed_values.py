@@ -12,6 +12,7 @@ from tests.models.llama.test_spelt_values import member
 from tests.models.support import ask
 
 NUMBERS = [-250, -1.0, -0.015, 0, 1e-5, 3e-4, 0.5, 1, 1.05, 1.5, 2.0, 10, 100.0, 2.5e6]
+NULLABLE = {"nullable": True}
 PAIR = {"type": "object", "properties": {"x": {"type": "integer"}, "y": {"type": "integer"}}}
 
 
@@ -76,3 +77,33 @@ def test_a_nullable_value_may_be_null_and_nothing_else_that_is_new(smol, schema,
             call = f'<tool_call>{{"name": "note", "arguments": {{"a": {text}}}}}</tool_call>'
             assert smol.allows(request, call) is fits, (nullable, text)
             assert (fit({"a": json.loads(text)}, whole, lambda steps: None) is Fit.YES) is fits
+
+
+@pytest.mark.parametrize(
+    ("schema", "right", "wrong"),
+    [
+        ({"allOf": [PAIR | NULLABLE, {"type": "object"}]}, '{"y": 1, "x": 2}', "null"),
+        ({"allOf": [{"type": "object"}, PAIR | NULLABLE]}, '{"y": 1, "x": 2}', "null"),
+        ({"type": "number", "allOf": [{"type": "number", "enum": [1.0, 1.5]} | NULLABLE]}, "1.0", "null"),
+        ({"type": ["number", "null"], "allOf": [{"type": "integer"} | NULLABLE]}, "7", "7.5"),
+    ],
+)
+def test_a_nullable_part_of_a_schema_costs_it_no_spelling(smol, schema, right, wrong):  # noqa: F811
+    request = ask(schema=member(schema))
+    assert smol.allows(request, f'{{"a": {right}}}') and not smol.allows(request, f'{{"a": {wrong}}}')
+
+
+def test_the_grammar_and_the_gateway_agree_on_a_one_of_whose_options_are_nullable(smol):  # noqa: F811
+    pets = {
+        pet: {"type": "object", "properties": {"kind": {"const": pet}}} | NULLABLE for pet in ("cat", "dog")
+    }
+    schema = {"$defs": pets} | json.loads(member({"oneOf": [{"$ref": f"#/$defs/{pet}"} for pet in pets]}))
+    for value, fits in (None, True), ({"kind": "cat"}, True), ({}, False):
+        assert smol.allows(ask(schema=json.dumps(schema)), json.dumps({"a": value})) is fits
+        assert (fit({"a": value}, schema, lambda steps: None) is Fit.YES) is fits
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such an object is left to llguidance")
+def test_a_listed_number_has_its_spellings_in_an_unusual_object(smol):  # noqa: F811
+    fields = {"a": {"enum": [1.0, 1.5]}} | {f"k{number}": {"type": "null"} for number in range(64)}
+    assert smol.allows(ask(schema=json.dumps({"type": "object", "properties": fields})), '{"a": 1.0}')

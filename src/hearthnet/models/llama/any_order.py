@@ -33,7 +33,7 @@ from hearthnet.models.llama.containers import (
 )
 from hearthnet.models.llama.exponents import with_exponents
 from hearthnet.models.llama.ranges import BOUNDS, Node
-from hearthnet.models.llama.schemas import WHITESPACE, ordered_rule, read_schema, schemas_in
+from hearthnet.models.llama.schemas import WHITESPACE, kinds_of, ordered_rule, read_schema, schemas_in
 
 # llguidance lets 2,000 rules be open at one place. A union opens each of its objects' keys, and a few more.
 _MOST_OPEN, _OPEN_BESIDE_KEYS = 1800, 8
@@ -310,6 +310,13 @@ def _of_kind(node: Node, kind: str) -> Node:
     return {key: inner for key, inner in node.items() if key in keywords} | {"type": kind}
 
 
+def _common(first: list[Any], second: list[Any]) -> list[Any]:
+    """The types that are in both lists, where an integer is a number too."""
+    either = dict.fromkeys(first + second)
+    first, second = (each + ["integer"] * ("number" in each) for each in (first, second))
+    return [kind for kind in either if kind in first and kind in second]
+
+
 def _both(first: Node, second: Node) -> Node:
     """One schema for the values that fit two. Raises ValueError if their keywords bear on each other."""
     both = first | second
@@ -326,8 +333,8 @@ def _both(first: Node, second: Node) -> Node:
             both[keyword] = (
                 one | other | {key: {"allOf": [one[key], other[key]]} for key in one if key in other}
             )
-        elif keyword == "type" and isinstance(one, list) and other in one:
-            both[keyword] = other
+        elif keyword == "type" and (kinds := _common(kinds_of(first), kinds_of(second))):
+            both[keyword] = kinds if len(kinds) > 1 else kinds[0]
         elif json.dumps(one) != json.dumps(other):
             raise ValueError
     return both

@@ -79,6 +79,11 @@ def schemas_in(value: Any, skip: Callable[[Node], bool] = lambda node: False) ->
             yield from schemas_in(part, skip)
 
 
+def kinds_of(node: Node) -> list[Any]:
+    """The types that it names."""
+    return kinds if isinstance(kinds := node.get("type", []), list) else [kinds]
+
+
 def _detach_root(root: Node) -> None:
     """Point references to the whole schema at a copy, so that narrowing the root doesn't narrow them."""
     address, _, fragment = id_of(root, root).partition("#")
@@ -128,8 +133,8 @@ def _admit_null(node: Node) -> None:
         node["enum"] = [node.pop("const")]
     if "$ref" in node and "anyOf" not in node:
         node["anyOf"] = [{"$ref": node.pop("$ref")}]
-    if isinstance(node.get("type"), str):
-        node["type"] = [node["type"]]
+    if "type" in node:
+        node["type"] = kinds_of(node)
     nulls = {"type": "null", "enum": None, "anyOf": {"type": "null"}, "oneOf": {"type": "null"}}
     for keyword, null in nulls.items():
         if isinstance(options := node.get(keyword), list) and null not in options:
@@ -175,7 +180,7 @@ def _require_tag(options: list[Node], root: Node) -> None:
     """
     with suppress(LookupError, TypeError, ValueError, AttributeError):
         targets = [_target(option, root) for option in options]
-        objects = [target for target in targets if target.get("type") == "object"]
+        objects = [target for target in targets if "object" in kinds_of(target)]
         if len(objects) > 1 and (tag := _tag(objects)) is not None:
             for target in objects:
                 if tag not in islice(required := target.get("required", ()), _MAX_FIELDS):

@@ -15,18 +15,24 @@ const PLAIN_TAGS = "p blockquote ul ol li table thead tbody tr th td em strong s
 const HEADINGS = { h1: "h3", h2: "h3", h3: "h4", h4: "h4", h5: "h4", h6: "h4" };
 
 // CommonMark finds emphasis in 2*3*4, and would show 234. It also finds some in __init__.
-const isProduct = (token, before) => token.markup.startsWith("*") && /[\w)]/.test(before?.type === "text" ? before.content.slice(-1) : "");
+function isLiteral(tokens, opening) {
+  const { markup, level } = tokens[opening];
+  if (!markup.startsWith("*")) return markup === "__";
+  let closing = opening + 1;
+  while (tokens[closing].level > level) closing++;
+  const text = (token) => (token?.type === "text" ? token.content : "");
+  return /[\p{sc=Latin}\p{sc=Greek}\p{N}_)\]}%]/u.test(text(tokens[opening - 1]).slice(-1)) || /^\d/.test(text(tokens[closing + 1]));
+}
 
 const withAddress = (label, address) => make("span", "", label, " ", make("code", "", address));
 
 // Each opening token gives the element for its contents, and what follows that element.
-function open(token, before) {
+function open(tokens, n) {
+  const token = tokens[n];
   if (token.type === "link_open") {
     return token.markup === "autolink" ? [make("code")] : [make("span"), withAddress("", token.attrGet("href"))];
   }
-  if (["em", "strong"].includes(token.tag) && (token.markup === "__" || isProduct(token, before))) {
-    return [make("span", "", token.markup), token.markup];
-  }
+  if (["em", "strong"].includes(token.tag) && isLiteral(tokens, n)) return [make("span", "", token.markup), token.markup];
   const element = make(PLAIN_TAGS.includes(token.tag) && !token.hidden ? token.tag : (HEADINGS[token.tag] ?? "span"));
   if (token.tag === "li" && token.info) {
     // An item's number may be a year, or the whole answer, so it is shown as written and given room.
@@ -68,7 +74,7 @@ function build(tokens) {
   const parents = [new DocumentFragment()];
   tokens.forEach((token, n) => {
     if (token.nesting < 0) return parents.pop();
-    const nodes = token.nesting ? open(token, tokens[n - 1]) : [leaf(token)];
+    const nodes = token.nesting ? open(tokens, n) : [leaf(token)];
     parents.at(-1).append(...nodes);
     if (token.nesting) parents.push(nodes[0]);
   });
@@ -83,15 +89,15 @@ const tooDeep = (tokens) => {
   return tokens.some((token) => (depth += token.nesting) > MAX_DEPTH || tooDeep(token.children ?? []));
 };
 
-const letters = (text) => text.replace(/[^\p{L}\p{N}]/gu, "").length;
+const ink = (text) => text.replace(/[\s|>\\]/g, "").length;
 
 // markdown-it drops the cells that a row has beyond its table's heading, as after the bar of `ls | wc`.
 function dropsCells(tokens, text) {
   const lines = text.split(/\r\n?|\n/);
   let missing = 0;
   tokens.forEach((token, n) => {
-    if (token.type === "tr_open") missing += letters(lines[token.map[0]]);
-    if (["th_open", "td_open"].includes(token.type)) missing -= letters(tokens[n + 1].content);
+    if (token.type === "tr_open" && tokens[n + 1].tag === "td") missing += ink(lines[token.map[0]]);
+    if (token.type === "td_open") missing -= ink(tokens[n + 1].content);
   });
   return missing > 0;
 }

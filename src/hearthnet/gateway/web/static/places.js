@@ -2,6 +2,7 @@
 // So answers share five places, and the sixth is left for the gateway's state and for keeping conversations.
 
 const PLACES = 5;
+const STALLED_MS = 3000;
 
 const webLocks = {
   held: async () => (await navigator.locks.query()).held,
@@ -30,8 +31,11 @@ const locks = navigator.locks ? webLocks : databaseLocks;
 // Waits for a place, and gives the function that leaves it. `setQueued` is told while other tabs have them all.
 export async function takePlace(signal, setQueued) {
   try {
-    setQueued((await locks.held()).length >= PLACES);
-    return await firstPlace(signal);
+    const full = (await locks.held()).length >= PLACES;
+    setQueued(full);
+    // A request for a database can't be taken back, so a suspended tab can stall one that is free.
+    const mayStall = locks === databaseLocks && !full;
+    return await firstPlace(mayStall ? AbortSignal.any([signal, AbortSignal.timeout(STALLED_MS)]) : signal);
   } catch {
     signal.throwIfAborted();
     return null; // A browser whose storage fails still gets its answer.

@@ -23,7 +23,7 @@ One flipped bit turns 8 into 0, 9, 10 or 12, and not into 1, the format without 
 | Requests | `Request.raw`. Under rules 6, JSON may have whitespace, and JSON mode's prompt names no schema | Nothing |
 | [Withdrawn votes](bugs/a-vote-could-not-be-withdrawn.md) | The transaction `Retract` | Blocks may hold it |
 | [A conversation's odds](lineups.md) | Nothing | `Sides.draws`. `Account.suspensions` counts only those that lengthen the next |
-| [Keys in any order](keys-in-any-order.md), and other grammars | `Request.any_arguments`. Under rules 6, keys, exponents, listed numbers, nullable values, slashes and required calls are freer, placeholders are never sampled, and a prompt asks for its thought | Nothing |
+| [Keys in any order](keys-in-any-order.md), and other grammars | `Request.any_arguments`. Under rules 6, keys, exponents, listed numbers, nullable values, durations, slashes and required calls are freer, placeholders are never sampled, and a prompt asks for its thought | Nothing |
 | [Unlisted hosts' parts](bugs/long_answer_is_lost_when_its_first_host_is_unlisted.md) | `Hearing.unlisted` | Nothing |
 | [The count after a halt](bugs/a-sample-hides-a-short-pool.md) | Nothing | `Registers.sampled` and `unsampled`. `sample_weight` is retired |
 | [Lost stores](bugs/host_with_an_empty_disk_is_a_witness.md) | `Testimony.time` is 1 or 2 from a host whose store began empty | `ledger/blank` |

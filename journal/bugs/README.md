@@ -26,6 +26,7 @@ for another bug.
 
 ## Partly fixed
 
+- [Six fixes to schemas, the page and starts had gaps](fixes-to-schemas-and-starts-had-gaps.md)
 - [Small clubs refused queries after one fault](small-clubs-refused-after-one-fault.md)
 - [A text that a few dozen people shared was published](a-shared-text-was-published.md)
 - [After a short drop, scouts named a host to other relays](scouts-named-a-host.md)
@@ -113,6 +114,9 @@ for another bug.
 
 ## Fixed
 
+- [A new prompt with several choices was reported as cached](new_prompt_with_n_is_reported_as_cached.md)
+- [An object in an older draft's tuple lost an optional key](draft_7_tuple_loses_an_optional_key.md)
+- [A duration with a fraction became another](fraction_of_a_duration_changes_its_value.md)
 - [`expel` by an unlisted node's id skipped its guard](expel_by_an_unlisted_id_skips_the_guard.md)
 - [A relay that needed no waiver could not waive after a power cut](last_relay_can_never_waive_again.md)
 - [Late `shrink` votes opened a second vote](late_shrink_votes_stay_open.md)

@@ -33,6 +33,7 @@ Leads that proved to be bugs have their own pages.
 | Seeds 1500140, 1500211 and 2200038 break `completions` with one `answer_disproved` each | Each was a cheat's answer while the fuzzer changed its tokens, and the honest jurors failed it. The gateway was right. The check sets such answers apart only if their cheat notes them, which the fuzzer doesn't. We left the check as it is |
 | A `function_call` that is sent again beside `previous_response_id` is refused, where 0.3.0 took it | 0.3.0 showed the model two calls and one result, which is not the conversation that was meant |
 | A `maximum` of 10^18 forbids 10^18 itself, and a union's tag is required wherever its definition is used | Both only narrow what a model may write, and all of that fits |
+| Under `format: uri`, München became Munchen | A URI has no such letter, and validators such as Ajv refuse it. The same holds for `email` and `hostname`. A plain string takes any |
 | With `Hearthnet-Whole`, a stream's status took 55 s | That header asks for the status of the ending. The manual lacked the exception |
 | Many failed views end the ledger outside a recovery too | `test_no_message_grows_with_the_views_that_have_failed` fails over 150 views with and without one, and the ledger goes on |
 | Relays that return after a recovery fork it with a colluder's help | Within reach of an honest survivor they follow it. Out of reach the colluder only counts towards [the known two thirds](returning_relays_keep_a_second_ledger.md) |

@@ -15,7 +15,6 @@ Script: `listed_number_becomes_its_neighbour`. Found by an independent tester, a
 | Integers, unless their type is `number` or a float is listed beside them | A program that reads an integer may refuse 1.0 |
 | The constants with which we patch a range | With 5e-1 under a `maximum` of 0.5, a model could begin a number that [only an exponent brings into range](grammar-fixes-brought-four-faults.md) |
 | Listed strings | The prompt shows the spelling that is allowed |
-| Listed arrays under a draft before 2020 | Our rule for tuples needs that draft |
 
 **Tests.** The first two of `tests/models/llama/test_listed_values.py` failed before. The script holds.
 

@@ -10,7 +10,7 @@ Script: `short_links_relay_sees_each_start_and_reads`. Found by an independent t
 
 **Fix.** A gateway that has used a link first asks its own entries, and dials the link's relay only if they give no lease. Never dialling it again would strand a gateway that needs a newer checkpoint.
 
-**Cost.** In a halt, such a start takes up to 18 s longer.
+**Cost.** In a halt, such a start takes up to 9 s longer.
 
 **Limit.** The first use must show that relay the address, unless `proxy` is set. Barring its owner from reading is [what failed for standbys](standbys-see-an-address-and-read.md), and that known issue covers it.
 

@@ -26,6 +26,9 @@ from tests.gateway.rig import completed, ending_of, failed, request, route_to, t
 
 AUDITED = Options(audit_always=True)
 
+# A long answer has a record of its own. Only its conversation's record says who has had a short one.
+BOTH_LENGTHS = pytest.mark.parametrize("length", [{}, {"max_tokens": 2}], ids=["long answer", "short answer"])
+
 
 def club(people, relays, seed=1, **options):
     """Everyone runs a host, and the first few a relay too. Of only two, those hosts never get ready."""
@@ -134,11 +137,12 @@ def test_a_tool_call_that_two_relays_and_four_hosts_cannot_check_is_refused_at_o
     assert "Plain answers go on" in call.endings[0].message
 
 
-def test_a_replacement_entry_carries_no_conversation_that_it_has_read(sides):
+@BOTH_LENGTHS
+def test_a_replacement_entry_carries_no_conversation_that_it_has_read(sides, length):
     network = club(5, 5)
     entry, _ = network.gateway.client.entries.candidates
     route_to_standby(network)
-    completed(network, first := network.ask(request()))
+    completed(network, first := network.ask(request(**length)))
     network.machines[entry].crash()
     network.world.run(10)
     (standby,) = (relay for relay, _ in network.gateway.client.entries.usable())
@@ -154,13 +158,14 @@ def test_a_replacement_entry_carries_no_conversation_that_it_has_read(sides):
     assert {carrier for carrier, _ in sides}.isdisjoint(reader for _, reader in sides)
 
 
-def test_a_replacement_entry_carries_new_conversations_and_never_reads_those(sides, monkeypatch):
+@BOTH_LENGTHS
+def test_a_replacement_entry_carries_new_conversations_and_never_reads_those(sides, monkeypatch, length):
     monkeypatch.setattr("hearthnet.overlay.client.recent.RECENT_SECONDS", 1.0)
     network = club(5, 5)
     entries = network.gateway.client.entries
     (entry,) = entries.kept
     network.machines[entry].crash()
-    turns = [network.ask(request(f"Name {count} rivers.")) for count in range(8)]
+    turns = [network.ask(request(f"Name {count} rivers.", **length)) for count in range(8)]
     network.finish(*turns)
     ((standby, _),) = entries.usable()
     network.restart(entry)

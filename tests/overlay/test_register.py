@@ -17,6 +17,7 @@ from hearthnet.routing.prompt import Prompt, answer_hash
 from tests.gateway.rig import TOOL, completed, failed, lost_to, request, route_to, tool_request
 from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import (
+    BOTH_LENGTHS,
     club,
     leave_for_good,
     next_turn,
@@ -351,10 +352,11 @@ def lose_register(network):
     restart_gateway(network)
 
 
-def test_without_its_register_a_gateway_lets_no_recent_reader_carry_an_unknown_turn():
+@BOTH_LENGTHS
+def test_without_its_register_a_gateway_lets_no_recent_reader_carry_an_unknown_turn(length):
     network = club(5, 5, parameters=Parameters(epoch_seconds=40.0))
     route_to_standby(network)
-    completed(network, first := network.ask(request()))
+    completed(network, first := network.ask(request(**length)))
     leave_for_good(network, *network.gateway.client.entries.kept)
     lose_register(network)
     assert failed(network, network.ask(next_turn(first))).code == "no_entry"
@@ -415,6 +417,16 @@ def test_a_short_message_finds_its_readers_though_another_followed_it(machine):
     send(register := start(machine), "s1 u1 u-reminder", b"reader")
     assert readers(register, "s1 u1 a-cut u2 u-reminder") == {b"reader"}
     assert not readers(register, "s1 u1 u-new") and not readers(register, "s1 a-greeting u-new")
+
+
+def test_a_long_answer_of_which_there_is_no_record_goes_through_no_recent_reader():
+    network, change_entry = read_by_the_next_entry(outage=False)
+    snapshot = dict((store := network.gateway.runtime.store).items)
+    completed(network, first := network.ask(request(max_tokens=60)))
+    store.write({key: snapshot.get(key) for key in store.items if key.startswith(b"register/")})
+    change_entry()
+    assert failed(network, network.ask(next_turn(first))).code == "no_entry"
+    completed(network, network.ask(request("Name a hill.")))
 
 
 def test_a_long_answer_of_which_there_is_no_record_goes_through_no_standby():

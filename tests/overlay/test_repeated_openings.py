@@ -8,7 +8,7 @@ from hearthnet.models.request import Message
 from hearthnet.overlay.client.register import MAX_SHARERS
 from hearthnet.routing.prompt import answer_hash
 from tests.gateway.rig import completed, failed, request
-from tests.overlay.test_choice import club, next_turn, route_to_standby
+from tests.overlay.test_choice import BOTH_LENGTHS, club, next_turn, route_to_standby
 from tests.overlay.test_register import UNAUDITED, lose_entry, read_by_the_next_entry, send, start, trail
 from tests.overlay.test_sides import watch_parts
 
@@ -57,13 +57,14 @@ def test_an_older_chat_keeps_its_readers_after_another_has_opened_alike(change):
 
 
 @pytest.mark.parametrize("greetings", [1, 17])
-def test_no_number_of_greetings_hides_an_older_chats_reader(greetings):
+@BOTH_LENGTHS
+def test_no_number_of_greetings_hides_an_older_chats_reader(greetings, length):
     route_to_standby(network := club(5, 5, parameters=UNAUDITED))
-    completed(network, first := network.ask(request("Hi")))
+    completed(network, first := network.ask(request("Hi", **length)))
     completed(network, network.ask(second := next_turn(first)))
     lose_entry(network)
     for _ in range(greetings):
-        completed(network, network.ask(request("Hi")))
+        completed(network, network.ask(request("Hi", **length)))
     edited = replace(second, messages=(*second.messages[:-1], Message("user", "How?")))
     assert failed(network, network.ask(edited)).code == "no_entry"
 

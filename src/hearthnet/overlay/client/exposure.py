@@ -93,7 +93,7 @@ class Exposure:
         return node.operator not in self._entries.barred
 
     def may_enter(self, relay: Node) -> bool:
-        # Guard: test_after_the_loss_of_its_disk_a_gateway_lets_no_standby_carry_what_it_may_have_read
+        # Guard: test_without_its_register_a_gateway_lets_no_recent_reader_carry_an_unknown_turn
         if self._incomplete and self._entries.may_have_read(relay) and relay.operator not in self.carriers:
             return False
         # Guard: test_a_replacement_entry_carries_no_conversation_that_it_has_read
@@ -247,7 +247,7 @@ class Filed(Exposure):
             self._reader_tiers or self._entries.may_have_read(relay)
         ):
             return False
-        # Guard: test_a_long_answer_of_which_there_is_no_record_goes_through_no_standby
+        # Guard: test_a_long_answer_of_which_there_is_no_record_goes_through_no_recent_reader
         if self._in_doubt and self._entries.may_have_read(relay) and relay.operator not in self.carriers:
             return False
         # Guard: test_no_reader_carries_a_chat_of_short_answers_after_a_snapshot_is_restored

@@ -20,6 +20,7 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.joining import JoinFile
 from hearthnet.node.seen import Seen
 from tests.ledger.book_rig import Rig
+from tests.node.test_checkpoint import GENESIS, checkpoint
 
 pytestmark = pytest.mark.real
 
@@ -99,3 +100,33 @@ def test_a_signer_whose_node_knows_no_survivor_asks_the_relays_of_a_link(tmp_pat
     for given, error in ((None, SetupError), (link, InterruptedError), (short, InterruptedError)):
         with pytest.raises(error):
             asyncio.run(recover._sign(SimpleNamespace(file="draft", link=given), Mock(folder=folder)))
+
+
+def own_hosts(monkeypatch, place):
+    monkeypatch.setenv("HEARTHNET_HOME", str(place))
+    used, other = Folder(place / "host"), Folder(place / "myhost")
+    for folder in used, other:
+        folder.path.mkdir()
+        write_json(folder.genesis_path, GENESIS)
+        ensure_key(folder.key_path)
+        folder.write_config(HostConfig())
+    ensure_key(used.operator_path)
+    shutil.copy(used.operator_path, other.path)
+    return used, other
+
+
+@pytest.mark.parametrize("name", ["backup", "z-backup"])
+def test_an_older_copy_does_not_hide_a_nodes_folder(monkeypatch, tmp_path, name):
+    used, live = own_hosts(monkeypatch, tmp_path)
+    live.checkpoint_path.write_bytes(checkpoint(800, age=200))
+    shutil.copytree(live.path, tmp_path / name)
+    live.checkpoint_path.write_bytes(checkpoint(900))
+    assert [each.path for each in recover._this_networks(None, used)] == [used.path, live.path]
+
+
+def test_a_folder_that_cannot_be_read_is_named_with_a_way_on(monkeypatch, tmp_path):
+    used, damaged = own_hosts(monkeypatch, tmp_path)
+    damaged.checkpoint_path.write_bytes(b"junk")
+    halt = recover._Halt(9, checkpoints.read(GENESIS, b"")[1])
+    with pytest.raises(SetupError, match=r"myhost has seen.*move that folder away"):
+        recover._check_losses(SimpleNamespace(dir=None), used, halt, 0)

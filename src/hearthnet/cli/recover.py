@@ -10,6 +10,7 @@ import asyncio
 import os
 import re
 import time
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import partial, reduce
@@ -36,7 +37,7 @@ from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_bytes, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.lock import editing
-from hearthnet.node.seen import recoveries_seen_by, seen_by
+from hearthnet.node.seen import liveliness, recoveries_seen_by, seen_by
 from hearthnet.node.service import wait_until
 from hearthnet.node.state import open_state
 from hearthnet.node.verdicts import page_after
@@ -389,13 +390,13 @@ def _this_networks(chosen: Path | None, used: Folder) -> list[Folder]:
     def is_ours(folder: Folder) -> bool:
         return exists(folder.genesis_path) and folder.genesis.network() == used.genesis.network()
 
-    found = list(filter(is_ours, _this_machines(chosen)))
+    found, copies = list(filter(is_ours, _this_machines(chosen))), defaultdict[bytes, list[Folder]](list)
     for place in _places(chosen):
         for folder in map(Folder, sorted(place.glob("*"))):
             with suppress(SetupError):  # It may be anything, or anyone's.
                 if is_ours(folder) and _is_further_node(folder, used, found):
-                    found.append(folder)
-    return found
+                    copies[folder.key.id].append(folder)
+    return found + [max(folders, key=liveliness) for folders in copies.values()]
 
 
 def _is_further_node(folder: Folder, used: Folder, found: Sequence[Folder]) -> bool:

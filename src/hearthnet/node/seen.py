@@ -58,7 +58,7 @@ def seen_by(folder: Folder, after: int, given_up: int = 0) -> Seen:
         tallies = [*map(TALLY.decode, replaced), Tally(roster.verdict_count, roster.verdict_chain, head.date)]
         heads = [each for each in (head, block.head, *receipts, *_shown(folder)) if each.date > given_up]
     except (StoreError, PeerError) as error:
-        raise SetupError(f"can't tell what the node in {folder.path} has seen: {error}") from error
+        raise _unreadable(folder, error) from error
     reports = [(block.head.height, block.verdicts), (0, marks.read(folder.mark).most_verdicts)]
     tallies = [tally for tally in tallies if tally.date > given_up]
     tallies += [Tally(each.past.verdicts, each.past.chain, each.date) for each in heads if each.past]
@@ -74,7 +74,21 @@ def recoveries_seen_by(folder: Folder) -> dict[bytes, Branch]:
     try:
         return known_recoveries(folder.stored)
     except (StoreError, PeerError) as error:
-        raise SetupError(f"can't tell what the node in {folder.path} has seen: {error}") from error
+        raise _unreadable(folder, error) from error
+
+
+def liveliness(folder: Folder) -> tuple[bool, int]:
+    """It tells a node's folder from its copies: whether it runs, and the date of its newest block."""
+    with suppress(OSError, SetupError, StoreError, PeerError):
+        return bool(folder.lock.holder()), newest_block(folder, folder.genesis).head.date
+    return False, 0
+
+
+def _unreadable(folder: Folder, error: Exception) -> SetupError:
+    return SetupError(
+        f"can't tell what the node in {folder.path} has seen: {error}. It may have verdicts that a recovery "
+        "would lose. To go on without them, move that folder away from your nodes' folders"
+    )
 
 
 def _receipts(folder: Folder, given_up: int) -> list[Head]:

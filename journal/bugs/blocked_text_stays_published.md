@@ -20,7 +20,16 @@ Of 520 messages at varied offsets all were missed, and now none is (`test_a_bloc
 Taking a text of 8 KB costs a host 1 ms and 18 KB more, and the longest 47 ms and 620 KB, which its limit on held texts doesn't count. One vote has room for about nine long messages.
 A first draft ranked only shingles. It missed 2 of 500 extracts of our manual, and took 160 ms for a text of spaces.
 
-It still misses a message under 512 bytes there, one whose passage was edited, or tools amid other tools. One that opens with 200 copies of a sentence was missed at 80 of 100 offsets.
+**Repeats and tools.** The manual promises to find an unchanged message of 512 bytes anywhere, and the file's tools in any text that has them. Two cases broke that.
+
+- A message that opened with 200 copies of a sentence was missed at 80 of 100 offsets. It needed a tag for each copy in a window, and the vote kept twelve. A vote now drops no tag.
+  It takes the message's most varied stretch, and shorter windows until few tags do. None of 100 is missed, and hosts do nothing new (`test_a_block_finds_a_repetitive_message_at_any_place_in_a_longer_one`).
+- Other tools on both sides hid the tools' ends. A vote now has the exact hash of its first tools: over two thirds of them, up to 32. Hosts hash each run of those lengths, which takes 13 ms and 5,022 tags for 512 tools
+  (`test_a_block_finds_its_tools_amid_others_but_not_a_few_of_them`). A tag for each tool would also find them scattered, but would block every application that shares one stock tool.
+
+**What it still misses in the middle.** A message under 512 bytes, one whose passage was edited, and tools that were edited or no longer stand in a row.
+For edits we tried a passage from each half, on 200 messages of 1 to 5 KB with one word put in at random. It found all 200, where one passage finds 110. But it also covered 36 of 200 texts that only quoted a third, where one passage covers none,
+and it doubles a message's tags, so we took it out. An edit at the centre leaves two halves, so one tag that survives it also matches a quotation of half. `test_a_block_finds_an_edited_message_inside_a_longer_one` is expected to fail.
 Passages of 128 bytes found all 200 messages of 500 bytes, but also covered 189 of 200 texts that only shared their first 200 bytes, so we took that out. `test_a_block_finds_a_short_message_inside_a_longer_one` is expected to fail.
 
 **Old blocks.** The ledger has only one tag, but a host has the text. It works out the text's tag with each choice of thinking, and obeys a block of any.

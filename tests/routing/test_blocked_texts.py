@@ -125,6 +125,43 @@ def test_a_block_covers_no_text_that_quotes_a_third_of_its_message(length):
     assert sum(blocks(each, amid(each[: length // 3], number)) for number, each in enumerate(messages)) == 0
 
 
+REPETITIVE = {
+    "copies": lambda number: 200 * prose(f"refrain {number}", 50)[: 20 + number] + SECRET,
+    "table": lambda number: "".join(f'{{"customer": {number}{row}, "paid": true}}\n' for row in range(300)),
+}
+
+
+@pytest.mark.parametrize("kind", REPETITIVE)
+def test_a_block_finds_a_repetitive_message_at_any_place_in_a_longer_one(kind):
+    messages = map(REPETITIVE[kind], range(40))
+    assert sum(not blocks(each, amid(each, 23 * number)) for number, each in enumerate(messages)) == 0
+
+
+def test_a_block_of_a_padded_message_covers_no_other_with_such_padding():
+    assert not blocks(SECRET[:40] + 500 * " " + SECRET[40:500], amid(600 * " ", 0))
+
+
+def toolbox(name, count):
+    return tuple(Tool(f"{name}{n}", prose(f"{name} {n}", 200)[:600], "{}") for n in range(count))
+
+
+@pytest.mark.parametrize("count", [1, 2, 3, 7, 40])
+def test_a_block_finds_its_tools_amid_others_but_not_a_few_of_them(count):
+    def covers(some, before):
+        request = replace(chat("Be brief."), tools=(*toolbox("early", before), *some, *toolbox("late", 20)))
+        return bool(tags & blocking_tags(Outline.of(request).families[0].ends[0].cut(request)))
+
+    tags = texts._tags_of(replace(chat("Be brief."), tools=(tools := toolbox("mistake", count))))
+    assert all(covers(tools, before) for before in range(1, 9))
+    assert not covers(tools[: count // 3], 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="What is left of it looks like a quotation")
+def test_a_block_finds_an_edited_message_inside_a_longer_one():
+    message = SECRET[:1024]
+    assert blocks(message, amid(f"{message[:512]} today {message[512:]}", 0))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its passage could be a stock sentence")
 def test_a_block_finds_a_short_message_inside_a_longer_one():
     assert blocks(SECRET[:500], amid(SECRET[:500], 0))

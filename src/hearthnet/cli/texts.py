@@ -10,7 +10,7 @@ from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.slots import by_tag, changes_reservation
 from hearthnet.ledger.state.transactions import BlockTags, Reserve
 from hearthnet.ledger.state.votes import order_digest
-from hearthnet.models.outline import Outline, listing_tags, part_tags
+from hearthnet.models.outline import Outline, listing_tags, part_tags, run_tags
 from hearthnet.models.passages import passage_tags
 from hearthnet.models.request import Request, RequestError
 from hearthnet.node.errors import SetupError
@@ -57,7 +57,7 @@ def _tags_of(request: Request) -> set[bytes]:
     _, ends, shared = Outline.of(request).families[0]
     text = ends[shared - 1].cut(request)
     passages = (passage_tags(message.content.encode()) for message in text.messages)
-    return listing_tags(request).union(part_tags(text), *passages)
+    return listing_tags(request).union(part_tags(text), run_tags(text), *passages)
 
 
 def _request_in(file: str) -> Request:

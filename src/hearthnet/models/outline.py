@@ -9,6 +9,7 @@ a template's variants compete for one entry of the bulletin.
 """
 
 import re
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from hashlib import sha256
@@ -51,6 +52,8 @@ PLACE_BYTES = 64
 MAX_SHINGLED_BYTES = 4096
 # A blocked part is known by this much of either end. A listed body has no less.
 EDGE_BYTES = MIN_BODY_BYTES
+# Amid other tools, blocked ones are known by a run: the most of these numbers of them that there are.
+RUN_TOOLS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32)
 
 
 @dataclass(frozen=True, slots=True)
@@ -197,7 +200,22 @@ def blocking_tags(text: Request) -> frozenset[bytes]:
     messages = *system, replace(first, content=first.content + " " * TAIL_BYTES)
     outlines = _with_any_thinking(replace(text, messages=messages))
     own = {family.tag for each in outlines for family in each.families[:1]}
-    return part_tags(text) | every_passage(encode(text)) | own
+    return part_tags(text) | every_passage(encode(text)) | own.union(*_tool_runs(text))
+
+
+def run_tags(request: Request) -> list[bytes]:
+    """That of the longest run of its tools, if any. A text has it too if it has those tools in a row."""
+    return [tag for tags in _tool_runs(request) for tag in tags[:1]][-1:]
+
+
+def _tool_runs(request: Request) -> Iterator[list[bytes]]:
+    """For each of `RUN_TOOLS`, the tags of all such runs that are long enough to be a part."""
+    tools = list(map(encode, request.tools))
+    hashes = [sha256(tool).digest() for tool in tools]
+    for count in RUN_TOOLS:
+        runs = (slice(at, at + count) for at in range(len(tools) - count + 1))
+        long = (run for run in runs if sum(map(len, tools[run])) >= MIN_PART_BYTES)
+        yield [digest(b"run's tag", b"".join(hashes[run]))[:TAG_BYTES] for run in long]
 
 
 def _with_any_thinking(request: Request) -> list[Outline]:

@@ -5,7 +5,6 @@ is winnowing (Schleimer, Wilkerson and Aiken, 2003). A host cuts its text into w
 a vote covers a window at every offset, which takes about four tags.
 """
 
-from collections import Counter
 from itertools import accumulate
 from struct import unpack_from
 
@@ -15,26 +14,31 @@ from hearthnet.ledger.bulletin import TAG_BYTES
 # A passage is this many windows long. Shorter ones would be stock sentences, which unrelated texts share.
 PASSAGE_WINDOWS = 6
 WINDOW_BYTES = tuple(64 << doublings for doublings in range(9))
-# A message that opens by repeating itself could need more tags than a vote has room for.
-MAX_TAGS = 12
+# A repetitive message needs a tag for each repeat in a window. Beyond this many, a shorter window is taken.
+FEW_TAGS = 12
 # Without it, common bytes such as a line's end would rank lowest, and often tie.
 _SHUFFLE = bytes(sorted(range(256), key=lambda byte: digest(b"byte's rank", bytes([byte]))))
 
 
-def passage_tags(message: bytes) -> list[bytes]:
-    """Those that a text with the whole message may have, the likeliest first."""
-    if not (sizes := [size for size in WINDOW_BYTES if (2 + PASSAGE_WINDOWS) * size <= len(message)]):
-        return []
-    size = sizes[-1]
-    places = [(rank, place) for place, rank in enumerate(_ranks(message[: 3 * size]))]
+def passage_tags(message: bytes) -> set[bytes]:
+    """A text with the whole message has one of these. They are of the longest passage that needs few."""
+    tags = set[bytes]()
+    for size in reversed(WINDOW_BYTES):
+        span = (2 + PASSAGE_WINDOWS) * size
+        if stretches := [message[at : at + span] for at in range(0, len(message) - span + 1, size)]:
+            # Padding or a refrain is likelier to be in unrelated texts too.
+            tags = _opening_tags(max(stretches, key=lambda each: len(set(_ranks(each)))), size)
+            if len(tags) <= FEW_TAGS:
+                break
+    return tags
+
+
+def _opening_tags(stretch: bytes, size: int) -> set[bytes]:
+    places = [(rank, place) for place, rank in enumerate(_ranks(stretch[: 3 * size]))]
     # A window at any offset is an end of the first, and a beginning of the second.
     ends = list(accumulate(reversed(places[:size]), min))
     beginnings = accumulate(places[size - 1 : 2 * size - 1], min)
-    offsets = Counter(min(pair) for pair in zip(reversed(ends), beginnings, strict=True))
-    tags = Counter[bytes]()
-    for (_, start), count in offsets.items():
-        tags[_tag(message, start, size)] += count
-    return [tag for tag, _ in tags.most_common(MAX_TAGS)]
+    return {_tag(stretch, start, size) for _, start in set(map(min, reversed(ends), beginnings))}
 
 
 def every_passage(text: bytes) -> set[bytes]:

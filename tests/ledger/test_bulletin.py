@@ -22,7 +22,7 @@ from hearthnet.ledger.state.book import Book
 from hearthnet.ledger.state.transactions import FRESH_MS, Expel, Reserve, Wishes
 from hearthnet.net.wire import encode
 from hearthnet.routing.hosts import Pool
-from hearthnet.routing.slots import Slots
+from hearthnet.routing.slots import Slots, counters
 from tests.ledger.book_rig import MODEL, Rig, key, names
 
 TAG, TEXT = b"part", b"the text"
@@ -90,6 +90,17 @@ def test_a_colluder_that_is_a_slot_cannot_tell_whom_its_wish_will_add():
         rig.block(asking(rig, slot_names(rig, tag, hosts=40)[0], Wish(tag, TEXT, 1)), seconds=20)
         foreseen += slot_names(rig, tag, hosts=40)[2:] == [rig.name_of[guess.id]]
     assert foreseen < 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The tag alone decides the first deal")
+def test_an_author_who_tries_many_tags_cannot_choose_a_texts_first_slots():
+    rig, chosen = Rig(hosts=40, epoch_seconds=1e6), 0
+    members, friends = pool(rig), {key(name).id for name in names("h", 6)}
+    tags = (number.to_bytes(4) for number in range(2000))
+    for tag in [each for each in tags if {host.id for host in counters(members, each)} <= friends][:10]:
+        rig.block(asking(rig, "h0", Wish(tag, TEXT)), seconds=20)
+        chosen += set(slot_names(rig, tag, hosts=40)) <= set(names("h", 6))
+    assert chosen < 3
 
 
 def test_the_epoch_in_which_a_text_is_listed_does_not_decide_its_first_slots():

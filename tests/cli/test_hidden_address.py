@@ -26,6 +26,14 @@ def net(tmp_path_factory):
         yield running
 
 
+@pytest.fixture(scope="module")
+def club(tmp_path_factory):
+    """One of its relays is neither an entry nor a standby."""
+    folder = tmp_path_factory.mktemp("club") / "net"
+    with Devnet(folder, "--relays", 5, "--hosts", 5) as running:
+        yield running
+
+
 @pytest.fixture
 def direct(monkeypatch, tmp_path):
     """The addresses that this process dials without a proxy."""
@@ -68,6 +76,23 @@ def test_a_command_dials_only_the_gateways_own_entries_while_they_work(net, dire
     assert main([*command.split(), "--dir", str(folder.path)]) == 0
     assert direct == {relay.address for relay in net.relays if bytes.fromhex(relay.id) in entries}
     assert len(direct) == 2
+
+
+@pytest.mark.parametrize("command", ["status --network", "doctor"])
+def test_a_command_goes_no_further_than_standbys_while_entries_are_down(club, direct, monkeypatch, command):
+    folder, machine = Folder(Path(club.gateway.dir)), World(1).machine("10.0.0.1")
+    gateway = Gateway(machine, folder.genesis, machine.store, folder.key)
+    addresses = list(map(gateway.ledger.addresses().get, gateway.client.entries.candidates))
+    entries, standbys, connect = addresses[:2], addresses[2:], Dialler.connect
+
+    async def refusing(dialler, host, port):
+        if f"{host}:{port}" in entries:
+            raise ConnectionRefusedError
+        return await connect(dialler, host, port)
+
+    monkeypatch.setattr(Dialler, "connect", refusing)
+    main([*command.split(), "--dir", str(folder.path)])
+    assert direct == set(standbys) and len(direct) == 2
 
 
 @pytest.mark.parametrize("command", ["status --network", "network share", "network votes"])

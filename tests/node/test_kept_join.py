@@ -159,7 +159,7 @@ def test_a_damaged_genesis_or_its_digest_is_named_with_a_remedy_that_works(monke
     assert prepare("gateway", "--join", USUAL).genesis == GENESIS
 
 
-def test_a_gateway_whose_entries_are_down_asks_no_other_relay_before_its_links(monkeypatch):
+def test_a_gateway_whose_entries_are_down_asks_only_their_standbys_before_its_links(monkeypatch):
     follow, asked = Visit.follow, set()
     lead_to(monkeypatch, b"")
     prepare("gateway", "--join", USUAL)
@@ -168,6 +168,6 @@ def test_a_gateway_whose_entries_are_down_asks_no_other_relay_before_its_links(m
     monkeypatch.setattr(RelayLinks, "want", lambda _, relays: asked.update(relays))
     monkeypatch.setattr(links, "ask_relays", AsyncMock(return_value={}))
     prepare("gateway", "--join", USUAL)
-    assert links.ask_relays.called and len(asked) == most_entries(
+    assert links.ask_relays.called and len(asked) == 2 * most_entries(
         sum(bool(each.address) for each in GENESIS.founders)
     )

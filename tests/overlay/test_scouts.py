@@ -89,6 +89,34 @@ def test_a_short_drop_of_a_busy_gateways_connection_shows_it_to_no_new_relay(net
     assert dialled and dialled <= entries
 
 
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+@pytest.mark.parametrize("stall", [0, 5])
+def test_a_gateway_that_starts_without_its_entry_dials_no_further_than_a_working_standby(fault, stall):
+    network, dialled = Network(1, relays=5, hosts=5, shared_operators=True).start(), set()
+    machine, (entry, standby) = network.gateway.runtime, network.gateway.client.entries.candidates
+    getattr(network.machines[entry], fault)()
+    network.machines[standby].pause()
+    dial = machine.dial
+    machine.dial = lambda address, relay, *rest: dialled.add(relay) or dial(address, relay, *rest)
+    network.restart(*network.gateways)
+    network.world.run(stall)
+    network.machines[standby].resume()
+    assert network.world.run_until(lambda: network.gateway.ready, 30)
+    network.world.run(60)
+    assert dialled == {entry, standby}
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+def test_a_gateway_that_starts_without_entries_or_standbys_soon_finds_the_ledger(network, fault):
+    candidates = network.start().gateway.client.entries.candidates
+    machine, nowhere = network.gateway.runtime, network.machines[candidates[0]]
+    dial, dead = machine.dial, network.gateway.ledger.addresses()[candidates[0]]
+    getattr(nowhere, fault)()
+    machine.dial = lambda address, relay, *rest: dial(dead if relay in candidates else address, relay, *rest)
+    network.restart(*network.gateways)
+    assert network.world.run_until(network.gateway.ledger.leased, 12 if fault == "crash" else 25)
+
+
 def test_repeated_cut_offs_show_a_gateway_to_the_same_relays():
     network = Network(1, relays=48, hosts=5, parameters=Parameters(committee_seats=4)).start()
     gateway, dialled = network.gateway, set()

@@ -135,7 +135,7 @@ class Gateway:
         self.ledger.watch(self._on_advance)
         Lull(self.ledger, self.client)
         if not entries:
-            Scouts(runtime, self.ledger, lambda: self.client.connected, secret)
+            Scouts(runtime, self.ledger, lambda: self.client.checkup.hopeful, secret)
 
     @property
     def ready(self) -> bool:

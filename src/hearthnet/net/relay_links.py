@@ -38,6 +38,10 @@ class RelayLinks:
         """While no link is open: the cause that a failed dial showed, as a sentence for the user, if any."""
         return self._troubles.first
 
+    @property
+    def all_fail(self) -> bool:
+        return len(self.failing) == len(self._wanted)
+
     def want(self, addresses: Mapping[bytes, str]) -> None:
         """An empty address keeps a link that is open, and never dials it again."""
         self._wanted = addresses
@@ -86,7 +90,7 @@ class RelayLinks:
             self._resting.add(relay)
             self._runtime.call_later(rest * (0.5 + uniform(self._runtime) / 2), lambda: self._redial(relay))
         # The first dial to end is often that of a dead relay, and says nothing of the others.
-        if self._untold and self.trouble and len(self.failing) == len(self._wanted):
+        if self._untold and self.trouble and self.all_fail:
             self._untold = False
             log.warning("%s", self.trouble)
         self._handler.on_close(link)

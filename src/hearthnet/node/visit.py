@@ -9,6 +9,7 @@ import logging
 import os
 import time
 from collections.abc import Callable, Coroutine, Mapping
+from enum import IntEnum
 from functools import partial
 from math import inf
 from typing import Any, TypeVar
@@ -54,6 +55,14 @@ class OutOfReachError(SetupError):
     """No relay could be dialled, so nothing is known of the ledger."""
 
 
+class _Reach(IntEnum):
+    """How far down a gateway's order of relays a visit dials."""
+
+    ENTRIES = 0
+    STANDBYS = 1
+    ANY = 2
+
+
 class Visit:
     def __init__(
         self,
@@ -75,7 +84,8 @@ class Visit:
         self._leaping_at = -inf
         is_gateway = via.config.role == "gateway" and exists(via.key_path)
         self._secret = entry_secret(via.key) if is_gateway else None
-        self._entries_only = is_gateway and not relays and not getattr(via.config, "entries", None)
+        hides = is_gateway and not relays and not getattr(via.config, "entries", None)
+        self._reach = _Reach.ENTRIES if hides else _Reach.ANY
         """Like the gateway itself, it shows its address to further relays only for want of a lease."""
         self._closing = contextlib.ExitStack()
         store: Store = MemoryStore(self.runtime)
@@ -99,9 +109,12 @@ class Visit:
                 addresses = self.folder.ask("/relays", dict[bytes, str])
         permitted, roster = self.permitted(addresses), self.ledger.roster
         order = sorted(permitted, key=partial(rank, self._secret or self.runtime.random(32)))
-        if self._entries_only:
+        if self._reach < _Reach.ANY:
             listed = one_each(roster.nodes[relay] for relay in order if relay in roster.nodes)
-            order = [relay.id for relay in affordable(roster, listed[: most_entries(len(listed))])] or order
+            own = affordable(roster, listed[: most_entries(len(listed))])
+            if self._reach is _Reach.STANDBYS:
+                own += [relay for relay in listed if relay not in own][: len(own)]
+            order = [relay.id for relay in own] or order
         return {relay: permitted[relay] for relay in order[:RELAYS_ASKED]}
 
     def permitted(self, relays: Mapping[bytes, str]) -> dict[bytes, str]:
@@ -129,18 +142,20 @@ class Visit:
     async def follow(self, blocks: int = CATCH_UP_BLOCKS, widen: bool = True) -> bool:
         """Take the newest blocks that relays have. Return whether the ledger is still advancing.
 
-        Unless it may `widen`, a gateway's visit asks only its entries.
+        A gateway's visit asks its entries, then their standbys, and others only if it may `widen`.
         """
-        self._relay_links.want(relays := self.some_relays())
-        seconds = blocks * self.ledger.roster.parameters.block_seconds + _CATCH_UP_SLACK_SECONDS
-        if self._entries_only:
-            await self.wait(
-                lambda: self.ledger.leased() or relays.keys() <= self._relay_links.failing.keys(), seconds
-            )
-            if self.ledger.leased() or (self.linked and self.ledger.leaping) or not widen:
-                return self.ledger.leased()
-            self._entries_only = False
-            self._relay_links.want(self.some_relays())
+        ledger, links = self.ledger, self._relay_links
+        links.want(self.some_relays())
+        seconds = blocks * ledger.roster.parameters.block_seconds + _CATCH_UP_SLACK_SECONDS
+        while self._reach < _Reach.ANY:
+            # Entries that answer and give no lease nearly always mean a halt, which standbys can't mend.
+            patience = seconds / 2 if self._reach is _Reach.STANDBYS and self.linked else seconds
+            await self.wait(lambda: ledger.leased() or links.all_fail, patience)
+            last = self._reach is _Reach.STANDBYS and not widen
+            if ledger.leased() or (self.linked and ledger.leaping) or last:
+                return ledger.leased()
+            self._reach = _Reach(self._reach + 1)
+            links.want(self.some_relays())
         return await self.wait(self.ledger.leased, seconds)
 
     async def inspect(self) -> bool:

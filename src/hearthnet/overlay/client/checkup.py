@@ -36,7 +36,7 @@ TEST_SECONDS = 3.0
 # How long no entry may be linked before others are dialled.
 UNLINKED_SECONDS = 2.0
 # The most from the first link to the test. By then a dead link has been found out, and any entry that is up
-# redialled. The test begins sooner if every candidate has been heard, or has failed a dial that began later.
+# redialled. With a lease, the test begins once every candidate has been heard, or has failed a later dial.
 LINKING_SECONDS = 8.0
 LOOK_SECONDS = 0.25
 # How long the candidates have to bring a newer block and a lease: a dial, and a few blocks.
@@ -98,6 +98,13 @@ class Checkup:
     def others_answer(self) -> bool:
         """Whether some relay answered when it last looked, lately, for want of an entry."""
         return self._runtime.now() < self._others_at + ANSWERED_SECONDS and not self._board.entries.linked
+
+    @property
+    def hopeful(self) -> bool:
+        """Whether an entry is linked, or a standby may yet take its place. If so, scouts should wait."""
+        entries = self._board.entries
+        untried = entries.has_others and not entries.relay_links.failing.keys() >= set(entries.candidates)
+        return entries.linked or self.others_answer or (untried and not self._in_vain)
 
     def heard(self) -> None:
         """Some host has been heard, so the entries work."""
@@ -212,7 +219,7 @@ class Checkup:
             self._end()
         elif not links:
             self._then(LOOK_SECONDS, partial(self._await_links, LINKING_SECONDS, None))
-        elif seconds > 0 and not (since and all(map(since.settled, entries.candidates))):
+        elif seconds > 0 and not (since and self._can_test(since)):
             if not since:
                 since = _Since(entries.relay_links)
                 for _, link in links:
@@ -220,6 +227,9 @@ class Checkup:
             self._then(LOOK_SECONDS, partial(self._await_links, seconds - LOOK_SECONDS, since))
         else:
             self._test(links, self._on_all_tested)
+
+    def _can_test(self, since: _Since) -> bool:
+        return self._board.ledger.leased() and all(map(since.settled, self._board.entries.candidates))
 
     def _on_all_tested(self, hosts: int) -> None:
         board = self._board

@@ -114,6 +114,7 @@ for another bug.
 
 ## Fixed
 
+- [Scouts and commands passed over a standby that worked](scouts-raced-a-standby.md)
 - [An older copy hid a signer's folder from `recover`](backup_hides_a_signers_live_folder.md)
 - [A new prompt with several choices was reported as cached](new_prompt_with_n_is_reported_as_cached.md)
 - [An object in an older draft's tuple lost an optional key](draft_7_tuple_loses_an_optional_key.md)

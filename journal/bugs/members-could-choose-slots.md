@@ -34,7 +34,7 @@ So we gave a text no slots of its own until its seed comes, taken as 15 minutes,
 | `peak`: queries that they read | 15% | 15% | 16% |
 | Its p99 added time, s | 0.89 | 0.95 | 1.02 |
 
-The first gives each honest crowd's prompts more readers: 1.26 hosts, against 1.14. The second is quick here, but among 300 hosts whose texts were all new, hits fell from 71 to 60%, and readers rose from 1.10 to 1.24 (one seed).
+The first gives each honest crowd's prompts more readers: 1.26 hosts, against 1.14. The second is quick here, but among 300 hosts whose texts were all new, hits fell from 71 to 60%, and readers rose from 1.10 to 1.24 (one seed). An aged `flash` there lost only 3 points of hits.
 It also opens two holes. One stranger's `public` prompt was pinned by all of 24 simulated hosts, and not by 2. And any host that reads a plain prompt keeps its text, which leaves a trace for those who guess at it.
 We took both out. `test_an_author_who_tries_many_tags_cannot_choose_a_texts_first_slots` is expected to fail.
 

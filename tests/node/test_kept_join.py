@@ -22,7 +22,6 @@ from hearthnet.node.errors import SetupError
 from hearthnet.node.joining import JoinFile
 from hearthnet.node.state import open_state
 from hearthnet.node.visit import Visit
-from hearthnet.overlay.client.choice import most_entries
 from hearthnet.relay.reach import Founding
 from tests.node.test_checkpoint import GENESIS, RUNTIME, checkpoint
 from tests.node.test_failed_starts import GENESIS as OTHER
@@ -165,9 +164,8 @@ def test_a_gateway_whose_entries_are_down_asks_only_their_standbys_before_its_li
     prepare("gateway", "--join", USUAL)
     monkeypatch.setattr(Visit, "follow", follow)
     monkeypatch.setattr(Visit, "wait", AsyncMock(return_value=False))
+    monkeypatch.setattr("hearthnet.node.visit.most_entries", lambda _: 1)  # As in a club.
     monkeypatch.setattr(RelayLinks, "want", lambda _, relays: asked.update(relays))
     monkeypatch.setattr(links, "ask_relays", AsyncMock(return_value={}))
     prepare("gateway", "--join", USUAL)
-    assert links.ask_relays.called and len(asked) == 2 * most_entries(
-        sum(bool(each.address) for each in GENESIS.founders)
-    )
+    assert links.ask_relays.called and len(asked) == 2 < sum(bool(each.address) for each in GENESIS.founders)

@@ -17,7 +17,7 @@ The vote is a new order, `BlockTags`. A new field in `Reserve` would have change
 
 **Inside a longer message.** Other text on both sides hid a message's ends. A vote now also has about four tags of one passage, which is three eighths to three quarters of the message, and hosts find that anywhere by winnowing.
 Of 520 messages at varied offsets all were missed, and now none is (`test_a_block_finds_its_message_at_any_place_in_a_longer_one`). None of 300 texts that quote a third of one is covered.
-Taking a text of 8 KB costs a host 1 ms and 18 KB more, and the longest 47 ms and 620 KB, which its limit on held texts doesn't count. One vote has room for about nine long messages.
+Taking a text of 8 KB costs a host 1 ms and 18 KB more, and the longest 47 ms and 620 KB, which its limit on held texts doesn't count. A vote first had room for 64 tags, which refused 8 of 20 files with twelve long messages. It now has 256, or about forty messages (`test_one_vote_blocks_a_file_with_thirty_long_system_messages`), and its words take up to 2.3 KB. A longer file must be divided.
 A first draft ranked only shingles. It missed 2 of 500 extracts of our manual, and took 160 ms for a text of spaces.
 
 **Repeats and tools.** The manual promises to find an unchanged message of 512 bytes anywhere, and the file's tools in any text that has them. Two cases broke that.

@@ -76,6 +76,16 @@ def test_hosts_forget_a_blocked_text_in_any_form_and_keep_none_until_it_is_relea
     assert holders(network) == 6
 
 
+def test_one_vote_blocks_a_file_with_thirty_long_system_messages(file):
+    body = json.loads(file.read_text())
+    body["messages"][1:1] = [{"role": "system", "content": prose(f"note {n}", 300)} for n in range(29)]
+    file.write_text(json.dumps(body))
+    declare(network := town(hosts=6, relays=4), FORMS["in the middle"])
+    assert holders(network) == 6
+    vote(network, order("block-text", file))
+    assert not holders(network)
+
+
 @pytest.mark.parametrize("action", texts.ACTIONS)
 def test_another_founder_can_vote_by_a_votes_words(file, action):
     assert order(*words(order(action, file)).split()) == order(action, file)

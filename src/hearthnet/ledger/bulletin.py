@@ -29,7 +29,7 @@ NOTICE_SECONDS = 3600
 SLOT_COST_MS = 150_000
 SLOT_BURST = 16
 # One vote blocks at most this many tags, since its words reach every gateway.
-MAX_BLOCKED_TAGS = 64
+MAX_BLOCKED_TAGS = 256
 
 Tag = Annotated[bytes, Meta(min_length=TAG_BYTES, max_length=TAG_BYTES)]
 TextName = Annotated[bytes, Meta(max_length=TEXT_BYTES)]

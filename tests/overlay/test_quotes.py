@@ -16,7 +16,7 @@ from hearthnet.routing.prompt import Prompt
 from tests.gateway.rig import completed, failed, lost_to, request, route_to
 from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import club, restart_gateway, route_to_standby
-from tests.overlay.test_open_edits import is_kept_from_its_readers
+from tests.overlay.test_open_edits import is_kept_from_its_readers, raw
 from tests.overlay.test_register import DAY, UNAUDITED, lose_disk, lose_entry, start
 from tests.overlay.test_sides import BRIEF, Story, said, user, watch_parts
 
@@ -135,6 +135,18 @@ def test_a_document_keeps_its_readers_when_the_words_before_it_become_a_template
     assert failed(network, network.ask(prompt(user(f"{fixed}{text} Why?")))).code == "no_entry"
 
 
+@pytest.mark.parametrize("length", [2000, known(200, "Nearly all of its sample is the template's")])
+def test_no_reader_of_a_field_in_a_long_template_carries_it_after_an_edit(length):
+    for seed in range(4):
+        fixed, network = fresh(lot := Random(seed), 500, 501), club(5, 5, parameters=UNAUDITED)
+        text = fixed + fresh(lot, 500, 501)[:length]
+        for _ in range(2 * TEMPLATE_USES):
+            completed(network, network.ask(prompt(user(fixed + fresh(lot, 10, 100)))))
+        route_to_standby(network)
+        completed(network, first := network.ask(prompt(user(text))))
+        assert is_kept_from_its_readers(network, first, prompt(user(f"{text} Why?")))
+
+
 @pytest.mark.parametrize("length", [3000, known(100, "Only a sample of a text's pieces is filed")])
 def test_no_reader_of_a_document_carries_an_excerpt(length):
     route_to_standby(network := club(5, 5, parameters=UNAUDITED))
@@ -184,6 +196,30 @@ def test_no_number_of_edits_hides_the_reader_of_a_raw_prompt():
         completed(network, network.ask(prompt(said(f"{number} {prose('letter', 200)}"))))
     lose_entry(network)
     assert failed(network, network.ask(prompt(said(prose("letter", 200))))).code == "no_entry"
+
+
+@pytest.mark.parametrize("length", [64, 73, 100, 150, 240])
+def test_no_reader_of_a_short_raw_prompt_carries_an_edit_of_it(length):
+    lot, network = Random(length), club(5, 5, parameters=UNAUDITED)
+    for text in (texts := [fresh(lot, 60)[:length] for _ in range(30)]):
+        route_to_standby(network)
+        completed(network, network.ask(raw(text)))
+    lose_entry(network)
+    for number, text in enumerate(texts):
+        at = number * length // len(texts)
+        edit = f"{text[:at]} edited {text[at + lot.randrange(9) :]}"
+        assert lost_to("no_entry", network, network.ask(raw(edit)))
+    completed(network, network.ask(raw(fresh(lot, 60)[:length])))
+
+
+def test_a_standby_carries_short_raw_prompts_that_are_half_template():
+    route_to_standby(network := club(5, 5, parameters=UNAUDITED))
+    lot = Random(1)
+    for number in range(30):
+        if number == 2 * TEMPLATE_USES:
+            lose_entry(network)
+        text = f"Translate into French: {fresh(lot)[:45]}\nThe French for it is:"
+        completed(network, network.ask(raw(text)))
 
 
 @pytest.mark.parametrize("chats", [1, COMMON_USES])

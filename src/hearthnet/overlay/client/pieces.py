@@ -7,6 +7,7 @@ filed under a sample of them, those with the lowest checksums, and a later one i
 import re
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
+from math import ceil
 from zlib import crc32
 
 from cachetools import LRUCache
@@ -27,6 +28,10 @@ SAMPLE_STEP, LEAST_SAMPLE, MOST_SAMPLE = 32, 8, 32
 MOST_LOOKUPS = SAMPLE_STEP * MOST_SAMPLE
 MAX_TEXTS = 81_920
 RECENT_TEXTS = 256
+# In a text of up to so many bytes, one edit may spoil nearly all pieces.
+SHORT_BYTES = 240
+# Such a text is cut into so many parts, and its ends are so many of those.
+PARTS, END_PARTS = 12, 8
 
 _FIRST, _EVEN = re.escape(bytes(range(3, 256, 4))), re.escape(bytes(range(0, 256, 2)))
 # A piece follows about every tenth character. In any script, 12 bytes are a whole number of those.
@@ -38,6 +43,24 @@ def pieces_of(text: str) -> list[bytes]:
     """Its sample comes first. Spacing makes no difference."""
     pieces = _PIECE.findall(text.encode().translate(None, b" \t\r\n"))
     return sorted(dict.fromkeys(pieces), key=crc32)[:MOST_LOOKUPS]
+
+
+def ends_of(text: str) -> list[list[bytes]]:
+    """Two thirds of a short text, taken from its two ends in every proportion, so that an edit spares some.
+
+    The first list is its own. The others are those of a longer or shorter text that it may be an edit of.
+    """
+    data = text.encode()
+    own, longest = ceil(len(data) / PARTS), SHORT_BYTES // PARTS
+    sizes = range(ceil(own * 3 / 4), min(len(data) // END_PARTS, longest) + 1)
+    return [_ends(data, own) if own in sizes else [], *(_ends(data, size) for size in sizes if size != own)]
+
+
+def _ends(data: bytes, size: int) -> list[bytes]:
+    """Each comes in as many forms as make a quote, since one hash may collide."""
+    kept = size * END_PARTS
+    ends = (data[:head] + data[len(data) - kept + head :] for head in range(0, kept + 1, size))
+    return [bytes([form]) + each for each in ends for form in range(QUOTED_PIECES)]
 
 
 class Samples(Table[bytes]):
@@ -62,10 +85,14 @@ class Samples(Table[bytes]):
         # The rest of a template is no more this text's own than the part that was sampled before.
         seen = b"".join(self._latest.get(each, b"") for each in quoted)
         self._latest.update(dict.fromkeys((*quoted, record), b"".join(hashes)))
-        if new := [piece for piece in sample if piece not in self._records and piece not in seen]:
+        return self.add(record, [piece for piece in sample if piece not in seen], until) / max(1, len(sample))
+
+    def add(self, record: bytes, hashes: Sequence[bytes], until: int) -> int:
+        """Returns how many of them no earlier text had."""
+        if new := [piece for piece in hashes if piece not in self._records]:
             self._records.update(dict.fromkeys(new, record))
-            self.put(record, b"".join(new), until)
-        return len(new) / max(1, len(sample))
+            self.put(record, (self.get(record) or b"") + b"".join(new), until)
+        return len(new)
 
     def delete(self, key: bytes) -> None:
         for piece in _split(self._rows.get(key, (0, b""))[1]):

@@ -29,7 +29,7 @@ from hearthnet.net.store import Store
 from hearthnet.net.table import Table
 from hearthnet.net.wire import Codec, encode
 from hearthnet.overlay.client.dates import Dates
-from hearthnet.overlay.client.pieces import HASH_BYTES, QUOTED_PIECES, Samples, pieces_of
+from hearthnet.overlay.client.pieces import HASH_BYTES, QUOTED_PIECES, Samples, ends_of, pieces_of
 
 KEPT_SECONDS = 7 * 86_400
 # Dates are rounded up to this, so that the disk says little of when its owner asked.
@@ -112,6 +112,10 @@ class Sides:
     """The most of its pieces that another text had, until it became a template. The rest is still its own."""
     system: bool = False
     """Whether that text is a system prompt."""
+
+    def take_on(self, other: "Sides") -> None:
+        self.readers |= other.readers
+        self.carriers |= other.carriers
 
 
 _SIDES: Codec[tuple[int, Sides]] = Codec(tuple[int, Sides])
@@ -306,13 +310,22 @@ class Register:
             beyond = quoted[sides.id] - sides.quoted
             partly_template = sides.uses >= TEMPLATE_USES and sides.quoted and not sides.system
             if edited or (partly_template and beyond >= QUOTED_PIECES):
-                own.readers |= sides.readers
-                own.carriers |= sides.carriers
+                own.take_on(sides)
             if beyond > 0 and sides.uses < TEMPLATE_USES:
                 sides.quoted += beyond
                 self.save(sides)
+        originals = self._file_ends(own, text.words) if text.raw else []
         self.save(own)
-        return own.id, *quoted
+        return own.id, *quoted, *(each for each in originals if each not in quoted)
+
+    def _file_ends(self, own: Sides, words: str) -> list[bytes]:
+        """Returns the records of the short raw texts that this is an edit of. It takes on their sides."""
+        ends = [list(map(self._hash, each)) for each in ends_of(words)]
+        originals = list(self._samples.quoted([each for hashes in ends for each in hashes]))
+        self._samples.add(own.id, ends[0], self._expiry)
+        for sides in filter(None, map(self._sides.get, originals)):
+            own.take_on(sides)
+        return originals
 
     def _crowded_out(self, trail: Trail) -> Iterator[Sides]:
         """The conversations that have more of this prompt than its opening, which names only the latest.

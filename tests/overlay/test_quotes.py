@@ -1,5 +1,6 @@
 """A text keeps its readers in any role, place or edit, and a template refuses no one."""
 
+import json
 from random import Random
 from string import ascii_lowercase
 
@@ -17,7 +18,7 @@ from tests.gateway.rig import completed, failed, lost_to, request, route_to
 from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import club, restart_gateway, route_to_standby
 from tests.overlay.test_open_edits import is_kept_from_its_readers, raw
-from tests.overlay.test_register import DAY, UNAUDITED, lose_disk, lose_entry, start
+from tests.overlay.test_register import DAY, UNAUDITED, host_of, lose_disk, lose_entry, start
 from tests.overlay.test_sides import BRIEF, Story, said, user, watch_parts
 
 GO_ON = user("Please continue.")
@@ -135,7 +136,7 @@ def test_a_document_keeps_its_readers_when_the_words_before_it_become_a_template
     assert failed(network, network.ask(prompt(user(f"{fixed}{text} Why?")))).code == "no_entry"
 
 
-@pytest.mark.parametrize("length", [2000, known(200, "Nearly all of its sample is the template's")])
+@pytest.mark.parametrize("length", [2000, 200])
 def test_no_reader_of_a_field_in_a_long_template_carries_it_after_an_edit(length):
     for seed in range(4):
         fixed, network = fresh(lot := Random(seed), 500, 501), club(5, 5, parameters=UNAUDITED)
@@ -145,6 +146,95 @@ def test_no_reader_of_a_field_in_a_long_template_carries_it_after_an_edit(length
         route_to_standby(network)
         completed(network, first := network.ask(prompt(user(text))))
         assert is_kept_from_its_readers(network, first, prompt(user(f"{text} Why?")))
+
+
+def read_by_standby(network, *messages):
+    route_to_standby(network)
+    completed(network, asked := network.ask(prompt(*messages)))
+    return asked
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_standby_carries_the_variant_that_a_template_was_first_used_with(restarted):
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    common, first, second = (fresh(lot, 400, 401) for _ in range(3))
+    for task in [first, *[second] * TEMPLATE_USES, *[first] * 2 * TEMPLATE_USES]:
+        read_by_standby(network, user(common + task + fresh(lot, 150, 151)))
+    if restarted:
+        restart_gateway(network)
+    lose_entry(network)
+    for _ in range(3):
+        completed(network, network.ask(prompt(user(common + first + fresh(lot, 150, 151)))))
+
+
+def test_a_standby_carries_a_system_prompt_whose_lines_were_quoted():
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    text = "\n".join(rules := [fresh(lot, 40, 41) for _ in range(40)])
+    for number in range(TEMPLATE_USES):
+        read_by_standby(network, system(f"{text} {number}"), user("Hi"))
+    for rule in rules[:8]:
+        read_by_standby(network, user(f"Why {rule}?"))
+    lose_entry(network)
+    completed(network, network.ask(prompt(system(f"{text} Today"), user("Who?"))))
+
+
+def test_a_standby_carries_a_usual_greeting_after_a_dated_system_prompt_and_a_restart():
+    restart_gateway(network := club(5, 5, parameters=UNAUDITED))
+    for number in range(TEMPLATE_USES):
+        read_by_standby(network, system(f"It is {number}."), said("Hello!"), user(f"{number}?"))
+    lose_entry(network)
+    completed(network, network.ask(prompt(system("It is noon."), said("Hello!"), user("Why?"))))
+    unusual = prompt(system("Am I ill?"), said("Yes"), user("How?"))
+    assert failed(network, network.ask(unusual)).code == "no_entry"
+
+
+@pytest.mark.parametrize("stock", [10, known(200, "A passage with few uses looks like a document")])
+def test_a_standby_carries_an_applications_passages_in_a_new_order(stock):
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    passages = [fresh(lot, 250, 251) for _ in range(stock)]
+    for number in range(84):
+        if number < 60:
+            route_to_standby(network)
+        elif number == 60:
+            lose_entry(network)
+        asked = network.ask(prompt(user("".join(lot.sample(passages, 4)) + fresh(lot, 12, 13))))
+        assert not lost_to("no_entry", network, asked)
+        completed(network, asked)
+
+
+@pytest.mark.parametrize("turns", [3, known(4, "A line that four turns have had looks like a template's")])
+def test_no_reader_of_its_first_line_carries_a_chat_that_is_sent_as_one_message(turns):
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    text, entries = fresh(lot, 1000, 1001), network.gateway.client.entries
+    other = next(relay for relay in network.relays if relay not in entries.candidates)
+    for _ in range(TEMPLATE_USES):
+        read_by_standby(network, user(text + fresh(lot, 25, 26)))
+    first = read_by_standby(network, user(text := text + fresh(lot, 25, 26)))
+    for _ in range(turns - 1):
+        route_to(network, host_of(network, other))
+        completed(network, network.ask(prompt(user(text := text + fresh(lot, 25, 26)))))
+    assert is_kept_from_its_readers(network, first, prompt(user(text + fresh(lot, 25, 26))))
+
+
+def numbered(text):
+    return "\n".join(f"{number:6}\t{line}" for number, line in enumerate(text.splitlines(), 1))
+
+
+@pytest.mark.parametrize("form", [numbered, json.dumps, lambda text: json.dumps(numbered(text) + "\ud800")])
+def test_no_reader_of_a_file_carries_it_with_line_numbers_or_as_json(form):
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    text = "\n".join("".join(lot.choices('abcджзий😀" ', k=10)) for _ in range(60))
+    first = read_by_standby(network, user(text))
+    assert is_kept_from_its_readers(network, first, prompt(user(form(text))))
+
+
+@pytest.mark.parametrize("tasks", [2, known(3, "It looks like a template with four fields")])
+def test_no_reader_of_a_question_carries_an_edit_after_its_client_has_asked_for_a_title_and_tags(tasks):
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    first = read_by_standby(network, user(question := fresh(lot)))
+    for _ in range(tasks):
+        read_by_standby(network, user(fresh(lot) + question))
+    assert is_kept_from_its_readers(network, first, prompt(user(f"{question} Why?")))
 
 
 @pytest.mark.parametrize("length", [3000, known(100, "Only a sample of a text's pieces is filed")])

@@ -4,9 +4,11 @@ A text's own bytes say where its pieces begin, so a passage has the same pieces 
 filed under a sample of them, those with the lowest checksums, and a later one is looked up by far more.
 """
 
+import json
 import re
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Sequence, Set
+from itertools import groupby
 from math import ceil
 from zlib import crc32
 
@@ -26,8 +28,13 @@ QUOTED_PIECES = 2
 SAMPLE_STEP, LEAST_SAMPLE, MOST_SAMPLE = 32, 8, 32
 # These are all the pieces of about 10 kB.
 MOST_LOOKUPS = SAMPLE_STEP * MOST_SAMPLE
+# About so many pieces lie across the seam of two passages, and are new even if neither passage is.
+SEAM_PIECES = 4
 MAX_TEXTS = 81_920
 RECENT_TEXTS = 256
+RECENT_PIECES = 131_072
+# A text or piece that so many conversations or other texts have had is a template's.
+TEMPLATE_USES = 4
 # In a text of up to so many bytes, one edit may spoil nearly all pieces.
 SHORT_BYTES = 240
 # Such a text is cut into so many parts, and its ends are so many of those.
@@ -36,13 +43,22 @@ PARTS, END_PARTS = 12, 8
 _FIRST, _EVEN = re.escape(bytes(range(3, 256, 4))), re.escape(bytes(range(0, 256, 2)))
 # A piece follows about every tenth character. In any script, 12 bytes are a whole number of those.
 _PIECE = re.compile(b"[%b](?=(.{11}[%b].{%d}))" % (_FIRST, _EVEN, PIECE_BYTES - 12), re.DOTALL)
+_ESCAPED_LETTERS = re.compile(r"\\u[0-9a-fA-F]{4}(?:\\u[0-9a-fA-F]{4})*")
+_LINE_NUMBER = re.compile(r"\n {0,8}[0-9]{1,6}(?:[\t→]|: | ?\|)")
 _SAMPLES: Codec[tuple[int, bytes]] = Codec(tuple[int, bytes])
 
+Pieces = dict[bytes, int]
+"""The hashes of a text's pieces, in their order there, each with its checksum."""
 
-def pieces_of(text: str) -> list[bytes]:
-    """Its sample comes first. Spacing makes no difference."""
-    pieces = _PIECE.findall(text.encode().translate(None, b" \t\r\n"))
-    return sorted(dict.fromkeys(pieces), key=crc32)[:MOST_LOOKUPS]
+
+def pieces_of(text: str, hashed: Callable[[bytes], bytes]) -> Pieces:
+    """Spacing, JSON's escapes and the numbers of lines make no difference."""
+    text = _ESCAPED_LETTERS.sub(lambda found: json.loads(f'"{found[0]}"'), text)
+    text = _LINE_NUMBER.sub("", text.replace(r"\n", "\n").replace(r"\t", "\t").replace(r"\r", ""))
+    pieces = _PIECE.findall(text.encode(errors="ignore").translate(None, b" \t\r\n\\"))
+    distinct = dict.fromkeys(pieces)
+    lowest = set(sorted(distinct, key=crc32)[:MOST_LOOKUPS])
+    return {hashed(piece): crc32(piece) for piece in filter(lowest.__contains__, distinct)}
 
 
 def ends_of(text: str) -> list[list[bytes]]:
@@ -64,41 +80,85 @@ def _ends(data: bytes, size: int) -> list[bytes]:
 
 
 class Samples(Table[bytes]):
-    """For each text's record, the hashes of those of its sampled pieces that no earlier text had."""
+    """For each text's record, the hashes of its sampled pieces that no earlier text had, and their uses."""
 
     def __init__(
         self, runtime: Runtime, store: Store, crowded_out: Callable[[int], object], date: Callable[[], float]
     ) -> None:
         super().__init__(runtime, store, b"register/pieces", _SAMPLES, MAX_TEXTS, crowded_out, date)
-        self._records = {piece: record for record, sample, _ in self.rows() for piece in _split(sample)}
+        self._records = {piece: record for record, sample, _ in self.rows() for piece in _unpack(sample)}
         self._latest: LRUCache[bytes, bytes] = LRUCache(RECENT_TEXTS)
         """For a record, all hashes of the last text that had or quoted it. These stay off the disk."""
+        self._sent: Counter[bytes] = Counter()
+        """How many recent prompts had each piece, sampled or not. This too stays off the disk."""
 
-    def quoted(self, hashes: Sequence[bytes]) -> dict[bytes, int]:
-        """The records of the texts that these pieces are from, and how many are from each."""
-        found = Counter(filter(None, map(self._records.get, hashes)))
-        return {record: pieces for record, pieces in found.items() if pieces >= QUOTED_PIECES}
+    def quoted(self, hashes: Collection[bytes]) -> dict[bytes, int]:
+        """The records of the texts that these pieces are from, and how many from each are no template's."""
+        filed = [piece for piece in hashes if piece in self._records]
+        found = Counter(self._records[piece] for piece in filed)
+        quoted = {record: self._uses(record) for record, pieces in found.items() if pieces >= QUOTED_PIECES}
+        had = set(filed)
+        return {
+            record: sum(piece in had and count < TEMPLATE_USES for piece, count in uses.items())
+            for record, uses in quoted.items()
+        }
 
-    def file(self, record: bytes, hashes: Sequence[bytes], quoted: Collection[bytes], until: int) -> float:
+    def file(self, record: bytes, pieces: Pieces, quoted: Collection[bytes], until: int, raw: bool) -> float:
         """Returns about what share of the text is new."""
-        sample = hashes[: max(LEAST_SAMPLE, len(hashes) // SAMPLE_STEP)]
+        sample = sorted(pieces, key=pieces.__getitem__)[: max(LEAST_SAMPLE, len(pieces) // SAMPLE_STEP)]
         # The rest of a template is no more this text's own than the part that was sampled before.
         seen = b"".join(self._latest.get(each, b"") for each in quoted)
-        self._latest.update(dict.fromkeys((*quoted, record), b"".join(hashes)))
-        return self.add(record, [piece for piece in sample if piece not in seen], until) / max(1, len(sample))
+        self._latest.update(dict.fromkeys((*quoted, record), b"".join(pieces)))
+        new = [piece for piece in sample if piece not in self._records and piece not in seen]
+        own = [piece for piece in new if raw or self._sent[piece] < TEMPLATE_USES]
+        self.add(record, own + (self._field(pieces) if len(own) < LEAST_SAMPLE else []), until)
+        return len(new) / max(1, len(sample))
 
-    def add(self, record: bytes, hashes: Sequence[bytes], until: int) -> int:
-        """Returns how many of them no earlier text had."""
+    def add(self, record: bytes, hashes: Sequence[bytes], until: int) -> None:
         if new := [piece for piece in hashes if piece not in self._records]:
             self._records.update(dict.fromkeys(new, record))
-            self.put(record, (self.get(record) or b"") + b"".join(new), until)
-        return len(new)
+            self.put(record, _pack(self._uses(record) | dict.fromkeys(new, 0)), until)
+
+    def count(self, hashes: Set[bytes], until: int) -> None:
+        """One more prompt has left with these pieces."""
+        self._sent.update(hashes)
+        if len(self._sent) > RECENT_PIECES:
+            self._sent = Counter({piece: count // 2 for piece, count in self._sent.items() if count > 1})
+        for record in sorted(set(filter(None, map(self._records.get, hashes)))):
+            uses = self._uses(record)
+            if more := {each: uses[each] + 1 for each in uses.keys() & hashes if uses[each] < TEMPLATE_USES}:
+                self.put(record, _pack(uses | more), until)
 
     def delete(self, key: bytes) -> None:
-        for piece in _split(self._rows.get(key, (0, b""))[1]):
+        for piece in self._uses(key):
             self._records.pop(piece, None)
         super().delete(key)
 
+    def _uses(self, record: bytes) -> dict[bytes, int]:
+        return _unpack(self._rows.get(record, (0, b""))[1])
 
-def _split(sample: bytes) -> Iterator[bytes]:
-    return (sample[start : start + HASH_BYTES] for start in range(0, len(sample), HASH_BYTES))
+    def _field(self, pieces: Pieces) -> list[bytes]:
+        """A sample of what a text adds to its template. There is none until that template has been seen."""
+        if any(piece in self._records and piece not in self._sent for piece in pieces):
+            return []
+        if len(pieces) == MOST_LOOKUPS:  # Longer texts had room for fewer of the template's pieces.
+            reach = max((rank for piece, rank in pieces.items() if piece in self._sent), default=0)
+            pieces = {piece: rank for piece, rank in pieces.items() if rank <= reach}
+        runs = [list(run) for _, run in groupby(pieces, self._sent.__contains__)]
+        added = []
+        for run in runs:
+            if run[0] not in self._sent:
+                added += run[0 if run is runs[0] else SEAM_PIECES : None if run is runs[-1] else -SEAM_PIECES]
+        return sorted(added, key=pieces.__getitem__)[:LEAST_SAMPLE]
+
+
+def split(hashes: bytes, size: int = HASH_BYTES) -> list[bytes]:
+    return [hashes[start : start + size] for start in range(0, len(hashes), size)]
+
+
+def _pack(uses: dict[bytes, int]) -> bytes:
+    return b"".join(piece + bytes([count]) for piece, count in uses.items())
+
+
+def _unpack(sample: bytes) -> dict[bytes, int]:
+    return {each[:-1]: each[-1] for each in split(sample, HASH_BYTES + 1)}

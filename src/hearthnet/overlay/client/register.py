@@ -22,6 +22,8 @@ from itertools import count
 from math import ceil, inf
 from typing import NamedTuple
 
+from cachetools import LRUCache
+
 from hearthnet.crypto.hashing import digest
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.net.runtime import Runtime
@@ -29,7 +31,16 @@ from hearthnet.net.store import Store
 from hearthnet.net.table import Table
 from hearthnet.net.wire import Codec, encode
 from hearthnet.overlay.client.dates import Dates
-from hearthnet.overlay.client.pieces import HASH_BYTES, QUOTED_PIECES, Samples, ends_of, pieces_of
+from hearthnet.overlay.client.pieces import (
+    HASH_BYTES,
+    QUOTED_PIECES,
+    RECENT_TEXTS,
+    TEMPLATE_USES,
+    Samples,
+    ends_of,
+    pieces_of,
+    split,
+)
 
 KEPT_SECONDS = 7 * 86_400
 # Dates are rounded up to this, so that the disk says little of when its owner asked.
@@ -44,8 +55,6 @@ MAX_HASHES = 327_680
 MAX_SHARERS = 16
 # A message of fewer characters, such as a label or a greeting, may well be in a new prompt too.
 TELLING_LENGTH = 64
-# A text that so many conversations or other texts have had is a template.
-TEMPLATE_USES = 4
 # A raw text with no more than this share of new pieces is an edit, however many like it there have been.
 EDITED_SHARE = 1 / 3
 # A date that gains this much on the gateway's own timer may mean that it was resumed from a snapshot.
@@ -66,6 +75,7 @@ class Turn(NamedTuple):
     """Of the assistant's message that follows it, if one does."""
     telling: bool = False
     """Whether that message is too long for a label."""
+    system: bool = False
 
 
 class Text(NamedTuple):
@@ -108,8 +118,6 @@ class Sides:
     """Those of its trusted jurors, who have seen what may be the user's address."""
     uses: int = 0
     """Of a text: how many conversations began with it, or other texts quoted it."""
-    quoted: int = 0
-    """The most of its pieces that another text had, until it became a template. The rest is still its own."""
     system: bool = False
     """Whether that text is a system prompt."""
 
@@ -143,6 +151,7 @@ class Register:
             runtime, store, b"register/sides", _SIDES, MAX_HASHES // 2, self._note_gap, self._date
         )
         self._samples = Samples(runtime, store, self._note_gap, self._date)
+        self._hashed: LRUCache[bytes, bytes] = LRUCache(RECENT_TEXTS)
         self._unanswered = Table(runtime, store, b"register/open", _HASHES, MAX_HASHES // 4)
         gap = store.get(_GAP)
         self._gap_ends = int.from_bytes(gap) if gap else self._expiry if used_before else 0
@@ -191,6 +200,12 @@ class Register:
             self._sides.renew(each, until)
             self._samples.renew(each, until)
         return list(filter(None, map(self._sides.get, ids)))
+
+    def count_pieces(self, texts: Iterable[Text], counted: set[bytes]) -> None:
+        """Count a use of each of their pieces that is not yet among the `counted`, and add it to those."""
+        pieces = {piece for text in texts for piece in self._pieces(text)} - counted
+        self._samples.count(pieces, self._expiry)
+        counted |= pieces
 
     def beginnings(self, trail: Trail) -> list[Sides]:
         """The records of a raw text's own beginning, and of those that it goes on from."""
@@ -302,18 +317,22 @@ class Register:
         """Whether its long answer was given here to another message."""
         return turn.telling and not self.has_answered(turn) and bool(self._find(self._hashes, turn.answer))
 
+    def _pieces(self, text: Text) -> list[bytes]:
+        if text.words and text.hash not in self._hashed:
+            self._hashed[text.hash] = b"".join(pieces_of(text.words, self._hash))
+        return split(self._hashed.get(text.hash, b""))
+
     def _file_text(self, text: Text) -> tuple[bytes, ...]:
-        own, hashes = self.new(), list(map(self._hash, pieces_of(text.words)))
-        own.system, quoted = text.system, self._samples.quoted(hashes)
-        edited = self._samples.file(own.id, hashes, quoted, self._expiry) <= EDITED_SHARE and text.raw
+        own, pieces = self.new(), pieces_of(text.words, self._hash)
+        if pieces:
+            self._hashed[text.hash] = b"".join(pieces)
+        own.system, quoted = text.system, self._samples.quoted(pieces)
+        new_share = self._samples.file(own.id, pieces, quoted, self._expiry, text.raw)
+        edited = text.raw and new_share <= EDITED_SHARE
         for sides in filter(None, map(self._sides.get, quoted)):
-            beyond = quoted[sides.id] - sides.quoted
-            partly_template = sides.uses >= TEMPLATE_USES and sides.quoted and not sides.system
-            if edited or (partly_template and beyond >= QUOTED_PIECES):
+            partly_template = sides.uses >= TEMPLATE_USES and not sides.system
+            if edited or (partly_template and quoted[sides.id] >= QUOTED_PIECES):
                 own.take_on(sides)
-            if beyond > 0 and sides.uses < TEMPLATE_USES:
-                sides.quoted += beyond
-                self.save(sides)
         originals = self._file_ends(own, text.words) if text.raw else []
         self.save(own)
         return own.id, *quoted, *(each for each in originals if each not in quoted)

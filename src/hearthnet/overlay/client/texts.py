@@ -7,7 +7,8 @@ system prompt binds no other system prompt, or an application's new chats would 
 
 from collections.abc import Iterable, Set
 
-from hearthnet.overlay.client.register import TEMPLATE_USES, Register, Sides, Text, Trail
+from hearthnet.overlay.client.pieces import TEMPLATE_USES
+from hearthnet.overlay.client.register import Register, Sides, Text, Trail, Turn
 
 # A text with so many uses steers no prompt, or an application would shun some entries and hosts for good.
 COMMON_USES = 16
@@ -21,8 +22,10 @@ class Texts:
         """Those of this very prompt."""
         self._uncounted: list[Sides] = []
         imported = [turn for turn in trail.turns if turn.answer and not register.has_answered(turn)]
-        examples = {turn: register.text(Text(turn.message + turn.answer))[0] for turn in imported}
+        examples = {turn: register.text(_example(turn))[0] for turn in imported}
         unknown = {text for text in trail.texts if not register.has_text(text)}
+        self._unsent = [text for text in trail.texts if is_new or text in unknown]
+        self._counted_pieces: set[bytes] = set()
         found = {text: register.text(text) for text in trail.texts}
         self._own = [*examples.values(), *(own for own, *_ in found.values())]
         self.binding = [sides for turn, sides in examples.items() if turn.telling]
@@ -59,6 +62,7 @@ class Texts:
         records = self._register.text(answer)
         self._uncounted += [each for each in records[1:] if each not in self._records]
         self._records |= dict.fromkeys(records)
+        self._unsent.append(answer)
         self._spread(records)
 
     def _spread(self, records: Iterable[Sides]) -> None:
@@ -74,3 +78,10 @@ class Texts:
                 sides.uses += 1
                 self._register.save(sides)
         self._uncounted.clear()
+        self._register.count_pieces(self._unsent, self._counted_pieces)
+        self._unsent.clear()
+
+
+def _example(turn: Turn) -> Text:
+    """An application's greeting is the same one after any system prompt, since that may have the time."""
+    return Text(turn.answer if turn.system and not turn.telling else turn.message + turn.answer)

@@ -26,7 +26,7 @@ A later text that has two of those quotes it, whatever its role. That joins no c
 | File every piece | Not built. A turn of 500 and 300 tokens has about 300, so a heavy week would have 13 million |
 | Refuse when a large share of the prompt is known | Not built. An agent's new chat is nearly all system prompt |
 | Pieces begin after two odd bytes and an even one | It missed a Cyrillic quote of 200 characters, whose every other byte is alike |
-| Count uses for a whole text only | The first document sent with a template lost its readers. So a record also has how much of it others quoted |
+| Count uses for a whole text only | The first document sent with a template lost its readers. So [each filed piece has a count too](bugs/pieces-missed-texts-and-refused-templates.md) |
 | File every sampled piece that no text has | A message with a short field claimed more of its template, and the application's next prompt was refused. So pieces of the last text with that template are left out |
 | A template takes six uses, or only quotes make one | `shared_message_costs_new_chats_their_jury` had a new prompt refused in its set-up, which changes an application's message after four |
 | After a restart, keep unknown short turns off recent readers too | New `entries` refused short examples, which 0.5.0 serves. They keep off only standbys |
@@ -44,7 +44,23 @@ Each cell is the share of 300 English texts that were not found. A whole message
 | 2,000 | 0 | 0 | 0 | 5% | 87% |
 | 20,000 | 0 | 0 | 0 | 0 | 16% |
 
-So a raw prompt of about 100 characters, edited, or a small excerpt of one, can still go through a standby that read it. 0.5.0 refused every raw prompt there.
+So an edit of a message of about 100 characters, or a small excerpt of any text, can still go through a standby that read it.
+
+## Short raw prompts
+
+0.5.0 refused every raw prompt on a standby, so a missed edit of one was a new leak. A raw text of 64 to 240 bytes is therefore also cut into twelve parts, and filed under each way to take eight of them from its two ends.
+An edit within three neighbouring parts spares one of those. That is the rule for longer raw texts, that at most a third is new, without a sample. Of 1,000 English texts:
+
+| Characters | Missed after one word's edit, before | After | After two words' edits, before | After |
+|---|---|---|---|---|
+| 64 | 685 | 4 | 862 | 665 |
+| 80 | 402 | 0 | 666 | 451 |
+| 100 | 144 | 0 | 392 | 310 |
+| 150 | 3 | 0 | 44 | 34 |
+| 200 | 0 | 0 | 3 | 3 |
+
+It costs 0.1 to 0.2 ms and 18 hashes for such a prompt. Texts that are half template are tied no more often than before. Those that are three quarters template now always are, where 38% were at 64 characters.
+Two edits far apart can still be missed, and so is any edit if either text has under 64 bytes. `test_no_reader_of_a_short_raw_prompt_carries_an_edit_of_it` fails without the rule.
 
 ## Cost
 
@@ -85,5 +101,5 @@ In each row a gateway is sent the same prompts, and has the same disk. Where onl
 ## Tests
 
 `test_no_reader_carries_a_text_that_was_moved_or_edited_and_no_template_is_refused` draws seven places, four edits and five templates, and checks for both leaks and refusals.
-It first used the benchmark's prose, and seed 5 failed: that prose is cut from one corpus, and all sampled pieces of the "private" text lay inside a template. Its texts are now independent.
+It first used the benchmark's prose, and seed 5 failed: that prose is cut from one corpus, and all sampled pieces of the "private" text lay inside a template. Its texts are now independent, which [hid a leak](tests-replaced-since-0-5-0.md#the-texts-of-the-test-of-quotes).
 The single cases, and those that are expected to fail, are beside it in `tests/overlay/test_quotes.py`.

@@ -63,6 +63,18 @@ Another reviewer, also a model, read every hunk that removes a line from a test 
 | `gateway/api/test_bursts.py` | Accepted. Requests gained a `max_tokens`, which the scripted core ignores. Counts, timing and limits are the same |
 | `models/llama/test_compiler.py`, `test_crafted_requests.py` | Accepted. Set-ups became functions that new expected failures share. Cases and assertions are the same |
 
+## The texts of the test of quotes
+
+After seed 5 failed, the seeded test of `overlay/test_quotes.py` changed from the benchmark's prose to independent letters. A second reader, a model, checked that.
+**The test was wrong, but its failure also pointed to a bug, which the new texts cannot show.**
+
+- The test was wrong to take its texts for private. That prose is cut from one corpus, so a text can lie wholly inside a template. No rule can then both keep it from its readers and refuse no template.
+- But the reason given was that all *sampled* pieces lay in the template, and that also happens to a text with words of its own. We added private characters to a template of 2,000, and sent an edit in an outage.
+  A reader carried it in 5 of 8 runs with 200 of them, 3 with 500, 1 with 1,000 and none with 2,000. The new texts never put a private field in a template.
+- The first generator was never committed, so we can't say which of the two seed 5 was. Two reconstructions passed all 12 seeds.
+
+The new generator stays. `test_no_reader_of_a_field_in_a_long_template_carries_it_after_an_edit` has the lost case, and failed until [a fix](bugs/pieces-missed-texts-and-refused-templates.md).
+
 ## A race in the test of a kill
 
 `test_an_answer_continues_on_another_host_after_a_kill` failed once on a very crowded machine: the answer was whole, and had one host. The test asked seven hosts in turn which had a stream, and killed that one.

@@ -38,6 +38,7 @@ for another bug.
 - [Colluders could make themselves a text's slots](members-could-choose-slots.md)
 - [A trusted juror's doors see each of its user's calls](a-trusted-jurors-doors-see-each-call.md)
 - [One asker can spend a listed text's ration](one-asker-spends-a-texts-ration.md)
+- [Pieces missed some texts, and refused some templates](pieces-missed-texts-and-refused-templates.md)
 - [A missed record passed for a new prompt](a-missed-record-passed-for-a-new-prompt.md)
 - [On deep nights, colluders withheld held answers, and can still bring suspensions](deep-nights-favour-colluders.md)
 - [Colluding doors can hide a host's death, or have it suspended](colluding-doors-hide-or-silence-a-host.md)

@@ -26,6 +26,8 @@ for another bug.
 
 ## Partly fixed
 
+- [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
+- [A long holiday allowed waivers](holiday_unlocks_waivers.md)
 - [Six fixes to schemas, the page and starts had gaps](fixes-to-schemas-and-starts-had-gaps.md)
 - [Small clubs refused queries after one fault](small-clubs-refused-after-one-fault.md)
 - [A text that a few dozen people shared was published](a-shared-text-was-published.md)
@@ -98,6 +100,7 @@ for another bug.
 
 ## No fix is possible
 
+- [`expel` counts on a relay whose disk has just hung](guard_counts_a_relay_whose_disk_just_hung.md)
 - [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
 - [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
 - [New chats with an app's long message are refused as `no_jury`](shared_message_costs_new_chats_their_jury.md)
@@ -212,7 +215,6 @@ for another bug.
 - [A new relay displaces a lone entry, and strands conversations](a-new-relay-displaces-a-lone-entry.md)
 - [An entry without new blocks had queries refused for a minute](stale_entry_has_queries_refused_for_a_minute.md)
 - [Commands showed a user's address to more relays than the gateway did](status_goes_round_the_proxy_beside_a_host.md)
-- [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
 - [In a small network, a restored text reaches few hosts](a-restored-text-reaches-few-hosts.md)
 - [`expel` could halt the ledger, and `leave` counted dead relays](leave-and-expel-counted-dead-relays.md)
 - [`expel` counted on relays that could not vote](expel-counted-on-relays-that-could-not-vote.md)

@@ -1,6 +1,6 @@
 # An entry sees a listed text's length
 
-Status: fixed
+Status: partly fixed
 
 A tester, a model, found it by recording a simulated gateway's uploads, among 20 hosts.
 
@@ -27,14 +27,13 @@ Without it, requests for one text could spend the whole ration, and entries woul
 
 **The rest of the fix.**
 
-- K36: an uploaded text is padded to 256 KB, the most that one can have. At first there were three sizes, and an entry saw which (`test_an_entry_cannot_tell_a_long_uploaded_text_from_a_short_one`).
-  It still sees that some listed text was uploaded.
+- K36: an uploaded text is padded to 16, 64 or 256 KB. An entry still sees which, so `test_an_entry_cannot_tell_a_long_uploaded_text_from_a_short_one` is expected to fail.
   We also found that an edited question after a listed document uploaded the document, because the gateway went by the conversation's history. It now leaves out whichever is longer.
 - K35: a plain prompt's fetch keeps nothing. A stranger can therefore spend a host's ration, which now gains only padded uploads.
 - K37: after 0.5 s of silence all other holders are asked. That alone didn't pass the test. A plain prompt's host now also gives up after a second, before its gateway would count it late, and is sent the text.
   Slow relays therefore cause up to four more downloads, and more uploads.
 
-**The cost of one size.** It is paid when a fetch fails, and among eight hosts or fewer once for each host that lacks the text. Here no holder gives a text of 8 KB, and the simulated uplink has 1 Mbit/s.
+**One size failed.** We padded every such text to 256 KB, which passed that test. The cost is paid when a fetch fails, and among eight hosts or fewer once for each host that lacks the text. Here no holder gives a text of 8 KB, and the simulated uplink has 1 Mbit/s.
 All queries completed, but the last row is close to their deadline.
 
 | Seconds until all have ended | 16, 64 or 256 KB | **256 KB** |
@@ -43,5 +42,8 @@ All queries completed, but the last row is close to their deadline.
 | One tool call | 4.5 | 18.9 |
 | 8 tool calls at once | 6.7 | 44.5 |
 | 64 | 18.3 | 116.9 |
+
+A tester then showed it in plain use, with `club_uploads_half_a_megabyte` and `blocked_text_is_padded_for_every_prompt`. A club's first requests with a prompt of 3 KB took up to 51 s at that rate, where 0.5.0 took 1.2.
+That is worse than showing one of three sizes, as any other prompt shows more of its length, so we undid it.
 
 **Tests.** `tests/audit/test_borrowed.py`, and `test_an_edited_question_after_a_listed_document_does_not_upload_the_document` in `tests/routing/test_listed_texts.py`.

@@ -300,6 +300,7 @@ def test_no_juror_is_shown_a_tools_result_if_no_call_can_follow_it():
     assert sum(bool(host.juror.histories._held) for host in network.hosts.values()) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="there are three sizes")
 def test_an_entry_cannot_tell_a_long_uploaded_text_from_a_short_one(monkeypatch):
     largest = []
     for tokens in 600, 6000:

@@ -2,9 +2,11 @@
 
 import pytest
 
+from hearthnet.lab.ledgersim.cluster import Cluster
 from hearthnet.lab.network import Network
 from hearthnet.ledger.follow.alarm import Alarm
 from hearthnet.ledger.follow.blocks import Kind
+from hearthnet.ledger.records import Parameters
 from hearthnet.net.sqlite_store import SHARING_SECONDS, SLOW_SECONDS
 from hearthnet.net.store import apply_batch
 
@@ -123,3 +125,15 @@ def test_a_block_takes_two_syncs():
 def test_a_seat_that_no_quorum_needs_lengthens_no_view():
     _, (ledger, *_) = slowed(1, 0.01, 0.01, 0.01, 2)
     assert ledger.voter.slowness() == 0
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disk is tested once a heartbeat")
+
+
+@pytest.mark.parametrize("seconds", [pytest.param(1, marks=UNSEEN), 8])
+def test_a_relay_whose_disk_has_hung_tells_expel_that_it_cannot_vote(seconds):
+    cluster = Cluster(1, 4, 0, Parameters()).start()
+    cluster.world.run(16)
+    slow_down((relay := cluster.relays[0]).machine, 3600)
+    cluster.world.run(seconds)
+    assert "A write has not finished" in (relay.ledger.obstacle() or "")

@@ -349,12 +349,25 @@ def test_a_waiver_of_long_ago_shortens_no_later_wait(monkeypatch):
         waive(rig, rig.relays)
 
 
-def test_a_relay_that_needed_no_waiver_can_waive_after_the_next_power_cut():
+UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hosts have yet to be counted")
+
+
+@pytest.mark.parametrize("epochs", [pytest.param(0, marks=UNCOUNTED), 2])
+def test_a_long_halt_from_which_the_hosts_return_allows_no_later_waiver(epochs):
+    rig = network().start().run(12)
+    given(resumes_after_a_cut(wait_days(rig, 35)))
+    with pytest.raises(recovery.RecoveryError, match="28 more days"):
+        waive(rig.run(epochs * rig.genesis.parameters.epoch_seconds), rig.relays)
+        raise AssertionError("the waiver was accepted")
+
+
+@pytest.mark.parametrize("epochs", [0, 3])
+def test_a_relay_that_needed_no_waiver_can_waive_after_the_next_power_cut(epochs):
     rig = shrunk(2)
     given(not resumes_after_a_cut(wait_days(rig, 35)))
     waive(rig, rig.relays[:3])
     given(all(leased(rig.run(30).relays)))
-    back = rig.relays[1:]
+    back = rig.run(epochs * rig.genesis.parameters.epoch_seconds).relays[1:]
     given(not any(leased(rig.stop(rig.relays).run(30).go(back).run(60).relays[1:])))
     waive(rig, back)
     assert all(leased(back))

@@ -15,7 +15,7 @@ from typing import Any
 from msgspec.structs import astuple, replace
 
 from hearthnet.ledger.records import Genesis, Node, Role, Standing
-from hearthnet.ledger.roster import IMAGE, Change, Judged, Listed, Rekeyed, Roster, RosterImage
+from hearthnet.ledger.roster import IMAGE, Change, Judged, Listed, Rekeyed, Roster, RosterImage, needed_of
 from hearthnet.ledger.state import (
     ageing,
     calls,
@@ -189,6 +189,11 @@ class Book:
         silent = calls.end_block(draft, set(gone))
         silent += membership.expire_relays(draft, set(gone)) if gone else []
         if time >= draft.roster.epoch.start + draft.epoch_ms:
+            witnessed = not (halted or draft.roster.closed) and draft.roster.members >= needed_of(
+                draft.roster.peak
+            )
+            if witnessed and 0 < draft.registers.after_long_halt == draft.epoch:
+                draft.register(after_long_halt=0)
             epochs.turn(draft)
         else:
             membership.sweep(draft, min(draft.roster.epochs))

@@ -181,7 +181,7 @@ class Registers(Record):
     unsampled: tuple[int, ...] = ()
     """While a count after a halt is in doubt, the jurors whom it has called, and the rest in their order."""
     after_long_halt: int = 0
-    """The epoch that followed the last halt of four weeks, if there has been one."""
+    """The epoch that followed the last halt of four weeks, unless enough hosts were back by its end."""
 
 
 class Tables(Record):

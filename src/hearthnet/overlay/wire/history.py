@@ -22,6 +22,8 @@ MAX_HELD_BYTES = 32 << 20
 MAX_REMEMBERED_MESSAGES = 200_000
 # What a message takes in memory beyond its text.
 _MESSAGE_BYTES = 200
+# Most listed texts fit the first of these.
+PADDED_TEXT_BYTES = (16 << 10, 64 << 10, MAX_TEXT_BYTES)
 
 
 def _with_answer(request: Request, tokens: Sequence[Token]) -> tuple[Message, ...]:
@@ -36,7 +38,8 @@ def _check(encoded: bytes) -> bytes:
 
 def padding(end: Mark, room: int) -> bytes:
     """What goes with a listed text that is sent whole, in a message that can grow by so much `room`."""
-    return bytes(max(0, min(MAX_TEXT_BYTES - end.end, room)))
+    size = next(size for size in PADDED_TEXT_BYTES if size >= min(end.end, MAX_TEXT_BYTES))
+    return bytes(max(0, min(size - end.end, room)))
 
 
 class SentHistories:

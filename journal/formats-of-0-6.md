@@ -19,7 +19,7 @@ One flipped bit turns 8 into 0, 9, 10 or 12, and not into 1, the format without 
 | [Invitations](bugs/revoked-and-used-invitations-still-admitted.md) | `Offer` and `Redeem` count outside a `Join`. `Lapse.KEPT` | `Account.kept`, of `KeptOffer` records. A folder's invitation may be an `Offer` |
 | [Readers of long texts](bugs/a-missed-record-passed-for-a-new-prompt.md) | Nothing | In `conversations/`: `Sides.foreign`, rows for texts and former readers, a copy of the hourly bars, and a date in `syncs` |
 | [A lost register](bugs/readers-were-filed-under-the-answer.md#after-the-register-is-lost) | None | A row of `register/sides` with the entries at the loss |
-| [Pieces of texts](pieces-of-texts.md) | None | `register/pieces` with a count of uses for each, two more fields of `register/sides`, and keyed BLAKE2s for the register's hashes |
+| [Pieces of texts](pieces-of-texts.md) | None | `register/pieces` with a count of uses for each, five more fields of `register/sides`, and keyed BLAKE2s for the register's hashes |
 | Requests | `Request.raw`. Under rules 6, JSON may have whitespace, and JSON mode's prompt names no schema | Nothing |
 | [Withdrawn votes](bugs/a-vote-could-not-be-withdrawn.md) | The transaction `Retract` | Blocks may hold it |
 | [A conversation's odds](lineups.md) | Nothing | `Sides.draws`. `Account.suspensions` counts only those that lengthen the next |

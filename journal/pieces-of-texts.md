@@ -13,9 +13,9 @@ A later text that has two of those quotes it, whatever its role. That joins no c
 | The prompt has | It keeps off that text's readers |
 |---|---|
 | A whole message, other than a system prompt | Even if it is then refused |
-| A quote of a text that under four others have used | The same |
+| A quote of a text that under four others have used, unless it is the lesser part of both and the earlier is a long message | The same |
 | A raw text of which at most a third is new | The same |
-| A system prompt, or a quote of a text with four uses | While any entry or detour allows |
+| A system prompt, or any other quote | While any entry or detour allows |
 | Either of those, after 16 uses | Not at all |
 
 ## Options
@@ -79,7 +79,7 @@ Two edits far apart can still be missed, and so is any edit if either text has u
 The last two are `experiments/heavy.py` with 50 hosts, on three cores. In the first run with the change, relays and hosts also cost 5 to 16% more. We didn't run its 100 queries a second.
 A week of 45,000 turns has about 47 MB of rows. Finding the pieces of a new text of 750 kB held the gateway's loop for 75 ms, in an early version.
 
-- A thief of the folder can confirm a guess at a passage, where it took a whole message. The disk has at most 32 hashes of a text, of 4 bytes each.
+- A thief of the folder can confirm a guess at a passage, where it took a whole message. The disk has at most 40 hashes of a text, of 4 bytes each.
 - While entries are down, or for 75 minutes after new `entries`, a new prompt is refused if its template has had under four uses, and every relay left has read it. 0.5.0 served that.
   So is a raw prompt that is two thirds template, which 0.5.0 refused too.
 - For a week after a restart or a sleep, standbys with hosts refuse short examples that under four chats have had. 0.5.0 always refused them.

@@ -188,7 +188,7 @@ def test_a_standby_carries_a_usual_greeting_after_a_dated_system_prompt_and_a_re
     assert failed(network, network.ask(unusual)).code == "no_entry"
 
 
-@pytest.mark.parametrize("stock", [10, known(200, "A passage with few uses looks like a document")])
+@pytest.mark.parametrize("stock", [10, 200])
 def test_a_standby_carries_an_applications_passages_in_a_new_order(stock):
     lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
     passages = [fresh(lot, 250, 251) for _ in range(stock)]
@@ -214,6 +214,19 @@ def test_no_reader_of_its_first_line_carries_a_chat_that_is_sent_as_one_message(
         route_to(network, host_of(network, other))
         completed(network, network.ask(prompt(user(text := text + fresh(lot, 25, 26)))))
     assert is_kept_from_its_readers(network, first, prompt(user(text + fresh(lot, 25, 26))))
+
+
+@pytest.mark.parametrize("other", [25, known(500, "It looks like a retrieval application's passage")])
+def test_no_reader_of_a_passage_carries_it_beside_other_words(other):
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    first = read_by_standby(network, user(fresh(lot, other, other + 1) + (text := fresh(lot, 250, 251))))
+    assert is_kept_from_its_readers(network, first, prompt(user(fresh(lot, other, other + 1) + text)))
+
+
+def test_no_reader_of_a_long_document_carries_a_quarter_of_it():
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    first = read_by_standby(network, user(text := fresh(lot, 7000, 7001)))
+    assert is_kept_from_its_readers(network, first, prompt(user(text[:7000])))
 
 
 def numbered(text):

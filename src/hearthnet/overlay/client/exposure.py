@@ -314,7 +314,7 @@ class Filed(Exposure):
 
     def _file_words(self, answer: bytes, words: str) -> None:
         if self._texts and len(words) >= TELLING_LENGTH:
-            self._texts.add_answer(Text(answer, words))
+            self._texts.add_answer(Text(answer, words, answer=True))
 
     def _usually_reads(self, operator: bytes) -> bool:
         return operator not in self._entries.operators and self._entries.runs_host(operator)

@@ -61,6 +61,10 @@ def pieces_of(text: str, hashed: Callable[[bytes], bytes]) -> Pieces:
     return {hashed(piece): crc32(piece) for piece in filter(lowest.__contains__, distinct)}
 
 
+def sample_of(pieces: Pieces) -> list[bytes]:
+    return sorted(pieces, key=pieces.__getitem__)[: max(LEAST_SAMPLE, len(pieces) // SAMPLE_STEP)]
+
+
 def ends_of(text: str) -> list[list[bytes]]:
     """Two thirds of a short text, taken from its two ends in every proportion, so that an edit spares some.
 
@@ -103,9 +107,12 @@ class Samples(Table[bytes]):
             for record, uses in quoted.items()
         }
 
+    def share_from(self, record: bytes, sample: Sequence[bytes]) -> float:
+        return sum(self._records.get(piece) == record for piece in sample) / len(sample)
+
     def file(self, record: bytes, pieces: Pieces, quoted: Collection[bytes], until: int, raw: bool) -> float:
         """Returns about what share of the text is new."""
-        sample = sorted(pieces, key=pieces.__getitem__)[: max(LEAST_SAMPLE, len(pieces) // SAMPLE_STEP)]
+        sample = sample_of(pieces)
         # The rest of a template is no more this text's own than the part that was sampled before.
         seen = b"".join(self._latest.get(each, b"") for each in quoted)
         self._latest.update(dict.fromkeys((*quoted, record), b"".join(pieces)))

@@ -36,9 +36,11 @@ from hearthnet.overlay.client.pieces import (
     QUOTED_PIECES,
     RECENT_TEXTS,
     TEMPLATE_USES,
+    Pieces,
     Samples,
     ends_of,
     pieces_of,
+    sample_of,
     split,
 )
 
@@ -57,6 +59,10 @@ MAX_SHARERS = 16
 TELLING_LENGTH = 64
 # A raw text with no more than this share of new pieces is an edit, however many like it there have been.
 EDITED_SHARE = 1 / 3
+# Two texts only have a passage in common, unless it is this share of one of them.
+QUOTED_SHARE = 0.6
+# A text of fewer characters is one passage. A small edit may spoil most of its sample.
+PASSAGE_LENGTH = 1000
 # A date that gains this much on the gateway's own timer may mean that it was resumed from a snapshot.
 LEAP_SECONDS = 10
 
@@ -85,6 +91,7 @@ class Text(NamedTuple):
     words: str = ""
     system: bool = False
     raw: bool = False
+    answer: bool = False
 
 
 class Trail(NamedTuple):
@@ -120,6 +127,11 @@ class Sides:
     """Of a text: how many conversations began with it, or other texts quoted it."""
     system: bool = False
     """Whether that text is a system prompt."""
+    sample: bytes = b""
+    """Its whole sample, with the pieces that earlier texts had. Without one, any quote of it binds."""
+    length: int = 0
+    neighbours: set[bytes] = field(default_factory=set)
+    """The records of the earlier texts with which it only has a passage in common."""
 
     def take_on(self, other: "Sides") -> None:
         self.readers |= other.readers
@@ -327,15 +339,27 @@ class Register:
         if pieces:
             self._hashed[text.hash] = b"".join(pieces)
         own.system, quoted = text.system, self._samples.quoted(pieces)
+        sample = sample_of(pieces)
+        if len(text.words) >= PASSAGE_LENGTH and not text.answer:
+            own.sample, own.length = b"".join(sample), len(text.words)
         new_share = self._samples.file(own.id, pieces, quoted, self._expiry, text.raw)
         edited = text.raw and new_share <= EDITED_SHARE
         for sides in filter(None, map(self._sides.get, quoted)):
             partly_template = sides.uses >= TEMPLATE_USES and not sides.system
-            if edited or (partly_template and quoted[sides.id] >= QUOTED_PIECES):
+            if not edited and self._is_neighbour(sides, pieces, sample, len(text.words)):
+                own.neighbours.add(sides.id)
+            elif edited or (partly_template and quoted[sides.id] >= QUOTED_PIECES):
                 own.take_on(sides)
         originals = self._file_ends(own, text.words) if text.raw else []
         self.save(own)
         return own.id, *quoted, *(each for each in originals if each not in quoted)
+
+    def _is_neighbour(self, earlier: Sides, pieces: Pieces, sample: list[bytes], length: int) -> bool:
+        if not (theirs := split(earlier.sample)):
+            return False
+        of_earlier = sum(piece in pieces for piece in theirs) / len(theirs)
+        of_this = max(of_earlier * earlier.length / length, self._samples.share_from(earlier.id, sample))
+        return max(of_earlier, of_this) < QUOTED_SHARE
 
     def _file_ends(self, own: Sides, words: str) -> list[bytes]:
         """Returns the records of the short raw texts that this is an edit of. It takes on their sides."""

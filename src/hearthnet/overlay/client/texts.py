@@ -1,8 +1,9 @@
 """Which of the texts that a prompt shares with others bind it to their readers and carriers.
 
 A text is any long message or answer. Nothing in it tells a user's document from an application's template,
-so its use decides. A text binds every prompt that has it whole, and one that quotes it unless many have. A
-system prompt binds no other system prompt, or an application's new chats would be refused.
+so its use decides. A text binds every prompt that has it whole, and one that quotes it unless many have. Two
+texts that only share a passage, as a retrieval application's do, don't bind each other. A system prompt
+binds no other system prompt, or an application's new chats would be refused.
 """
 
 from collections.abc import Iterable, Set
@@ -34,7 +35,8 @@ class Texts:
         """It takes a detour for these, and is never refused."""
         for text, (own, *quoted) in found.items():
             for each in (own, *quoted):
-                if (each is own or each.uses < TEMPLATE_USES) and not (each.system and text.system):
+                rare = each.uses < TEMPLATE_USES and each.id not in own.neighbours
+                if (each is own or rare) and not (each.system and text.system):
                     self.binding.append(each)
                 elif each.uses < COMMON_USES:
                     self.steering.append(each)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from hearthnet.audit import scoring
 from hearthnet.audit.probation import Probation
 from hearthnet.gateway.outcome import AuditState, Options
 from hearthnet.lab.network import Network
@@ -45,6 +46,26 @@ def test_answers_under_way_outlast_5_s_without_any_relay():
     network.world.run(5)
     for relay in list(network.relays):
         network.restart(relay)
+    network.finish(*readings)
+    assert all(map(done, readings))
+
+
+@pytest.mark.parametrize("seed", [5, 6, 7, 8])
+def test_they_outlast_relays_that_return_one_by_one_with_new_keys(seed):
+    network = Network(seed, relays=6, hosts=6, profile="mid", shared_operators=True).start()
+    network.world.run(20)
+    readings = []
+    for each in range(18):
+        asked = request(f"Tell story {each}.", max_tokens=400)
+        readings.append(network.ask(asked, Options(audit_always=True)))
+        network.world.run(0.3)
+    network.world.run(1)
+    for relay in network.relays:
+        network.machines[relay].crash()
+    network.world.run(5)
+    for relay in list(network.relays):
+        network.restart(relay)
+        network.world.run(0.3)
     network.finish(*readings)
     assert all(map(done, readings))
 
@@ -97,3 +118,19 @@ def test_an_answer_that_was_shown_waits_for_entries_that_are_at_their_limit(monk
         patch.setattr(AddressLimits, "admit_query", lambda *_: False)
         network.world.run(45)
     assert completed(network, reading).audit is AuditState.PASSED
+
+
+@pytest.mark.parametrize("deadline", [200, 400])
+def test_a_shown_answer_waits_for_full_jurors_until_its_deadline(monkeypatch, deadline):
+    network = six_people()
+    reading = network.ask(request(max_tokens=200), Options(deadline=deadline))
+    assert network.world.run_until(lambda: reading.text, 5)
+    probations, writer = network.gateway.auditor.probations, reading.query.trace.parts[0].host
+    probations.impose(writer, Probation.UNCHECKED)
+    with monkeypatch.context() as patch:
+        patch.setattr(scoring, "MAX_LANE", 0)
+        network.world.run(220)
+    if deadline > 220:
+        assert completed(network, reading).audit is AuditState.PASSED
+    else:
+        assert failed(network, reading).code == "deadline_exceeded" and probations.of(writer)

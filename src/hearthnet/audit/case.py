@@ -254,6 +254,13 @@ class Case(Brief):
         return self._client.runtime.clock.running() - self._began
 
     @property
+    def _waited_enough(self) -> bool:
+        """An overload can last any number of waits, so one who waits for room has until their deadline."""
+        in_line = any(each.awaits_room for each in self.summonses.values())
+        has_time = self._client.runtime.now() < self.plan.deadline < inf
+        return self._age >= LONGEST_WAITS * self.patience and not (in_line and has_time and not self.doubted)
+
+    @property
     def _trusted_at_work(self) -> bool:
         """Any other juror could say so only to stall. The others are left the time to take its place.
 
@@ -280,7 +287,7 @@ class Case(Brief):
         else:
             if self._deserted or not any(summons.expected for summons in self.summonses.values()):
                 self._idle += TICK_SECONDS
-            over = self._idle >= IDLE_SECONDS or self._age >= LONGEST_WAITS * self.patience
+            over = self._idle >= IDLE_SECONDS or self._waited_enough
             # Guard: test_a_case_that_no_juror_can_grade_ends_and_its_host_is_used_again
             if not self.stalled and (over or self.exposure.stranded):
                 self._stall()

@@ -79,10 +79,15 @@ class Summons:
         """The open ping, or the wait before the next."""
 
     @property
+    def awaits_room(self) -> bool:
+        """Whether the juror or our entries were full, for an answer that can't start over."""
+        return self._full and not self.finding and self._case.held and self._case.plan.shown
+
+    @property
     def expected(self) -> bool:
         """Whether a finding may be on its way: the juror is within its time for a hearing, or says so."""
         # Guard: test_an_answer_that_was_shown_waits_for_jurors_who_are_full
-        if self._full and not self.finding and self._case.held and self._case.plan.shown:
+        if self.awaits_room:
             return True
         return self.at_work or bool(self._hearing and self.state is JurorState.AWAITED)
 

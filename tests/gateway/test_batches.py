@@ -205,10 +205,24 @@ def test_a_worker_that_joins_a_slow_batch_late_takes_its_turn():
     assert batch.jobs[36].waited and min(job.waited for job in batch.jobs[37:] if job.waited) > 50
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is taken for a part of the batch")
 def test_a_worker_that_joins_a_slow_batch_late_goes_first_only_once():
     batch = Batch(varied(2)).start(36)
     batch.hosts.world.run(2)
     batch.start(1).hosts.world.run(200)
     assert batch.jobs[36].waited < 10
     assert min(job.waited for job in batch.jobs[37:] if job.waited) > 50
+
+
+@pytest.mark.parametrize(("streams", "workers"), [(3, 40), (12, 150)])
+def test_one_question_after_another_passes_a_running_batch_and_costs_it_no_query(streams, workers):
+    batch = Batch(hosts := varied(streams)).start(workers)
+    hosts.world.run(100)
+    questions = hosts.load(1 / 20, 200)
+    assert all(job.waited and job.waited < 10 for job in questions) and not refused(batch.jobs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is taken for a worker that has thought")
+def test_questions_pass_a_batch_whose_workers_think_between_jobs():
+    Batch(hosts := varied(12), pause=6).start(150)
+    hosts.world.run(100)
+    assert all(job.waited and job.waited < 10 for job in hosts.load(1 / 20, 200))

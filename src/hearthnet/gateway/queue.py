@@ -6,6 +6,7 @@
 - The next turn is for the flow that has the fewest under way. An answer under way goes before new queries,
   unless the uplink has room only for them.
 - A flow is served oldest first, unless its `Trend` shows that it has room for all that now come.
+  And a query that joins a batch alone goes first, since it may be a person's question.
 - A query waits for up to half of its time, in a batch job or an overload, unless its flow is starved.
   A burst that waits only for the gateway itself keeps as many as its pace could still serve.
 - A request's queries have one place in the queue, and once one has begun, none is refused for its wait.
@@ -27,7 +28,7 @@ from cachetools import LRUCache
 
 from hearthnet.gateway import refusals
 from hearthnet.gateway.outcome import Failure
-from hearthnet.gateway.trend import SLOW_SECONDS, Trend
+from hearthnet.gateway.trend import SLOW_SECONDS, SWING_SECONDS, Trend
 from hearthnet.net.runtime import Runtime, Timer, uniform
 from hearthnet.routing.core import LEAST_SHARE
 
@@ -43,6 +44,8 @@ NEEDED_DECAY = 0.9
 # Past this share of the gateway's places the largest flow gives way, so that the others find some free.
 FULL_SHARE = 15 / 16
 MAX_IDLE_FLOWS = 64
+# Where so many wait, one more before them delays them little.
+BATCH_QUERIES = 32
 # A flow's pace is measured over this long. It may yet rise by this factor, once its burst has been read.
 PACE_SECONDS, PACE_RISE = 1.0, 2
 # The official clients ignore a longer Retry-After.
@@ -103,6 +106,11 @@ class _Flow:
     served: deque[float] = field(default_factory=deque)
     """When its admitted queries ended, in the last `PACE_SECONDS`."""
     trend: Trend = field(default_factory=Trend)
+    most: int = 0
+    most_at: float = -inf
+    """The most that it has had open, and since when. A worker's next query never passes that."""
+    lone: Waiter | None = None
+    """An open query that passed it, with no other just before or after."""
 
     @property
     def admitted(self) -> int:
@@ -123,12 +131,23 @@ class _Flow:
         insort(self.waiting, query, key=lambda each: -inf if each.under_way else each.waiting_since)
         self.open += 1
         self.trend.note_arrival(query.waiting_since, self.open, self.in_service)
+        if self.open > self.most:
+            alone = query.waiting_since > self.most_at + SWING_SECONDS and len(self.waiting) > BATCH_QUERIES
+            self.lone = (self.lone or query) if alone else None
+            self.most, self.most_at = self.open, query.waiting_since
+
+    def note_ended(self, query: Waiter, clock: float) -> None:
+        self.open -= 1
+        if query is self.lone:
+            self.lone, self.most, self.most_at = None, self.most - 1, clock
 
     def next(self, now: float) -> Waiter:
         waiting, trend = self.waiting, self.trend
         # An answer that moves to another host sends all of itself, so a new query may fit where it can't.
         if waiting[0].under_way and not waiting[0].obstacle():
             return waiting[0]
+        if self.lone and self.lone in waiting and not self.lone.obstacle():
+            return self.lone
         if trend.shrinks(now, self.open):
             # The query that made the peak may be new too, or be the last of a burst.
             new = self._count_since(nextafter(trend.peaked_at, inf)) or self._count_since(trend.peaked_at)
@@ -251,7 +270,7 @@ class Queue:
             flow.note_served(self._clock())
         elif query in flow.waiting:
             flow.waiting.remove(query)
-        flow.open -= 1
+        flow.note_ended(query, self._clock())
         if not flow.open:
             del self._flows[query.flow]
             # Its last query got a host without waiting if there is no cause.

@@ -10,7 +10,7 @@ The others were judged by reading, and by that reviewer's runs.
 | T3 | Starved relays, slowed four times | More capacity is work on speed (K59). `test_relays_that_are_short_of_cpu_keep_the_pace_of_blocks` is its expected failure |
 | T4 | A full processor ends all queries in 10 s of 60 | The old test required refusals. Its load is now served whole, in 25.2 s at most, and `test_a_gateway_whose_processor_is_full_refuses_nothing_that_it_has_time_for` requires that |
 | T5 | Short queues in an overload | Shedding is gone, since [it refused batches for good](a-queue-that-waits.md). `test_service_returns_within_15_s_whenever_a_random_overload_ends` guards the outcome. On slow networks it is a known issue |
-| T6 | A late worker waits under 10 s | Put back. It fails with 84.6 s, and is [a known issue](bugs/a-late-query-waits-behind-its-batch.md) |
+| T6 | A late worker waits under 10 s | Put back. It failed with 84.6 s, and [now passes](bugs/a-late-query-waits-behind-its-batch.md) |
 | T7 | Late joins steer no draw | Put back at 12 relays and 4 seats. It passes since [the draw's inputs are frozen](bugs/late-joins-changed-the-draw.md) |
 | T8 | One host has a prompt until one fails | The cost of racing a lone decliner, without which a staller avoids a rival. [Routing](../docs/routing.md) states it |
 | T9 | At most 10 slots | The cost of [sharing by lot](sharing-by-lot.md). A drawn turn stands for many, and the test draws all 40. It gives 26. `test_a_host_adds_only_its_allowance_however_often_it_asks` bounds widths |

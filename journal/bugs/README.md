@@ -8,7 +8,6 @@ for another bug.
 
 ## Open
 
-- [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
 - [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
@@ -26,6 +25,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
 - [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
 - [A long holiday allowed waivers](holiday_unlocks_waivers.md)
 - [Six fixes to schemas, the page and starts had gaps](fixes-to-schemas-and-starts-had-gaps.md)

@@ -123,3 +123,33 @@ def test_an_earlier_door_reads_no_later_step_in_a_club(monkeypatch):
     monkeypatch.setattr(Search, "_usable", lambda it, host: host.id not in away and usable(it, host))
     network.finish(second := second_step(network, first))
     assert not doors & second.query._search.exposure.readers
+
+
+def read_by_all_doors(leavers, seconds, monkeypatch):
+    """A club in which everyone has read a first step, and then some hosts stop. Their relays stay up."""
+    network = club(5, 5, parameters=UNAUDITED)
+    ending = completed(network, first := network.ask(tool_request()))
+    readers = filter(first.query._search.exposure.may_read, network.gateway.ledger.roster.hosts())
+    friend, *others = (host for host in readers if host.id not in ending.hosts)
+    doors = doors_of(network, friend, monkeypatch)
+    completed(network, second := second_step(network, first))
+    for host in others[:leavers]:
+        network.machines[host.id].crash()
+    network.world.run(seconds)
+    return network, second, doors
+
+
+@pytest.mark.parametrize("seconds", [0, 60])
+def test_a_trusted_juror_is_reached_through_a_reader_if_other_jurors_are_too_few(seconds, monkeypatch):
+    network, step, doors = read_by_all_doors(1, seconds, monkeypatch)
+    assert not doors
+    for _ in range(3):
+        assert completed(network, step := second_step(network, step)).audit is AuditState.PASSED
+    assert doors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The step would be refused otherwise")
+def test_no_reader_is_a_trusted_jurors_door_though_other_jurors_are_too_few(monkeypatch):
+    network, step, doors = read_by_all_doors(1, 60, monkeypatch)
+    network.finish(second_step(network, step))
+    assert not doors & step.query._search.exposure.readers

@@ -97,6 +97,7 @@ class Auditor:
         self._complained = self._memory(COMPLAINT_GAP_SECONDS)
         self._complaints = Bucket(COMPLAINT_RATE, COMPLAINT_BURST, runtime.now())
         self._pings = Bucket(*self._ping_allowance(), runtime.now())
+        client.is_needed = self._is_needed
         ledger.watch(self._on_advance)
 
     def _ping_allowance(self) -> tuple[float, float]:
@@ -172,7 +173,16 @@ class Auditor:
         jurors = (
             each for each in self._trusted_readers(host.model, exposure) if each.operator != host.operator
         )
-        return any(self._doors_to(each, exposure) - {host.operator} for each in jurors)
+        return any(
+            self._doors_to(each, exposure) - {host.operator} or self._is_needed(each, exposure)
+            for each in jurors
+        )
+
+    def may_reach(self, host: Node, exposure: Exposure) -> bool:
+        """False for a trusted juror that has only readers as doors, while others can do its work."""
+        if host.id not in self.trusted:
+            return True
+        return bool(self._doors_to(host, exposure)) or self._is_needed(host, exposure)
 
     def is_last_door(self, host: Node, exposure: Exposure) -> bool:
         """Whether no trusted juror could be reached once this host's operator has read the conversation."""
@@ -296,7 +306,7 @@ class Auditor:
         """For an answer that a user waits for. A `salt` names a conversation that keeps its readers."""
         roster, random = self._ledger.roster, self._runtime.random
         listed = filter(None, map(roster.nodes.get, self.trusted))
-        trusted = self.trusted - {each.id for each in listed if not self._doors_to(each, exposure)}
+        trusted = self.trusted - {each.id for each in listed if not self.may_reach(each, exposure)}
         if not salt:
             return Plan(random(32), spared=may_spare(roster, model), trusted=trusted)
         circle = self._circles.get(salt) or Circle(digest(b"circle", self._secret, salt), random)
@@ -308,10 +318,26 @@ class Auditor:
         pool, listed = roster.pools.get(model, ()), filter(None, map(roster.nodes.get, self.trusted))
         voters = (each for each in listed if each.number in pool and judging(each) and votes(each, model))
         present = (each for each in voters if exposure.may_read(each) and not self._seems_away(each))
-        return [each for each in present if self._doors_to(each, exposure)]
+        return [each for each in present if self.may_reach(each, exposure)]
+
+    def _is_needed(self, trusted: Node, exposure: Exposure) -> bool:
+        """Whether too few are left, without trusted jurors, to write and pass a call that this one judges."""
+        roster, may_read = self._ledger.roster, exposure.may_read
+
+        def left_out(host: Node) -> bool:
+            return host.id in self.trusted or self._seems_away(host)
+
+        def too_few(model: str) -> bool:
+            hosts = (each for each in roster.hosts() if each.model == model and votes(each, model))
+            writer = next(
+                (each for each in hosts if serving(each) and may_read(each) and not left_out(each)), None
+            )
+            return not writer or bool(lack_of_readers(roster, writer, may_read, away=left_out))
+
+        return any(too_few(model) for model, pool in roster.pools.items() if trusted.number in pool)
 
     def _doors_to(self, trusted: Node, exposure: Exposure) -> set[bytes]:
-        """The operators who could deliver the conversation to this juror. No path's entry is its door."""
+        """The operators, but for readers, who could deliver to this juror. No path's entry is its door."""
         roster = self._ledger.roster
         entries = {each.operator for each in map(roster.nodes.get, self._client.entries.kept) if each}
         doors = unread_doors(roster.doors(trusted), exposure)

@@ -199,6 +199,8 @@ class Search:
             return False
         if host.id in self._skipped or host.id in self.discredited or not self.exposure.may_read(host):
             return False
+        if not self._auditor.may_reach(host, self.exposure):
+            return False
         client = self._client
         # Guard: test_a_gateway_sends_nothing_to_hosts_that_have_no_jury
         if hindrance(client.ledger.roster, host, self._stale) or not client.entries.leave_usable(host):

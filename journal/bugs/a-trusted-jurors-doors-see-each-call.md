@@ -9,7 +9,7 @@ K50, known since [trusted jurors](../circles.md) were designed. It has no script
 **Fix.** One person could be both. Among six people, the writer's own relay was such a door in 6 of 20 calls. Now no other reader's relay is, and it is 0 of 20.
 The tests are in `tests/audit/test_trusted_doors.py`. In a club, both paths to that juror may so share one door.
 
-**What is left.** A writer and a door of two operators who collude, or a door that writes a later turn [for want of another host](new_writer_is_the_trusted_jurors_door.md). Some door must carry each call, and a gateway can't know which colludes.
+**What is left.** A writer and a door of two operators who collude, a reader who is the door [for want of other jurors](chat_loses_its_trusted_juror.md), or a door that writes a later turn [for want of another host](new_writer_is_the_trusted_jurors_door.md). Some door must carry each call, and a gateway can't know which colludes.
 
 **Tried.** We built a direct link in simulation: the juror listens, and the gateway hands it the shares itself. Among nine people, doors saw 0 of 20 calls, where they see all 20.
 But the juror then had the text and the gateway's address in all 20, where it has in none. That breaks promise 2 with one host and no collusion, and a trusted juror may be a friend's, or the user may be away from home.

@@ -16,14 +16,14 @@ An ordinary last choice would have waited for an outage, and in a club those ope
 **Script.** It holds, with 0 of 13. Its control failed, with 1 of 40, on an overloaded machine. There the juror had one door besides the writer's.
 By the code, only a late or broken path through that one lets the writer's be used, but this was not traced.
 
-**The fallback is gone.** No reader's relay is that juror's door, whatever becomes of the others. We had expected refusals, but the usual jurors take over, as when it is away.
+**The fallback is narrower.** No reader's relay is that juror's door while the usual jurors can take over, as they do when it is away.
 Its last door is passed over as a writer, or among three relays they would take over with no fault at all. `test_no_writer_is_the_trusted_jurors_door_when_the_others_fail` failed before.
 
-**Cost.** Once all of its doors' operators have read a conversation, as in a club after one step without it, the usual jurors check the rest. On a night with too few of them, those steps are refused.
+**Cost.** Once all of its doors' operators have read a conversation, as in a club after one step without it, the usual jurors check the rest. We first kept the rule on nights with too few of them as well. That [lost calls which 0.5.0 served](chat_loses_its_trusted_juror.md), so a reader's relay is then used. The table's middle column is of that first rule.
 
 **What is left.** A door can read afterwards: as a writer if no other host can, or as one of those jurors. We tried barring that too. Each cell has 50 simulated conversations of two steps, among five to nine people:
 
-| Conversations with a door that read, and refused ones | With the fallback | **Without** | No door ever reads |
+| Conversations with a door that read, and refused ones | With the fallback | Without | No door ever reads |
 |---|---|---|---|
 | No fault | 0, 0 | 0, 0 | 0, 0 |
 | One door is dead | 3, 0 | 0, 0 | 0, 0 |

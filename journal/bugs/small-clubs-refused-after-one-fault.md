@@ -69,3 +69,11 @@ The cost is in odds. At such times these hosts used to be skipped. Now colluders
 If they stay full, it fails later, at its deadline.
 
 **Tests.** The two of `tests/gateway/test_club_faults.py` about few readers, and the one about entries at their limit, fail without these fixes. Neither fix was run on real processes.
+
+## A lone reader
+
+This is open. A tester, who was a model, found it with `lone_reader_stops_a_clubs_plain_answers`, on 0.5.0 too. Two of a gateway's four readers die during tool calls, and the undecided cases put both survivors on probation.
+Each then needs a lead of two and has one reader, so all of the last 30 plain queries were refused as `no_jury`.
+
+Without a probation, that lone reader's pass is enough. So `Auditor.lead_for` could ask the same of a member that no juror has doubted. That has yet to be changed.
+`test_a_lone_reader_checks_plain_answers_on_probation_as_it_does_without` is expected to fail.

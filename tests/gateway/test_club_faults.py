@@ -134,3 +134,22 @@ def test_a_shown_answer_waits_for_full_jurors_until_its_deadline(monkeypatch, de
         assert completed(network, reading).audit is AuditState.PASSED
     else:
         assert failed(network, reading).code == "deadline_exceeded" and probations.of(writer)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A probation asks a lead of two of one reader")
+def test_a_lone_reader_checks_plain_answers_on_probation_as_it_does_without():
+    network = six_people()
+    gateway, probations = network.gateway, network.gateway.auditor.probations
+    readers = list(filter(gateway.client.entries.leave_usable, gateway.ledger.roster.hosts()))
+    for host in readers[2:]:
+        network.machines[host.id].crash()
+    network.world.run(60)
+    assert completed(network, network.ask(request())).audit is AuditState.PASSED
+    for host in network.hosts:
+        probations.impose(host, Probation.UNCHECKED)
+    assert completed(network, network.ask(request())).audit is AuditState.PASSED
+    assert all(map(probations.of, network.hosts))
+    assert failed(network, network.ask(tool_request())).code == "no_jury"
+    for host in network.hosts:
+        probations.impose(host, Probation.DOUBTED)
+    assert failed(network, network.ask(request())).code == "no_jury"

@@ -72,8 +72,10 @@ If they stay full, it fails later, at its deadline.
 
 ## A lone reader
 
-This is open. A tester, who was a model, found it with `lone_reader_stops_a_clubs_plain_answers`, on 0.5.0 too. Two of a gateway's four readers die during tool calls, and the undecided cases put both survivors on probation.
+A tester, who was a model, found it with `lone_reader_stops_a_clubs_plain_answers`, on 0.5.0 too. Two of a gateway's four readers die during tool calls, and the undecided cases put both survivors on probation.
 Each then needs a lead of two and has one reader, so all of the last 30 plain queries were refused as `no_jury`.
 
-Without a probation, that lone reader's pass is enough. So `Auditor.lead_for` could ask the same of a member that no juror has doubted. That has yet to be changed.
-`test_a_lone_reader_checks_plain_answers_on_probation_as_it_does_without` is expected to fail.
+**Fix.** Without a probation, that lone reader's pass is enough. So it now is for a member that no juror has doubted, whose probation stays. The cost is that one colluding reader can pass such a host's wrong plain answer, as it could any other member's there.
+A doubt in a case that is still open now rules out the smaller lead too. It used to count only once its case had ended or stalled.
+
+The script and its control each lose none of 60 plain queries. `test_a_lone_reader_checks_plain_answers_on_probation_as_it_does_without` and `test_a_doubt_rules_out_the_smaller_lead_while_its_case_is_still_open` fail without these changes.

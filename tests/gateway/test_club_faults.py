@@ -3,9 +3,11 @@
 import pytest
 
 from hearthnet.audit import scoring
+from hearthnet.audit.escalation import JurorState
 from hearthnet.audit.probation import Probation
 from hearthnet.gateway.outcome import AuditState, Options
 from hearthnet.lab.network import Network
+from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.relay.limits import AddressLimits
 from tests.gateway.rig import completed, failed, request, tool_request
 from tests.gateway.test_overload import done
@@ -136,7 +138,6 @@ def test_a_shown_answer_waits_for_full_jurors_until_its_deadline(monkeypatch, de
         assert failed(network, reading).code == "deadline_exceeded" and probations.of(writer)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A probation asks a lead of two of one reader")
 def test_a_lone_reader_checks_plain_answers_on_probation_as_it_does_without():
     network = six_people()
     gateway, probations = network.gateway, network.gateway.auditor.probations
@@ -153,3 +154,18 @@ def test_a_lone_reader_checks_plain_answers_on_probation_as_it_does_without():
     for host in network.hosts:
         probations.impose(host, Probation.DOUBTED)
     assert failed(network, network.ask(request())).code == "no_jury"
+
+
+def test_a_doubt_rules_out_the_smaller_lead_while_its_case_is_still_open():
+    network = seven_people(5)
+    cut_off(network, [4, 2])
+    network.world.run(60)
+    auditor = network.gateway.auditor
+    for host in network.hosts:
+        auditor.probations.impose(host, Probation.UNCHECKED)
+    network.ask(request())
+    assert network.world.run_until(lambda: any(case.summonses for case in auditor._waiting), 20)
+    [case] = auditor._waiting
+    assert auditor.lead_for(case.host, case.exposure) < HELD_LEAD
+    next(iter(case.summonses.values())).state = JurorState.DOUBT
+    assert auditor.lead_for(case.host, case.exposure) == HELD_LEAD

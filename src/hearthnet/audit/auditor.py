@@ -124,9 +124,11 @@ class Auditor:
         roster = self._ledger.roster
         host = roster.nodes.get(host_id)
         if probation := self.probations.of(host_id):
+            cases = self._cases.get(host_id, ())
+            doubted = probation is Probation.DOUBTED or any(case.doubted for case in cases)
             # The absence that left its case undecided would otherwise stop plain answers with the held ones.
-            if host and probation is Probation.UNCHECKED and lack_of_readers(roster, host, exposure.may_read):
-                return max(CHECKED_LEAD, lead_by_age(host))
+            if host and not doubted and lack_of_readers(roster, host, exposure.may_read):
+                return max(self._checked_lead(host, exposure), lead_by_age(host))
             return HELD_LEAD
         if host is None:
             return CHECKED_LEAD
@@ -135,9 +137,7 @@ class Auditor:
             return lead_by_age(host)
         # Guard: test_a_marked_answer_passes_two_jurors_before_it_completes
         if marked or not readers_can_suspend(roster, host, exposure.may_read):
-            # A lone reader must do, or a host could shut out its rivals by declining to judge.
-            lone = sum(votes(reader, host.model) for reader in self._readers(host, exposure)) == 1
-            return 1 if lone else CHECKED_LEAD
+            return self._checked_lead(host, exposure)
         return 0
 
     def circle(self, model: str, salt: bytes, exposure: Exposure) -> list[Node]:
@@ -347,6 +347,11 @@ class Auditor:
         roster = self._ledger.roster
         jurors = jury(roster, roster.epoch.number, host).jurors
         return [juror for juror in jurors if serving(juror) and exposure.may_read(juror)]
+
+    def _checked_lead(self, host: Node, exposure: Exposure) -> int:
+        """A lone reader must do, or a host could shut out its rivals by declining to judge."""
+        lone = sum(votes(reader, host.model) for reader in self._readers(host, exposure)) == 1
+        return 1 if lone else CHECKED_LEAD
 
     def _awaits_room(self, host: Node) -> bool:
         return young(host) and not self.has_room()

@@ -76,3 +76,8 @@ Leads that proved to be bugs have their own pages.
 - Of 150 lists of prompts under 150 keys, none completed in one run on crowded cores, and nine in another.
 - After a pause of 6 s by all hosts, 176 queries of a batch once waited out their deadlines, and were not refused at half time.
 - By reading, `leave --force` still reports a failure if its proxy is dead and its host has no lease.
+- A tool conversation of over 150 kB missed a deadline of 90 s on four tries, in a loaded club under faults.
+- With two of four disks at 2 s, a restart of all relays took 68 s, where 0.5.0 took 49. Each ran once, on crowded cores.
+- `expel` once counted on a relay whose ledger process had just frozen.
+- Zod 4's `record` and `duration` schemas are refused as formats of an answer.
+- If a chat can't reach its trusted juror, and the usual jurors are full or slow, a call that 0.5.0 served may fail.

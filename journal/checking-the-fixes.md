@@ -1,0 +1,29 @@
+# Checking the fixes after 0.5.0
+
+**Problem.** Each fix has its own tester, who looks where it changed. That doesn't show what they do together.
+
+## Records against every promise
+
+A tester, a model that wrote none of the code, ran `d3854254` with default epochs.
+
+| Record | Requests | Faults | Result |
+|---|---|---|---|
+| Its own checker and the official clients, on nine networks of 6 to 22 hosts | 16,096 | 237 | [One wrong count](bugs/new_prompt_with_n_is_reported_as_cached.md), and [a lead](bugs/leads-not-followed.md) |
+| The script `every_promise`, partly with cheats and a faulty relay | 21,537 | 60 | Two refusals took 3.3 and 3.4 s, while the recorder stalled |
+| SmolLM2 135M under kills and pauses | 329 | | All were complete, and all 374 audits passed |
+
+They had only 13 verdicts, and didn't look inside links.
+
+## Random scenarios
+
+| Seeds | Code | Broke a check | Those seeds on 0.5.0 |
+|---|---|---|---|
+| 400 from 3300000 | 0.5.0 | 10 | |
+| The same | `7c964b55` | 7 | 3300001, 3300035, 3300062, 3300100 and 3300135 break. 3300301 and 3300309 pass |
+| 400 from 3400000 | `5f506d1f` | 9 | 3400009, 3400022, 3400070, 3400179 and 3400265 break. 3400075, 3400099, 3400201 and 3400390 pass |
+
+Fifteen of these sixteen broke only `completions` or `service_returns`. Where queries failed, the first was nearly always refused as `overloaded`, and service came back in under 20 s.
+That looks like [full jurors](bugs/slow-jurors-fill-up-first.md) and full home links, but we traced none of them. Any change shifts which seeds meet those limits: five that break on 0.5.0 now pass.
+The other seed [has a page](bugs/a-gateway-starts-while-a-block-is-late.md).
+
+On `5f506d1f`, ten of the ledger's stories kept every check in 40 seeds each. Two of 40 seeds of `moves` did not, as on 0.5.0: service returned after 37 and 38 s.

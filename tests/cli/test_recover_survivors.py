@@ -130,3 +130,12 @@ def test_a_folder_that_cannot_be_read_is_named_with_a_way_on(monkeypatch, tmp_pa
     halt = recover._Halt(9, checkpoints.read(GENESIS, b"")[1])
     with pytest.raises(SetupError, match=r"myhost has seen.*move that folder away"):
         recover._check_losses(SimpleNamespace(dir=None), used, halt, 0)
+
+
+def test_an_older_copy_hides_no_folder_that_is_damaged_or_has_moved(monkeypatch, tmp_path):
+    used, live = own_hosts(monkeypatch, tmp_path)
+    live.checkpoint_path.write_bytes(checkpoint(800, age=200))
+    shutil.copytree(live.path, tmp_path / "relay")
+    for newer in checkpoint(900), b"junk":
+        live.checkpoint_path.write_bytes(newer)
+        assert live.path in [each.path for each in recover._this_networks(None, used)]

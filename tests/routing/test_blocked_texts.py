@@ -175,3 +175,10 @@ def test_a_block_finds_an_edited_message_inside_a_longer_one():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its passage could be a stock sentence")
 def test_a_block_finds_a_short_message_inside_a_longer_one():
     assert blocks(SECRET[:500], amid(SECRET[:500], 0))
+
+
+def test_a_block_of_tools_spares_an_application_that_has_only_their_short_stock_ones():
+    stock, private = toolbox("stock", 4), Tool("private", prose("private", 1000), "{}")
+    other = replace(chat("Be kind."), tools=(*toolbox("early", 3), *stock, *toolbox("late", 20)))
+    tags = texts._tags_of(replace(chat("Be brief."), tools=(*stock, private)))
+    assert not tags & blocking_tags(Outline.of(other).families[0].ends[0].cut(other))

@@ -391,18 +391,15 @@ def _this_networks(chosen: Path | None, used: Folder) -> list[Folder]:
         return exists(folder.genesis_path) and folder.genesis.network() == used.genesis.network()
 
     found, copies = list(filter(is_ours, _this_machines(chosen))), defaultdict[bytes, list[Folder]](list)
-    for place in _places(chosen):
-        for folder in map(Folder, sorted(place.glob("*"))):
-            with suppress(SetupError):  # It may be anything, or anyone's.
-                if is_ours(folder) and _is_further_node(folder, used, found):
-                    copies[folder.key.id].append(folder)
-    return found + [max(folders, key=liveliness) for folders in copies.values()]
-
-
-def _is_further_node(folder: Folder, used: Folder, found: Sequence[Folder]) -> bool:
-    """Of the same person. A copy of a node's folder may hold what an earlier recovery has given up."""
-    own = folder.config.role == "gateway" or folder.operator.id == used.operator.id
-    return own and all(folder.key.id != each.key.id for each in found)
+    for folder in *found, *(Folder(path) for place in _places(chosen) for path in sorted(place.glob("*"))):
+        with suppress(SetupError):  # It may be anything, or anyone's.
+            if is_ours(folder) and (
+                folder.config.role == "gateway" or folder.operator.id == used.operator.id
+            ):
+                copies[folder.key.id].append(folder)
+    # An older copy of a node's folder may hold what an earlier recovery has given up.
+    newest = (max(folders, key=liveliness) for folders in copies.values())
+    return found + [folder for folder in newest if folder not in found]
 
 
 def _places(chosen: Path | None) -> list[Path]:

@@ -205,17 +205,17 @@ def blocking_tags(text: Request) -> frozenset[bytes]:
 
 def run_tags(request: Request) -> list[bytes]:
     """That of the longest run of its tools, if any. A text has it too if it has those tools in a row."""
-    return [tag for tags in _tool_runs(request) for tag in tags[:1]][-1:]
+    return [max(sizes, key=sizes.__getitem__) for sizes in _tool_runs(request) if sizes][-1:]
 
 
-def _tool_runs(request: Request) -> Iterator[list[bytes]]:
-    """For each of `RUN_TOOLS`, the tags of all such runs that are long enough to be a part."""
+def _tool_runs(request: Request) -> Iterator[dict[bytes, int]]:
+    """For each of `RUN_TOOLS`, the tags and sizes of all such runs that are long enough to be a part."""
     tools = list(map(encode, request.tools))
     hashes = [sha256(tool).digest() for tool in tools]
     for count in RUN_TOOLS:
         runs = (slice(at, at + count) for at in range(len(tools) - count + 1))
-        long = (run for run in runs if sum(map(len, tools[run])) >= MIN_PART_BYTES)
-        yield [digest(b"run's tag", b"".join(hashes[run]))[:TAG_BYTES] for run in long]
+        long = ((run, size) for run in runs if (size := sum(map(len, tools[run]))) >= MIN_PART_BYTES)
+        yield {digest(b"run's tag", b"".join(hashes[run]))[:TAG_BYTES]: size for run, size in long}
 
 
 def _with_any_thinking(request: Request) -> list[Outline]:

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from math import inf
 from operator import attrgetter
 
 import msgspec
@@ -77,11 +78,14 @@ def recoveries_seen_by(folder: Folder) -> dict[bytes, Branch]:
         raise _unreadable(folder, error) from error
 
 
-def liveliness(folder: Folder) -> tuple[bool, int]:
-    """It tells a node's folder from its copies: whether it runs, and the date of its newest block."""
+def liveliness(folder: Folder) -> tuple[bool, float]:
+    """It tells a node's folder from its copies: whether it runs, and the date of its newest block.
+
+    One that can't be read may be the newest.
+    """
     with suppress(OSError, SetupError, StoreError, PeerError):
         return bool(folder.lock.holder()), newest_block(folder, folder.genesis).head.date
-    return False, 0
+    return False, inf
 
 
 def _unreadable(folder: Folder, error: Exception) -> SetupError:

@@ -498,6 +498,7 @@ def test_a_list_shows_each_number_as_written_and_whole(browser, front):
     ("text", "shown", "tables"),
     [
         *((each, each, 0) for each in ("x[0]*2*3", "π*r*r", "5%*a*b", "10 *2*3")),
+        *((each, each, 0) for each in ("/home/*/cache/*.tmp", "n!*x*y", "COUNT(*) or COUNT(*)")),
         ("A *small* and **bold** (*one*).", "A small and bold (one).", 0),
         ("| Job |\n|---|\n| Count | ✗ |", "✗", 0),
         ("Define __init__ first.", "__init__", 0),

@@ -21,7 +21,8 @@ function isLiteral(tokens, opening) {
   let closing = opening + 1;
   while (tokens[closing].level > level) closing++;
   const text = (token) => (token?.type === "text" ? token.content : "");
-  return /[\p{sc=Latin}\p{sc=Greek}\p{N}_)\]}%]/u.test(text(tokens[opening - 1]).slice(-1)) || /^\d/.test(text(tokens[closing + 1]));
+  const [before, first, after] = [opening - 1, opening + 1, closing + 1].map((place) => text(tokens[place]));
+  return /[\p{sc=Latin}\p{sc=Greek}\p{N}_)\]}%/!.]/u.test(before.slice(-1)) || /^[)/.,]/.test(first) || /^\d/.test(after);
 }
 
 const withAddress = (label, address) => make("span", "", label, " ", make("code", "", address));

@@ -39,3 +39,6 @@ Five cases in `tests/routing/test_old_blocks.py` are expected to fail.
 
 No fix is possible for those. The ledger has only the tag, which is one shingle and its place. Of 2,000 pairs of system prompts that shared just their first 120 bytes of 1,000, 121 had the same.
 A vote on either leaves the same ledger, so any rule that follows one into further requests follows the other too. And a tag whose shingle lay in the file's tools says nothing of its message.
+
+**A false block.** A tester, a model, found `block_hits_an_app_with_stock_tools`. Of five tools, a vote named the first four, which were short stock ones, and so blocked another application. It now names the run with the most bytes.
+`test_a_block_of_tools_spares_an_application_that_has_only_their_short_stock_ones` failed before.

@@ -15,3 +15,5 @@ Script: `page_shows_another_number`. Found by an independent tester, a model. 0.
 **Cost.** A list whose items are all numbered 1 is shown so. Bold text between underscores shows them, and an escape shows its backslash.
 
 **Tests.** `test_a_list_shows_each_number_as_written_and_whole`, and three cases of `test_markdown_takes_no_character_out_of_a_name_path_or_command`, failed before. The script holds.
+
+**More stars.** A later tester's `page_drops_the_star_of_count` lost them from `/home/*/cache/*.tmp` and `COUNT(*)`. A star that touches such punctuation now stays too. Two more cases of the second test failed before.

@@ -40,3 +40,17 @@ The count holds up to 131,072 hashes, which we estimate at 10 MB. A filed piece 
 - A private passage that is the lesser part of two messages looks like a retrieved one. Its reader now carries it if no one else can, as in 0.5.0.
 - A retrieval application is still refused where its little-used passages are most of a message, or a sample makes it seem so.
 - The count in memory is lost at a restart. A template's first field after that, like its first ever, has only the ordinary sample. And until a system prompt has had four more uses, a message can claim a line of it.
+
+## The next tester's finds
+
+Another tester, a model, tried these fixes. 0.5.0 has none of these four. All need the gateway's entries to be down, and none is fixed.
+
+| Script | How it shows | Cause, by reading | Left to try |
+|---|---|---|---|
+| `restart_makes_a_template_bind_again` | 5 to 8 of 12 much-used templates are refused | The count is lost, and a shorter message files more of its template as its own | Keep common pieces on disk |
+| `long_documents_leave_a_template_binding` | 1 or 2 of 8 are | Beside a long document, few of a template's pieces are counted | Allow for that when the next text is short |
+| `shuffled_labels_are_refused` | 10 to 16 of 24 prompts are | Pieces lie across two labels, and each pair is rare | Count whole lines too |
+| `raw_prompt_with_two_edits` | 9 of 120 short raw prompts leak | Two edits spoil all of its ends | File forms that leave out two parts |
+
+One rule would end the three refusals: a text that quotes a template only steers later ones. But a private field would then leak again as a last resort, and we put the leak above the refusal.
+`test_a_standby_carries_a_classifiers_labels_in_any_order` and `test_a_standby_carries_a_much_used_template_with_a_shorter_field` have cases that are expected to fail.

@@ -362,3 +362,35 @@ def test_a_quote_is_found_in_any_script_for_a_week_and_then_leaves_the_disk(lett
     assert list(machine.store.items) == [b"register/gap"]
     [again] = register.text(Text(b"text", text))
     assert register.text(Text(b"edit", f"{text}!"))[1:] == [again]
+
+
+def refused_in_an_outage(network, texts):
+    lose_entry(network)
+    return sum(lost_to("no_entry", network, network.ask(prompt(user(text)))) for text in texts)
+
+
+@pytest.mark.parametrize("shuffled", [False, known(True, "Each pair of labels is a rare piece")])
+def test_a_standby_carries_a_classifiers_labels_in_any_order(shuffled):
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    labels = [fresh(lot, 7, 8) for _ in range(30)]
+    texts = [
+        "\n".join([*(lot.sample(labels, 30) if shuffled else labels), fresh(lot, 20, 21)]) for _ in range(84)
+    ]
+    for text in texts[:60]:
+        read_by_standby(network, user(text))
+    assert not refused_in_an_outage(network, texts[60:])
+
+
+@pytest.mark.parametrize(
+    "past", ["usual", *(known(each, "Its pieces were not counted") for each in ("restart", "long documents"))]
+)
+def test_a_standby_carries_a_much_used_template_with_a_shorter_field(past):
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    templates, size = [fresh(lot, 250, 500) for _ in range(12)], 15_000 if past == "long documents" else 1500
+    for fixed in templates * 5:
+        read_by_standby(network, user(fixed + fresh(lot, size, size + 1)))
+    if past == "restart":
+        restart_gateway(network)
+    for fixed in templates * 2:
+        read_by_standby(network, user(fixed + fresh(lot, 20, 21)))
+    assert not refused_in_an_outage(network, [fixed + fresh(lot, 20, 21) for fixed in templates])

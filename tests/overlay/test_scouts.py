@@ -62,6 +62,18 @@ def test_a_host_whose_doors_have_all_moved_finds_them_before_it_is_withdrawn(aft
     assert withdrawn and not any(withdrawn)
 
 
+def test_a_host_without_doors_follows_each_block_through_its_scouts():
+    network = Network(1, relays=16, hosts=6).start()
+    host, roster = next(iter(network.hosts.values())), network.gateway.ledger.roster
+    doors = [door.id for door in roster.doors(roster.nodes[host.key.id])]
+    network.world.partition([network.machines[host.key.id]], [network.machines[door] for door in doors])
+    assert network.world.run_until(lambda: not host.doors.linked, 60)
+    network.world.run(8)
+    for _ in range(12):
+        network.world.run(1)
+        assert not host.doors.linked and network.relays[doors[0]].ledger.height - host.ledger.height <= 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It waits for its lease to run out")
 def test_a_gateway_whose_entries_have_all_moved_finds_them_within_15_s():
     network = Network(1, relays=13, hosts=6).start()

@@ -93,7 +93,7 @@ class Scouts:
     def _check(self) -> None:
         self._urged &= not self._linked()
         # The next block may say where its doors went, or be waiting for this host to bear witness.
-        # Guard: test_relays_move_alone_and_together
+        # Guard: test_a_host_without_doors_follows_each_block_through_its_scouts
         # Without it: if False:
         if self._urged:
             self._follower.hurry()

@@ -5,9 +5,13 @@ from msgspec.structs import replace
 
 from hearthnet.gateway.outcome import AuditState
 from hearthnet.gateway.search import Search
+from hearthnet.host.core import Host
+from hearthnet.lab.network import Network
 from hearthnet.models.request import Message
+from hearthnet.models.standin import STANDIN
 from hearthnet.overlay.client.path import Path
-from tests.gateway.rig import completed, route_to, tool_request
+from tests.gateway.rig import completed, lost_to, request, route_to, tool_request
+from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import club
 from tests.overlay.test_register import UNAUDITED, host_of
 
@@ -153,3 +157,39 @@ def test_no_reader_is_a_trusted_jurors_door_though_other_jurors_are_too_few(monk
     network, step, doors = read_by_all_doors(1, 60, monkeypatch)
     network.finish(second_step(network, step))
     assert not doors & step.query._search.exposure.readers
+
+
+SECOND = replace(STANDIN, name="second")
+
+
+@pytest.mark.parametrize("models", [1, known(2, "Any model that lacks jurors counts")])
+def test_a_model_without_hosts_makes_no_reader_a_trusted_jurors_door(models, monkeypatch):
+    network = Network(
+        1, 5, 5, profile="mid", shared_operators=True, parameters=UNAUDITED, later_models=(SECOND,)
+    )
+    network.genesis = replace(network.genesis, models=(STANDIN, SECOND)[:models])
+    for node in network.machines:
+        network.restart(node)
+    network.world.run(15)
+    completed(network, first := network.ask(tool_request()))
+    doors = doors_of(network, friend_in(network), monkeypatch)
+    network.finish(second := second_step(network, first))
+    assert not doors & second.query._search.exposure.readers
+
+
+@pytest.mark.parametrize("trusted", [False, known(True, "Its jurors own its doors")])
+def test_a_chat_goes_on_at_a_models_only_host_though_that_is_uninvited_and_trusted(trusted):
+    network = Network(1, 6, 6, profile="mid", shared_operators=True, later_models=(SECOND,))
+    network.genesis = replace(network.genesis, models=(STANDIN, SECOND))
+    own = network._add_host(6, Host, None)
+    network.applications[own] = replace(network.applications[own], model=SECOND.name)
+    for node in network.machines:
+        network.restart(node)
+    network.world.run(90)
+    network.gateway.auditor.trusted, said = frozenset([own] * trusted), ()
+    for number in range(6):
+        said += (Message("user", f"Say {number}."),)
+        reading = network.ask(replace(request(), model=SECOND.name, messages=said))
+        assert not lost_to("no_relays", network, reading)
+        completed(network, reading)
+        said += (Message("assistant", reading.text),)

@@ -122,3 +122,17 @@ Two changes came later. A mock in `test_marks.py` gained `leaping`. And `test_lo
 | api/test_pipelined_arrivals: a_third_request | xfail | Plain, and checks the second's wait | None given | Stricter |
 | gateway/test_overload's parameters; overlay/test_sides' fixture; test_register's `known` to `found` | | Rearranged | None given | Same cases |
 | api/test_open_lists | | Renamed test_long_lists | | Same |
+
+## From `d3854254` to `217e1ae3`
+
+A model that wrote none of these changes read each one that removed or altered a line of a test. It didn't read those that only add lines, or run any against older code.
+
+| Test | Change | Verdict |
+|---|---|---|
+| cli/test_departures: behind_entries | Simulated relays replace a mocked count | As strict for dead and frozen relays. The hint's test and the case of an unknown count are gone |
+| cli/test_dead_proxy | Takes the refusal after the host has stopped | As strict, since a plain test now has the command work while it runs |
+| gateway/test_unpaid_retries | 400 whole queries in 15 s replace a budget's count | Stricter |
+| ledger/test_slow_disks | Its disk holds back writes that no one awaits | Same limits, on a model that follows the store's new rule |
+| node/test_failed_starts | Trusted juror A, and then B, leaves B and not none | As exact, but it accepts that a failed start replaces a juror |
+| Five guards in overlay/ | Each runs with two lengths | Stricter |
+| The others | Lost an xfail mark, gained cases or share a set-up | As strict, or stricter |

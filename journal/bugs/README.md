@@ -27,6 +27,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A club's chat lost its trusted juror, and its calls ran out their deadline](chat_loses_its_trusted_juror.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
 - [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
 - [A long holiday allowed waivers](holiday_unlocks_waivers.md)
@@ -120,7 +121,6 @@ for another bug.
 
 ## Fixed
 
-- [A club's chat lost its trusted juror, and its calls ran out their deadline](chat_loses_its_trusted_juror.md)
 - [Scouts and commands passed over a standby that worked](scouts-raced-a-standby.md)
 - [An older copy hid a signer's folder from `recover`](backup_hides_a_signers_live_folder.md)
 - [A new prompt with several choices was reported as cached](new_prompt_with_n_is_reported_as_cached.md)

@@ -14,7 +14,7 @@ A trusted juror's pass waits for no sample, unless one is already disputed.
 
 **Cost.** A sampled step can take 2 s longer. That is 2.5% of a member's steps, and 25% in a host's first five minutes. A sampled juror that lies holds up one step until three others have read the conversation.
 
-**What is left.** A context that takes the juror over 2 s longer than the circle is still released first. So are further steps, until the fail comes. Waiting for every sample would hold up each fortieth step of a long conversation for up to a minute.
+**The rule's limit.** The bound on forgeries rests on the circle alone, and the sample only adds to it. A context that takes the juror over 2 s longer than the circle is still released first. So are further steps, until the fail comes. Waiting for every sample would hold up each fortieth step of a long conversation for up to a minute.
 
 **Tests.** `tests/audit/test_sampled_steps.py` fails on 0.5.0. It has 0.4.0's `test_a_fresh_juror_catches_a_host_whose_kept_jurors_all_collude` again.
 

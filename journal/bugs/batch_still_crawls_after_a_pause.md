@@ -22,7 +22,7 @@ An unpaid query waits while any host is heard, so it crawled to its deadline. Bu
 | **... and no rivals** | 400, in 5.3 to 8.4 s on three seeds |
 
 **Result.** With a pause of 3 s all 800 complete within 14 s, in three runs of three. With 6 s, none gets a 429 or waits out its deadline, and the last ends within 17 s.
-But the script, which wants every query served, still fails there: 170 to 271 are refused as `no_verified_host` before any host is heard again. That is true, and a query waits only 3 s for an outage to end.
+But the script, which wants every query served, still fails there: 170 to 271 are refused as `no_verified_host` before any host is heard again. That is true, and a query waits only 3 s for an outage to end. So the crawl is fixed, though the script fails.
 
 **Cost.** The budget bounds only wasted retries. For half a second after it has been short, a query has no rival to save it from a second staller.
 

@@ -1,6 +1,6 @@
 # A club's chat lost its trusted juror, and its calls ran out their deadline
 
-Status: fixed
+Status: partly fixed
 
 Found by an independent tester, a model, with the script `chat_loses_its_trusted_juror`. No release had it.
 
@@ -25,3 +25,5 @@ So the strict rule is a failed attempt, and under such faults a club keeps littl
 
 **Cost.** On such a night one operator has the text and the juror's address, as in 0.5.0. A club's member can bring that about by pausing. `test_no_reader_is_a_trusted_jurors_door_though_other_jurors_are_too_few` is expected to fail.
 Usual jurors who are there, but full or slow, count as present, so the trusted juror doesn't stand in for them through a reader (untested).
+
+**What is left.** Such a chat's calls rest on the usual jurors, and its user is not told. `test_a_trusted_juror_checks_a_conversation_that_all_its_doors_have_read` is expected to fail. Asking the juror there brings back the leak, as the last column shows.

@@ -10,6 +10,6 @@ Script `new_model_and_a_power_cut_halt_the_ledger`. Found by an independent test
 
 **Fix.** It takes the model from the halted ledger's last roster, which is certified too. If that lacks the model, the error lists those that it has. It costs the 21 s that the host first waits for a block.
 
-**What is left.** No host can start while the network has no model at all. A power cut then takes a recovery.
+At first no host could start while the network had no model at all. It now waits as a witness.
 
 **Test.** `tests/cli/test_host_model.py`.

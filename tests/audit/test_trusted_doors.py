@@ -159,6 +159,12 @@ def test_no_reader_is_a_trusted_jurors_door_though_other_jurors_are_too_few(monk
     assert not doors & step.query._search.exposure.readers
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A reader would learn its address")
+def test_a_trusted_juror_checks_a_conversation_that_all_its_doors_have_read(monkeypatch):
+    _, _, doors = read_by_all_doors(0, 0, monkeypatch)
+    assert doors
+
+
 SECOND = replace(STANDIN, name="second")
 
 

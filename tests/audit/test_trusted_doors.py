@@ -7,11 +7,11 @@ from hearthnet.gateway.outcome import AuditState
 from hearthnet.gateway.search import Search
 from hearthnet.host.core import Host
 from hearthnet.lab.network import Network
+from hearthnet.ledger.records import Parameters
 from hearthnet.models.request import Message
 from hearthnet.models.standin import STANDIN
 from hearthnet.overlay.client.path import Path
 from tests.gateway.rig import completed, lost_to, request, route_to, tool_request
-from tests.ledger.test_open_collusion import known
 from tests.overlay.test_choice import club
 from tests.overlay.test_register import UNAUDITED, host_of
 
@@ -168,7 +168,7 @@ def test_a_trusted_juror_checks_a_conversation_that_all_its_doors_have_read(monk
 SECOND = replace(STANDIN, name="second")
 
 
-@pytest.mark.parametrize("models", [1, known(2, "Any model that lacks jurors counts")])
+@pytest.mark.parametrize("models", [1, 2])
 def test_a_model_without_hosts_makes_no_reader_a_trusted_jurors_door(models, monkeypatch):
     network = Network(
         1, 5, 5, profile="mid", shared_operators=True, parameters=UNAUDITED, later_models=(SECOND,)
@@ -183,7 +183,7 @@ def test_a_model_without_hosts_makes_no_reader_a_trusted_jurors_door(models, mon
     assert not doors & second.query._search.exposure.readers
 
 
-@pytest.mark.parametrize("trusted", [False, known(True, "Its jurors own its doors")])
+@pytest.mark.parametrize("trusted", [False, True])
 def test_a_chat_goes_on_at_a_models_only_host_though_that_is_uninvited_and_trusted(trusted):
     network = Network(1, 6, 6, profile="mid", shared_operators=True, later_models=(SECOND,))
     network.genesis = replace(network.genesis, models=(STANDIN, SECOND))
@@ -199,3 +199,20 @@ def test_a_chat_goes_on_at_a_models_only_host_though_that_is_uninvited_and_trust
         assert not lost_to("no_relays", network, reading)
         completed(network, reading)
         said += (Message("assistant", reading.text),)
+
+
+@pytest.mark.parametrize(("people", "relays"), [(5, 5), (6, 4), (6, 6), (8, 8)])
+def test_samples_of_a_long_chat_leave_its_trusted_juror_a_door(people, relays, monkeypatch):
+    network = club(people, relays, parameters=Parameters(audit_rate=1.0))
+    doors = doors_of(network, friend_in(network), monkeypatch)
+    for chat in range(3):
+        said = ()
+        for turn in range(16):
+            said += (Message("user", f"Say {turn} of {chat}."),)
+            completed(network, reading := network.ask(replace(request(max_tokens=20), messages=said)))
+            said += (Message("assistant", reading.text),)
+            network.world.run(5)
+        doors.clear()
+        call = network.ask(replace(tool_request(), messages=(*said, Message("user", "Look."))))
+        completed(network, call)
+        assert doors and not doors & call.query._search.exposure.readers

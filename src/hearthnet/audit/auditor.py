@@ -38,7 +38,7 @@ from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import Runtime
 from hearthnet.overlay.client.core import Client
 from hearthnet.overlay.client.exposure import Aside, Exposure
-from hearthnet.overlay.client.paths import unread_doors
+from hearthnet.overlay.client.paths import reachable_doors
 from hearthnet.overlay.wire.transcript import Transcript
 
 Decided = Callable[[Result], object]
@@ -184,10 +184,10 @@ class Auditor:
             return True
         return bool(self._doors_to(host, exposure)) or self._is_needed(host, exposure)
 
-    def is_last_door(self, host: Node, exposure: Exposure) -> bool:
-        """Whether no trusted juror could be reached once this host's operator has read the conversation."""
-        doors = (self._doors_to(each, exposure) for each in self._trusted_readers(host.model, exposure))
-        return set[bytes]().union(*doors) == {host.operator}
+    def is_door(self, host: Node, exposure: Exposure) -> bool:
+        """Whether its operator has been a trusted juror's door, or is the last that can be. It reads last."""
+        doors = (self._doors_to(each, exposure) for each in self._trusted_readers(exposure.model, exposure))
+        return exposure.was_door(host) or set[bytes]().union(*doors) == {host.operator}
 
     def usable(self, host: Node) -> bool:
         """False while the host stands accused or its audit is overdue, or it is young and cases abound."""
@@ -242,7 +242,9 @@ class Auditor:
             host = roster.nodes[transcript.terms.host]
             if self.lottery.is_routine(host, transcript, cancelled):
                 spared = int(SPARED_SHARE * len(self._readers(host, exposure)))
-        plan = Plan(self._runtime.random(32), DRAWN_LEAD, spared=spared, held=False)
+        writer = roster.nodes.get(transcript.terms.host)
+        last = self._doors_among_jurors(writer, exposure) if writer else frozenset()
+        plan = Plan(self._runtime.random(32), DRAWN_LEAD, spared=spared, held=False, last=last)
         self._open(transcript, exposure, plan, decided)
         return True
 
@@ -292,9 +294,11 @@ class Auditor:
         # Guard: test_a_sample_convicts_a_host_whose_whole_circle_colludes
         if self._is_drawn(transcript, cancelled=True) and (writer := listed_writer(roster, transcript)):
             readers = frozenset(each.id for each in first_jurors(roster, plan, exposure, writer))
-            outside = Plan(self._runtime.random(32), DRAWN_LEAD, last=readers)
+            alone = not readers.isdisjoint(plan.trusted)
+            last = self._doors_among_jurors(writer, exposure) if alone else readers
+            outside = Plan(self._runtime.random(32), DRAWN_LEAD, last=last)
             sample = self._file(transcript, exposure, outside, filings=2)
-            self._steps.sample(step, sample, awaited=readers.isdisjoint(plan.trusted))
+            self._steps.sample(step, sample, awaited=not alone)
 
         def cancel() -> None:
             self._steps.cancel(step)
@@ -321,27 +325,27 @@ class Auditor:
         return [each for each in present if self.may_reach(each, exposure)]
 
     def _is_needed(self, trusted: Node, exposure: Exposure) -> bool:
-        """Whether too few are left, without trusted jurors, to write and pass a call that this one judges."""
-        roster, may_read = self._ledger.roster, exposure.may_read
+        """Whether, without trusted jurors, no one could write this chat, or too few could pass its calls."""
+        roster, model, may_read = self._ledger.roster, exposure.model, exposure.may_read
 
         def left_out(host: Node) -> bool:
             return host.id in self.trusted or self._seems_away(host)
 
-        def too_few(model: str) -> bool:
-            hosts = (each for each in roster.hosts() if each.model == model and votes(each, model))
-            writer = next(
-                (each for each in hosts if serving(each) and may_read(each) and not left_out(each)), None
-            )
-            return not writer or bool(lack_of_readers(roster, writer, may_read, away=left_out))
-
-        return any(too_few(model) for model, pool in roster.pools.items() if trusted.number in pool)
+        hosts = (each for each in roster.hosts() if each.model == model and votes(each, model))
+        writer = next(
+            (each for each in hosts if serving(each) and may_read(each) and not left_out(each)), None
+        )
+        judges = trusted.number in roster.pools.get(model, ())
+        return not writer or (judges and bool(lack_of_readers(roster, writer, may_read, away=left_out)))
 
     def _doors_to(self, trusted: Node, exposure: Exposure) -> set[bytes]:
-        """The operators, but for readers, who could deliver to this juror. No path's entry is its door."""
-        roster = self._ledger.roster
-        entries = {each.operator for each in map(roster.nodes.get, self._client.entries.kept) if each}
-        doors = unread_doors(roster.doors(trusted), exposure)
-        return {door.operator for door in doors if entries != {door.operator}}
+        """The operators, but for readers, who could deliver to this juror."""
+        in_use = {entry.operator for entry, _ in self._client.entries.usable()}
+        return {door.operator for door in reachable_doors(self._client, trusted, in_use)} - exposure.readers
+
+    def _doors_among_jurors(self, host: Node, exposure: Exposure) -> frozenset[bytes]:
+        jurors = self._readers(host, exposure) if self.trusted else ()
+        return frozenset(each.id for each in jurors if self.is_door(each, exposure))
 
     def _readers(self, host: Node, exposure: Exposure) -> list[Node]:
         roster = self._ledger.roster

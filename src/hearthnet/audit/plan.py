@@ -53,7 +53,7 @@ class Plan:
     lineup: Lineup | None = None
     """A conversation's. Its members come first."""
     last: frozenset[bytes] = frozenset()
-    """Jurors who go to the end of a sample's order, since they read the answer anyway."""
+    """The end of a sample's order: those who read the answer anyway, or a trusted juror's doors."""
     deadline: float = inf
     """Of the query that waits for it."""
     operator: bytes | None = None

@@ -45,6 +45,7 @@ class Search:
     ) -> None:
         self._prompt = prompt = options.prompt or Prompt.of(request, options.cache)
         self.exposure = Filed(client.entries, client.register, prompt.trail)
+        self.exposure.model = request.model
         self.needs_jurors = options.audit_always or bool(request.tools)
         self.awaits_jurors = False
         """Whether a host was passed over for want of readers, and a longer wait may bring them."""
@@ -222,9 +223,7 @@ class Search:
                 busy = self._auditor.being_audited(host)
                 self._no_host = refusals.JURORS_FULL if busy else refusals.NO_JURY
             return False
-        if self._spares_doors and (
-            self.exposure.was_door(host) or self._auditor.is_last_door(host, self.exposure)
-        ):
+        if self._spares_doors and self._auditor.is_door(host, self.exposure):
             self._spared_door = True
             return False
         last_choice = self.exposure.is_last_choice(host) or not self._health.available(host.id)

@@ -89,6 +89,7 @@ class GatewayService(Service):
     def _held_refusal(self, model: str) -> str | None:
         gateway, why = self._gateway, None
         roster, exposure = gateway.ledger.roster, gateway.client.exposure()
+        exposure.model = model
         hosts = (host for host in roster.nodes.values() if host.model == model and offering(host))
         for host in islice(filter(gateway.client.entries.leave_usable, hosts), _HOSTS_LOOKED_AT):
             why = lack_of_readers(roster, host, exposure.may_read)

@@ -49,6 +49,8 @@ class Exposure:
     ) -> None:
         self.begun = False
         """Whether any host has been heard about this prompt."""
+        self.model = ""
+        """That which a user's prompt asks for."""
         self.listed: tuple[bytes, Mark] | None = None
         """The tag and the end of its listed text. Jurors fetch that, or an entry would see its length."""
         self._entries = entries
@@ -172,7 +174,7 @@ class Aside(Exposure):
 
     def __init__(self, prompt: Exposure) -> None:
         super().__init__(prompt._entries, prompt._conversations, prompt._save)
-        self._prompt, self._texts = prompt, prompt._texts
+        self._prompt, self._texts, self.model = prompt, prompt._texts, prompt.model
 
     def may_enter(self, relay: Node) -> bool:
         return self._prompt.may_enter(relay)

@@ -8,7 +8,6 @@ for another bug.
 
 ## Open
 
-- [The rule for a trusted juror's doors ignores the chat's model](only_host_is_trusted.md)
 - [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)
 - [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
@@ -121,6 +120,7 @@ for another bug.
 
 ## Fixed
 
+- [The rule for a trusted juror's doors ignored the chat's model](only_host_is_trusted.md)
 - [Scouts and commands passed over a standby that worked](scouts-raced-a-standby.md)
 - [An older copy hid a signer's folder from `recover`](backup_hides_a_signers_live_folder.md)
 - [A new prompt with several choices was reported as cached](new_prompt_with_n_is_reported_as_cached.md)

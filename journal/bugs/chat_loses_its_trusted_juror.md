@@ -17,13 +17,18 @@ Each column has 40 simulated conversations of two steps, among five to seven peo
 | Refused | 7 | 0 | 0 |
 | With a door that read | 4 | 8 | 9 |
 
-So the strict rule is a failed attempt, and under such faults a club keeps little of its gain. We didn't build the tester's proposal, to keep one door's operator from reading: it would take a juror from a club that has none to spare.
+So the strict rule is a failed attempt, and under such faults a club keeps little of its gain.
 
 **Test.** `test_a_trusted_juror_is_reached_through_a_reader_if_other_jurors_are_too_few` failed before.
 
-**Script.** In three runs, 0 of 18 calls were refused. It still exits with 1, since the usual jurors checked 9 of 18 calls before the pause. That is meant: it costs no answer, and shows no reader the juror's address.
+**Script.** In three runs, 0 of 18 calls were refused. But the usual jurors checked 9 of 18 calls before the pause, with no fault at all.
+
+**A second fix.** Samples had made readers of the doors' operators, one turn after another. A sample now asks last whoever has been that juror's door for the conversation, or is the last who can be, as the choice of a writer does.
+We had wrongly thought that sparing a door must take a juror from a club. One who is asked last is still there for a dispute.
+`test_samples_of_a_long_chat_leave_its_trusted_juror_a_door` failed before in three of its four clubs. The price is that such a chat's samples fall on fewer jurors, of whom the trusted one is usually one.
 
 **Cost.** On such a night one operator has the text and the juror's address, as in 0.5.0. A club's member can bring that about by pausing. `test_no_reader_is_a_trusted_jurors_door_though_other_jurors_are_too_few` is expected to fail.
 Usual jurors who are there, but full or slow, count as present, so the trusted juror doesn't stand in for them through a reader (untested).
 
-**What is left.** Such a chat's calls rest on the usual jurors, and its user is not told. `test_a_trusted_juror_checks_a_conversation_that_all_its_doors_have_read` is expected to fail. Asking the juror there brings back the leak, as the last column shows.
+**What is left.** All doors still come to read if the usual jurors check a step, as while the trusted one is away, or if a sample is disputed. The chat's later calls then rest on the usual jurors too, with their usual bound, and its user is not told.
+`test_a_trusted_juror_checks_a_conversation_that_all_its_doors_have_read` is expected to fail. Every path to that juror then ends at a reader, so the call must leak, be refused or go without it. We built the first, which is the last column, and the second loses calls that are served now.

@@ -82,5 +82,4 @@ Leads that proved to be bugs have their own pages.
 - Zod 4's `record` and `duration` schemas are refused as formats of an answer.
 - If a chat can't reach its trusted juror, and the usual jurors are full or slow, a call that 0.5.0 served may fail.
 - A flooded gateway once ended with over 150 MB of memory.
-- `Auditor._doors_to` counts entries that a path may not use as doors.
 - Outside a network, a blocked first message of 2 to 3.5 KB was missed after a preamble in 3 to 24% of cases.

@@ -6,7 +6,7 @@
 
 ## The last records
 
-A tester, a model that wrote none of the product, listed the promises of the brief and the manual, and wrote a new recorder and judge. They use the HTTP APIs, `devnet`, `reference`, and nodes' folders, sockets and memory, and none of the lab's checks.
+A tester, a model that wrote none of the product, listed the promises of the project's requirements and the manual, and wrote a new recorder and judge. They use the HTTP APIs, `devnet`, `reference`, and nodes' folders, sockets and memory, and none of the lab's checks.
 
 Each run had two networks of real processes for 12 minutes, on three cores each, with link delays and default parameters. So the epoch turned at 600 s, with a relay down.
 

@@ -37,7 +37,7 @@ We compared each with today's manual, and with the code where a row says so. No 
 
 | Id | About | Outcome |
 |---|---|---|
-| X2 | A lease of 20 s, or 28 | The promises and the ledger's page now say that the 20 s go by blocks' dates, and the promises give the 28 |
+| X2 | A lease of 20 s, or 28 | The promises still say 20 s, and name the 28 as a known issue |
 | X7 | Once in a million epochs, or 6% of networks | Restored, as W22 |
 | X8 | Whether a host can draw work in | Routing now says that it can't become a first choice, and can win what others decline |
 | X14 | A majority, or two thirds | The promises now define the one as the other, and say why |

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-It has no script. The fixer of [old disks](old_disks_overwrite_a_saved_verdict.md), a model, recorded it as a remainder.
+It has no script. A model that worked on [old disks](old_disks_overwrite_a_saved_verdict.md) recorded it as a remainder.
 
 **How it showed.** In simulated time: the leader commits and shows a block, all power fails before any `floor` is written,
 and the voters lose `state/`. Every seat answers the roll call with the block before, and the height is decided anew. That is

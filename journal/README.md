@@ -204,7 +204,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Judging promises](judging-from-outside.md) | Record what users see, and judge only the record |
 | [What fault runs found](what-the-fault-runs-found.md) | The defects, their causes and their fixes |
 | [Checking 0.5.0](checking-0-5-0.md) | An independent record, 120 random scenarios, and three rules of the cache that broke |
-| [Checking 0.5.0 with circles and the new APIs](checking-agents-and-apps.md) | The last independent record, whose hit a `private` prompt gets, 142 old scripts and 100 random scenarios |
+| [Checking 0.5.0 with circles and the new APIs](checking-agents-and-apps.md) | An independent record, whose hit a `private` prompt gets, 142 old scripts and 100 random scenarios |
 | [Checking 0.4.0](checking-0-4-0.md) | That release's independent record, 400 random scenarios and the testers' scripts, and what they don't cover |
 | [Checking combined faults](checking-the-round.md) | An independent judge of combined faults, on one machine and on eight, and the three faults that it had fixed |
 | [Checking privacy](checking-privacy.md) | Search all that each node receives, and what that found |

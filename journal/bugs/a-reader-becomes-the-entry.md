@@ -26,7 +26,7 @@ So a conversation that goes on from a cut-off answer now counts as unknown. The 
 
 A gateway with `entries` also missed the departure of a relay that it hadn't named. It kept too many entries, and chose hosts that no path reached.
 
-**What is left.** A restart, and then over an hour. These ways to close it were weighed, and not built:
+**What 0.5.0 left.** A restart, and then over an hour. [A record on disk](readers-were-filed-under-the-answer.md) has since closed that, unless it is lost. At the time, these ways were weighed, and not built:
 
 - Hashes of turns on disk. Whoever takes the disk has their key too, and can confirm guesses at the text.
 - A week in place of the hour. Prompts with example answers have unknown beginnings too. Relays come and go at 10% an hour, so a heavy user's

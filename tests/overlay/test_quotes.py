@@ -369,7 +369,7 @@ def refused_in_an_outage(network, texts):
     return sum(lost_to("no_entry", network, network.ask(prompt(user(text)))) for text in texts)
 
 
-@pytest.mark.parametrize("shuffled", [False, known(True, "Each pair of labels is a rare piece")])
+@pytest.mark.parametrize("shuffled", [False, True])
 def test_a_standby_carries_a_classifiers_labels_in_any_order(shuffled):
     lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
     labels = [fresh(lot, 7, 8) for _ in range(30)]
@@ -381,9 +381,7 @@ def test_a_standby_carries_a_classifiers_labels_in_any_order(shuffled):
     assert not refused_in_an_outage(network, texts[60:])
 
 
-@pytest.mark.parametrize(
-    "past", ["usual", *(known(each, "Its pieces were not counted") for each in ("restart", "long documents"))]
-)
+@pytest.mark.parametrize("past", ["usual", "restart", "long documents"])
 def test_a_standby_carries_a_much_used_template_with_a_shorter_field(past):
     lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
     templates, size = [fresh(lot, 250, 500) for _ in range(12)], 15_000 if past == "long documents" else 1500
@@ -394,3 +392,107 @@ def test_a_standby_carries_a_much_used_template_with_a_shorter_field(past):
     for fixed in templates * 2:
         read_by_standby(network, user(fixed + fresh(lot, 20, 21)))
     assert not refused_in_an_outage(network, [fixed + fresh(lot, 20, 21) for fixed in templates])
+
+
+def test_no_reader_of_a_templates_first_field_after_a_restart_carries_an_edit_of_it():
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    fixed = fresh(lot, 1500, 1501)
+    for _ in range(TEMPLATE_USES):
+        read_by_standby(network, user(fixed + fresh(lot, 50, 51)))
+    restart_gateway(network)
+    first = read_by_standby(network, user(text := fixed + fresh(lot, 50, 51)))
+    assert is_kept_from_its_readers(network, first, prompt(user(f"{text} Why?")))
+    completed(network, network.ask(prompt(user(fixed + fresh(lot, 50, 51)))))
+
+
+def test_a_standby_carries_a_template_of_short_parts_after_a_restart():
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    parts = [fresh(lot, 18, 19) for _ in range(12)]
+    texts = ["".join(part + fresh(lot, size, size + 1) for part in parts) for size in [200] * 5 + [1] * 2]
+    for text in texts[:5]:
+        read_by_standby(network, user(text))
+    restart_gateway(network)
+    read_by_standby(network, user(texts[5]))
+    assert not refused_in_an_outage(network, texts[6:])
+
+
+def test_the_disk_has_few_hashes_of_a_template_and_none_a_week_after_its_last_use():
+    machine, text = World(1).machine("10.0.0.1"), Text(b"text", fresh(Random(1), 1000, 1001))
+    register, rows = start(machine), []
+    for _ in range(2 * TEMPLATE_USES):
+        register.count_pieces([text], set())
+        rows.append(len(machine.store.items) - 1)
+    assert rows[TEMPLATE_USES - 2] == 0 < rows[TEMPLATE_USES - 1] == rows[-1] < len(text.words) / 50
+    machine.world.run(7.1 * DAY)
+    assert list(machine.store.items) == [b"register/gap"]
+
+
+@pytest.mark.parametrize("edits", [2, known(3, "Only forms that leave out two groups of words are filed")])
+def test_no_reader_of_a_short_raw_prompt_carries_it_with_words_changed_far_apart(edits):
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    for words in (texts := [[word[:6] for word in fresh(lot, 99).split()[:20]] for _ in range(30)]):
+        route_to_standby(network)
+        completed(network, network.ask(raw(" ".join(words))))
+    restart_gateway(network)
+    lose_entry(network)
+    for words in texts:
+        for at in (len(words) * number // (edits + 1) for number in range(edits, 0, -1)):
+            words[at : at + 1] = ["edited"] * lot.randrange(3)
+        assert lost_to("no_entry", network, network.ask(raw(" ".join(words))))
+    completed(network, network.ask(raw(fresh(lot, 25, 40))))
+
+
+def test_a_batch_of_short_raw_prompts_files_fewer_forms_once_there_are_many(monkeypatch):
+    monkeypatch.setattr("hearthnet.overlay.client.pieces.ROOMY_HASHES", 1000)
+    lot, register = Random(1), start(World(1).machine("10.0.0.1"))
+    for number in range(100):
+        [own] = register.text(Text(bytes([number]), text := fresh(lot, 20, 21), raw=True))
+    assert len(register._samples._records) < 4000
+    assert own in register.text(Text(b"edit", f"{text[:40]} edited {text[45:]}", raw=True))
+
+
+def test_no_reader_of_a_question_carries_an_edit_after_a_clients_usual_requests_for_a_title_and_tags():
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    tasks = [fresh(lot, 100, 300) for _ in range(5)]
+    for _ in range(TEMPLATE_USES + 1):
+        first = read_by_standby(network, user(question := fresh(lot, 50, 200)))
+        for task in tasks:
+            read_by_standby(network, user(task + question))
+    restart_gateway(network)
+    assert is_kept_from_its_readers(network, first, prompt(user(f"{question} Why?")))
+    completed(network, network.ask(prompt(user(tasks[0] + fresh(lot)))))
+
+
+@pytest.mark.parametrize("template", TEMPLATES[:3])
+def test_a_text_that_keeps_coming_behind_one_template_becomes_one_too(template):
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    header, task = fresh(lot, 200, 201), fresh(lot, 200, 201)
+    read_by_standby(network, user(task))
+    for fixed in [header] * TEMPLATE_USES + [header + task] * (TEMPLATE_USES + 1):
+        read_by_standby(network, *template(fixed, fresh(lot, 20, 21)))
+    lose_entry(network)
+    completed(network, network.ask(prompt(*template(header + task, fresh(lot, 20, 21)))))
+
+
+@pytest.mark.parametrize("repeats", [False, True])
+def test_no_reader_of_a_list_of_usual_lines_carries_half_of_it(repeats):
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    stock = [fresh(lot, 5, 6) for _ in range(40)]
+    for _ in range(12):
+        lines = (lot.choices if repeats else lot.sample)(stock, k=40)
+        first = read_by_standby(network, user("\n".join(lines)))
+    assert is_kept_from_its_readers(network, first, prompt(user("\n".join(lines[:20]))))
+
+
+@pytest.mark.parametrize("restarted", [False, known(True, "The counts of lines stay off the disk")])
+def test_a_standby_carries_a_classifiers_labels_in_any_order_after_a_restart(restarted):
+    lot, network = Random(1), club(5, 5, parameters=UNAUDITED)
+    labels = [fresh(lot, 7, 8) for _ in range(30)]
+    texts = ["\n".join([*lot.sample(labels, 30), fresh(lot, 20, 21)]) for _ in range(40)]
+    for text in texts[: 2 * TEMPLATE_USES]:
+        read_by_standby(network, user(text))
+    lose_entry(network)
+    for text in texts[2 * TEMPLATE_USES :]:
+        if restarted:
+            restart_gateway(network)
+        assert not lost_to("no_entry", network, network.ask(prompt(user(text))))

@@ -31,18 +31,18 @@ from hearthnet.net.store import Store
 from hearthnet.net.table import Table
 from hearthnet.net.wire import Codec, encode
 from hearthnet.overlay.client.dates import Dates
+from hearthnet.overlay.client.forms import forms_of
 from hearthnet.overlay.client.pieces import (
     HASH_BYTES,
     QUOTED_PIECES,
-    RECENT_TEXTS,
-    TEMPLATE_USES,
+    Cut,
     Pieces,
     Samples,
-    ends_of,
-    pieces_of,
+    cut_up,
     sample_of,
     split,
 )
+from hearthnet.overlay.client.tally import TEMPLATE_USES, Tally
 
 KEPT_SECONDS = 7 * 86_400
 # Dates are rounded up to this, so that the disk says little of when its owner asked.
@@ -65,6 +65,8 @@ QUOTED_SHARE = 0.6
 PASSAGE_LENGTH = 1000
 # A date that gains this much on the gateway's own timer may mean that it was resumed from a snapshot.
 LEAP_SECONDS = 10
+# So many texts need not be cut up again. A long one takes 100 to 400 kB.
+RECENT_CUTS = 32
 
 _HASHES: Codec[tuple[int, tuple[bytes, ...]]] = Codec(tuple[int, tuple[bytes, ...]])
 _GAP = b"register/gap"
@@ -132,6 +134,14 @@ class Sides:
     length: int = 0
     neighbours: set[bytes] = field(default_factory=set)
     """The records of the earlier texts with which it only has a passage in common."""
+    reordered: set[bytes] = field(default_factory=set)
+    """Its filed pieces that lie across a template's lines, whose order varies."""
+    templates: set[bytes] = field(default_factory=set)
+    """Those of the templates that it quotes."""
+    wrappers: set[bytes] = field(default_factory=set)
+    """Those of the templates that later texts have put all of it in."""
+    fields: set[bytes] = field(default_factory=set)
+    """Those of the texts that it was the first to put in its template. That is no use of them."""
 
     def take_on(self, other: "Sides") -> None:
         self.readers |= other.readers
@@ -162,8 +172,9 @@ class Register:
         self._sides = Table(
             runtime, store, b"register/sides", _SIDES, MAX_HASHES // 2, self._note_gap, self._date
         )
-        self._samples = Samples(runtime, store, self._note_gap, self._date)
-        self._hashed: LRUCache[bytes, bytes] = LRUCache(RECENT_TEXTS)
+        tally = Tally(runtime, store, self._hash, self._date)
+        self._samples = Samples(runtime, store, tally, self._note_gap, self._date)
+        self._cuts: LRUCache[bytes, Cut] = LRUCache(RECENT_CUTS)
         self._unanswered = Table(runtime, store, b"register/open", _HASHES, MAX_HASHES // 4)
         gap = store.get(_GAP)
         self._gap_ends = int.from_bytes(gap) if gap else self._expiry if used_before else 0
@@ -213,11 +224,10 @@ class Register:
             self._samples.renew(each, until)
         return list(filter(None, map(self._sides.get, ids)))
 
-    def count_pieces(self, texts: Iterable[Text], counted: set[bytes]) -> None:
+    def count_pieces(self, texts: Iterable[Text], counted: set[int]) -> None:
         """Count a use of each of their pieces that is not yet among the `counted`, and add it to those."""
-        pieces = {piece for text in texts for piece in self._pieces(text)} - counted
-        self._samples.count(pieces, self._expiry)
-        counted |= pieces
+        for text in texts:
+            self._samples.count(self._cuts.get(text.hash) or self._cut(text), counted, self._expiry)
 
     def beginnings(self, trail: Trail) -> list[Sides]:
         """The records of a raw text's own beginning, and of those that it goes on from."""
@@ -329,30 +339,60 @@ class Register:
         """Whether its long answer was given here to another message."""
         return turn.telling and not self.has_answered(turn) and bool(self._find(self._hashes, turn.answer))
 
-    def _pieces(self, text: Text) -> list[bytes]:
-        if text.words and text.hash not in self._hashed:
-            self._hashed[text.hash] = b"".join(pieces_of(text.words, self._hash))
-        return split(self._hashed.get(text.hash, b""))
+    def _cut(self, text: Text) -> Cut:
+        cut = cut_up(text.words, self._hash)
+        if text.words:
+            self._cuts[text.hash] = cut
+        return cut
 
     def _file_text(self, text: Text) -> tuple[bytes, ...]:
-        own, pieces = self.new(), pieces_of(text.words, self._hash)
-        if pieces:
-            self._hashed[text.hash] = b"".join(pieces)
+        own, pieces = self.new(), (cut := self._cut(text)).pieces
         own.system, quoted = text.system, self._samples.quoted(pieces)
         sample = sample_of(pieces)
         if len(text.words) >= PASSAGE_LENGTH and not text.answer:
             own.sample, own.length = b"".join(sample), len(text.words)
-        new_share = self._samples.file(own.id, pieces, quoted, self._expiry, text.raw)
+        new_share = self._samples.file(own.id, cut, quoted, self._expiry, text.raw)
         edited = text.raw and new_share <= EDITED_SHARE
-        for sides in filter(None, map(self._sides.get, quoted)):
+        earlier = list(filter(None, map(self._sides.get, quoted)))
+        by_chance = self._quoted_by_chance(own, text, cut, earlier)
+        for sides in earlier:
             partly_template = sides.uses >= TEMPLATE_USES and not sides.system
-            if not edited and self._is_neighbour(sides, pieces, sample, len(text.words)):
+            if not edited and (
+                sides in by_chance or self._is_neighbour(sides, pieces, sample, len(text.words))
+            ):
                 own.neighbours.add(sides.id)
             elif edited or (partly_template and quoted[sides.id] >= QUOTED_PIECES):
                 own.take_on(sides)
-        originals = self._file_ends(own, text.words) if text.raw else []
+        self._note_fields(own, pieces, earlier)
+        originals = self._file_forms(own, text.words) if text.raw else []
         self.save(own)
         return own.id, *quoted, *(each for each in originals if each not in quoted)
+
+    def _quoted_by_chance(self, own: Sides, text: Text, cut: Cut, earlier: list[Sides]) -> list[Sides]:
+        """Those that only had a few of a template's lines in the same order, as shuffled labels will."""
+        own.reordered, length = self._samples.reordered(text.words, cut), len(text.words)
+        if own.reordered:
+            own.length = length
+        if not (reordered := own.reordered.union(*(each.reordered for each in earlier))):
+            return []
+        quoted = self._samples.quoted(cut.pieces.keys() - reordered)
+        return [
+            each
+            for each in earlier
+            if each.id not in quoted
+            and self._samples.share_in(each.id, cut.pieces) * max(1, each.length / length) < QUOTED_SHARE
+        ]
+
+    def _note_fields(self, own: Sides, pieces: Pieces, earlier: list[Sides]) -> None:
+        """A client puts each chat in its templates for a title or tags, which must not make the chat one."""
+        own.templates = {each.id for each in earlier if each.uses >= TEMPLATE_USES}
+        for sides in (each for each in earlier if each.uses < TEMPLATE_USES):
+            if self._samples.share_in(sides.id, pieces) < 1 or set(split(sides.sample)) - pieces.keys():
+                continue
+            if sides.templates < own.templates and not own.templates <= sides.wrappers:
+                own.fields.add(sides.id)
+                sides.wrappers |= own.templates
+                self.save(sides)
 
     def _is_neighbour(self, earlier: Sides, pieces: Pieces, sample: list[bytes], length: int) -> bool:
         if not (theirs := split(earlier.sample)):
@@ -361,14 +401,19 @@ class Register:
         of_this = max(of_earlier * earlier.length / length, self._samples.share_from(earlier.id, sample))
         return max(of_earlier, of_this) < QUOTED_SHARE
 
-    def _file_ends(self, own: Sides, words: str) -> list[bytes]:
+    def _file_forms(self, own: Sides, words: str) -> list[bytes]:
         """Returns the records of the short raw texts that this is an edit of. It takes on their sides."""
-        ends = [list(map(self._hash, each)) for each in ends_of(words)]
-        originals = list(self._samples.quoted([each for hashes in ends for each in hashes]))
-        self._samples.add(own.id, ends[0], self._expiry)
+        forms, shared = forms_of(words, self._samples.has_room)
+        found = [form for form in shared if self._samples.has(self._hash(b"\0" + form))]
+        originals = list(self._samples.quoted(self._hash_forms(found)))
+        self._samples.add(own.id, self._hash_forms(forms), self._expiry)
         for sides in filter(None, map(self._sides.get, originals)):
             own.take_on(sides)
         return originals
+
+    def _hash_forms(self, forms: list[bytes]) -> list[bytes]:
+        """Each has as many hashes as make a quote, since one may collide."""
+        return [self._hash(bytes([number]) + form) for form in forms for number in range(QUOTED_PIECES)]
 
     def _crowded_out(self, trail: Trail) -> Iterator[Sides]:
         """The conversations that have more of this prompt than its opening, which names only the latest.

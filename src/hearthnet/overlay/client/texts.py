@@ -8,8 +8,8 @@ binds no other system prompt, or an application's new chats would be refused.
 
 from collections.abc import Iterable, Set
 
-from hearthnet.overlay.client.pieces import TEMPLATE_USES
 from hearthnet.overlay.client.register import Register, Sides, Text, Trail, Turn
+from hearthnet.overlay.client.tally import TEMPLATE_USES
 
 # A text with so many uses steers no prompt, or an application would shun some entries and hosts for good.
 COMMON_USES = 16
@@ -26,7 +26,7 @@ class Texts:
         examples = {turn: register.text(_example(turn))[0] for turn in imported}
         unknown = {text for text in trail.texts if not register.has_text(text)}
         self._unsent = [text for text in trail.texts if is_new or text in unknown]
-        self._counted_pieces: set[bytes] = set()
+        self._counted_pieces: set[int] = set()
         found = {text: register.text(text) for text in trail.texts}
         self._own = [*examples.values(), *(own for own, *_ in found.values())]
         self.binding = [sides for turn, sides in examples.items() if turn.telling]
@@ -41,7 +41,10 @@ class Texts:
                 elif each.uses < COMMON_USES:
                     self.steering.append(each)
             if is_new or text in unknown:
-                self._uncounted += [each for each in quoted if each not in self._own]
+                fields = () if own.uses else own.fields
+                self._uncounted += [
+                    each for each in quoted if each not in self._own and each.id not in fields
+                ]
         self._uncounted += self._own * is_new
         self.short = list(examples.values())
         """It only prefers the entries and hosts that keep to these."""

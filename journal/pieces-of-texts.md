@@ -60,7 +60,7 @@ An edit within three neighbouring parts spares one of those. That is the rule fo
 | 200 | 0 | 0 | 3 | 3 |
 
 It costs 0.1 to 0.2 ms and 18 hashes for such a prompt. Texts that are half template are tied no more often than before. Those that are three quarters template now always are, where 38% were at 64 characters.
-Two edits far apart can still be missed, and so is any edit if either text has under 64 bytes. `test_no_reader_of_a_short_raw_prompt_carries_an_edit_of_it` fails without the rule.
+[Further forms](bugs/pieces-missed-texts-and-refused-templates.md#the-next-testers-finds) now find two edits. Three can still be missed, and so is any edit if either text has under 64 bytes. `test_no_reader_of_a_short_raw_prompt_carries_an_edit_of_it` fails without the rule.
 
 ## Cost
 
@@ -79,7 +79,7 @@ Two edits far apart can still be missed, and so is any edit if either text has u
 The last two are `experiments/heavy.py` with 50 hosts, on three cores. In the first run with the change, relays and hosts also cost 5 to 16% more. We didn't run its 100 queries a second.
 A week of 45,000 turns has about 47 MB of rows. Finding the pieces of a new text of 750 kB held the gateway's loop for 75 ms, in an early version.
 
-- A thief of the folder can confirm a guess at a passage, where it took a whole message. The disk has at most 40 hashes of a text, of 4 bytes each.
+- A thief of the folder can confirm a guess at a passage, where it took a whole message. The disk has at most 40 hashes of most texts, of 4 bytes each. [Templates and short raw prompts](bugs/pieces-missed-texts-and-refused-templates.md#the-next-testers-finds) have more.
 - While entries are down, or for 75 minutes after new `entries`, a new prompt is refused if its template has had under four uses, and every relay left has read it. 0.5.0 served that.
   So is a raw prompt that is two thirds template, which 0.5.0 refused too.
 - For a week after a restart or a sleep, standbys with hosts refuse short examples that under four chats have had. 0.5.0 always refused them.

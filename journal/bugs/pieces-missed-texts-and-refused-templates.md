@@ -11,7 +11,7 @@ A leak is a prompt that went through the relay of someone who had read its text.
 | `chat_in_one_message_loses_its_readers` | 13 and 17 of 24 leaked | 0 and 2 of 24 | The same |
 | `escaped_text_has_no_readers` | 4 and 5 of 24 leaked | None | Escapes changed every piece |
 | `numbered_lines_have_no_readers` | 2 and 5 of 24 leaked | None | So did the numbers of short lines |
-| `title_and_tags_make_a_question_a_template` | 8 to 14 of 16 leaked | Not fixed | Four uses make a template |
+| `title_and_tags_make_a_question_a_template` | 8 to 14 of 16 leaked | [Fixed later](#the-next-testers-finds), from a client's fifth chat | Four uses make a template |
 | `first_variant_of_a_template_binds_for_good` | 8 of 8 refused | None | The part of a text that its first uses had not quoted never became a template |
 | `quoted_line_makes_a_system_prompt_bind` | 8 of 8 refused | None | A message claimed unsampled pieces of the system prompt |
 | `well_used_chunks_still_bind` | 1 and 5 of 24 refused | None | Uses were counted for whole texts |
@@ -36,21 +36,59 @@ The count holds up to 131,072 hashes, which we estimate at 10 MB. A filed piece 
 **What is left.**
 
 - A line of a chat that is sent as one message becomes a template's after four turns. An operator who read only such early turns can then carry the chat.
-- A question that three other requests have quoted is sent as a template with four fields would be. We built no other rule for it.
+- A question that three other requests have quoted is sent as a template with four fields would be, until their own words are known as templates.
 - A private passage that is the lesser part of two messages looks like a retrieved one. Its reader now carries it if no one else can, as in 0.5.0.
 - A retrieval application is still refused where its little-used passages are most of a message, or a sample makes it seem so.
-- The count in memory is lost at a restart. A template's first field after that, like its first ever, has only the ordinary sample. And until a system prompt has had four more uses, a message can claim a line of it.
+- A template's first field has only the ordinary sample. Counts under four are lost at a restart.
 
 ## The next tester's finds
 
-Another tester, a model, tried these fixes. 0.5.0 has none of these four. All need the gateway's entries to be down, and none is fixed.
+Another tester, a model, tried these fixes and found the first four below, which 0.5.0 doesn't have. All need the gateway's entries to be down.
+The scripts were lost, so we rebuilt their cases as one run on real processes. It counts a leak by comparing edits with exact repeats, which are always found.
 
-| Script | How it shows | Cause, by reading | Left to try |
+| Script | Before | After | Cause |
 |---|---|---|---|
-| `restart_makes_a_template_bind_again` | 5 to 8 of 12 much-used templates are refused | The count is lost, and a shorter message files more of its template as its own | Keep common pieces on disk |
-| `long_documents_leave_a_template_binding` | 1 or 2 of 8 are | Beside a long document, few of a template's pieces are counted | Allow for that when the next text is short |
-| `shuffled_labels_are_refused` | 10 to 16 of 24 prompts are | Pieces lie across two labels, and each pair is rare | Count whole lines too |
-| `raw_prompt_with_two_edits` | 9 of 120 short raw prompts leak | Two edits spoil all of its ends | File forms that leave out two parts |
+| `restart_makes_a_template_bind_again` | 6 of 12 refused | None | The count was lost, and a shorter message filed more of its template as its own |
+| `long_documents_leave_a_template_binding` | The tester had 1 or 2 of 8 refused. The rebuilt case had none, but its test failed | None | Beside a long document, few of a template's pieces were counted |
+| `shuffled_labels_are_refused` | 15 of 24 refused | None | Pieces lie across two labels, and each pair is rare |
+| `raw_prompt_with_two_edits` | 1 edit was kept from the standby, and 15 repeats | 14 and 14 | Two edits spoil all of its ends |
+| `title_and_tags_make_a_question_a_template` | No edit was, and 14 repeats | 13 and 13 | Four uses make a template |
 
-One rule would end the three refusals: a text that quotes a template only steers later ones. But a private field would then leak again as a last resort, and we put the leak above the refusal.
-`test_a_standby_carries_a_classifiers_labels_in_any_order` and `test_a_standby_carries_a_much_used_template_with_a_shorter_field` have cases that are expected to fail.
+**Fix.**
+
+- `tally.py` counts every piece of a long text. It keeps templates on disk, as one hash for each six pieces in a row.
+- It counts lines too. A few pieces across usual lines whose order varies only steer. An edit or an excerpt of such a list still binds.
+- `forms.py` files a short raw text under each way to leave out two of twelve groups of its words, until the register has a million hashes of pieces.
+- The first time that a whole text comes in a known template is no use of that text.
+
+`python experiments/quotes.py` compares a seeded mix of prompts. These are all of its rows that moved by more than one, out of 200:
+
+| Case | Before | After |
+|---|---|---|
+| Leak: two edits of a raw prompt of 80, 100 or 150 characters | 106, 68, 7 | 3, 0, 0 |
+| Leak: three edits, of 80 or 100 | 161, 119 | 139, 107 |
+| Leak: a template's first field after a restart | 27 | 0 |
+| Leak: an edit after a title and tags, in the fifth or ninth chat | 196, 200 | 0, 0 |
+| Refusal: a shorter field after a restart, long documents, or both | 157, 174, 200 | 0, 0, 0 |
+| Refusal: shuffled labels | 4 to 78 | 0 to 8 |
+| Refusal: the same, just after a restart | 62 | 17 |
+| Refusal: a text that was sent alone, and then four times behind known templates | 10 | 195 |
+| Refusal: a raw prompt that is three quarters template, with two fields | 0 | 26 |
+
+The last two are the price of the leaks' fixes, since a gateway is sent the same prompts in each. The first is back to 2 after eight uses, and 0.5.0 refused all of the second.
+Three rows of leaks rose by one: two of a field after long documents, and one of a field sent again with its labels reshuffled. We didn't trace those seeds. Most likely a template's pieces had found them by accident.
+
+**Cost.** Filing a turn of 500 tokens took 1.4 to 1.8 ms in place of 1.0, one of 6,000 tokens 10 to 17 ms in place of 6 or 7, and a short raw prompt 3.2 to 4.6 ms in place of 0.8.
+A text of 750 kB holds the gateway's loop for about 0.2 s in place of 0.08. The second count may take 10 MB. A short raw prompt has up to 150 hashes on disk.
+
+**What failed.** Each was built and run.
+
+| Attempt | Result |
+|---|---|
+| Use the count in place of each record's last text, to leave one record in memory | An excerpt in a template had no pieces of its own. Its edit leaked 161 times of 200, in place of 5 |
+| Let any small share of pieces across usual lines only steer | Half of a column of data leaked 152 times, in place of 10. So repeated lines and lengths count |
+| File every piece that is looked up, to find small excerpts | Those of 100 characters leaked once, in place of 200 times. But a task with eight uses was refused 113 times in place of 2, and rows were 4 to 12 times as large. Pieces overlap, so we expect that a thief could also spell out a text from one guess |
+| Let a system prompt bind until its fourth use | A document there kept its readers, but an application's second chat was refused. A gateway is sent the same prompts in both, so no rule serves one and refuses the other |
+
+**Tests.** They are the last ten in `tests/overlay/test_quotes.py`. Each of the five rows has one that failed without the fix. Those of a first field, of half a list, and of a text behind one template pass either way, and guard against a trade.
+Three edits, shuffled labels after a restart, and a title in a client's first chat are expected to fail. Lines stay off the disk, since a thief could guess short ones from a dictionary.

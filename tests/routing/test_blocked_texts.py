@@ -182,3 +182,33 @@ def test_a_block_of_tools_spares_an_application_that_has_only_their_short_stock_
     other = replace(chat("Be kind."), tools=(*toolbox("early", 3), *stock, *toolbox("late", 20)))
     tags = texts._tags_of(replace(chat("Be brief."), tools=(*stock, private)))
     assert not tags & blocking_tags(Outline.of(other).families[0].ends[0].cut(other))
+
+
+def document(text, *system):
+    return replace(PLAIN, messages=(*system, Message("user", text)))
+
+
+def blocks_listing(blocked, request):
+    """Whether a block covers the longest text that the request helps to list, which omits its tail."""
+    _, ends, shared = Outline.of(request).families[0]
+    return bool(texts._tags_of(blocked) & blocking_tags(ends[shared - 1].cut(request)))
+
+
+@pytest.mark.parametrize("length", [2048, 2300, 2560, 3072, 3584, 5120])
+def test_a_block_finds_a_first_message_after_any_preamble(length):
+    def found(number):
+        message = prose(f"mistake {number}", length)[:length]
+        preamble = prose(f"before {number}", 600)[: 20 + 9 * number]
+        return blocks_listing(document(message), document(preamble + message))
+
+    assert sum(not found(number) for number in range(130)) == 0
+
+
+def test_a_block_covers_a_first_message_that_is_short_beside_its_system_prompt():
+    message = prose("letter", 1000)[:3000]
+    assert blocks_listing(document(message, Message("system", prose("rules", 3000))), document(message))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="What is listed of it looks like a quotation")
+def test_a_block_finds_a_system_message_that_ends_a_first_message():
+    assert blocks_listing(chat(SECRET[:1500]), document(prose("before", 600)[:1100] + SECRET[:1500]))

@@ -10,7 +10,7 @@ from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.slots import by_tag, changes_reservation
 from hearthnet.ledger.state.transactions import BlockTags, Reserve
 from hearthnet.ledger.state.votes import order_digest
-from hearthnet.models.outline import Outline, listing_tags, part_tags, run_tags
+from hearthnet.models.outline import STEP_BYTES, Outline, listing_tags, part_tags, run_tags
 from hearthnet.models.passages import passage_tags
 from hearthnet.models.request import Request, RequestError
 from hearthnet.node.errors import SetupError
@@ -54,9 +54,11 @@ def open_parts(order: BlockTags, roster: Roster) -> list[Reserve]:
 
 def _tags_of(request: Request) -> set[bytes]:
     """Those under which it lists texts, with any choice of thinking, and those of the texts' parts."""
-    _, ends, shared = Outline.of(request).families[0]
-    text = ends[shared - 1].cut(request)
-    passages = (passage_tags(message.content.encode()) for message in text.messages)
+    outline = Outline.of(request)
+    text = (*outline.parts, *outline.steps[: outline.body])[-1].cut(request)
+    *system, body = (message.content.encode() for message in text.messages)
+    # Leave out the body's last step: after a preamble, the listed text can end that much sooner.
+    passages = map(passage_tags, (*system, body[:-STEP_BYTES]))
     return listing_tags(request).union(part_tags(text), run_tags(text), *passages)
 
 

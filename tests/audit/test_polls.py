@@ -16,7 +16,7 @@ from hearthnet.overlay.wire.transcript import Terms, Transcript
 from tests.audit.support import Town, question
 from tests.audit.test_agents import slow_down
 from tests.audit.test_borrowed import next_step
-from tests.gateway.rig import tool_request, town
+from tests.gateway.rig import lost_to, tool_request, town
 from tests.gateway.test_overload import documents, done, load, took
 
 
@@ -108,8 +108,7 @@ def served_in_a_flood(kind, signers=1):
         network.world.run(1)
         if second in (11, 15, 19):
             readings.append(network.ask(next(calls), Options(), user))
-    network.finish(*readings)
-    return all(map(done, readings))
+    return not lost_to("overloaded", network, *readings)
 
 
 @pytest.mark.parametrize("kind", ["previews", "sampled", "held"])

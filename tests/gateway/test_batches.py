@@ -117,7 +117,9 @@ def test_a_batch_that_gets_few_streams_recovers_from_a_slow_start(kind):
         batch.hosts.world.run(200)
         batch.jobs.clear()
         batch.hosts.world.run(200)
-        assert len(batch.jobs) > 35 * streams and not refused(batch.jobs)
+        if len(batch.jobs) <= 35 * streams:
+            pytest.fail("the batch has stalled")
+        assert not refused(batch.jobs)
 
 
 @pytest.mark.parametrize("kind", [{}, {"retries": 2}, {"naps": True}], ids=str)
@@ -225,4 +227,6 @@ def test_one_question_after_another_passes_a_running_batch_and_costs_it_no_query
 def test_questions_pass_a_batch_whose_workers_think_between_jobs():
     Batch(hosts := varied(12), pause=6).start(150)
     hosts.world.run(100)
-    assert all(job.waited and job.waited < 10 for job in hosts.load(1 / 20, 200))
+    if refused(questions := hosts.load(1 / 20, 200)):
+        pytest.fail("a question was refused, and the mark excuses only a wait")
+    assert all(job.waited and job.waited < 10 for job in questions)

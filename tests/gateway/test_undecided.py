@@ -19,7 +19,17 @@ from hearthnet.models.profiles import MID
 from hearthnet.models.standin import STANDIN
 from hearthnet.overlay.client.health import Outcome
 from tests.audit.support import Town, hardware, question
-from tests.gateway.rig import cheat, completed, failed, request, right_answer, route_to, tool_request, town
+from tests.gateway.rig import (
+    cheat,
+    completed,
+    failed,
+    lost_to,
+    request,
+    right_answer,
+    route_to,
+    tool_request,
+    town,
+)
 
 UNGRADABLE = 666
 
@@ -395,5 +405,4 @@ def test_an_honest_part_that_jurors_doubt_is_continued_when_its_host_dies():
     reading = network.ask(request(seed=UNGRADABLE, max_tokens=400))
     network.world.run_until(lambda: reading.text, 10)
     network.machines[reading.query.trace.steps[-1].host].crash()
-    network.finish(reading)
-    assert getattr(reading.endings[0], "code", None) is None
+    assert not lost_to("answer_unchecked", network, reading)

@@ -195,14 +195,19 @@ def test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forg
     assert releases(rig, "h0") and forgery_odds(rig, "h0", pool[:59]) <= TARGET
 
 
-@pytest.mark.parametrize("epochs", [0, 2])
-def test_an_outage_of_one_pools_honest_jurors_hides_no_colluders_who_have_gathered(by_lot, epochs):
+def odds_after_a_pools_outage(epochs):
     rig = with_models(200, 4)
     rig.leave(*names("h", 200)[170:])
     colluders = recruit(rig, 29)
     rig.leave(*sorted(pool_of(rig, "h0").difference(colluders))[18:])
     rig.next_epoch(epochs)
-    assert releases(rig, "h0") and forgery_odds(rig, "h0", colluders) <= TARGET
+    assert releases(rig, "h0")
+    return forgery_odds(rig, "h0", colluders)
+
+
+@pytest.mark.parametrize("epochs", [0, 2])
+def test_an_outage_of_one_pools_honest_jurors_hides_no_colluders_who_have_gathered(by_lot, epochs):
+    assert odds_after_a_pools_outage(epochs) <= TARGET
 
 
 def test_an_epoch_that_two_models_still_divide_allows_for_all_colluders_in_one_pool():
@@ -246,19 +251,47 @@ def test_with_two_models_colluders_gain_nothing_by_their_choice_of_guests_hours_
         assert all(forgery_odds(rig, "h0", colluders, barred=barred) <= TARGET for barred in (0, 6))
 
 
-@SEVERAL
-def test_with_several_models_silent_colluders_withhold_no_held_answer_at_night(request, models, room):
-    if not room:
-        request.getfixturevalue("by_lot")
-    rig, everyone, lot = with_models(200, models), names("h", 200), Random(1)
-    rig.leave(*everyone[86:])
+def at_night(models, present):
+    rig = with_models(200, models)
+    rig.leave(*names("h", 200)[present:])
+    return rig
+
+
+def withheld_at_night(models, present):
+    """Of twenty held answers, on which the colluders are silent."""
+    rig, lot, passed = at_night(models, present), Random(1), 0
     readers = readers_of(rig, "h0")
-    colluders = sorted(pool_of(rig, "h0"))[: 30 * len(readers) // 85]
+    colluders = sorted(pool_of(rig, "h0"))[: 30 * len(readers) // (present - 1)]
     assert releases(rig, "h0")
     for _ in range(20):
         lot.shuffle(readers)
         states = [JurorState.MISSING if rig.name_of[n.id] in colluders else JurorState.PASS for n in readers]
-        assert outcome(rig, "h0", readers, states) is Result.PASSED
+        passed += outcome(rig, "h0", readers, states) is Result.PASSED
+    return 20 - passed
+
+
+@pytest.mark.parametrize(
+    ("models", "room", "present"),
+    [
+        (2, False, 86),
+        (3, True, 86),
+        (4, True, 86),
+        (16, True, 86),
+        pytest.param(4, False, 100, marks=DIVIDED),
+    ],
+)
+def test_with_several_models_silent_colluders_withhold_no_held_answer_at_night(
+    request, models, room, present
+):
+    if not room:
+        request.getfixturevalue("by_lot")
+    assert not withheld_at_night(models, present)
+
+
+@DIVIDED
+def test_a_divided_pool_takes_held_answers_deep_in_the_night(by_lot):
+    rig = at_night(4, 86)
+    assert not lack_of_readers(rig.follower, rig.node("h0"), lambda _: True)
 
 
 @pytest.mark.parametrize("present", [200, 100])
@@ -376,7 +409,7 @@ def test_the_one_host_that_an_organiser_did_not_invite_has_no_veto():
 
 @DIVIDED
 def test_an_outage_of_one_pool_hides_no_colluders_after_four_days(by_lot):
-    test_an_outage_of_one_pools_honest_jurors_hides_no_colluders_who_have_gathered(by_lot, epochs=96)
+    assert odds_after_a_pools_outage(epochs=96) <= TARGET
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A second founder's pass is enough")

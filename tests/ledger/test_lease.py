@@ -23,6 +23,7 @@ def test_a_lease_ends_20_s_after_its_head_was_made(error_ms):
     cluster.world.run(6)
     lease.on_head(replace(first, time=102_000 + error_ms), machine.now())
     cluster.world.run(15)
-    held = lease.held()
+    if not lease.held():
+        pytest.fail("the lease ended early")
     cluster.world.run(1.5)
-    assert (held, lease.held()) == (True, False)
+    assert not lease.held()

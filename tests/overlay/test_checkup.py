@@ -9,6 +9,7 @@ from hearthnet.overlay.client import paths
 from hearthnet.overlay.client.checkup import RETURN_SECONDS
 from hearthnet.overlay.client.recent import SLACK
 from hearthnet.overlay.wire.cells import Fault
+from tests.gateway.rig import lost_to
 from tests.overlay.rig import Trial, entries, host_of, request, town, watch_shares
 
 
@@ -104,8 +105,8 @@ def test_entries_that_pass_only_the_smallest_shares_are_left():
     network = town(hosts=12)
     for liar in entries(network):
         liar._enter = lambda *cell, enter=liar._enter: enter(*cell) if len(cell[-1]) < 1200 else None
-    network.finish(reading := network.ask(request("Tide " * 800, max_tokens=2), Options(deadline=30)))
-    assert isinstance(reading.endings[0], Completion)
+    reading = network.ask(request("Tide " * 800, max_tokens=2), Options(deadline=30))
+    assert not lost_to("no_verified_host", network, reading)
 
 
 def test_the_operators_of_standbys_may_read_again_an_hour_after_they_carried(monkeypatch):

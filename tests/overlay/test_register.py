@@ -209,7 +209,8 @@ def test_a_chat_that_has_left_its_twin_does_not_meet_it_again_at_its_second_turn
     completed(network, second := network.ask(next_turn(first)))
     change_entry()
     completed(network, again := network.ask(request()))
-    assert again.text == first.text
+    if again.text != first.text:
+        pytest.fail("the chats are not twins")
     other = replace(request(), messages=(*next_turn(again).messages[:-1], Message("user", "Why?")))
     later = network.ask(other)
     assert not lost_to("no_entry", network, later)

@@ -78,7 +78,8 @@ def test_a_host_without_doors_follows_each_block_through_its_scouts():
 def test_a_gateway_whose_entries_have_all_moved_finds_them_within_15_s():
     network = Network(1, relays=13, hosts=6).start()
     entries = list(network.gateway.client.entries.candidates)
-    assert len(entries) == len(network.relays) - 1
+    if len(entries) != len(network.relays) - 1:
+        pytest.fail("just one relay must stay where it is")
     for relay in entries:
         network.machines[relay].crash()
         network.move(relay)

@@ -58,7 +58,8 @@ OLD_LIMITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Limit
 def test_a_burst_that_is_spread_evenly_makes_no_host_look_crowded(size):
     hosts = [host_record(number, "m", 2500) for number in range(8)]
     _, crowds, _ = door(hosts, [0] * 8, seconds=1)
-    assert not any(crowds.admit(host, Crowding.BUSY, size) for host in hosts * 4)
+    if any(crowds.admit(host, Crowding.BUSY, size) for host in hosts * 4):
+        pytest.fail("a host looked crowded before the burst")
     assert not any(crowds.admit(host, Crowding.NONE, size) for host in hosts * 100)
 
 

@@ -146,6 +146,8 @@ def test_a_streamed_plain_completion_passes_the_official_client_s_strict_validat
     try:
         list(front.client().completions.create(model=MODEL, prompt="A", stream=True))
     except openai.APIResponseValidationError as error:
+        if {each["loc"][-1] for each in error.__cause__.errors()} != {"finish_reason"}:
+            raise
         raise AssertionError(error) from error
 
 

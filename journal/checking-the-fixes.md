@@ -15,7 +15,7 @@ A tester, a model that wrote none of the code, ran `d3854254` with default epoch
 They had only 13 verdicts, and didn't look inside links.
 
 Another ran `every_promise` on `cb526b26`, with 10,419 queries and 26 faults. No ending was late, and no held answer wrong. Both cheats were dropped, after eight wrong answers.
-One check broke: a flooded gateway ended with over 150 MB of memory. Nobody has repeated that.
+One check broke: a flooded gateway ended with over 150 MB of memory. That repeats, and is [a known issue](bugs/a-flooded-gateway-keeps-its-memory.md).
 
 ## Random scenarios
 

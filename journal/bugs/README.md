@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
 - [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)
 - [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)

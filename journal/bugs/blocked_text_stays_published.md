@@ -42,3 +42,13 @@ A vote on either leaves the same ledger, so any rule that follows one into furth
 
 **A false block.** A tester, a model, found `block_hits_an_app_with_stock_tools`. Of five tools, a vote named the first four, which were short stock ones, and so blocked another application. It now names the run with the most bytes.
 `test_a_block_of_tools_spares_an_application_that_has_only_their_short_stock_ones` failed before.
+
+**A first message after a preamble.** A tester, a model, saw blocks miss one of 2 to 3.5 KB. A listed text omits a first message's last 1,024 bytes, and ends at a multiple of 512. So after a preamble it can end up to 511 bytes sooner, and cut the vote's passage.
+A vote now takes that passage from before those bytes. Of 1,000 such messages, 67 were missed, and 6 of 1,000 of up to 9 KB. Now none is (`test_a_block_finds_a_first_message_after_any_preamble`).
+We rebuilt the case on real processes. Two minutes after a vote on the old tags, a stranger still found 384 tokens cached, and after one on the new tags none.
+The cost is a shorter passage. A block of a message under 2.5 KB now covers all 200 of 200 texts that share its first 520 bytes, where it covered 74.
+
+A vote also left out a first message that was short beside its system prompt, though another request could list it. It no longer does (`test_a_block_covers_a_first_message_that_is_short_beside_its_system_prompt`).
+
+A blocked system message is still missed if it ends a first message, since only its beginning is listed: in 196 of 200 cases at 1.5 KB, 86 at 3 KB and none at 6 KB. That beginning looks like a quotation, and we tried no fix.
+`test_a_block_finds_a_system_message_that_ends_a_first_message` is expected to fail.

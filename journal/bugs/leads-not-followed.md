@@ -81,5 +81,3 @@ Leads that proved to be bugs have their own pages.
 - `expel` once counted on a relay whose ledger process had just frozen.
 - Zod 4's `record` and `duration` schemas are refused as formats of an answer.
 - If a chat can't reach its trusted juror, and the usual jurors are full or slow, a call that 0.5.0 served may fail.
-- A flooded gateway once ended with over 150 MB of memory.
-- Outside a network, a blocked first message of 2 to 3.5 KB was missed after a preamble in 3 to 24% of cases.

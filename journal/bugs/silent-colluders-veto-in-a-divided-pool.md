@@ -23,7 +23,8 @@ They are not refused at once, and colluders can pass their own hosts'.
 
 **Not chosen.** Without that allowance, such colluders pass forgeries. Refusing at once would end those nights' held answers where no one colludes.
 
-**Test.** `test_with_several_models_silent_colluders_withhold_no_held_answer_at_night`, which is expected to fail with four models that members have no room for.
+**Test.** `test_with_several_models_silent_colluders_withhold_no_held_answer_at_night`, which is expected to fail with four models that members have no room for, and 100 of 200 present.
+With 86 present, its pool has 21 readers and needs 22 passes, so held answers are refused at once. The mark took that for this bug, and `test_a_divided_pool_takes_held_answers_deep_in_the_night` now has it.
 
 **Attempts.** What stays open is K85 of the list for 0.5.0. We [built wider pools](colluders-capture-one-models-juries.md#what-is-open) in `experiments/audits/captured.py`. These shares of 300 answers were withheld, with four
 models, and 120 or 86 of 200 members present.

@@ -116,9 +116,19 @@ IDS, ADDRESSES = zip(
         pytest.param(
             *("gateway", f"--entries {' '.join(IDS[:2])}", f"--entries {' '.join(ADDRESSES[:3])}"),
             {"entries": IDS[:2]},
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no id matches an address"),
             id="ids and then addresses",
         ),
+        pytest.param(
+            *("gateway", f"--entries {' '.join(ADDRESSES[:2])}", f"--entries {IDS[0][:8]} {IDS[1]} {A}"),
+            {"entries": ADDRESSES[:2]},
+            id="addresses and then ids",
+        ),
+        pytest.param(
+            *("gateway", f"--entries {' '.join(IDS[:3])}", f"--entries {' '.join(ADDRESSES[1:3])} c:1"),
+            {"entries": IDS[1:3]},
+            id="ids and then addresses that leave one out",
+        ),
+        ("gateway", f"--entries {A[:8]} {B[:8]}", f"--entries {A} {B} cccccccc", {"entries": (A, B)}),
         ("gateway", "--proxy none", "--proxy=", {"proxy": ""}),
         ("gateway", "--http 0.0.0.0:1", "--http 127.0.0.1:2", {"http": "127.0.0.1:2"}),
         ("host", "", "--disk-gb 0 --gpu-layers 0", {"disk_gb": 0, "gpu_layers": 0}),
@@ -134,6 +144,14 @@ def test_a_failed_start_keeps_the_stricter_of_each_setting(role, old, new, kept)
     assert {name: getattr(Folder(folder.path).config, name) for name in kept} == kept
     folder.save_changes()
     assert Folder(folder.path).config == folder.config
+
+
+def test_a_damaged_checkpoint_keeps_no_restriction_from_being_saved():
+    (folder := prepare("gateway", "--join", LINK, "--entries", *IDS[:2])).save_changes()
+    folder.checkpoint_path.write_bytes(b"damaged")
+    prepare("gateway", "--entries", *ADDRESSES[:3], "--private-cache")
+    saved = Folder(folder.path).config
+    assert saved.private_cache and saved.entries == IDS[:2]
 
 
 def test_every_setting_has_a_rule_for_the_stricter_value():

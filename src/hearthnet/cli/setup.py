@@ -5,7 +5,7 @@ import asyncio
 import contextlib
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -14,7 +14,9 @@ import msgspec
 from hearthnet.cli import options
 from hearthnet.cli.links import read_offer, take_offer
 from hearthnet.gateway.register_file import note_unused
-from hearthnet.net.runtime import Runtime
+from hearthnet.ledger.follow import checkpoints
+from hearthnet.ledger.records import Node
+from hearthnet.net.runtime import PeerError, Runtime
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.store import Store
 from hearthnet.node import system
@@ -88,7 +90,7 @@ def prepare(args: argparse.Namespace, kind: type[C], needs_network: bool = True)
         raise SetupError(f"{folder.path} is a {folder.config.role}'s folder; give the {role} its own --dir")
     old = folder.config
     folder.change_config(**changes)  # They are saved whole once they have worked.
-    if stricter := restrictions(old, folder.config):
+    if stricter := restrictions(old, folder.config, _known_relays(folder) if "entries" in changes else ()):
         _establish(folder, args, old, stricter)
     offer = read_offer(args.join, folder) if args.join else None
     if not stricter:
@@ -144,6 +146,15 @@ def serve(folder: Folder, build: Callable[[Runtime, Store], Service]) -> int:
 
     run_nodes([folder], open_service)
     return 0
+
+
+def _known_relays(folder: Folder) -> Sequence[Node]:
+    """By the checkpoint, or else the genesis. A later step reports a file that is missing or damaged."""
+    with contextlib.suppress(SetupError):
+        with contextlib.suppress(PeerError):
+            return checkpoints.read(folder.genesis, folder.checkpoint)[1].relays()
+        return checkpoints.read(folder.genesis, b"")[1].relays()
+    return ()
 
 
 def _given_settings(args: argparse.Namespace, kind: type[Config]) -> dict[str, Any]:

@@ -4,10 +4,11 @@ A start saves the stricter of its old and new settings before it dials, and the 
 that fails keeps each restriction that it was given, and lifts none.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, TypeVar
 
+from hearthnet.ledger.records import Node
 from hearthnet.net.dialling import DIRECT, FROM_ENVIRONMENT
 from hearthnet.node.access import is_loopback
 from hearthnet.node.config import Config, RelayConfig, is_every_interface, is_within_hours
@@ -29,11 +30,21 @@ def _shared(old: tuple[str, ...], new: tuple[str, ...]) -> tuple[str, ...]:
     return tuple(each for each in old if each in new)
 
 
-def _entries(old: tuple[str, ...], new: tuple[str, ...]) -> tuple[str, ...]:
+def _common_name(old: str, new: str, listed: Sequence[Node]) -> str | None:
+    """If both name one relay, its old name. A short id gives way to a longer, which is harder to imitate."""
+    if ":" not in old + new:
+        short, long = sorted((old, new), key=len)
+        return long if long.startswith(short) else None
+    same = (all(name == it.address or it.id.hex().startswith(name) for name in (old, new)) for it in listed)
+    return old if old == new or any(same) else None
+
+
+def _entries(old: tuple[str, ...], new: tuple[str, ...], listed: Sequence[Node] = ()) -> tuple[str, ...]:
     """None means any relay. The old ones that a new list leaves out are no longer trusted."""
-    ids = tuple(each for each in new if ":" not in each)  # They may be short, and the old ones spelt out.
-    shared = tuple(each for each in old if each in new or (":" not in each and each.startswith(ids)))
-    return shared if len(set(shared)) >= THRESHOLD else new or old
+    # By the new name, so that a relay which the old list names twice counts once.
+    names = {other: name for each in old for other in new if (name := _common_name(each, other, listed))}
+    shared = tuple(dict.fromkeys(names.values()))
+    return shared if len(shared) >= THRESHOLD else new or old
 
 
 def _jurors(old: tuple[str, ...], new: tuple[str, ...]) -> tuple[str, ...]:
@@ -70,9 +81,10 @@ STRICTER: dict[str, Callable[[Any, Any], Any]] = {
 """Each takes the old value and the new. Where each forbids something that the other allows, the new wins."""
 
 
-def restrictions(old: Config, new: Config) -> dict[str, Any]:
-    """The changes that make `old` as strict as `new`."""
-    values = {name: STRICTER[name](getattr(old, name), getattr(new, name)) for name in old.__struct_fields__}
+def restrictions(old: Config, new: Config, listed: Sequence[Node]) -> dict[str, Any]:
+    """The changes that make `old` as strict as `new`. The `listed` relays match ids with addresses."""
+    rules = STRICTER | {"entries": partial(_entries, listed=listed)}
+    values = {name: rules[name](getattr(old, name), getattr(new, name)) for name in old.__struct_fields__}
     if isinstance(old, RelayConfig) and isinstance(new, RelayConfig) and values["listen"] != old.listen:
         # The old address stays until the relay runs at a new one, and so must the port that it leads to.
         port = (new if new.address == old.address else old).bind.rpartition(":")[2]

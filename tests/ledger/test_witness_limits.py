@@ -1,5 +1,7 @@
 """Rollbacks that the hosts who answer can't show, and what a late witness then does about them."""
 
+from contextlib import nullcontext
+
 import pytest
 from msgspec.structs import replace
 
@@ -12,6 +14,7 @@ from hearthnet.ledger.follow.messages import MESSAGES, Branch, Parts, Proposal, 
 from hearthnet.ledger.roster import Carried
 from hearthnet.ledger.state import usual
 from hearthnet.ledger.state.transactions import Decree, Expel, Invite, Join, Order, Shrink, encode_transaction
+from hearthnet.net.store import MemoryStore
 from tests.ledger.cluster_rig import restart
 from tests.ledger.test_branches import leased
 from tests.ledger.test_changed_committees import hand_over
@@ -349,16 +352,57 @@ def test_a_waiver_of_long_ago_shortens_no_later_wait(monkeypatch):
         waive(rig, rig.relays)
 
 
-UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hosts have yet to be counted")
-
-
-@pytest.mark.parametrize("epochs", [pytest.param(0, marks=UNCOUNTED), 2])
+@pytest.mark.parametrize("epochs", [0, 2])
 def test_a_long_halt_from_which_the_hosts_return_allows_no_later_waiver(epochs):
     rig = network().start().run(12)
     given(resumes_after_a_cut(wait_days(rig, 35)))
     with pytest.raises(recovery.RecoveryError, match="28 more days"):
         waive(rig.run(epochs * rig.genesis.parameters.epoch_seconds), rig.relays)
         raise AssertionError("the waiver was accepted")
+
+
+def with_long_epochs() -> Witnessed:
+    rig = Witnessed(4)
+    rig.on_start = rig.on_accusation = lambda *_: None
+    return rig.start().run(12)
+
+
+@pytest.mark.parametrize(
+    ("expelled", "returning", "enough"), [(0, 10, True), (0, 5, True), (0, 4, False), (6, 4, True)]
+)
+def test_a_relay_that_asked_no_host_after_a_long_halt_waives_only_if_too_few_came(
+    expelled, returning, enough
+):
+    rig = with_long_epochs()
+    for node in rig.hosts[:expelled]:
+        carry(rig, Expel(node.host_key.id))
+    (*early, late), back = rig.relays, rig.hosts[expelled : expelled + returning]
+    wait_days(rig.run(10).stop(rig.nodes), 35).present_hosts = [node.host_key for node in back]
+    given(rig.go(early + back).serves_within(30, early) == enough)
+    if not enough:
+        waive(rig, early)
+    given(all(leased(rig.go([late]).run(30).relays)))
+    with pytest.raises(recovery.RecoveryError, match="28 more days") if enough else nullcontext():
+        waive(rig, [late])
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_hosts_that_are_only_listed_after_a_long_halt_forbid_no_waiver(restarts):
+    """All were there until the halt, and had confirmed a restart in its epoch."""
+    rig = with_long_epochs()
+    given(resumes_after_a_cut(rig))
+    *others, last = rig.relays
+    stopped = rig.relays if restarts else others
+    wait_days(rig.run(10).stop(rig.hosts + stopped), 35).present_hosts = []
+    for node in rig.go(stopped).run(30).relays[:3]:
+        recovery.waive(node.machine.store, node.ledger.chain, int(1000 * node.machine.wall()))
+        restart(node, dict(node.machine.store.items))
+    given(rig.serves_within(60, rig.relays))
+    for _ in range(30):
+        copy = MemoryStore(last.machine)
+        copy.write(last.machine.store.items)
+        recovery.waive(copy, last.ledger.chain, int(1000 * last.machine.wall()))
+        rig.run(1)
 
 
 @pytest.mark.parametrize("epochs", [0, 3])

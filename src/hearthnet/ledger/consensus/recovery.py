@@ -135,7 +135,8 @@ def waive(store: Store, chain: Chain, date: int, durable: Callable[[], object] |
     left = AWAY_SECONDS - (date - chain.head.date) // 1000
     epoch, until = chain.roster.epoch.number, int.from_bytes(store.get(disk.WAIVABLE) or b"", "big")
     term = math.ceil(2 * AWAY_SECONDS / chain.roster.parameters.epoch_seconds)
-    if resumed := chain.book.after_long_halt:  # Others' waivers may have been enough then.
+    # Others' waivers may have ended that halt, unless this relay counted enough witnesses itself.
+    if (resumed := chain.book.after_long_halt) and store.get(disk.CONFIRMED) != u64(resumed):
         until = max(until, resumed + term)
     if left <= 0:
         until = epoch + term

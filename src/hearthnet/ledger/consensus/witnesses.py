@@ -16,7 +16,7 @@ from itertools import islice
 
 from cachetools import TTLCache
 
-from hearthnet.crypto.hashing import shuffled
+from hearthnet.crypto.hashing import shuffled, u64
 from hearthnet.ledger.consensus.branches import commits
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.freshness import Freshness
@@ -46,7 +46,7 @@ from hearthnet.ledger.follow.witness import (
 from hearthnet.ledger.records import Role
 from hearthnet.ledger.roster import judging
 from hearthnet.ledger.state.invitations import Lapse, invitation_for
-from hearthnet.ledger.thresholds import colluders_among
+from hearthnet.ledger.state.long_halts import witnesses_needed
 from hearthnet.net.runtime import Link, Runtime
 from hearthnet.net.store import Store
 from hearthnet.net.wire import encode
@@ -75,11 +75,6 @@ _NO_END = 2**53
 
 _Search = tuple[Link, int, bool]
 """A link, the end of the span that it is asked for, and whether it vouches, as a scout may begin to."""
-
-
-def enough_of(hosts: int) -> int:
-    """So many that one is among any three fifths."""
-    return 2 * hosts // 5 + 1 if hosts else 0
 
 
 def _holds_more(block: Branch, other: Branch | None) -> bool:
@@ -135,6 +130,8 @@ class Witnesses:
         """The hosts that were present at our head, and have yet to testify."""
         self._waiting_at: Head | None = None
         """The head from which this seat would resume, if enough hosts had."""
+        self._confirmed_in: int | None = None
+        """The epoch of the head from which they let it resume."""
         self._waived = int.from_bytes(self._store.get(disk.WAIVED) or b"")
         """The date of the operator's waiver, if there is one."""
         self.later = BRANCH.decode(saved) if (saved := self._store.get(disk.LATER)) else None
@@ -143,9 +140,12 @@ class Witnesses:
 
     def on_rejoined(self) -> None:
         """The ledger runs, and an operator's waiver is for one halt."""
+        confirmed_in, self._confirmed_in = self._confirmed_in, None
         if self._waived:
             self._waived = 0
             self._store.write({disk.WAIVED: None})
+        elif confirmed_in == (resumed := self._chain.book.after_long_halt) - 1:
+            self._store.write({disk.CONFIRMED: u64(resumed)})  # The ledger has yet to count the hosts.
 
     def on_attend(self, link: Link, hello: Attend) -> None:
         """Ask a follower for any head that is later than ours."""
@@ -295,7 +295,9 @@ class Witnesses:
         # Guard: test_rolled_back_relays_wait_for_a_verdict_that_three_fifths_of_the_hosts_have_seen
         if not overtaken and self._lacking(present, level):
             self._waiting_at = self._chain.head
-        return not (overtaken or patient or self._waiting_at)
+        allowed = not (overtaken or patient or self._waiting_at)
+        self._confirmed_in = self._chain.roster.epoch.number if allowed else None
+        return allowed
 
     def stop_waiting(self) -> None:
         """Other seats have vouched for this one, so a halt is not for want of hosts."""
@@ -352,18 +354,11 @@ class Witnesses:
         return present, {host for host, time in self._seen.items() if time <= newest and time not in blank}
 
     def _lacking(self, present: set[bytes], level: set[bytes]) -> int:
-        """Those who were present may have been few, and others may have come and seen a verdict since."""
         # Guard: test_a_snapshot_with_an_old_waiver_waits_for_witnesses
         # Without it: if self._waived:
         if self._waived and abs(self._runtime.wall() - self._waived / 1000) < WAIVER_SECONDS:
             return 0
-        roster, able = self._chain.roster, self._able_hosts()
-        # Guard: test_last_nights_hosts_do_not_speak_for_those_of_the_day
-        # Without it: hosts = len(present)
-        hosts = max(min(roster.peak, able), len(present))
-        # However many have been dropped, colluders alone must not be enough.
-        fewest = min(roster.peak, colluders_among(roster.peak) + 1)
-        return max(0, max(enough_of(hosts), min(roster.needed, able), fewest) - len(level))
+        return max(0, witnesses_needed(self._chain.roster, self._able_hosts(), len(present)) - len(level))
 
     def _able_hosts(self) -> int:
         """How many could testify. The peak still counts those that have been dropped since."""

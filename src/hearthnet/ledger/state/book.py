@@ -14,8 +14,8 @@ from typing import Any
 
 from msgspec.structs import astuple, replace
 
-from hearthnet.ledger.records import Genesis, Node, Role, Standing
-from hearthnet.ledger.roster import IMAGE, Change, Judged, Listed, Rekeyed, Roster, RosterImage, needed_of
+from hearthnet.ledger.records import Genesis, Node, Standing
+from hearthnet.ledger.roster import IMAGE, Change, Judged, Listed, Rekeyed, Roster, RosterImage
 from hearthnet.ledger.state import (
     ageing,
     calls,
@@ -23,6 +23,7 @@ from hearthnet.ledger.state import (
     court,
     epochs,
     invitations,
+    long_halts,
     membership,
     pools,
     slots,
@@ -128,8 +129,7 @@ class Book:
 
     def member_hosts(self) -> int:
         """How many are not dropped, listed or away. It walks every account."""
-        nodes = self._known(self._tables.accounts)
-        return sum(it.member and it.role is Role.HOST and it.standing is not Standing.DROPPED for it in nodes)
+        return sum(map(long_halts.can_testify, self._known(self._tables.accounts)))
 
     def has_member(self, node: bytes) -> bool:
         record = self.record(node)
@@ -188,12 +188,9 @@ class Book:
         used = tuple(each for each in transactions if self._execute(draft, each))
         silent = calls.end_block(draft, set(gone))
         silent += membership.expire_relays(draft, set(gone)) if gone else []
-        if time >= draft.roster.epoch.start + draft.epoch_ms:
-            witnessed = not (halted or draft.roster.closed) and draft.roster.members >= needed_of(
-                draft.roster.peak
-            )
-            if witnessed and 0 < draft.registers.after_long_halt == draft.epoch:
-                draft.register(after_long_halt=0)
+        turns = time >= draft.roster.epoch.start + draft.epoch_ms
+        long_halts.review(draft, all_counted=turns and not (halted or draft.roster.closed))
+        if turns:
             epochs.turn(draft)
         else:
             membership.sweep(draft, min(draft.roster.epochs))

@@ -35,4 +35,4 @@ One flipped bit turns 8 into 0, 9, 10 or 12, and not into 1, the format without 
 | [Votes in a halt](bugs/a-vote-outlasted-a-long-halt.md) | `Aye.time` | The same |
 | [Slow disks](bugs/slow-disks-lapse-leases.md) | `Heartbeat.wait` | Nothing |
 | [Unlisted ids](bugs/expel_by_an_unlisted_id_skips_the_guard.md) | `Membership.operator` | Nothing |
-| [Repeated waivers](bugs/last_relay_can_never_waive_again.md) | Nothing | `Registers.after_long_halt` |
+| [Repeated waivers](bugs/last_relay_can_never_waive_again.md) | Nothing | `Registers.after_long_halt` and `ledger/confirmed` |

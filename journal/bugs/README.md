@@ -30,7 +30,6 @@ for another bug.
 - [A club's chat lost its trusted juror, and its calls ran out their deadline](chat_loses_its_trusted_juror.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
 - [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
-- [A long holiday allowed waivers](holiday_unlocks_waivers.md)
 - [Six fixes to schemas, the page and starts had gaps](fixes-to-schemas-and-starts-had-gaps.md)
 - [Small clubs refused queries after one fault](small-clubs-refused-after-one-fault.md)
 - [A text that a few dozen people shared was published](a-shared-text-was-published.md)
@@ -129,6 +128,7 @@ for another bug.
 - [A duration with a fraction became another](fraction_of_a_duration_changes_its_value.md)
 - [`expel` by an unlisted node's id skipped its guard](expel_by_an_unlisted_id_skips_the_guard.md)
 - [A relay that needed no waiver could not waive after a power cut](last_relay_can_never_waive_again.md)
+- [A long holiday allowed waivers](holiday_unlocks_waivers.md)
 - [Late `shrink` votes opened a second vote](late_shrink_votes_stay_open.md)
 - [`recover sign --link` called a short link damaged](sign_calls_a_short_link_damaged.md)
 - [A batch crawled after a short pause of its hosts](batch_crawls_after_a_two_second_pause.md)

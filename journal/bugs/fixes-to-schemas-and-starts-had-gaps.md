@@ -16,7 +16,7 @@ Found by an independent tester, a model, that was asked to break those fixes. Th
 
 The first five scripts hold. In the third, one gateway of four still dialled every relay, as one of eight did in its control. We took that for the known search of a gateway that is cut off, but it was [another bug](scouts-raced-a-standby.md), since fixed.
 
-**What is left.** The last two scripts still fail in part.
+A failed start also saved wider `entries` if the old ones were ids and the new were addresses, or the reverse, or if the old ids were the shorter. They are now matched by the folder's checkpoint, or else its genesis.
+Four cases of the last test failed before. The script was not rerun. Settings are saved before anything is dialled, so an id and an address that the folder doesn't list together count as two relays.
 
-- In an object of over 63 keys, a listed number has one spelling. [Our attempt to write such objects out failed](optional_argument_is_lost_to_the_schemas_order.md). `test_a_listed_number_has_its_spellings_in_an_unusual_object` is expected to fail.
-- A failed start saves wider `entries` if the old ones were ids and the new are addresses, or the reverse. They are compared before any roster is read. One case of the last test is expected to fail.
+**What is left.** `listed_number_in_a_tuple_changes` still fails in part. In an object of over 63 keys, a listed number has one spelling. [Our attempt to write such objects out failed](optional_argument_is_lost_to_the_schemas_order.md). `test_a_listed_number_has_its_spellings_in_an_unusual_object` is expected to fail.

@@ -1,6 +1,6 @@
 # A long holiday allowed waivers
 
-Status: partly fixed
+Status: fixed
 
 Script: `holiday_unlocks_waivers`. Found by an independent tester, a model. It came with [the fix for the last relay's waiver](last_relay_can_never_waive_again.md).
 
@@ -8,9 +8,13 @@ Script: `holiday_unlocks_waivers`. Found by an independent tester, a model. It c
 
 **Cause.** The state noted a long halt, but not how it had ended.
 
-**Fix.** The note is dropped at the end of the next epoch, if enough hosts are present then to be witnesses.
+**Fix.** After a halt the ledger calls the hosts. It drops the note once as many have answered as relays wait for, and one function gives both that number.
+That alone left the seconds before the answers are committed, and the test still failed. So a relay that counted enough witnesses itself stores that, and ignores the note from its first lease.
 
-**What is left.** Until then a waiver is still accepted, so the script, which waits for nothing, still fails. The first blocks list the hosts of before the halt, whether or not they are back.
-It takes the operators of a quorum, and a late witness still stops them. Undoing the first fix would bring back a halt of four weeks, which is worse.
+**What went wrong.** The first fix dropped the note only at the end of the next epoch, by an estimate that still counted expelled hosts.
 
-**Test.** `test_a_long_halt_from_which_the_hosts_return_allows_no_later_waiver` failed after two epochs. Its case with none is expected to fail.
+**Cost.** One stored key, and a walk of all accounts in each block while those calls are open. A relay that counted no witness goes by the note until the answers are in.
+Where more witnesses are needed than the 256 hosts a model that are called, that can be until the epoch ends. Hosts that return and leave again mean a new wait of four weeks, or a recovery.
+
+**Tests.** `test_a_long_halt_from_which_the_hosts_return_allows_no_later_waiver` and `test_a_relay_that_asked_no_host_after_a_long_halt_waives_only_if_too_few_came` failed before.
+`test_hosts_that_are_only_listed_after_a_long_halt_forbid_no_waiver` keeps the earlier bug away. All are simulated. The script was not rerun.

@@ -10,6 +10,6 @@ Found by an independent tester, a model, with the script `last_relay_can_never_w
 
 **Fix.** The ledger's state notes the end of a halt of four weeks, so every relay knows of it, also a new or restored one.
 
-**Cost.** The state can't tell whether waivers or returning hosts ended that halt. That [allowed needless waivers](holiday_unlocks_waivers.md).
+**Cost.** The state couldn't tell whether waivers or returning hosts ended that halt. That [allowed needless waivers](holiday_unlocks_waivers.md).
 
 **Test.** `test_a_relay_that_needed_no_waiver_can_waive_after_the_next_power_cut` fails without the fix.

@@ -24,6 +24,7 @@ for another bug.
 - [Colluding leaders can withdraw a slow host](slow-hosts-can-be-withdrawn.md)
 - [Slow jurors fill up while fast hosts have room](slow-jurors-fill-up-first.md)
 - [Small networks have less room for tool calls than under 0.4.0](small-networks-ask-one-juror-more.md)
+- [`expel` counts on a relay whose disk has just hung](guard_counts_a_relay_whose_disk_just_hung.md)
 
 ## Partly fixed
 
@@ -102,7 +103,6 @@ for another bug.
 
 ## No fix is possible
 
-- [`expel` counts on a relay whose disk has just hung](guard_counts_a_relay_whose_disk_just_hung.md)
 - [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
 - [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
 - [New chats with an app's long message are refused as `no_jury`](shared_message_costs_new_chats_their_jury.md)

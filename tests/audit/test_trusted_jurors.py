@@ -54,7 +54,7 @@ def test_without_it_the_usual_lead_applies(why, model, result):
     if why == "silent":
         town.hosts[friend].juror.on_message = lambda *_: nothing
     elif why == "entry":
-        exposure.carriers.add(town.node(friend).operator)
+        exposure._conversations[0].add(carriers={town.node(friend).operator})
     answer = town.signed_answer(friend if why == "writer" else host, question(1), model)
     assert settle(town, answer, exposure=exposure) is result
     assert len(heard) >= HELD_LEAD and friend not in dict(heard)

@@ -51,7 +51,7 @@ def start(machine, used_before=False):
 def send(register, words, reader, answer=""):
     conversations = register.continued(trail(words)) or [register.new()]
     for sides in conversations:
-        sides.readers.add(reader)
+        sides.add(readers={reader})
     register.renew_root(trail(words), conversations)
     register.file(trail(words), conversations)
     if answer:

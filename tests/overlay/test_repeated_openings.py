@@ -74,7 +74,7 @@ def test_no_number_of_greetings_hides_the_carrier_of_a_question_that_is_sent_aga
     send(register := start(World(1).machine("10.0.0.1")), "u1", b"reader", "a1")
     send(register, "u1 a1 u2", b"reader")
     [older] = register.continued(question := trail("u1 a1 u2"))
-    older.carriers.add(b"carrier")
+    older.add(carriers={b"carrier"})
     for _ in range(17):
         send(register, "u1", b"reader", "a1")
     assert any(b"carrier" in each.carriers for each in register.continued(question))

@@ -61,12 +61,12 @@ class Exposure:
         """The operators who may have carried a turn whose record is lost."""
 
     @property
-    def readers(self) -> set[bytes]:
+    def readers(self) -> frozenset[bytes]:
         """The operators that have been sent the text."""
         return _union([each.readers for each in self._conversations])
 
     @property
-    def carriers(self) -> set[bytes]:
+    def carriers(self) -> frozenset[bytes]:
         """The operators whose relays have been its entries."""
         return _union([each.carriers for each in self._conversations])
 
@@ -129,14 +129,17 @@ class Exposure:
 
     def record_reader(self, node: Node) -> None:
         for sides in self._conversations:
-            self._record(node, sides.readers, sides)
+            if sides.add(readers={node.operator}):
+                self._save(sides)
         if self._texts:
             self._texts.record(readers={node.operator})
         self._entries.read(node)
 
     def record_door(self, relay: Node) -> None:
         for sides in self._conversations:
-            self._record(relay, sides.doors, sides)
+            if relay.operator not in sides.doors:
+                sides.doors |= {relay.operator}
+                self._save(sides)
 
     def record_draws(self, draws: int) -> None:
         own = self._conversations[0]
@@ -145,7 +148,8 @@ class Exposure:
 
     def record_entry(self, relay: Node) -> None:
         for sides in self._conversations:
-            self._record(relay, sides.carriers, sides)
+            if sides.add(carriers={relay.operator}):
+                self._save(sides)
         if self._texts:
             self._texts.record(carriers={relay.operator})
         self._entries.carried(relay)
@@ -153,11 +157,6 @@ class Exposure:
     @property
     def _incomplete(self) -> bool:
         return any(each.incomplete for each in self._conversations)
-
-    def _record(self, node: Node, side: set[bytes], sides: Sides) -> None:
-        if node.operator not in side:
-            side.add(node.operator)
-            self._save(sides)
 
     def _strand(self, links: Sequence[tuple[Node, Link]]) -> bool:
         entries = self._entries
@@ -210,7 +209,7 @@ class Filed(Exposure):
         register.file(trail, conversations)
         self._texts = texts = Texts(register, trail, is_new=bool(self._opened) and not repeated)
         self._binding, self._missed = texts.binding, texts.missed
-        self._old_entries = register.entries_at_loss if self._incomplete else set()
+        self._old_entries = register.entries_at_loss if self._incomplete else frozenset()
         kept_to = texts.binding + texts.short
         tiers = [kept_to] * bool(kept_to or self._old_entries)
         tiers += [kept_to + texts.steering] * bool(texts.steering)
@@ -331,5 +330,5 @@ class Filed(Exposure):
         self._register.file_opening(self._trail, self._conversations[0])
 
 
-def _union(sets: list[set[bytes]]) -> set[bytes]:
-    return sets[0] if len(sets) == 1 else set().union(*sets)
+def _union(sets: list[frozenset[bytes]]) -> frozenset[bytes]:
+    return sets[0] if len(sets) == 1 else frozenset().union(*sets)

@@ -14,15 +14,15 @@ longer names, and any other loss opens a gap, in which every unknown turn is in 
 The store gets no text, but only short hashes under the gateway's secret. See journal/who-has-read.md.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
-from functools import partial
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from functools import lru_cache, partial
 from hashlib import blake2s
 from itertools import count
 from math import ceil, inf
 from typing import NamedTuple
 
 from cachetools import LRUCache
+from msgspec import Struct
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.crypto.signing import SigningKey
@@ -67,6 +67,8 @@ PASSAGE_LENGTH = 1000
 LEAP_SECONDS = 10
 # So many texts need not be cut up again. A long one takes 100 to 400 kB.
 RECENT_CUTS = 32
+# So many sets of operators are remembered, for equal ones to share.
+SHARED_SETS = 8192
 
 _HASHES: Codec[tuple[int, tuple[bytes, ...]]] = Codec(tuple[int, tuple[bytes, ...]])
 _GAP = b"register/gap"
@@ -110,20 +112,27 @@ class Trail(NamedTuple):
     """Of a raw text. It is filed under the last, and those that it goes on from under others."""
 
 
-@dataclass(eq=False, slots=True)
-class Sides:
-    """The operators who have had a part in one conversation, or one text."""
+@lru_cache(SHARED_SETS)
+def _shared(operators: frozenset[bytes]) -> frozenset[bytes]:
+    return operators
+
+
+class Sides(Struct, eq=False, gc=False, omit_defaults=True):
+    """The operators who have had a part in one conversation, or one text.
+
+    Records share their sets, since the garbage collector stops the gateway while it looks at each set.
+    """
 
     id: bytes = b""
-    readers: set[bytes] = field(default_factory=set)
-    carriers: set[bytes] = field(default_factory=set)
+    readers: frozenset[bytes] = frozenset()
+    carriers: frozenset[bytes] = frozenset()
     incomplete: bool = False
     """Whether it has turns whose record may have been lost."""
     draws: int = 0
     """How often its jurors have been drawn. They share its odds of a forgery."""
     foreign: bool = False
     """Whether it has a long answer of which there was no record, so that anyone may have read that."""
-    doors: set[bytes] = field(default_factory=set)
+    doors: frozenset[bytes] = frozenset()
     """Those of its trusted jurors, who have seen what may be the user's address."""
     uses: int = 0
     """Of a text: how many conversations began with it, or other texts quoted it."""
@@ -132,20 +141,29 @@ class Sides:
     sample: bytes = b""
     """Its whole sample, with the pieces that earlier texts had. Without one, any quote of it binds."""
     length: int = 0
-    neighbours: set[bytes] = field(default_factory=set)
+    neighbours: frozenset[bytes] = frozenset()
     """The records of the earlier texts with which it only has a passage in common."""
-    reordered: set[bytes] = field(default_factory=set)
+    reordered: frozenset[bytes] = frozenset()
     """Its filed pieces that lie across a template's lines, whose order varies."""
-    templates: set[bytes] = field(default_factory=set)
+    templates: frozenset[bytes] = frozenset()
     """Those of the templates that it quotes."""
-    wrappers: set[bytes] = field(default_factory=set)
+    wrappers: frozenset[bytes] = frozenset()
     """Those of the templates that later texts have put all of it in."""
-    fields: set[bytes] = field(default_factory=set)
+    fields: frozenset[bytes] = frozenset()
     """Those of the texts that it was the first to put in its template. That is no use of them."""
 
-    def take_on(self, other: "Sides") -> None:
-        self.readers |= other.readers
-        self.carriers |= other.carriers
+    def __post_init__(self) -> None:
+        self.readers, self.carriers = _shared(self.readers), _shared(self.carriers)
+
+    def add(self, readers: Set[bytes] = frozenset(), carriers: Set[bytes] = frozenset()) -> bool:
+        """Returns whether any of them is new."""
+        if readers <= self.readers and carriers <= self.carriers:
+            return False
+        self.readers, self.carriers = _shared(self.readers | readers), _shared(self.carriers | carriers)
+        return True
+
+    def take_on(self, other: "Sides") -> bool:
+        return self.add(other.readers, other.carriers)
 
 
 _SIDES: Codec[tuple[int, Sides]] = Codec(tuple[int, Sides])
@@ -268,11 +286,11 @@ class Register:
     def note_entries(self, operators: set[bytes], final: bool) -> None:
         """Those of the first start after a loss stand in for the carriers of all that was lost."""
         if self._date() < self._gap_ends and (self._awaits_entries or not self._sides.get(_LOST)):
-            self._sides.put(_LOST, Sides(_LOST, carriers=operators), self._gap_ends)
+            self._sides.put(_LOST, Sides(_LOST, carriers=frozenset(operators)), self._gap_ends)
             self._awaits_entries = not final
 
     @property
-    def entries_at_loss(self) -> set[bytes]:
+    def entries_at_loss(self) -> frozenset[bytes]:
         return (self._sides.get(_LOST) or Sides()).carriers
 
     def save(self, sides: Sides) -> None:
@@ -360,7 +378,7 @@ class Register:
             if not edited and (
                 sides in by_chance or self._is_neighbour(sides, pieces, sample, len(text.words))
             ):
-                own.neighbours.add(sides.id)
+                own.neighbours |= {sides.id}
             elif edited or (partly_template and quoted[sides.id] >= QUOTED_PIECES):
                 own.take_on(sides)
         self._note_fields(own, pieces, earlier)
@@ -370,8 +388,9 @@ class Register:
 
     def _quoted_by_chance(self, own: Sides, text: Text, cut: Cut, earlier: list[Sides]) -> list[Sides]:
         """Those that only had a few of a template's lines in the same order, as shuffled labels will."""
-        own.reordered, length = self._samples.reordered(text.words, cut), len(text.words)
-        if own.reordered:
+        length = len(text.words)
+        if across := self._samples.reordered(text.words, cut):
+            own.reordered = frozenset(across)
             own.length = length
         if not (reordered := own.reordered.union(*(each.reordered for each in earlier))):
             return []
@@ -385,12 +404,13 @@ class Register:
 
     def _note_fields(self, own: Sides, pieces: Pieces, earlier: list[Sides]) -> None:
         """A client puts each chat in its templates for a title or tags, which must not make the chat one."""
-        own.templates = {each.id for each in earlier if each.uses >= TEMPLATE_USES}
+        if templates := frozenset(each.id for each in earlier if each.uses >= TEMPLATE_USES):
+            own.templates = templates
         for sides in (each for each in earlier if each.uses < TEMPLATE_USES):
             if self._samples.share_in(sides.id, pieces) < 1 or set(split(sides.sample)) - pieces.keys():
                 continue
             if sides.templates < own.templates and not own.templates <= sides.wrappers:
-                own.fields.add(sides.id)
+                own.fields |= {sides.id}
                 sides.wrappers |= own.templates
                 self.save(sides)
 
@@ -437,7 +457,7 @@ class Register:
         """In one record for each hash, which has that as its id, and lasts as long."""
         if dropped:
             records = filter(None, map(self._sides.get, (key, *dropped)))
-            self.save(Sides(key, {reader for sides in records for reader in sides.readers}))
+            self.save(Sides(key, frozenset(reader for sides in records for reader in sides.readers)))
         self._sides.renew(key, self._expiry)
 
     def _note_gap(self, until: int) -> None:

@@ -58,9 +58,7 @@ class Texts:
         """Whether it has a turn that is no usual example, and whose record a snapshot may lack."""
 
     def record(self, readers: Set[bytes] = frozenset(), carriers: Set[bytes] = frozenset()) -> None:
-        if not (readers <= self._sides.readers and carriers <= self._sides.carriers):
-            self._sides.readers |= readers
-            self._sides.carriers |= carriers
+        if self._sides.add(readers, carriers):
             self._spread(self._records)
 
     def add_answer(self, answer: Text) -> None:
@@ -72,11 +70,8 @@ class Texts:
 
     def _spread(self, records: Iterable[Sides]) -> None:
         """A use counts only once the prompt leaves, or refusals would make a template."""
-        readers, carriers = self._sides.readers, self._sides.carriers
         for sides in records:
-            if not (readers <= sides.readers and carriers <= sides.carriers):
-                sides.readers |= readers
-                sides.carriers |= carriers
+            if sides.take_on(self._sides):
                 self._register.save(sides)
         for sides in dict.fromkeys(self._uncounted):
             if sides.uses < COMMON_USES:

@@ -26,7 +26,14 @@ One check broke: a flooded gateway ended with over 150 MB of memory. That repeat
 | 400 from 3400000 | `5f506d1f` | 9 | 3400009, 3400022, 3400070, 3400179 and 3400265 break. 3400075, 3400099, 3400201 and 3400390 pass |
 
 Fifteen of these sixteen broke only `completions` or `service_returns`. Where queries failed, the first was nearly always refused as `overloaded`, and service came back in under 20 s.
-That looks like [full jurors](bugs/slow-jurors-fill-up-first.md) and full home links, but we traced none of them. Any change shifts which seeds meet those limits: five that break on 0.5.0 now pass.
+That looks like [full jurors](bugs/slow-jurors-fill-up-first.md) and full home links, but we traced none of them then. Any change shifts which seeds meet those limits: five that break on 0.5.0 now pass.
 The other seed [has a page](bugs/a-gateway-starts-while-a-block-is-late.md).
+
+We later reran the five others that pass on 0.5.0. 3300309 passed. For the rest we logged each refusal, and each host's busy time.
+
+| Seed | Breaks | Cause |
+|---|---|---|
+| 3300301, 3400390 | 49 of 468 and 89 of 505 are lost beside an overload | [One user fills the jurors](bugs/a-heavy-user-outwaits-light-ones.md). All are new conversations that need jurors, refused as `jurors_full` |
+| 3400075, 3400201 | One is lost in calm, and service returns after 19.4 and 15.9 s | [Overdue audits](bugs/overdue-audits-send-prompts-to-slow-jurors.md). Every answer is audited, both slow hosts are full, and the gateway avoids all faster ones |
 
 On `5f506d1f`, ten of the ledger's stories kept every check in 40 seeds each. Two of 40 seeds of `moves` did not, as on 0.5.0: service returned after 37 and 38 s.

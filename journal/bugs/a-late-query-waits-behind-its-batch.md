@@ -16,7 +16,20 @@ T6 of [the loosened tests](../tests-loosened-in-0-5-0.md). It has no script.
 | Ten questions beside 150 workers on twelve streams | 53 to 55 s | 0 to 1 s |
 | ... who think for 6 s between jobs | 50 to 55 s | The same |
 
-**What is left.** Workers who think leave their flow below its peak, so a question beside them still takes its turn.
+**What is left.** Workers who think leave their flow below its peak, so a question beside them still takes its turn. We built three rules for that, and ran each in the queue's model.
+150 workers share twelve streams, and ten questions come in each of eight seeds.
+
+| Questions that waited under 10 s, of 80, if workers think for | 6 s | 5 to 7 s | A random time, 6 s on average |
+|---|---|---|---|
+| As it is | 2 | 4 | 6 |
+| A query goes first if no worker is still expected back | 2 | 4 | 6 |
+| ... if it comes at another time after an ending than most do | 77 | 4 | 6 |
+| ... if no other that went first is open | 6 | 10 | 15 |
+
+None was kept. Some worker is always expected back, so the first never applies. The second works only for pauses that are equal to within 10 ms. The third mostly picks a worker, and adds 4 s to the batch's median wait.
+
+No rule on timing can work where pauses vary. Exchange a question with a worker that returns a moment later, and the queue sees just the same arrivals. Only the request can tell them apart, and
+[another key or other settings](programs_with_the_guides_settings_share_one_queue.md) already do. `test_questions_pass_a_batch_whose_workers_think_between_jobs` is expected to fail.
 
 **A bug that the rule uncovered.** At first it was taken out, because one of 581 queries in `test_a_club_serves_marked_answers_at_four_fifths_of_the_peak` then ended as `answer_unchecked`.
 That answer had been shown, and had one of its two passes. The other two jurors were full, and shed its hearings by lot 16 times. Its case ended after 30 waits, or 183 s, while a juror had its hearing and the user had 37 s left.

@@ -25,6 +25,18 @@ Status: fixed
 
 **Cost.** Those queries wait longer. In the queue's own model, 28 of 132 overloads still delayed some query 15 s after their end, against 27. The worst wait and the refusals were the same.
 
-**What is left.** We traced one of the two seeds that still refuse: 14 waited beside 13. A query that finds no room halves the window at each further try, even when it only remembers the same declines, and holds up those behind it. We didn't try to change that.
+**What is left.** We traced one of the two seeds that still refuse: 14 waited beside 13. A query that finds no room halves the window at each further try, even when it only remembers the same declines, and holds up those behind it.
+
+We built two rules for a query that finds no room again without having asked a host. These are seeds 0 to 61, on a later commit.
+
+| | As it is | It doesn't halve the window | It also stands aside |
+|---|---|---|---|
+| Seeds with a refusal | 3 | 1 | 0 |
+| Queries refused | 24 | 2 | 0 |
+| Median seconds to a first token | 1.97 ± 0.06 | 1.76 ± 0.04 | 1.72 ± 0.04 |
+| Failures in `tests/gateway/test_overload.py` | 0 | 1 | 2 |
+
+Neither was kept. With the first, `experiments/halving-the-window-once.patch`, seed 4 of the overload of tool calls has a missed deadline, and overloads take 2 to 7% more attempts.
+That failure may be chance: of seeds 1 to 16, one fails with the rule, and another without it.
 
 **Tests.** `tests/gateway/test_passing_crowds.py` has one for each cause. Both failed before the fix.

@@ -136,3 +136,19 @@ A model that wrote none of these changes read each one that removed or altered a
 | node/test_failed_starts | Trusted juror A, and then B, leaves B and not none | As exact, but it accepts that a failed start replaces a juror |
 | Five guards in overlay/ | Each runs with two lengths | Stricter |
 | The others | Lost an xfail mark, gained cases or share a set-up | As strict, or stricter |
+
+## From `72f41927` to `b021877a`
+
+A model that wrote none of these changes read them all. It ran the changed tests on `b021877a`, where each passed or failed as expected, but not on older code.
+No test was deleted, and none that passed is less strict. One expected failure has a new workload.
+
+| Test | Change | Verdict |
+|---|---|---|
+| ledger/test_forgeries: silent_colluders_withhold_no_held_answer_at_night | The xfail case has 100 hosts present, not 86, at which it failed in its set-up | **Workload changed.** Acceptable: the four passing cases are the same, and 86 stays in `test_a_divided_pool_takes_held_answers_deep_in_the_night`. That asserts only that there are enough readers, so restore the old case once it passes |
+| ledger/test_forgeries: the two outages of one pool | Share a helper | Same assertions. The mark no longer excuses a refusal |
+| audit/test_polls: floods; gateway/test_undecided: an_honest_part; overlay/test_checkup: smallest_shares | `lost_to` with one code | Stricter. Every failure still counts, and the mark excuses only that code |
+| ledger/test_lease: ends_20_s; overlay/test_register: twin; overlay/test_scouts: all_moved; relay/test_crowding: spread_evenly; gateway/test_batches: slow_start | A side assertion became `pytest.fail` | Stricter. Same conditions and limits, which the mark no longer excuses |
+| gateway/test_batches: workers_think; api/test_delivery: strict_validation | A refusal, or an invalid field other than `finish_reason`, fails outright | Stricter |
+| audit/test_trusted_jurors: usual_lead; overlay/test_register: `send`; overlay/test_repeated_openings: carrier | Set-up calls `Sides.add`, since the sets are frozen | As strict. The same records get the same operators |
+| audit/test_trusted_doors (two), ledger/test_witness_limits, node/test_failed_starts, overlay/test_quotes (two) | Lost their xfail marks, and one gained cases | Stricter |
+| Every xfail, through `tests/expected_failures.py` | A mark excuses only a failure in the test's own body | Stricter |

@@ -206,4 +206,9 @@ def run(seeds: int, case: partial[bool]) -> str:
 if __name__ == "__main__":
     cases = [case for case in CASES if "".join(sys.argv[2:]) in case.func.__name__]
     with ProcessPoolExecutor(6) as pool:
-        print(*pool.map(partial(run, int("".join(sys.argv[1:2]) or 200)), cases), sep="\n")
+        print(
+            *pool.map(
+                partial(run, 2 if "--quick" in sys.argv else int("".join(sys.argv[1:2]) or 200)), cases
+            ),
+            sep="\n",
+        )

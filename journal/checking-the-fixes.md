@@ -17,6 +17,9 @@ They had only 13 verdicts, and didn't look inside links.
 Another ran `every_promise` on `cb526b26`, with 10,419 queries and 26 faults. No ending was late, and no held answer wrong. Both cheats were dropped, after eight wrong answers.
 One check broke: a flooded gateway ended with over 150 MB of memory. That repeats, and is [a known issue](bugs/a-flooded-gateway-keeps-its-memory.md).
 
+A third ran `72f41927` with default epochs: 33,676 queries and 118 faults on five networks. It saw no lost verdict, fork or wrong honest answer, but had only 11 verdicts.
+It found [a pause](bugs/used_gateway_freezes_every_two_minutes.md), and the cause of that memory. No independent record covers the fixes after that commit.
+
 ## Random scenarios
 
 | Seeds | Code | Broke a check | Those seeds on 0.5.0 |

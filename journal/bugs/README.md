@@ -120,6 +120,7 @@ for another bug.
 
 ## Fixed
 
+- [A used gateway froze every two minutes](used_gateway_freezes_every_two_minutes.md)
 - [The rule for a trusted juror's doors ignored the chat's model](only_host_is_trusted.md)
 - [Scouts and commands passed over a standby that worked](scouts-raced-a-standby.md)
 - [An older copy hid a signer's folder from `recover`](backup_hides_a_signers_live_folder.md)

@@ -63,3 +63,16 @@ With prompts of 200 characters, eight seeds lose none with either rule.
 **Late endings** remain with a deadline of 1 s: in 3 of 12 bursts, by up to 0.64 s, and in two of three runs of the script. Over 96% of those twelve bursts were refused, and none completed.
 In a profile, our handler took 0.22 s of 0.72, and most of the rest was HTTP and sockets. So the gateway lacks the CPU even to refuse them.
 We tried accepting 48 connections a turn, not 256, so that endings wouldn't wait behind refusals. More were then made queries, and 9 of 12 bursts were late, by up to 1.1 s.
+
+## Very long answers
+
+A reviewer, a model, ran `deadline_missed_in_burst` on two cores of a busy machine. Its 60 answers of 130,000 tokens have a deadline of 5 s.
+
+| Code | Runs with late endings | The latest in those runs |
+|---|---|---|
+| 0.5.0 | 0 of 7 | |
+| `72f41927` | 3 of 6 | 0.40 to 0.62 s |
+| `b0b6df6a` | 4 of 4 | 0.56 to 2.12 s |
+| `b021877a` | 9 of 9 | 0.65 to 2.55 s |
+
+On eight cores none was late. So the fixes brought this, and the change to pieces in `b0b6df6a` seems to worsen it. Nobody has traced it or tried a fix, and it has no test of its own.

@@ -21,6 +21,8 @@ And the [record of readers](../who-has-read.md) keeps a week's rows in memory, s
 
 So that growth ends after about 55,000 new prompts in a week. We did not run a gateway that far.
 
-**No fix was tried.** Lower limits would forget readers within the week, which is a leak. Rows could be packed, or read from the disk, but open queries share each `Sides` and change it in place, so that is no small change.
+**What helped.** Records now [share their sets](used_gateway_freezes_every_two_minutes.md), so a prompt takes 4.5 KB. The script `gateway_grows_for_a_week` still fails, with 154 MB in place of 208.
+
+**What is left.** Lower limits would forget readers within the week, which is a leak. Rows could be packed, or read from the disk, but open queries share each `Sides` and change it in place, so that is no small change.
 
 **Test.** `test_a_week_of_40_000_new_prompts_takes_under_40_mb` is expected to fail, and fails outright over 10 KB a prompt.

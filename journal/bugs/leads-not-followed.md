@@ -81,3 +81,7 @@ Leads that proved to be bugs have their own pages.
 - `expel` once counted on a relay whose ledger process had just frozen.
 - Zod 4's `record` and `duration` schemas are refused as formats of an answer.
 - If a chat can't reach its trusted juror, and the usual jurors are full or slow, a call that 0.5.0 served may fail.
+- In a club of six, a trusted juror checked none of six calls, and `status` said nothing. Its operator probably ran an entry.
+- By reading, a failed start may still widen `entries` if a relay has moved since the last checkpoint.
+- By reading, a remedy's `status --network --dir` may go round the proxy if it is run on a host's folder.
+- With epochs of 40 s and pauses of 25 s, 19 of 1,453 queries ran out their deadlines.

@@ -20,6 +20,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Six mechanisms](six-mechanisms.md) | General rules in place of patches, what they cost together, and where requirements conflict |
 | [The formats of 0.5](formats-of-0-5.md) | What changes on the wire and on disk, once, for all of that release's work |
 | [The formats of 0.6](formats-of-0-6.md) | What the fixes after 0.5.0 change on the wire and on disk |
+| [The formats of 0.7](formats-of-0-7.md) | What 0.7.0 changes on the wire and on disk |
 | [Figures of earlier commits](earlier-figures.md) | Releases 0.1.0 to 0.4.0, and their runs on many machines |
 | [Timing 0.5.0](timing-0-5-0.md) | Tool calls and the other kinds of traffic beside 0.4.0: every run, and the targets missed |
 | [What the fixes after 0.5.0 cost](cost-of-the-fixes.md) | The main job and a heavy gateway, beside 0.5.0 |

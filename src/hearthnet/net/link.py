@@ -22,7 +22,7 @@ from hearthnet.net.watchdog import SOONEST_CLOSE_SECONDS, Watchdog
 log = logging.getLogger(__name__)
 
 _VERSIONED = b"hearthnet link "
-PROLOGUE = _VERSIONED + b"6"
+PROLOGUE = _VERSIONED + b"7"
 CHUNK_BYTES = 65535 - 16
 _RECORD_OVERHEAD = 2 + 16
 # The largest share (half of a 2 MiB padded payload), with room for its wrappings.

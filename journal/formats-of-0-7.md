@@ -1,0 +1,13 @@
+# The formats of 0.7
+
+**Problem.** 0.7.0 changes recoveries, pools, requests, masks and a gateway's record of its readers. Each change of a format costs every volunteer an
+upgrade on the same day. So all of that work shares one set of numbers, raised before it began: link 7, store 10 and transcript rules 7.
+[The rules of 0.5](formats-of-0-5.md#rules) still hold.
+
+There is no store format 9, since one flipped bit would turn it into 1, the format without checksums. One flipped bit turns 10 into 2, 8, 11 or 14.
+The first two have checksums, and `application_id` shows that the others are damage.
+
+## Who changes what
+
+| Work | On the wire | Stored |
+|---|---|---|

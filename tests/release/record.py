@@ -1,15 +1,15 @@
 """Makes `moments.xz` for the release that runs it: every disk of one simulated network, at many moments.
 
     git worktree add ../release 8cf4654 && make -C ../release demo
-    ../release/.venv-make/bin/python tests/release/record.py
+    ../release/.venv-make/bin/python tests/release/record.py 0.2.0
 
-0.1.0 is 707f28b, 0.3.0 is 46d3afd, 0.4.0 is 12d39c3e and 0.5.0 is 636448a9. `folders.tar.xz` holds three
-folders of that release's `hearthnet devnet`, killed after a conviction.
+0.1.0 is 707f28b, 0.3.0 is 46d3afd, 0.4.0 is 12d39c3e, 0.5.0 is 636448a9 and 0.6.0 is 25a1af8b.
+`folders.tar.xz` holds three folders of that release's `hearthnet devnet`, killed after a conviction.
 """
 
 import lzma
+import sys
 from functools import partial
-from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
@@ -19,7 +19,7 @@ from hearthnet.host.core import Host
 from hearthnet.ledger.records import Parameters, Standing
 from hearthnet.models.request import Message, Request
 
-RELEASE = version("hearthnet")
+(RELEASE,) = sys.argv[1:]
 if FIRST := RELEASE == "0.1.0":
     from hearthnet.testbed.cheats import build_host
     from hearthnet.testbed.network import Network

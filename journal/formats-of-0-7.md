@@ -11,3 +11,4 @@ The first two have checksums, and `application_id` shows that the others are dam
 
 | Work | On the wire | Stored |
 |---|---|---|
+| Dates and thoughts | `Request.day` and `Message.thought` | Nothing. A listed text keeps its name, which covers neither |

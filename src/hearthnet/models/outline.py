@@ -130,7 +130,7 @@ class Outline:
         parts = head[:] if len(encode(request.tools)) >= MIN_PART_BYTES else []
         system = list(takewhile(lambda message: message.role == "system", request.messages))
         for number, message in enumerate(system, 1):
-            state.update(piece := encode(message))
+            state.update(piece := message.lasting)
             text += piece
             head.append(Mark(state.digest(), len(text), number))
             if len(message.content.encode()) >= MIN_PART_BYTES:

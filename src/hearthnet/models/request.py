@@ -22,6 +22,8 @@ MAX_PENALTY_WINDOW = 2**31 - 1
 MAX_TOP_K = 1 << 30
 # An agent with several MCP servers offers a few hundred.
 MAX_TOOLS = 512
+# 31 December 9999, the last that a template can print.
+LAST_DAY = 2_932_896
 
 # The schemas of a request for JSON of no particular form.
 ANY_OBJECT, ANY_JSON = '{"type":"object"}', "{}"
@@ -41,6 +43,13 @@ class Message(Record):
     tool_calls: tuple[ToolCall, ...] = ()
     name: str = ""
     """The speaker's name, or for a tool result the name of the tool."""
+    thought: str = ""
+    """What the model thought before these calls. It is left out once the user has spoken again."""
+
+    @property
+    def lasting(self) -> bytes:
+        """All but the thought, encoded. Conversations and listed texts are known by this."""
+        return encode((self.role, self.content, self.tool_calls, self.name))
 
 
 class Tool(Record):
@@ -93,6 +102,8 @@ class Request(Record):
     """Whether its lone text gets no chat template, so that its control tokens take effect."""
     any_arguments: bool = False
     """Whether each tool that is not strict takes any object. The prompt still shows its schema."""
+    day: Annotated[int, Meta(ge=0, le=LAST_DAY)] | None = None
+    """The date that a chat template is given, in days since 1970. None is 1 January 2026."""
 
     @property
     def penalised(self) -> bool:
@@ -150,7 +161,7 @@ def texts(request: Request) -> Iterator[str]:
     for tool in request.tools:
         yield from (tool.name, tool.description, tool.parameters)
     for message in request.messages:
-        yield from (message.name, message.content)
+        yield from (message.name, message.thought, message.content)
         for call in message.tool_calls:
             yield from (call.name, call.arguments)
 

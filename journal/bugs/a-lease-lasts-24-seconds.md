@@ -29,4 +29,26 @@ an answer is broken. Idle followers also asked 40 times where the limit is 32. I
 We then tried a smaller tolerance for dates, since seats now agree on the date. At 1 s, `test_slow_links_between_relays_stop_neither_blocks_nor_verdicts` failed for 2.2 s of delay.
 At 0.5 s two more tests failed, and in one service had not returned a minute after a pause. Neither was kept, and they would only have cut the 24 s to 22 and 21.
 
+**A general rule: no date counts.** Both tries above still trusted dates. So we built a lease that lasts 20 s from the newest nonce that a block has included
+(`experiments/leases-by-nonce-alone.patch`). No clock can stretch that, and anchors, drift and the search for jumps all go: 97 lines become 56. Each node must then have a nonce in
+every block. The table has the seconds without a lease, of 200, in three new simulated runs of ten relays.
+
+| Delay between relays | Dates: follower | Dates: relay | Nonces: follower | Nonces: relay |
+|---|---|---|---|---|
+| None | 0 | 0 | 0 | 0 |
+| 1 s | 0 | 0 | 0 to 2 | 0 to 2 |
+| 1.6 s | 0 | 0 | 0 | 0 |
+| 2.2 s | 0 to 3 | 0 to 3 | 0 to 14 | 0 to 9 |
+| 2.6 s | 0 to 9 | 0 to 9 | 45 to 62 | 25 to 34 |
+
+It failed, for three reasons.
+
+- A nonce's way to the leader now counts against every lease. A dated lease pays for that once, on its best try. So leases lapse on slow links, and in six of the tests with disks that take 1.5 to 3 s to sync.
+  Those are refusals with every clock right.
+- An idle follower's traffic with its relays rose from 54 to 350 bytes a second.
+- Every relay with a follower puts a root into every block. That is 96 KB a block among 3,000 relays, where the whole block has 54 KB today (computed).
+
+We had guessed that the first would be small, since an anchor has the same delay in it. So a lease either trusts dates, or pays for a round trip to the leader each time.
+The first costs up to 8 s inside promise 4's 30, and we keep it.
+
 **Test.** `tests/ledger/test_lease.py::test_a_lease_ends_20_s_after_its_head_was_made` is expected to fail with wrong clocks.

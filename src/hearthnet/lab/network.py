@@ -80,6 +80,8 @@ class Network:
         self.relays: dict[bytes, Relay] = {}
         self.hosts: dict[bytes, Host] = {}
         self.gateways: dict[bytes, Gateway] = {}
+        self.on_start: list[Callable[[bytes], None]] = []
+        """Each is given the id of every node that has just started."""
         self._starters: dict[bytes, Callable[[], None]] = {}
         self._latecomers: set[bytes] = set()
         self.applications: dict[bytes, Application] = {}
@@ -105,9 +107,9 @@ class Network:
 
     def start(self) -> "Network":
         """Start every node, and run until each is ready and the gateways know all the keys."""
-        for node, start in self._starters.items():
+        for node in self._starters:
             if node not in self._latecomers:
-                start()
+                self._start(node)
         for _ in range(int(START_SECONDS * 2)):
             self.world.run(0.5)
             nodes: list[Relay | Host | Gateway] = [
@@ -139,12 +141,12 @@ class Network:
 
     def restart(self, node: bytes) -> None:
         self.machines[node].crash()
-        self._starters[node]()
+        self._start(node)
 
     def join(self, build: Callable[..., Host] = Host, operator_of: bytes | None = None) -> bytes:
         """Start a host that the genesis doesn't know, uninvited, under a new operator or another host's."""
         host = self._add_host(len(self._operators), build, self._operators.get(operator_of or b""))
-        self._starters[host]()
+        self._start(host)
         return host
 
     def ask(
@@ -157,6 +159,11 @@ class Network:
     def finish(self, *readings: Reading, timeout: float = 600.0) -> None:
         for reading in readings:
             self.world.run_until(reading.endings.__len__, timeout)
+
+    def _start(self, node: bytes) -> None:
+        self._starters[node]()
+        for watcher in self.on_start:
+            watcher(node)
 
     def _new_node(self, subnet: int, index: int) -> tuple[SigningKey, Machine]:
         key = self._new_key()

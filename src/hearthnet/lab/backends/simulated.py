@@ -31,6 +31,7 @@ from hearthnet.lab.ledgersim.cheap import CHEAP
 from hearthnet.lab.network import Network
 from hearthnet.lab.privacy import views
 from hearthnet.lab.privacy.recording import Recording
+from hearthnet.lab.privacy.sides import Onlooker
 from hearthnet.lab.scenario import MARKER, Scenario
 from hearthnet.lab.witness import Read
 from hearthnet.lab.world import START_OF_TIME, Machine
@@ -158,6 +159,7 @@ class Simulation:
                 _distance(scenario.seed, one.ip, other.ip) + SLOW_RELAY_DELAY * (one in slow)
             )
         self.fuzzer = Fuzzer(network, scenario.seed, self._colluders)
+        self._onlooker = Onlooker(network)
         self._recording: Recording | None = None
         self._meters = {role: usage.Meter(role) for role in ROLES}
         self._events: list[Event] = [events.Planned(1, plan, 0)]
@@ -225,6 +227,7 @@ class Simulation:
         leaks = [
             f"{n} holds a prompt" for n, disk in disks.items() if any(MARKER.encode() in v for v in disk)
         ]
+        self._events.append(self._onlooker.findings())
         if self._recording:
             requests = [request for node in self._nodes.values() for request in node.requests]
             self._events += views.search(self._recording, requests)

@@ -14,11 +14,33 @@ in silence, in four ways. They had one cause: saving was fire and forget, so the
 The open tab is the master copy. It asks with each refresh whether the gateway still has its copy, saves again if not, and warns while it can't.
 It saves five times a second during an answer. A last save on leaving would be exact, but browsers cap such a request at 64 KB.
 
-A duplicated tab inherits its original's storage, and so its name. Taking a new name at every load would leave a stale copy at each
-reload, which "New chat" could not remove. Web Locks need a secure context. Instead a tab marks its storage as open, and unmarks it when it leaves.
-A page that loads and finds the mark is a copy, or follows a crash, and takes a new name.
-
 After conversations in all three engines, the 241 files of their profiles held none of the text, in UTF-8 or UTF-16. Compressed files were not unpacked.
+
+## A list of chats
+
+Up to 0.6.0 a tab had one chat, and one slot for Undo. [Three](bugs/failed-edit-loses-the-conversation.md) [rounds](bugs/the-chat-page-lost-text.md) [of fixes](bugs/a-page-from-the-cache-undoes-later-turns.md)
+added rules about what may overwrite that slot, and a tester, a model, still lost a chat: finish one, press New chat, stop the next answer, and press New chat and Undo. A reload dropped
+what Redo held. A full gateway also dropped its oldest chat, whose tab learnt that only at a reload.
+
+Two tabs were kept apart by guessing which was a copy. That took a mark in the tab's storage, the kind of navigation, a broadcast to find the original, a new name at each return,
+and a second cache in the gateway for the names left behind.
+
+| Option | |
+|---|---|
+| More slots | Any number runs out |
+| Each tab keeps its whole list under one name | The smallest change. But every save sends every chat, closing a tab loses them all, and the guessing stays. Not built |
+| The gateway lists its chats | Whoever can use a gateway could then read all its users' chats. Not built |
+| **The browser lists random names, and the gateway holds each chat with a version** | Chosen |
+
+Nothing is overwritten now. An edit or a regeneration begins a new chat, so a chat's turns are only added to. A save names the version that it replaces, and the gateway refuses it if it holds another.
+The page then takes the gateway's copy if that has all of its own turns, and otherwise goes on under a new name. That one rule covers duplicated tabs, crashes and the back button.
+
+- Counting changes to tell which copy is newer fails after a restart: a stale tab can give its copy back first, and then be typed in. So the turns themselves are compared.
+- An audit's result makes no new version. If it did, two tabs that merely show a chat would part it.
+- A chat that a restart lost stays on the list, unseen. Taking it off would look like a deletion to a background tab that still holds it.
+
+**Cost.** The browser's disk has one random name and a count for each chat. Whoever next uses that browser can read its chats for 12 hours, where before they had to reopen the tab.
+Each regeneration adds a row. Chats still end when a gateway stops with no page open, since no prompt may reach a disk. The page then says how many were lost.
 
 ## Markdown
 

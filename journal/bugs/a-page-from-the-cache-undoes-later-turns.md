@@ -1,5 +1,7 @@
 # Going back to the chat page lost later turns
 
+[A list of chats](../the-chat-page.md#a-list-of-chats) has replaced this design, which is that of commit `25a1af8b`.
+
 Status: fixed
 
 A tester, a model, gave this as a lead from reading the code. It has no script.

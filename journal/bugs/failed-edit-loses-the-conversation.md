@@ -1,5 +1,7 @@
 # A failed edit loses the conversation
 
+[A list of chats](../the-chat-page.md#a-list-of-chats) has replaced this design, which is that of commit `25a1af8b`.
+
 Status: fixed
 
 This is P4. An independent tester, a model, found it in a browser on a default `devnet`.

@@ -1,5 +1,7 @@
 # The chat page lost text to Undo and to a reload
 
+[A list of chats](../the-chat-page.md#a-list-of-chats) has replaced this design, which is that of commit `25a1af8b`.
+
 Status: fixed
 
 Two testers, who were models, found these in 0.5.0 with Chromium. They have no script.

@@ -55,6 +55,12 @@ class ExpiringCache(MutableMapping[K, V]):
         self.trim()
         return len(self._items)
 
+    @property
+    def total(self) -> int:
+        """The sum of the items' sizes."""
+        self.trim()
+        return self._total
+
     def set_all(self, keys: Iterable[K], value: V) -> None:
         size = self._size(value)
         item = (value, size, self._runtime.now() + self._seconds)

@@ -1,6 +1,7 @@
 """The chat page's main flows, in each of the three browser engines."""
 
 import threading
+from contextlib import contextmanager
 
 import pytest
 
@@ -14,6 +15,7 @@ from tests.gateway.api.front import HOST, LOST, complete, sleep_through_a_ban
 pytestmark = pytest.mark.real
 
 LAST = "#turns > li:last-child"
+HELLO = "Hello, world."
 ESCAPE = "\ue00c"
 IN_VIEW = """
 const box = document.querySelector(arguments[0]).getBoundingClientRect();
@@ -33,7 +35,7 @@ def engine(request, tmp_path_factory):
 def tab(engine, open_front):
     """The page is left before its gateway stops, with an empty storage: a later gateway may get that port."""
     yield engine
-    engine.run("sessionStorage.clear(); Storage.prototype.setItem = () => {}")
+    engine.run("sessionStorage.clear(); localStorage.clear(); Storage.prototype.setItem = () => {}")
     engine.send("Navigate", url="about:blank")
 
 
@@ -57,27 +59,65 @@ def paste(tab, text, times):
 
 
 def saved(tab, front, text, **headers):
-    path = f"/hearthnet/chats/{tab.run('return sessionStorage.getItem(arguments[0])', 'chat')}"
+    path = f"/hearthnet/chats/{name_of(tab)}"
     eventually(lambda: text.encode() in front.send(path, **headers).read())
 
 
-def ask_in_a_copy(tab, front, anew=False):
+@contextmanager
+def another_tab(tab):
     """A window that a page opens gets a copy of its storage, as a duplicated tab does."""
     (original,) = tab.send("GetWindowHandles")
     button = "document.body.appendChild(Object.assign(document.createElement('button'), { id: 'copy' }))"
     tab.run(f"{button}.onclick = () => void open('/')")
     tab.click("#copy")
-    (copy,) = eventually(lambda: set(tab.send("GetWindowHandles")) - {original})
-    tab.send("SwitchToWindow", handle=copy)
-    tab.wait_for(LAST, "First")
-    ask(tab, "In the copy")
-    saved(tab, front, "In the copy")
-    if anew:
-        tab.click("#reset")
-        ask(tab, "Anew")
-    tab.run("setTimeout(() => close(), 100)")
-    tab.send("SwitchToWindow", handle=original)
-    eventually(lambda: tab.send("GetWindowHandles") == [original])
+    (other,) = eventually(lambda: set(tab.send("GetWindowHandles")) - {original})
+    tab.send("SwitchToWindow", handle=other)
+    try:
+        tab.wait_for("#state", "Ready")
+        yield
+    finally:
+        tab.run("setTimeout(() => close(), 100)")
+        tab.send("SwitchToWindow", handle=original)
+        eventually(lambda: tab.send("GetWindowHandles") == [original])
+
+
+@contextmanager
+def unaware(tab):
+    """The tab learns nothing meanwhile, as if it were in the background."""
+    tab.run("""
+        const [real, woken] = [fetch, new Promise((resolve) => (window.wake = resolve))];
+        window.fetch = (path, options) => woken.then(() => real(path, { ...options, signal: null }))""")
+    yield
+    tab.run("wake()")
+
+
+def listed(tab):
+    tab.click("#chats-open")
+    titles = tab.texts("#chats .title")
+    tab.click("#chats-close")
+    return titles
+
+
+def open_chat(tab, row):
+    tab.click("#chats-open")
+    tab.click(f"#chats li:nth-child({row}) .open")
+    return tab.texts(".question, .answer")
+
+
+def every_chat(tab):
+    return sorted(open_chat(tab, row + 1) for row in range(len(listed(tab))))
+
+
+def delete(tab, row):
+    tab.click("#chats-open")
+    tab.click(f"#chats li:nth-child({row}) .delete")
+    tab.wait_for("#chats .delete", "for good")
+    tab.run(f"document.querySelector('#chats li:nth-child({row}) .delete').click()")
+    tab.click("#chats-close")
+
+
+def name_of(tab):
+    return tab.run("return sessionStorage.getItem('chat')")
 
 
 def sent(front):
@@ -110,7 +150,7 @@ def test_a_conversation_goes_on_after_a_reload_and_none_of_it_is_in_the_browser_
     assert "audit" in stored and not any(word in stored for word in ("brief", "First", "world"))
 
 
-def test_a_turn_can_be_regenerated_or_edited_and_that_can_be_undone(tab, front):
+def test_a_turn_can_be_regenerated_or_edited_and_each_earlier_version_stays(tab, front):
     visit(tab, front)
     ask(tab, "First")
     ask(tab, "Second")
@@ -123,12 +163,14 @@ def test_a_turn_can_be_regenerated_or_edited_and_that_can_be_undone(tab, front):
     tab.wait_for(f"{LAST}.complete", "First, edited")
     assert sent(front) == tab.texts(".question") == ["First, edited"]
     tab.wait_for("#notice", "Replaced 2 turns")
-    tab.click("#undo")
-    assert tab.texts(".question, .answer") == ["First", "Hello, world.", "Second", "Another."]
-    tab.click("#reset")
-    saved(tab, front, "not_kept")
+    tab.click("#earlier")
+    assert tab.texts(".question, .answer") == ["First", HELLO, "Second", "Another."]
     reload(tab)
-    assert not tab.texts("#turns > li, #notice")
+    assert every_chat(tab) == [
+        ["First", HELLO, "Second", "Another."],
+        ["First", HELLO, "Second", HELLO],
+        ["First, edited", "Another."],
+    ]
 
 
 def test_markdown_is_rendered_safely_and_its_raw_text_is_on_offer(tab, front):
@@ -162,7 +204,7 @@ def test_an_open_tab_gives_a_restarted_gateway_its_conversation_and_stops_waitin
     ask(tab, "First")
     tab.wait_for(LAST, "audit pending")
     front.stop()
-    tab.wait_for("#unkept", "A reload would now lose this conversation")
+    tab.wait_for("#unkept", "A reload would now lose your chats")
     front.start()
     tab.wait_for(LAST, "audit result unknown")
     saved(tab, front, "forgotten")
@@ -178,66 +220,177 @@ def test_a_conversation_that_a_restart_lost_is_said_to_be_lost(tab, front):
     front.stop()
     front.start()
     visit(tab, front)
-    tab.wait_for("#notice", "This tab's conversation is lost")
+    tab.wait_for("#notice", "One chat is lost")
 
 
-def test_a_duplicated_tab_goes_its_own_way(tab, front):
+def test_no_chat_is_lost_to_new_chats_a_stopped_answer_or_a_reload(tab, front):
     visit(tab, front)
     ask(tab, "First")
-    saved(tab, front, '"complete"')
-    ask_in_a_copy(tab, front)
+    tab.click("#reset")
+    front.play("Half of an", threading.Event())
+    ask(tab, "Second", "running")
+    tab.wait_for(LAST, "Half of an")
+    tab.click("#stop")
+    saved(tab, front, '"stopped"')
+    tab.click("#reset")
     reload(tab)
-    assert tab.texts(".question, #notice") == ["First"]
+    assert not tab.texts("#turns > li, #notice")
+    assert listed(tab) == ["Second", "First"]
+    assert every_chat(tab) == [["First", HELLO], ["Second", "Half of an"]]
 
 
-def test_a_tab_that_was_duplicated_while_away_from_the_chat_goes_its_own_way(tab, front):
+def test_an_earlier_chat_goes_on_with_its_own_system_prompt_and_the_one_left_keeps_its_text(tab, front):
+    visit(tab, front)
+    tab.click("#system-box summary")
+    tab.type("#system", "Be brief.")
+    ask(tab, "First")
+    tab.click("#reset")
+    tab.type("#system", " Rhyme.")
+    front.play("Half of an", threading.Event())
+    ask(tab, "Second", "running")
+    tab.wait_for(LAST, "Half of an")
+    open_chat(tab, 2)
+    assert front.gateway.queries[1].cancelled.wait(30)
+    front.play("Again.", complete())
+    ask(tab, "Third")
+    assert sent(front) == ["Be brief.", "First", HELLO, "Third"]
+    reload(tab)
+    assert open_chat(tab, 2) == ["Second", "Half of an"]
+
+
+def test_deleting_a_chat_erases_it_from_the_gateway_and_from_other_tabs(tab, front):
     visit(tab, front)
     ask(tab, "First")
-    saved(tab, front, '"complete"')
+    tab.click("#reset")
+    ask(tab, "Second")
+    second = name_of(tab)
+    with another_tab(tab):
+        delete(tab, 1)
+    tab.wait_for("#notice", "deleted in another tab")
+    eventually(lambda: front.send(f"/hearthnet/chats/{second}").status == 404)
+    reload(tab)
+    assert every_chat(tab) == [["First", HELLO]] and not tab.texts("#notice")
+
+
+def test_a_tab_follows_what_a_duplicate_adds_and_lists_a_closed_tab_s_chats(tab, front):
+    visit(tab, front)
+    ask(tab, "First")
+    with another_tab(tab):
+        ask(tab, "In the copy")
+        tab.click("#reset")
+        ask(tab, "Anew")
+    tab.wait_for(f"{LAST}.complete", "In the copy")
+    tab.run("sessionStorage.clear()")  # As in a new tab.
+    reload(tab)
+    assert every_chat(tab) == [["Anew", HELLO], ["First", HELLO, "In the copy", HELLO]]
+
+
+def test_two_tabs_that_go_different_ways_keep_both(tab, front):
+    visit(tab, front)
+    ask(tab, "First")
+    with unaware(tab):
+        with another_tab(tab):
+            ask(tab, "There")
+        ask(tab, "Here", "running")
+    tab.wait_for(f"{LAST}.complete")
+    tab.wait_for("#notice", "Both versions")
+    reload(tab)
+    assert tab.texts(".question, #notice") == ["First", "Here"]
+    assert every_chat(tab) == [["First", HELLO, "Here", HELLO], ["First", HELLO, "There", HELLO]]
+
+
+def test_an_old_copy_that_a_restarted_gateway_gets_first_replaces_no_later_turn(tab, front):
+    visit(tab, front)
+    ask(tab, "First")
+    path = f"/hearthnet/chats/{name_of(tab)}"
+    old = front.send(path).read()
+    ask(tab, "Second")
+    with unaware(tab):
+        front.stop()
+        front.start()
+        front.send(f"{path}?version=old", old, method="PUT").read()
+    tab.wait_for("#notice", "Both versions")
+    saved(tab, front, "Second")
+    reload(tab)
+    assert tab.texts(".question") == ["First", "Second"]
+
+
+def test_a_restarted_gateway_gets_back_the_chats_that_are_not_open_too(tab, front):
+    visit(tab, front)
+    ask(tab, "First")
+    first = name_of(tab)
+    tab.click("#reset")
+    front.stop()
+    front.start()
+    eventually(lambda: front.send(f"/hearthnet/chats/{first}").status == 200)
+    reload(tab)
+    assert every_chat(tab) == [["First", HELLO]]
+
+
+def test_a_full_gateway_drops_no_chat_and_the_page_says_so_until_there_is_room(tab, front, monkeypatch):
+    monkeypatch.setattr(chats, "MAX_ALL_BYTES", 7000)
+    visit(tab, front)
+    ask(tab, "First")
+    first = name_of(tab)
+    tab.click("#reset")
+    ask(tab, "Second")
+    tab.wait_for("#unkept", "“Second”. The gateway's memory for chats is full")
+    assert front.send(f"/hearthnet/chats/{first}").status == 200
+    delete(tab, 2)
+    eventually(lambda: not tab.texts("#unkept"))
+    reload(tab)
+    assert tab.texts(".question, .answer, #notice") == ["Second", HELLO]
+
+
+def test_a_browser_whose_storage_is_full_says_so_until_there_is_room(tab, front):
+    visit(tab, front)
+    tab.run("""
+        for (let size = 1 << 23, n = 0; size; ) {
+            try { localStorage.setItem(n++, "x".repeat(size)) } catch { size >>= 1 }
+        }""")
+    ask(tab, "First")
+    tab.wait_for("#unkept", "storage is full")
+    tab.run("localStorage.clear()")
+    eventually(lambda: not tab.texts("#unkept"))
+    reload(tab)
+    assert tab.texts(".question") == ["First"]
+
+
+def test_a_chat_that_0_6_0_kept_opens_whole_with_what_its_undo_held(tab, front):
+    def turn(question, text, state="complete"):
+        return {"question": question, "text": text, "thought": "", "state": state, "hosts": []}
+
+    name, undo = (
+        "1234567890-1234567890",
+        {"turns": [turn("First", "One."), turn("Second", "Two.")], "place": 0},
+    )
+    kept = {
+        "system": "Be brief.",
+        "draft": "Unsent",
+        "turns": [turn("Edited", "Ha", "stopped")],
+        "changes": 9,
+    }
+    front.send(f"/hearthnet/chats/{name}?replaces=", kept | {"replaced": undo}, method="PUT").read()
     tab.send("Navigate", url=f"{front.url}/elsewhere")
-    ask_in_a_copy(tab, front)
+    tab.run(f"sessionStorage.setItem('chat', '{name}'); sessionStorage.setItem('changes', 9)")
     visit(tab, front)
-    assert tab.texts(".question, #notice") == ["First"]
+    reload(tab)
+    assert tab.run("return ['system', 'prompt'].map((id) => document.getElementById(id).value)") == [
+        "Be brief.",
+        "Unsent",
+    ]
+    assert not tab.texts("#notice")
+    assert every_chat(tab) == [["Edited", "Ha"], ["First", "One.", "Second", "Two."]]
 
 
-def test_a_tab_that_comes_and_goes_pushes_out_no_other_tabs_conversation(tab, open_front, monkeypatch):
-    monkeypatch.setattr(chats, "MAX_ALL_BYTES", 6000)
-    front, other = open_front(), "/hearthnet/chats/1234567890-1234567890"
-    front.send(other, {"turns": []}, method="PUT").read()
+def test_a_tab_that_comes_and_goes_leaves_no_copy_of_its_chat(tab, front):
     visit(tab, front)
     ask(tab, "First")
-    saved(tab, front, '"complete"')
-    for _ in range(4):
-        name = tab.run("return sessionStorage.getItem('chat')")
+    name = name_of(tab)
+    for _ in range(2):
         tab.send("Navigate", url=f"{front.url}/elsewhere")
         visit(tab, front)
-        eventually(lambda name=name: tab.run("return sessionStorage.getItem('chat')") != name)
-    assert front.send(other).status == 200
-
-
-@pytest.mark.parametrize("system", ["", "Be brief."])
-def test_a_new_chat_erases_what_was_kept_before_the_page_was_left(tab, front, system):
-    visit(tab, front)
-    tab.run("document.getElementById('system').value = arguments[0]", system)
-    ask(tab, "First")
-    saved(tab, front, '"complete"')
-    first = tab.run("return sessionStorage.getItem('chat')")
-    tab.send("Navigate", url=f"{front.url}/elsewhere")
-    visit(tab, front)
-    tab.click("#reset")
-    eventually(lambda: front.send(f"/hearthnet/chats/{first}").status == 404)
-
-
-def test_a_new_chat_erases_what_was_kept_before_the_tab_crashed(tab, front):
-    visit(tab, front)
-    ask(tab, "First")
-    saved(tab, front, '"complete"')
-    first = tab.run("return sessionStorage.getItem('chat')")
-    tab.run("Storage.prototype.setItem = () => {}")  # A page that crashes can't note that it has closed.
-    reload(tab)
-    tab.wait_for(LAST, "First")
-    tab.click("#reset")
-    eventually(lambda: front.send(f"/hearthnet/chats/{first}").status == 404)
+    assert name_of(tab) == name and listed(tab) == ["First"]
 
 
 def test_a_ban_that_the_gateway_slept_through_takes_no_later_answer_out(tab, front):
@@ -266,9 +419,7 @@ def test_turns_that_a_failed_edit_replaced_can_still_be_brought_back(tab, front,
     else:
         saved(tab, front, '"failed"')
         reload(tab)
-    assert tab.texts("#notice-text") == ["Replaced 2 turns."]
-    tab.click("#undo")
-    assert tab.texts(".question") == ["First", "Second"]
+    assert ["First", HELLO, "Second", HELLO] in every_chat(tab)
 
 
 def test_an_answer_that_was_shown_as_complete_is_so_after_a_reload_at_that_moment(tab, front):
@@ -336,26 +487,6 @@ def test_a_page_that_the_browser_brings_back_does_not_undo_later_turns(tab, fron
     assert sent(front)[::2] == ["First", "Second", "Third"]
 
 
-def test_a_new_chat_erases_what_was_kept_before_the_browser_crashed(tab, front):
-    visit(tab, front)
-    ask(tab, "First")
-    first = tab.run("return sessionStorage.getItem('chat')")
-    tab.run("Storage.prototype.setItem = () => {}")
-    tab.send("Navigate", url=f"{front.url}/?restored")  # A restored session does not come back by a reload.
-    tab.wait_for(LAST, "First")
-    tab.click("#reset")
-    eventually(lambda: front.send(f"/hearthnet/chats/{first}").status == 404)
-
-
-def test_a_new_chat_in_a_duplicate_leaves_the_original_s_alone(tab, front):
-    visit(tab, front)
-    ask(tab, "First")
-    first = tab.run("return sessionStorage.getItem('chat')")
-    tab.run("window.fetch = () => new Promise(() => {})")  # So that it can't save its chat again.
-    ask_in_a_copy(tab, front, anew=True)
-    assert front.send(f"/hearthnet/chats/{first}").status == 200
-
-
 def test_a_ban_counts_though_a_recovery_has_freed_its_number(tab, front):
     ledger = front.gateway.ledger
     ledger.judge(Verdict(1, b"a stranger", Standing.DROPPED, 0, 1, "Wrong."))
@@ -366,23 +497,6 @@ def test_a_ban_counts_though_a_recovery_has_freed_its_number(tab, front):
     ledger.judge(Verdict(2, HOST, Standing.VERIFIED, 0, 3, "Verified."))
     ask(tab, "Second")
     assert sent(front) == ["Second"]
-
-
-@pytest.mark.parametrize("how", ["new chat", "edit"])
-def test_undo_keeps_what_it_takes_away(tab, front, how):
-    visit(tab, front)
-    ask(tab, "First")
-    if how == "edit":
-        tab.click("#turns .edit")
-        tab.type(".editor textarea", " again" + ENTER)
-        tab.wait_for(f"{LAST}.complete", "First again")
-    else:
-        tab.click("#reset")
-        ask(tab, "First again")
-    tab.click("#undo")
-    assert tab.texts(".question, #undo") == ["First", "Redo"]
-    tab.click("#undo")
-    assert tab.texts(".question, .answer, #undo") == ["First again", "Hello, world.", "Undo"]
 
 
 def test_an_unsent_edit_outlasts_a_reload_until_it_is_cancelled(tab, front):
@@ -415,7 +529,7 @@ def test_an_editor_s_keys_work_during_an_answer(tab, front, key):
         tab.type(".editor textarea", ENTER)
     tab.wait_for(f"{LAST}.complete", "Another.")
     assert sent(front) == ["First, edited"]
-    tab.click("#undo")
+    tab.click("#earlier")
     assert tab.texts(".question, .answer") == ["First", "Hello, world.", "Second", "Half of an"]
 
 

@@ -1,5 +1,13 @@
-"""The page's conversations, each under a random name that only its tab knows. They stay in memory."""
+"""The page's chats, each under a random name that only its browser knows. They stay in memory.
 
+No chat makes room for another, and no tab overwrites a version that it hasn't seen. Both are refused, and
+the page tells its user.
+"""
+
+import math
+from typing import NamedTuple
+
+import msgspec
 from aiohttp import web
 
 from hearthnet.gateway.api.bodies import read_body, refusal
@@ -11,41 +19,74 @@ from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.runtime import Runtime
 from hearthnet.node.access import PAGE_HEADERS
 
-# The largest conversation: several times the largest request, since it also holds its failed turns.
+# The largest chat: several times the largest request, since it also holds its failed turns.
 MAX_CHAT_BYTES = 8 << 20
 MAX_ALL_BYTES = 4 * MAX_CHAT_BYTES
-_ENTRY_BYTES = 1024
+# What a chat costs beside its text, which also bounds their number.
+_ENTRY_BYTES = 4096
+# Enough for the names of as many chats as fit.
+_MAX_LIST_BYTES = 1 << 19
+
+_NOT_KEPT = Failure(404, "not_kept", "The gateway holds no such chat.")
+_CHANGED = Failure(409, "chat_changed", "Another tab has changed this chat.")
+_FULL = Failure(507, "chats_full", "The gateway's memory for chats is full. Delete some.")
 
 
-def add_routes(app: web.Application, timers: Runtime) -> None:
-    def cache(capacity: int) -> ExpiringCache[str, bytes]:
-        return ExpiringCache(timers, capacity, KEEP_HOURS * 3600, lambda chat: len(chat) + _ENTRY_BYTES)
+class _Chat(NamedTuple):
+    body: bytes
+    version: str
+    """It begins with the random name of the page that wrote it."""
 
-    # A tab that returns to the page takes a new name. What it leaves behind must not push out others' chats.
-    chats, earlier = cache(MAX_ALL_BYTES), cache(MAX_CHAT_BYTES + _ENTRY_BYTES)
+    @property
+    def size(self) -> int:
+        return len(self.body) + len(self.version) + _ENTRY_BYTES
 
-    async def get(http: web.Request) -> web.Response:
-        name = http.match_info["name"]
-        if (chat := chats.get(name, earlier.get(name))) is None:
-            return refusal(Failure(404, "not_kept", "The gateway holds no such conversation."))
-        return web.json_response(body=chat, headers=PAGE_HEADERS)
 
-    async def put(http: web.Request) -> web.Response:
+class _Chats:
+    def __init__(self, timers: Runtime) -> None:
+        self._held: ExpiringCache[str, _Chat] = ExpiringCache(
+            timers, math.inf, KEEP_HOURS * 3600, lambda chat: chat.size
+        )
+
+    async def versions(self, http: web.Request) -> web.Response:
+        """Says which of the chats named are held. Asking keeps them, so an open page's don't expire."""
         try:
-            chat = await read_body(http, MAX_CHAT_BYTES)
+            names = msgspec.json.decode(await read_body(http, _MAX_LIST_BYTES), type=list[str])
+        except (msgspec.DecodeError, UnicodeError, RequestError, web.HTTPRequestEntityTooLarge):
+            return refusal(invalid(RequestError("The body must be a list of chats' names.", None)))
+        versions = {name: chat.version for name in names if (chat := self._held.get(name))}
+        for name in versions:
+            self._held.prolong(name)
+        return web.json_response(versions, headers=PAGE_HEADERS)
+
+    async def get(self, http: web.Request) -> web.Response:
+        if (chat := self._held.get(http.match_info["name"])) is None:
+            return refusal(_NOT_KEPT)
+        return web.json_response(body=chat.body, headers=PAGE_HEADERS)
+
+    async def put(self, http: web.Request) -> web.Response:
+        """A `writer` may replace the version that it has `seen`, or one of its own whose reply it missed."""
+        writer, seen, version = (http.query.get(key, "") for key in ("writer", "seen", "version"))
+        try:
+            chat = _Chat(await read_body(http, MAX_CHAT_BYTES), version)
         except web.HTTPRequestEntityTooLarge:
             return refusal(Failure(413, "chat_too_large", f"It is over {MAX_CHAT_BYTES >> 20} MiB."))
         except RequestError as error:
             return refusal(invalid(error))
-        if left := chats.pop(before := http.query.get("replaces", ""), None):
-            earlier[before] = left
-        chats[http.match_info["name"]] = chat
+        held = self._held.get(name := http.match_info["name"])
+        if held and held.version != seen and not held.version.startswith(writer):
+            return refusal(_CHANGED)
+        if self._held.total - (held.size if held else 0) + chat.size > MAX_ALL_BYTES:
+            return refusal(_FULL)
+        self._held[name] = chat
         return web.Response(status=204)
 
-    async def delete(http: web.Request) -> web.Response:
-        for each in (chats, earlier):
-            each.pop(http.match_info["name"], None)
+    async def delete(self, http: web.Request) -> web.Response:
+        self._held.pop(http.match_info["name"], None)
         return web.Response(status=204)
 
-    path = "/hearthnet/chats/{name:[0-9-]{16,64}}"
-    app.add_routes([web.get(path, get), web.put(path, put), web.delete(path, delete)])
+
+def add_routes(app: web.Application, timers: Runtime) -> None:
+    chats, path = _Chats(timers), "/hearthnet/chats/{name:[0-9-]{16,64}}"
+    app.router.add_post("/hearthnet/chats", chats.versions)
+    app.add_routes([web.get(path, chats.get), web.put(path, chats.put), web.delete(path, chats.delete)])

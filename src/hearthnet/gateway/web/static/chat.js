@@ -1,22 +1,21 @@
 // The conversation. Only answers that stand go back to a host.
 
-import { $, call, getJson, unlessKept } from "./common.js";
+import { $, call, getJson, recall, remember, unlessKept } from "./common.js";
 import * as keeping from "./keeping.js";
+import { drawList } from "./list.js";
 import { takePlace } from "./places.js";
 import { LONGEST_SHOWN, draw, openEditor, sendOnEnter } from "./turn.js";
 
 // Small models ramble at the API's default of 1.
 const TEMPERATURE = 0.5;
 
-// No request can hold more characters than this, so only the start of a longer paste is kept.
-const LONGEST_TEXT = 1 << 20;
-const KEPT_OF_LONGER = 2000;
-
-// Plain data, as it is kept.
-let turns = [];
-// What Undo brings back: all the `turns`, the `place` of the first that was replaced, and whether a new chat `ended` them.
-// What Undo itself took away is `undone`, and comes back in the same way.
-let replaced = null;
+// The chat that is shown. It is listed once it has any text.
+let chat = keeping.blank();
+// What this tab showed before a reload, until the gateway has given it or the user has chosen another.
+let awaited = recall("chat");
+// The chat that the notice offers to open, and the one whose Delete has been pressed once.
+let offered = null;
+let doomed = null;
 let running = null;
 let restored = false;
 let followingEnd = true;
@@ -24,66 +23,102 @@ let followingEnd = true;
 let leaving = false;
 addEventListener("beforeunload", (event) => (leaving = !event.defaultPrevented));
 
-// Whether replaced turns have yet to get an answer in their place. Until then nothing may take their Undo.
-const owed = () => replaced && !replaced.undone && !turns.slice(replaced.place).some(({ state }) => state === "complete");
-
 const unanswered = ({ state }) => ["failed", "disproved"].includes(state);
 const placeOf = (element) => Array.from($("turns").children).indexOf(element.closest("#turns > li"));
 
-const clipped = (text) => (text.length > LONGEST_TEXT ? `${text.slice(0, KEPT_OF_LONGER)}\n[The rest was too long to keep.]` : text);
-
-function describe() {
-  const [system, draft] = [$("system").value, $("prompt").value];
-  if (!turns.length && !system && !draft) return null;
-  const plain = (some) => some.map((turn) => ({ ...turn, question: clipped(turn.question), edit: turn.edit && clipped(turn.edit) }));
-  const undoable = owed() && !replaced.ended ? { ...replaced, turns: plain(replaced.turns) } : null;
-  return { system: clipped(system), draft: clipped(draft), turns: plain(turns), replaced: undoable };
-}
+const showList = () => drawList(keeping.all(), chat, doomed);
+// An answer may end after its chat was left, or deleted.
+const ownerOf = (turn) => keeping.all().filter(({ turns }) => turns.includes(turn));
 
 export const lostTouch = keeping.doubt;
 
 export async function restore() {
-  if (restored) return void keeping.check();
-  await keeping.load((kept, incomplete) => {
-    restored = true;
-    for (const turn of kept?.turns ?? []) if (turn.state === "running") turn.state = "interrupted";
-    $("system").value ||= kept?.system ?? "";
-    $("prompt").value ||= kept?.draft ?? "";
-    $("system-box").open ||= Boolean($("system").value);
-    setTurns([...(kept?.turns ?? []), ...turns]);
-    if (kept?.replaced) offerUndo(kept.replaced);
-    if (incomplete && kept) tell("The last changes to this conversation never reached the gateway, and are lost.", replaced);
-    else if (incomplete) tell("This tab's conversation is lost. It was only in the gateway's memory, which a restart clears, as do 12 hours unseen.");
-  }, describe);
+  const checked = keeping.check();
+  if (!restored) await checked;
 }
 
-function tell(words, undoable = null) {
-  replaced = undoable;
+keeping.watch({
+  onLoad(lost, cut) {
+    restored = true;
+    const kept = keeping.all().find(({ name }) => name === awaited);
+    if (kept) resume(kept);
+    awaited = null;
+    remember("chat", chat.name);
+    const chats = lost === 1 ? "One chat is lost. It was" : `${lost} chats are lost. They were`;
+    const gone = lost ? [`${chats} only in the gateway's memory, which a restart clears, as do 12 hours unseen.`] : [];
+    const behind = cut.map((each) => `The last changes to “${keeping.titleOf(each)}” never reached the gateway, and are lost.`);
+    tell([...gone, ...behind].join(" "));
+  },
+  onTaken: (taken) => taken === chat && showChat(chat),
+  onParted(parted) {
+    if (parted !== chat) return;
+    remember("chat", chat.name);
+    tell("Another tab has changed this chat too. Both versions are in your chats.");
+  },
+  onGone(gone) {
+    if (gone === offered) tell("");
+    if (gone !== chat) return;
+    open(keeping.blank());
+    tell("That chat was deleted in another tab.");
+  },
+  onKept: showList,
+});
+
+// What was typed while the page waited for the gateway joins the chat that it waited for.
+function resume(kept) {
+  const early = chat;
+  if (early.changes) {
+    kept.turns.push(...early.turns);
+    kept.system = early.system || kept.system;
+    kept.draft = [kept.draft, early.draft].filter(Boolean).join("\n");
+    keeping.change(kept);
+    keeping.remove(early);
+  }
+  showChat(kept);
+}
+
+function tell(words, other = null) {
+  offered = other;
   $("notice").hidden = !words;
   $("notice-text").textContent = words;
-  $("undo").hidden = !undoable;
-  $("undo").textContent = undoable?.undone ? "Redo" : "Undo";
+  $("earlier").hidden = !other;
 }
 
-function offerUndo(undoable) {
-  const count = undoable.turns.length - undoable.place;
-  const done = undoable.ended ? "Began a new chat." : `Replaced ${count === 1 ? "one turn" : `${count} turns`}.`;
-  tell(undoable.undone ? "Brought back the earlier turns." : done, undoable);
-}
-
-// Call this before the turns from `place` on are replaced.
-function replacing(place, ended = false) {
-  if (owed()) offerUndo({ turns: replaced.turns, place: Math.min(place, replaced.place), ended: ended || replaced.ended });
-  else if (place < turns.length) offerUndo({ turns, place, ended });
-  else tell("");
-}
-
-function setTurns(next) {
-  turns = next;
-  $("turns").replaceChildren(...turns.map(draw));
-  for (const turn of turns) if (turn.edit !== undefined) openEditor(turn);
+function showChat(next) {
+  chat = next;
+  $("system").value = chat.system;
+  $("prompt").value = chat.draft;
+  $("system-box").open ||= Boolean(chat.system);
+  $("turns").replaceChildren(...chat.turns.map(draw));
+  for (const turn of chat.turns) if (turn.edit !== undefined) openEditor(turn);
   showEnd();
-  keeping.change();
+}
+
+function open(next) {
+  const left = chat;
+  if (next !== left) running?.abort();
+  awaited = null;
+  remember("chat", next.name);
+  tell("");
+  showChat(next);
+  // A chat in which nothing was written has at most the system prompt of the chat before.
+  const unused = !left.turns.length && !left.draft && left !== next;
+  if (unused && keeping.all().some((each) => each !== left && each.system === left.system)) keeping.remove(left);
+}
+
+// Goes on in a new chat with the first `count` turns, so that the later ones stay as they are in the old.
+function branch(count) {
+  const [old, { system, draft }] = [chat, chat];
+  open(keeping.blank({ system, draft, turns: structuredClone(old.turns.slice(0, count)) }));
+  if (draft) keeping.change(Object.assign(old, { draft: "" }));
+}
+
+function changed() {
+  Object.assign(chat, { system: $("system").value, draft: $("prompt").value });
+  if (!awaited) remember("chat", chat.name);
+  if (chat.turns.length || chat.system || chat.draft) return void keeping.change(chat);
+  if (chat.changes) keeping.remove(chat);
+  chat = keeping.blank();
 }
 
 function showEnd() {
@@ -131,7 +166,7 @@ function add(turn, chunk) {
 
 function messagesFor(question) {
   const system = $("system").value;
-  const history = turns
+  const history = chat.turns
     .filter(({ state }) => state === "complete")
     .flatMap(({ question, text }) => [
       { role: "user", content: question },
@@ -170,17 +205,17 @@ async function answer(turn, refresh) {
     for await (const chunks of batches(reply)) {
       for (const chunk of chunks) add(turn, chunk);
       draw(turn);
-      keeping.save();
+      ownerOf(turn).forEach(keeping.save);
     }
     turn.state = "complete";
-    await keeping.change(); // What is shown as complete is still so after a reload.
+    await Promise.all(ownerOf(turn).map(keeping.change)); // What is shown as complete is still so after a reload.
   } catch (error) {
     turn.reason = error instanceof TypeError ? "The connection to the gateway was lost." : error.message;
     if (signal.aborted) turn.state = "stopped";
     else if (leaving && error instanceof TypeError) turn.state = "interrupted";
     else turn.state = "failed"; // `reviewTurns` learns whether jurors saw it.
     controller.abort();
-    keeping.save(); // If this is missed, the answer comes back as cut off, and nothing is lost.
+    ownerOf(turn).forEach(keeping.save);
   }
   leavePlace?.();
   draw(turn);
@@ -197,6 +232,7 @@ function setRunning(controller) {
 
 // Audits are decided, and hosts dropped, after their answers were shown.
 export async function reviewTurns(queries, distrusted, network) {
+  const turns = keeping.all().flatMap((each) => each.turns);
   for (const turn of turns) turn.ledgerTime ??= network.ledger_time;
   for (const turn of turns.filter(({ state }) => state !== "running")) {
     const before = JSON.stringify([turn.state, turn.audit, turn.hosts]);
@@ -208,7 +244,7 @@ export async function reviewTurns(queries, distrusted, network) {
     else if (turn.state === "complete" && distrusted(turn)) turn.state = "distrusted";
     if (before === JSON.stringify([turn.state, turn.audit, turn.hosts])) continue;
     draw(turn);
-    keeping.save();
+    ownerOf(turn).forEach(keeping.annotate);
   }
   // If no relay can give the verdicts now, the next round asks again.
   if (network.leased) findBans().catch(() => {});
@@ -216,58 +252,68 @@ export async function reviewTurns(queries, distrusted, network) {
 
 // Asks for the bans since each unchecked answer. No verdict up to a turn's `ledgerTime` counts against it.
 async function findBans(signal) {
-  const unchecked = turns.filter(({ state, audit }) => state === "complete" && audit !== "passed");
+  const unchecked = chat.turns.filter(({ state, audit }) => state === "complete" && audit !== "passed");
   if (!unchecked.length) return;
   const bans = await getJson(`hearthnet/bans?after=${Math.min(...unchecked.map((turn) => turn.ledgerTime ?? 0))}`, signal);
   for (const turn of unchecked) {
     const banned = bans.some(({ host, time }) => time > (turn.ledgerTime ?? 0) && turn.hosts.includes(host));
     if (!banned || turn.state !== "complete") continue;
     draw(Object.assign(turn, { state: "distrusted" }));
-    keeping.save();
+    ownerOf(turn).forEach(keeping.annotate);
   }
 }
 
 export function startChat(refresh) {
-  // Asks in the place of the turns from `place` on, and says whether it did.
-  function ask(question, place = turns.length) {
-    const count = turns.length - place;
-    if ((running && !count) || !question.trim()) return false;
-    running?.abort(); // Its turn is among those replaced.
-    const retried = count && unanswered(turns[place]) ? turns[place].question : null;
-    replacing(place);
+  // Asks in the place of the turns from `place` on.
+  function ask(question, place = chat.turns.length) {
+    const [old, replaced] = [chat, chat.turns.slice(place)];
+    const count = replaced.length;
+    if ((running && !count) || !question.trim()) return;
+    chat.system = $("system").value;
+    const retried = count && unanswered(replaced[0]) ? replaced[0].question : null;
+    // A question that got nothing is only asked again, so there is no earlier version to keep.
+    const bare = count === 1 && retried === question && !replaced[0].text && !replaced[0].thought;
     const turn = { question, text: "", thought: "", state: "running", hosts: [] };
-    setTurns([...turns.slice(0, place), turn]);
+    tell("");
+    if (bare) chat.turns.pop();
+    else if (count) {
+      branch(place);
+      tell(`Replaced ${count === 1 ? "one turn" : `${count} turns`}. The earlier version is in your chats.`, old);
+    }
+    chat.turns.push(turn);
+    if (!count) chat.draft = "";
+    showChat(chat);
+    changed();
     $("prompt").focus();
     answer(turn, refresh).then(() => {
+      if (!chat.turns.includes(turn)) return;
       if (unanswered(turn) && !count && question.length <= LONGEST_SHOWN) $("prompt").value ||= question;
       if (turn.state === "complete" && $("prompt").value === retried) $("prompt").value = "";
-      keeping.save();
+      if (chat.draft !== $("prompt").value) keeping.save(Object.assign(chat, { draft: $("prompt").value }));
     });
-    return true;
   }
 
   $("composer").addEventListener("submit", (event) => {
     event.preventDefault();
     $("prompt").focus();
-    if (ask($("prompt").value)) $("prompt").value = "";
-    keeping.change();
+    ask($("prompt").value);
   });
   sendOnEnter($("prompt"));
-  for (const box of ["system", "prompt"]) $(box).addEventListener("input", keeping.change);
+  for (const box of ["system", "prompt"]) $(box).addEventListener("input", changed);
   addEventListener("keydown", ({ key, isComposing }) => {
     const taken = isComposing || document.querySelector("dialog[open]");
     if (key === "Escape" && !taken) running?.abort();
   });
   $("turns").addEventListener("click", ({ target }) => {
     if (!target.matches(".facts button:not(.copy)")) return;
-    const turn = turns[placeOf(target)];
+    const turn = chat.turns[placeOf(target)];
     if (target.value === "again") ask(turn.question, placeOf(target));
     if (target.value === "edit") openEditor(turn).focus();
     if (target.value === "raw") draw(Object.assign(turn, { raw: !turn.raw }));
   });
   $("turns").addEventListener("input", ({ target }) => {
-    turns[placeOf(target)].edit = target.value;
-    keeping.change();
+    chat.turns[placeOf(target)].edit = target.value;
+    changed();
   });
   $("turns").addEventListener("submit", (event) => {
     event.preventDefault();
@@ -278,10 +324,10 @@ export function startChat(refresh) {
     ask(question, place);
   });
   $("turns").addEventListener("reset", ({ target }) => {
-    delete turns[placeOf(target)].edit;
+    delete chat.turns[placeOf(target)].edit;
     target.remove();
     $("prompt").focus();
-    keeping.save();
+    keeping.save(chat);
   });
   // Stop takes the place of Send, so it gets the second half of a double click.
   $("stop").addEventListener("click", (event) => {
@@ -289,17 +335,33 @@ export function startChat(refresh) {
     if (event.detail < 2) running?.abort();
   });
   $("reset").addEventListener("click", () => {
-    running?.abort();
-    if (turns.length) replacing(0, true);
-    setTurns([]);
+    if (chat.turns.length) branch(0);
+    changed();
     $("prompt").focus();
   });
-  $("undo").addEventListener("click", () => {
-    running?.abort();
-    const earlier = replaced.turns;
-    if (turns.length > replaced.place) offerUndo({ ...replaced, turns, undone: !replaced.undone });
-    else tell("");
-    setTurns(earlier);
+  $("earlier").addEventListener("click", () => open(offered));
+  $("chats-open").addEventListener("click", () => {
+    doomed = null;
+    $("chats-dialog").showModal();
+    showList();
   });
+  $("chats-close").addEventListener("click", () => $("chats-dialog").close());
+  $("chats").addEventListener("click", ({ target, detail }) => {
+    const [action, name] = target.closest("button")?.value.split(" ") ?? [];
+    const chosen = keeping.all().find((each) => each.name === name);
+    if (!chosen) return;
+    if (action === "open") {
+      open(chosen);
+      $("chats-dialog").close();
+      $("prompt").focus();
+    } else if (chosen !== doomed) doomed = chosen;
+    else if (detail < 2) {
+      // Half of a double click is no answer to the question.
+      if (chosen === chat) open(keeping.blank());
+      keeping.remove(chosen);
+    }
+    showList();
+  });
+  addEventListener("focus", keeping.check); // Another tab may have gone on with this chat.
   followEnd();
 }

@@ -1,139 +1,228 @@
-// Keeps a tab's conversation across a reload, and says so whenever it can't.
-// The text goes to the gateway's memory, since a browser writes its own storage to disk. That storage holds
-// only the conversation's random name and a count of its changes, which shows what the gateway has missed.
+// Keeps this browser's chats, and says so whenever it can't.
+// The text goes to the gateway's memory, since a browser writes its own storage to disk. That storage lists
+// only each chat's random name and a count of its changes, which shows what the gateway has missed.
+//
+// 1. Only `remove` takes a chat off the list. Every open page holds all that are on it, and gives them back to
+//    a gateway that has restarted.
+// 2. A chat's turns are only added to. So a page takes the gateway's copy only if that has all of its own.
+// 3. Otherwise two tabs have gone different ways, and this page's copy goes on under a new name.
 
 import { $, call, recall, remember, unlessKept } from "./common.js";
 
 const PATIENCE_MS = 4000;
 // The least time between saves, which bounds the text that a reload in mid-answer can miss.
 const PAUSE_MS = 200;
+// No request can hold more characters than this, so only the start of a longer paste is kept.
+const LONGEST_TEXT = 1 << 20;
+const KEPT_OF_LONGER = 2000;
+const LISTED = "chat ";
 
 const newName = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
-const ask = (name, options) => call(`hearthnet/chats/${name}`, { signal: AbortSignal.timeout(PATIENCE_MS), ...options });
+const ask = (path, options) => call(`hearthnet/chats${path}`, { signal: AbortSignal.timeout(PATIENCE_MS), ...options });
+const writer = newName();
+let writes = 0;
 
-// A duplicated tab gets a copy of this storage, whether this page is open in it or has been left. So only a
-// reload of a page that was not copied keeps the name, and all others go on under a name of their own.
-const inherited = recall("chat") ?? newName();
-const copied = recall("open") === "yes";
-let name = inherited;
-let replaces = "";
-const reloaded = performance.getEntriesByType("navigation")[0]?.type === "reload" || document.wasDiscarded;
-// A tab that crashed or was discarded seems copied, but comes back by a reload, and no other will end its chat.
-if (copied && !reloaded) name = newName();
-else if (recall("chat") && (copied || !reloaded)) rename();
-remember("open", "yes");
-let nameWhenLeft = null;
-addEventListener("pagehide", () => (nameWhenLeft = recall("chat")) === name && remember("open", "no"));
-addEventListener("pageshow", ({ persisted }) => {
-  if (!persisted) return;
-  remember("open", "yes");
-  if (recall("chat") === nameWhenLeft) {
-    rename();
-    save();
-  } else {
-    // A later visit in this tab has gone on with the conversation, so what this page holds is old.
-    current = null;
-    setUnkept("");
-    location.reload();
-  }
-});
-
-// A session that is restored after a crash seems copied too. But only a copy has an original that answers.
-let orphan = copied && !reloaded ? inherited : null;
-const tabs = new BroadcastChannel("chats");
-tabs.onmessage = ({ data }) => {
-  if (data.sought === name) tabs.postMessage({ taken: name });
-  if (data.taken === orphan) {
-    remember("earlier", recall("earlier")?.replace(orphan, "") ?? "");
-    orphan = null;
-  }
-};
-if (orphan) {
-  remember("earlier", `${recall("earlier") ?? ""} ${orphan}`);
-  tabs.postMessage({ sought: orphan });
-}
-
-// What an earlier name holds stays for a copy that has yet to return, until the conversation is ended.
-function rename() {
-  remember("earlier", `${recall("earlier") ?? ""} ${name}`);
-  replaces = name;
-  name = newName();
-}
-
-async function eraseEarlier() {
-  for (const each of recall("earlier")?.match(/\S+/g) ?? []) await ask(each, { method: "DELETE" });
-  remember("earlier", "");
-}
-
-let changes = Number(recall("changes"));
-let current = null;
-let unsaved = false;
-let saving = null;
+// Beside its text, a chat has the `version` that the gateway last held, and the `refusal` of its last save.
+const chats = new Set();
+// Chats that the gateway lacks as they are here, and those of them that have text which only this page knows.
+const unsaved = new Set();
+const written = new Set();
+let outage = "";
+let checkDue = false;
+let working = null;
 let endPause = () => {};
 let urgent = false;
+let loaded = false;
+let watcher = null;
 
-addEventListener("beforeunload", (event) => {
-  if (!$("unkept").hidden) event.preventDefault();
-});
+// The watcher gets `onLoad(lost, cut)` once, and `onKept()` after each round. When a chat has been deleted, or changed
+// in another tab, or in both, it gets `onGone`, `onTaken` or `onParted`.
+export const watch = (given) => (watcher = given);
 
-function setUnkept(cause) {
-  $("unkept").hidden = !cause;
-  $("unkept").textContent = cause ? `A reload would now lose this conversation. ${cause}` : "";
+export const blank = (fields) => ({ name: newName(), version: "", changes: 0, system: "", draft: "", turns: [], ...fields });
+export const titleOf = ({ turns, draft, system }) => (turns[0]?.question ?? (draft || system)).trim().slice(0, 80);
+const answering = ({ turns }) => turns.at(-1)?.state === "running";
+
+const countOf = (name) => localStorage.getItem(LISTED + name);
+const listedNames = () => Object.keys(localStorage).flatMap((key) => (key.startsWith(LISTED) ? key.slice(LISTED.length) : []));
+// One that is not `listed` has yet to get on the list, and so has not been deleted.
+const deleted = (chat) => chat.listed && countOf(chat.name) === null;
+
+function list(chat) {
+  try {
+    localStorage.setItem(LISTED + chat.name, chat.changes);
+    chat.listed = true;
+  } catch {
+    chat.refusal = "The browser's storage is full.";
+  }
 }
 
-// Gives `receive` what was kept, or null, and whether changes are missing from it. `describe` gives what to keep.
-export async function load(receive, describe) {
-  const kept = await ask(inherited).then((reply) => reply.json(), unlessKept);
-  if (current) return;
-  receive(kept, (kept?.changes ?? 0) < changes);
-  current = describe;
-  changes = kept?.changes ?? 0;
-  remember("changes", changes);
-  save();
-}
-
-// For a change that must not be lost unnoticed. An empty conversation has nothing to lose.
+// For a change that must not be lost unnoticed.
 // It resolves once the gateway has the change, or the user has been told that it hasn't.
-export function change() {
-  if (!current) return;
-  changes = current() ? changes + 1 : 0;
-  remember("changes", changes);
+export function change(chat) {
+  Object.assign(chat, { changes: chat.changes + 1, time: Date.now() });
+  chats.add(chat);
+  list(chat);
   urgent = true;
   endPause();
-  return save();
+  return save(chat);
 }
 
-export function save() {
-  unsaved = true;
-  if (current) saving ??= send();
-  return saving;
+// For an answer's text as it comes. If that is missed, the answer comes back as cut off.
+export function save(chat) {
+  written.add(chat);
+  return annotate(chat);
 }
 
-async function send() {
+// For what any tab can learn again, such as an audit's result. It makes no new version.
+export function annotate(chat) {
+  unsaved.add(chat);
+  return work();
+}
+
+export function remove(chat) {
+  localStorage.removeItem(LISTED + chat.name);
+  chat.listed = true;
+  return check();
+}
+
+export const all = () => Array.from(chats).filter((chat) => !deleted(chat));
+
+// Learns what other tabs have done, and what the gateway has lost.
+export function check() {
+  checkDue = true;
+  return work();
+}
+
+const work = () => (working ??= catchUp());
+
+async function catchUp() {
+  await null; // The caller may have more to change.
   try {
-    while (unsaved) {
-      unsaved = urgent = false;
-      const [chat, under] = [current(), name];
-      await ask(`${under}?replaces=${replaces}`, chat ? { method: "PUT", body: JSON.stringify({ ...chat, changes }) } : { method: "DELETE" });
-      remember("chat", under);
-      if (!chat?.turns.length) await eraseEarlier();
-      setUnkept("");
-      if (urgent || chat?.turns.at(-1)?.state !== "running") continue;
-      await new Promise((resolve) => setTimeout((endPause = resolve), PAUSE_MS));
+    while (checkDue || unsaved.size) {
+      urgent = false;
+      if (checkDue) await compare();
+      for (const chat of Array.from(unsaved)) await send(chat);
+      outage = "";
+      report();
+      if (!urgent && all().some(answering)) await new Promise((resolve) => setTimeout((endPause = resolve), PAUSE_MS));
     }
   } catch (error) {
     doubt(error);
   }
-  saving = null;
+  working = null;
+}
+
+async function compare() {
+  checkDue = false;
+  for (const chat of chats) {
+    if (!deleted(chat)) continue;
+    await ask(`/${chat.name}`, { method: "DELETE" });
+    if (!deleted(chat)) {
+      unsaved.add(chat); // It was written in meanwhile.
+      continue;
+    }
+    for (const each of [chats, unsaved, written]) each.delete(chat);
+    watcher.onGone(chat);
+  }
+  if (!loaded) listOlderChat();
+  const here = new Map(Array.from(chats, (chat) => [chat.name, chat]));
+  const names = [...new Set([...listedNames().filter((name) => countOf(name) > 0), ...here.keys()])];
+  const versions = names.length ? await (await ask("", { method: "POST", body: JSON.stringify(names) })).json() : {};
+  for (const name of names) {
+    const [chat, version] = [here.get(name), versions[name]];
+    if (!chat && version === undefined) continue;
+    if (!chat) hold(await fetchChat(name));
+    else if (version === undefined || (chat.refusal && !chat.tooLarge)) unsaved.add(chat);
+    else if (version !== chat.version && !written.has(chat)) await reconcile(chat);
+  }
+  if (!loaded) countLosses(names.filter((name) => !here.has(name)));
+}
+
+// A lost chat stays listed, with no changes to miss, since a tab in the background may yet give it back.
+function countLosses(names) {
+  const held = new Map(Array.from(chats, (chat) => [chat.name, chat]));
+  const behind = names.filter((name) => (held.get(name)?.changes ?? 0) < countOf(name));
+  for (const name of behind) list(held.get(name) ?? { name, changes: 0 });
+  loaded = true;
+  watcher.onLoad(behind.filter((name) => !held.has(name)).length, behind.flatMap((name) => held.get(name) ?? []));
+}
+
+// The page of 0.6.0 kept one chat for each tab, and counted its changes in the tab's own storage.
+function listOlderChat() {
+  const [name, changes] = [recall("chat"), Number(recall("changes"))];
+  if (name && changes) list({ name, changes });
+  remember("changes", 0);
+}
+
+async function fetchChat(name) {
+  const kept = await ask(`/${name}`).then((reply) => reply.json(), unlessKept);
+  const turns = [...(kept?.turns ?? []), ...(kept?.replaced?.turns ?? [])];
+  for (const turn of turns) if (turn.state === "running") turn.state = "interrupted";
+  return kept && blank({ time: Date.now(), ...kept, name, listed: true });
+}
+
+function hold(chat) {
+  if (!chat) return;
+  chats.add(chat);
+  if (!chat.replaced) return;
+  // The turns that 0.6.0's Undo held become a chat of their own.
+  change(blank({ system: chat.system, turns: chat.replaced.turns }));
+  delete chat.replaced;
+  save(chat);
+}
+
+const holdsAll = (theirs, ours) =>
+  ours.turns.every(({ question, text }, n) => theirs.turns[n]?.question === clipped(question) && theirs.turns[n].text.startsWith(text));
+
+async function reconcile(chat) {
+  const theirs = await fetchChat(chat.name);
+  if (!theirs) return void unsaved.add(chat);
+  if (written.has(chat) || answering(chat) || !holdsAll(theirs, chat)) {
+    hold(theirs);
+    list(theirs);
+    change(Object.assign(chat, { name: newName(), version: "", listed: false }));
+    watcher.onParted(chat);
+  } else watcher.onTaken(Object.assign(chat, theirs));
+}
+
+const clipped = (text) => (text.length > LONGEST_TEXT ? `${text.slice(0, KEPT_OF_LONGER)}\n[The rest was too long to keep.]` : text);
+
+async function send(chat) {
+  unsaved.delete(chat);
+  if (!chats.has(chat) || deleted(chat)) return;
+  const anew = written.delete(chat);
+  const version = anew ? `${writer}.${++writes}` : chat.version;
+  const turns = chat.turns.map((turn) => ({ ...turn, question: clipped(turn.question), edit: turn.edit && clipped(turn.edit) }));
+  const body = JSON.stringify({ version, changes: chat.changes, time: chat.time, system: clipped(chat.system), draft: clipped(chat.draft), turns });
+  try {
+    await ask(`/${chat.name}?${new URLSearchParams({ writer, seen: chat.version, version })}`, { method: "PUT", body });
+    Object.assign(chat, { version, refusal: "", tooLarge: false });
+    if (!deleted(chat)) list(chat);
+  } catch (error) {
+    if (anew) written.add(chat);
+    if (error.code === "chat_changed") return reconcile(chat);
+    chat.tooLarge = error.code === "chat_too_large";
+    if (chat.tooLarge || error.code === "chats_full") return void (chat.refusal = error.message);
+    unsaved.add(chat);
+    throw error;
+  }
 }
 
 export function doubt(error) {
-  if (current?.()) setUnkept(typeof error.code === "string" ? error.message : "The gateway is not answering.");
-  unsaved ||= error.code !== "chat_too_large";
+  outage = typeof error.code === "string" ? error.message : "The gateway is not answering.";
+  report();
 }
 
-// A gateway that has restarted gets the conversation back.
-export async function check() {
-  if (unsaved) return save();
-  if (!saving && current?.() && $("unkept").hidden) await ask(name, { method: "HEAD" }).catch(save);
+function report() {
+  const refused = all().find(({ refusal }) => refusal);
+  let words = refused ? `A reload would now lose the latest of “${titleOf(refused)}”. ${refused.refusal}` : "";
+  if (outage && all().length) words = `A reload would now lose your chats. ${outage}`;
+  $("unkept").hidden = !words;
+  if ($("unkept").textContent !== words) $("unkept").textContent = words;
+  watcher.onKept();
 }
+
+addEventListener("beforeunload", (event) => {
+  if (!$("unkept").hidden) event.preventDefault();
+});

@@ -6,7 +6,7 @@ import { markdown } from "./markdown.js";
 const LEFT_OUT = "It is left out of the conversation.";
 const WARNINGS = {
   stopped: `This answer was stopped. ${LEFT_OUT}`,
-  interrupted: `This answer was cut off when the page was reloaded or copied. ${LEFT_OUT}`,
+  interrupted: `This answer was cut off by a reload, unless another tab is still getting it. ${LEFT_OUT}`,
   disproved: `Jurors found this answer wrong. ${LEFT_OUT}`,
   distrusted: `This answer's host has since been dropped or suspended. ${LEFT_OUT}`,
 };

@@ -14,6 +14,7 @@ from hearthnet.node.config import GatewayConfig, HostConfig
 from hearthnet.node.files import ensure_key, make_folder
 from hearthnet.node.folder import Folder
 from tests.cli.person import Person
+from tests.net.socks import Socks
 
 pytestmark = pytest.mark.real
 
@@ -63,8 +64,29 @@ def test_a_hosts_folder_takes_no_command_past_the_gateways_entries(tmp_path, net
     stopped_node(tmp_path, net, HostConfig())
     stopped_node(tmp_path, net, GatewayConfig(entries=entries, proxy="none"))
     main(command.split())
-    assert direct == set(entries)
     main([*command.split(), "--dir", str(tmp_path / "host")])
+    assert direct == set(entries)
+
+
+@pytest.mark.parametrize("command", [*COMMANDS, "network invite", "network votes", "leave"])
+def test_a_hosts_commands_go_through_its_own_proxy(tmp_path, net, direct, command):
+    with Socks(relay.address for relay in net.relays) as proxy:
+        stopped_node(tmp_path, net, HostConfig(proxy=proxy.url))
+        main(command.split())
+    assert proxy.asked and not direct
+
+
+def test_a_command_waits_for_a_proxy_that_is_as_slow_as_tor(tmp_path, net, direct):
+    with Socks((relay.address for relay in net.relays), seconds=25) as proxy:
+        stopped_node(tmp_path, net, HostConfig(proxy=proxy.url))
+        assert main(["network", "share"]) == 0
+
+
+def test_a_host_takes_no_proxy_from_the_environment(tmp_path, net, direct, monkeypatch):
+    monkeypatch.setenv("ALL_PROXY", "socks5://127.0.0.1:9")
+    monkeypatch.setenv("no_proxy", "")
+    stopped_node(tmp_path, net, HostConfig())
+    assert main(["network", "share"]) == 0
     assert len(direct) == len(net.relays)
 
 
@@ -120,6 +142,7 @@ def test_doctor_finds_a_hosts_fault_through_the_gateways_entries(tmp_path, net, 
         "network revoke-links",
         "network set entry_rate=250",
         "network expel {relay}",
+        "network set entry_rate=250 --dir {host}",
         "leave",
         "leave --dir {host}",
     ],

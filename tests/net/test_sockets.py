@@ -9,12 +9,16 @@ from unittest.mock import Mock
 
 import pytest
 
+from hearthnet.net import dialling, sockets, watchdog
 from hearthnet.net import link as links
-from hearthnet.net import sockets
 from hearthnet.net.dialling import proxy_for
 from hearthnet.net.mesh import Mesh
 from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.sockets import SocketRuntime
+from hearthnet.node.config import make_config
+from hearthnet.node.errors import SetupError
+from hearthnet.node.service import wait_until
+from tests.net.socks import Socks
 from tests.net.test_link import RELAY, Recorder
 
 pytestmark = pytest.mark.real
@@ -105,6 +109,68 @@ def test_a_proxy_that_is_down_is_never_gone_round(form):
         relay_links = await dial(f"127.0.0.1:{port}", form.format(free_port()))
         assert not relay_links.open and not far.opened
         assert "proxy" in relay_links.trouble and "secret" not in relay_links.trouble
+
+    with_relay(scene)
+
+
+def test_a_proxy_may_take_longer_to_connect_than_a_relay_may_to_answer(monkeypatch):
+    monkeypatch.setattr(watchdog, "SWEEP_SECONDS", 0.2)
+
+    async def scene(port, far):
+        with Socks([f"127.0.0.1:{port}"], seconds=2) as proxy:
+            assert (await dial(f"127.0.0.1:{port}", proxy.url)).open
+
+    with_relay(scene)
+
+
+def test_a_relay_that_is_silent_behind_a_proxy_is_given_up(monkeypatch):
+    monkeypatch.setattr(watchdog, "SWEEP_SECONDS", 0.1)
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        address = f"127.0.0.1:{silent.getsockname()[1]}"
+        with Socks([address]) as proxy:
+            assert asyncio.run(asyncio.wait_for(dial(address, proxy.url), 30)).failing
+
+
+def test_a_proxy_that_never_connects_is_named_while_it_tries_and_afterwards(monkeypatch):
+    monkeypatch.setattr(dialling, "PROXY_SECONDS", 1)
+
+    async def scene(port, far):
+        with Socks([f"127.0.0.1:{port}"], seconds=30) as proxy:
+            relay_links = RelayLinks(SocketRuntime(asyncio.get_running_loop(), proxy.url), None, Recorder())
+            relay_links.want({RELAY.id: f"127.0.0.1:{port}"})
+            await asyncio.sleep(0.1)
+            assert relay_links.trouble == dialling.AWAITING_PROXY
+            await wait_until(lambda: relay_links.all_fail, 20)
+            assert "would not connect" in relay_links.trouble
+
+    with_relay(scene)
+
+
+@pytest.mark.parametrize("login", ["me:p%C3%A4ssword", "me:password" + "s" * 250, "m%3Ae:password"])
+def test_a_login_that_cannot_be_sent_is_refused_with_its_cause(monkeypatch, login):
+    monkeypatch.setenv("all_proxy", url := f"socks5://{login}@127.0.0.1:9")
+    monkeypatch.setenv("no_proxy", "")
+    monkeypatch.delenv("NO_PROXY", raising=False)
+    with pytest.raises(SetupError, match="255 ASCII characters") as refusal:
+        make_config({"role": "host", "proxy": url}, "options")
+    trouble = asyncio.run(dial("127.0.0.1:9", dialling.FROM_ENVIRONMENT)).trouble
+    assert "255 ASCII characters" in trouble and login not in f"{trouble} {refusal.value}"
+
+
+def test_an_idle_link_is_kept_alive_by_data_which_tcp_repeats_and_a_proxy_passes_on(monkeypatch):
+    """Beside `TCP_USER_TIMEOUT`, Linux closes a link that loses one of TCP's own keep-alives."""
+    monkeypatch.setattr(sockets, "KEEP_ALIVE_SECONDS", 0.05)
+
+    async def scene(port, far):
+        with Socks([f"127.0.0.1:{port}"]) as proxy:
+            near = (await dial(f"127.0.0.1:{port}", proxy.url)).open[RELAY.id]
+            ends = near, *far.opened
+            assert await wait_until(lambda: all(end.received > 5 for end in ends), 20)
+            for end in ends:
+                assert not end._socket.get_extra_info("socket").getsockopt(
+                    socket.SOL_SOCKET, socket.SO_KEEPALIVE
+                )
+            assert not far.messages
 
     with_relay(scene)
 
@@ -244,7 +310,7 @@ def test_a_hang_up_is_forgotten_once_that_relay_refuses_a_dial(of_relay):
     """A relay that is killed hangs up on the dials that it had yet to take."""
     runtime = Mock(random=bytes, now=count(step=10).__next__, call_later=lambda _, act: act())
     dialled = {}
-    runtime.dial = lambda address, relay, *_: dialled.setdefault(relay, Mock(peer=relay))
+    runtime.dial = lambda address, relay, *_: dialled.setdefault(relay, Mock(peer=relay, trouble=""))
     subject = (
         Mesh(runtime, Mock(), lambda _: ["a:1"], Mock()) if of_relay else RelayLinks(runtime, None, Mock())
     )

@@ -131,6 +131,8 @@ IDS, ADDRESSES = zip(
         ("gateway", f"--entries {A[:8]} {B[:8]}", f"--entries {A} {B} cccccccc", {"entries": (A, B)}),
         ("gateway", "--proxy none", "--proxy=", {"proxy": ""}),
         ("gateway", "--http 0.0.0.0:1", "--http 127.0.0.1:2", {"http": "127.0.0.1:2"}),
+        ("host", "", "--proxy socks5://127.0.0.1:9", {"proxy": "socks5://127.0.0.1:9"}),
+        ("host", "--proxy socks5://127.0.0.1:9", "--proxy=", {"proxy": "socks5://127.0.0.1:9"}),
         ("host", "", "--disk-gb 0 --gpu-layers 0", {"disk_gb": 0, "gpu_layers": 0}),
         ("host", "--threads 2 --daily-gb 1", "--threads 8 --daily-gb 0", {"threads": 2, "daily_gb": 1}),
         ("host", "--hours 22:00-07:00", "--hours 00:00-24:00", {"hours": "22:00-07:00"}),

@@ -14,7 +14,8 @@ from hearthnet.models.catalog import llama_extra
 from hearthnet.models.engine import EngineError
 from hearthnet.models.standin import STANDIN
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import exists, write_json
+from hearthnet.node.files import exists, remove_file, write_json
+from hearthnet.node.folder import Folder
 from hearthnet.node.lock import editing
 
 # Fewer would miss the tail of honest noise.
@@ -41,6 +42,7 @@ def run(args: argparse.Namespace) -> int:
     if any(given is not None and given < least for given, least in limits):
         raise SetupError(f"--answers must be at least {_FEWEST_ANSWERS}, --context 1024 and --jobs 1")
     founder = options.operator_folder(args.dir) if args.propose else None
+    options.route_downloads(Folder(args.dir or options.home() / "host"))
     try:
         with llama_extra():
             from hearthnet.models.llama.calibration import CAUGHT_SHARE, calibrate
@@ -80,4 +82,4 @@ def _write_new(out: Path, model: Model | None) -> None:
             raise SetupError(f"{out} exists already, so this needs another --out")
         write_json(out, model)
         if model is None:
-            out.unlink()
+            remove_file(out)

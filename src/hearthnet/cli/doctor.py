@@ -5,7 +5,6 @@ It works whether or not the node is running. The exit status is 1 if any check f
 
 import argparse
 import os
-import shlex
 import shutil
 import socket
 from collections.abc import Callable
@@ -36,7 +35,7 @@ _WANTED_DISK_BYTES = 200 << 20
 _TRAVEL_SECONDS = 1.0
 _UNTESTED = """\
   skip  its address: relays would learn what your gateway's `proxy` or `entries` hides
-        To test it anyway: hearthnet doctor --dir {}"""
+        The relay tests it when it starts."""
 
 
 class _Report:
@@ -63,10 +62,9 @@ def run(args: argparse.Namespace) -> int:
     report = _Report()
     for folder in options.folders(args.dir):
         print(folder.path)
-        if not args.dir:
-            options.hide(folder)
         if not report.check(partial(_settings, folder)):
             continue
+        options.route_downloads(folder)
         report.check(partial(_disk, folder))
         report.check(partial(check_state, folder))
         problems: list[Problem] = []
@@ -122,7 +120,7 @@ def _process(folder: Folder, problems: list[Problem]) -> str:
 async def _network(report: _Report, visitor: Visit) -> list[Problem]:
     folder, config, roster = visitor.folder, visitor.folder.config, visitor.ledger.roster
     if isinstance(config, RelayConfig) and folder.hidden_by:
-        print(printable(_UNTESTED.format(shlex.quote(str(folder.path)))))
+        print(_UNTESTED)
     elif isinstance(config, RelayConfig):
         reach, message = await check_reach(visitor, config, listening=bool(folder.lock.holder()))
         report.say(reach is Reach.YES, message)

@@ -5,7 +5,7 @@ import logging
 from contextlib import closing, suppress
 from functools import partial
 
-from hearthnet.cli import setup
+from hearthnet.cli import options, setup
 from hearthnet.host.service import HostService, engine_settings
 from hearthnet.ledger.records import Model
 from hearthnet.ledger.roster import Roster
@@ -35,6 +35,7 @@ def check_start(
     folder: Folder, config: HostConfig, args: argparse.Namespace, may_wait: bool = False
 ) -> Model:
     """If it `may_wait`, it sits out the halt of a network that has no model."""
+    options.route_downloads(folder)
     model = visit(folder, partial(_find_model, config.model, may_wait=may_wait))
     folder.infer_config(model=model.name)
     if setup.is_joining(folder, args):

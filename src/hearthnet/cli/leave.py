@@ -11,7 +11,7 @@ from hearthnet.cli.departures import harm_without
 from hearthnet.ledger.state.transactions import Leave
 from hearthnet.node.condition import Cause, command
 from hearthnet.node.errors import SetupError
-from hearthnet.node.files import exists, read_text, write_file, writing
+from hearthnet.node.files import exists, read_text, remove_file, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.listed import LEAVE_SECONDS, UNLESS_NEEDED, has_left, is_dropped
 from hearthnet.node.needs import harm_of_leaving
@@ -31,7 +31,6 @@ def run(args: argparse.Namespace) -> int:
     folder, *others = options.joined(args.dir, options.LISTED_ROLES)
     if others:
         raise SetupError(f"say which should leave: --dir {folder.path} or --dir {others[0].path}")
-    options.hide(folder)  # Here `--dir` only says which node.
     if (role := folder.config.role) == "gateway":
         raise SetupError("a gateway is on no roster, so just stop it")
     alone, harm = _can_leave_alone(folder), None
@@ -71,15 +70,13 @@ def _can_leave_alone(folder: Folder) -> bool:
 
 def _ask(folder: Folder, pid: int, request: bytes) -> bool:
     """Whether the running node has stopped. One that is starting deletes any request as stale."""
-    with writing(folder.stay_path):
-        folder.stay_path.unlink(missing_ok=True)
+    remove_file(folder.stay_path)
     write_file(folder.leave_path, request, durable=False)
     seconds = _STOP_SECONDS + getattr(folder.config, "drain_seconds", 0)
     deadline = time.monotonic() + seconds
     while folder.lock.holder() == pid:
         if time.monotonic() > deadline:
-            with writing(folder.leave_path):
-                folder.leave_path.unlink(missing_ok=True)
+            remove_file(folder.leave_path)
             raise SetupError(
                 f"process {pid} has not stopped in {seconds:.0f} s, so it is frozen or still starting; "
                 "stop it, and run this again"

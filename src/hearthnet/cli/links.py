@@ -88,7 +88,7 @@ def read_offer(source: str, folder: Folder) -> Offer:
     link, network = None, None
     names = [] if LINK_PREFIX in source else [_name(os.fsencode(source))]
     try:
-        text = read_source(source, folder.proxy if folder.config.role == "gateway" else None)
+        text = read_source(source, folder.download_proxy)
         if text.startswith(_PREFIX):
             link = unpack_link(text.removeprefix(_PREFIX), _Link)
             network = link.network

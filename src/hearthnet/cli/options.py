@@ -11,9 +11,7 @@ from typing import Any
 
 import msgspec
 
-from hearthnet.ledger.records import Genesis, Model, Parameters
-from hearthnet.net.dialling import proxy_for
-from hearthnet.net.sockets import split_address
+from hearthnet.ledger.records import Model, Parameters
 from hearthnet.node.cards import Card
 from hearthnet.node.config import KINDS
 from hearthnet.node.errors import SetupError
@@ -62,33 +60,16 @@ def joined(chosen: Path | None, roles: Sequence[str] = tuple(KINDS)) -> list[Fol
     """
     found = folders(chosen, roles)
     found = [folder for folder in found if exists(folder.genesis_path)] or found
-    for folder in () if chosen else found:
-        hide(folder)
     return [folder for folder in found if not (folder.hidden_by and "gateway" in roles)] or found
 
 
-def hide(folder: Folder) -> None:
-    """Have a folder in the usual place dial as the gateway there does, if that hides its address."""
-    gateway = Folder(home() / "gateway")
-    with suppress(SetupError):  # A folder that can't be read dials nothing.
-        # A running relay's address is public anyway.
-        if folder.config.role == "gateway" or (folder.config.role == "relay" and folder.lock.holder()):
-            return
-        if folder.path.absolute().parent.resolve() == home().resolve() and _hides(gateway, folder.genesis):
-            folder.hidden_by = gateway
+def route_downloads(folder: Folder) -> None:
+    """If this is a host with a `proxy`, have every model that this process fetches come through it."""
+    if exists(folder.config_path) and folder.config.role == "host" and folder.download_proxy:
+        with suppress(ModuleNotFoundError):  # Without the llama extra, nothing can fetch one.
+            from hearthnet.models.llama.hub_access import route
 
-
-def _hides(gateway: Folder, genesis: Genesis) -> bool:
-    try:
-        if not exists(gateway.config_path):
-            return False
-        if exists(gateway.genesis_path) and gateway.genesis.network() != genesis.network():
-            return False
-        relays = (split_address(each.address) for each in genesis.founders if each.address)
-        proxied = any(proxy_for(gateway.proxy, *relay) for relay in relays)
-        return proxied or bool(getattr(gateway.config, "entries", ()))
-    except SetupError:
-        return True
+            route(folder.download_proxy)
 
 
 def operator_folder(chosen: Path | None) -> Folder:

@@ -8,6 +8,7 @@ from hearthnet.models.catalog import llama_extra, unused_gpu
 from hearthnet.models.engine import EngineError
 from hearthnet.models.settings import EngineSettings
 from hearthnet.node.errors import SetupError
+from hearthnet.node.folder import Folder
 
 
 def register(parser: argparse.ArgumentParser) -> None:
@@ -22,6 +23,7 @@ def run(args: argparse.Namespace) -> int:
     model = options.model(args.model)
     if model.engine != llama.ENGINE:
         raise SetupError(f"{model.name} is exact on every machine, so it has no self-test; name a real model")
+    options.route_downloads(Folder(options.home() / "host"))
     settings = EngineSettings(
         weights=args.weights,
         threads=max(0, args.threads),

@@ -15,10 +15,14 @@ DIRECT = "none"
 FROM_ENVIRONMENT = ""
 # The wait before a name's next address is tried beside the first (RFC 8305), so a dead route costs little.
 NEXT_ADDRESS_SECONDS = 0.25
+# How long a proxy may take to connect. Tor's own limit, `SocksTimeout`, is two minutes.
+PROXY_SECONDS = 120.0
+AWAITING_PROXY = "The proxy has yet to connect to a relay, and is given two minutes."
 PRIVATE_ADDRESS = (
     "A relay's address is a private one, and this network is public, so it was not dialled. If that relay is "
     "on your own LAN, start this node with --private-addresses."
 )
+_FORM = "a proxy is given as socks5://HOST:PORT or http://HOST:PORT"
 _USUAL_PORTS = {"socks5": 1080, "socks5h": 1080, "http": 80}
 
 
@@ -27,12 +31,21 @@ class DialFailed(OSError):
 
 
 def parse_proxy(url: str) -> tuple[bool, str, int, str, str]:
-    """Whether it is SOCKS, and its host, port, user and password. Raises ValueError."""
-    parts = urlsplit(url if "://" in url else f"http://{url}")
+    """Whether it is SOCKS, and its host, port, user and password. Raises ValueError, which quotes none."""
+    try:
+        parts = urlsplit(url if "://" in url else f"http://{url}")
+        port = parts.port
+    except ValueError:
+        raise ValueError(_FORM) from None
     if parts.scheme not in _USUAL_PORTS or not parts.hostname:
-        raise ValueError("a proxy is given as socks5://HOST:PORT or http://HOST:PORT")
+        raise ValueError(_FORM)
     user, password = unquote(parts.username or ""), unquote(parts.password or "")
-    return parts.scheme != "http", parts.hostname, parts.port or _USUAL_PORTS[parts.scheme], user, password
+    # What python-socks can send to either kind. SOCKS gives a length one byte, and HTTP ends a user at ":".
+    if not (user + password).isascii() or max(len(user), len(password)) > 255 or ":" in user:
+        raise ValueError(
+            "a proxy's user and password take up to 255 ASCII characters each, and a user no colon"
+        )
+    return parts.scheme != "http", parts.hostname, port or _USUAL_PORTS[parts.scheme], user, password
 
 
 def named_proxies() -> dict[str, str]:
@@ -60,6 +73,9 @@ class Dialler:
         self._scope = scope
         self._names = Names()
 
+    def is_proxied(self, host: str, port: int) -> bool:
+        return bool(proxy_for(self._proxy, host, port))
+
     async def connect(self, host: str, port: int) -> socket.socket:
         """Raises OSError."""
         target = host, port
@@ -84,7 +100,7 @@ class Dialler:
         return public
 
     def _ask_unless_proxied(self, target: Target) -> asyncio.Future[Found]:
-        if not proxy_for(self._proxy, *target):
+        if not self.is_proxied(*target):
             return self._names.ask(target)
         (unasked := asyncio.get_running_loop().create_future()).set_result(literal(target))
         return unasked
@@ -92,18 +108,18 @@ class Dialler:
 
 async def _through_proxy(url: str, host: str, port: int) -> socket.socket:
     # Imported here, since few nodes have a proxy.
-    from python_socks import ProxyError, ProxyType
+    from python_socks import ProxyError, ProxyTimeoutError, ProxyType
     from python_socks.async_.asyncio import Proxy
 
     try:
         socks, name, number, user, password = parse_proxy(url)
     except ValueError as error:
-        raise DialFailed("The proxy must be given as socks5://HOST:PORT or http://HOST:PORT.") from error
+        raise DialFailed(f"The proxy can't be used: {error}.") from error
     kind = ProxyType.SOCKS5 if socks else ProxyType.HTTP
     try:
         # The proxy looks names up, so that no DNS query shows which relays are used.
-        return await Proxy(kind, name, number, user, password, rdns=True).connect(host, port)
-    except ProxyError as error:
+        return await Proxy(kind, name, number, user, password, rdns=True).connect(host, port, PROXY_SECONDS)
+    except (ProxyError, ProxyTimeoutError) as error:
         raise DialFailed(f"The proxy at {name}:{number} would not connect to a relay.") from error
     except OSError as error:
         raise DialFailed(f"The proxy at {name}:{number} can't be reached.") from error

@@ -133,6 +133,10 @@ class SecureLink:
         if self._announced:
             self._runtime.call_later(0, lambda: self._handler.on_close(self))
 
+    def await_stream(self) -> None:
+        """Begin the watchdog's wait only at `attach`, for a dial that has a deadline of its own."""
+        self.heard = True
+
     def attach(self, stream: Stream, address: str) -> None:
         """The byte stream has connected."""
         if self._closed:
@@ -140,7 +144,7 @@ class SecureLink:
             return
         self._stream, self.address = stream, address
         # The handshake takes as long again, which the rest of the wait would not cover.
-        if self._runtime.now() - self._began > SOONEST_CLOSE_SECONDS / 2:
+        if self.heard or self._runtime.now() - self._began > SOONEST_CLOSE_SECONDS / 2:
             self._wait_anew()
         static: X25519PublicKey | X25519PrivateKey
         if self.peer:

@@ -35,8 +35,9 @@ class RelayLinks:
 
     @property
     def trouble(self) -> str:
-        """While no link is open: the cause that a failed dial showed, as a sentence for the user, if any."""
-        return self._troubles.first
+        """While no link is open: what a dial has shown, or else waits for, as a sentence for the user."""
+        waits = (link.trouble for link in self._links.values() if not self.open)
+        return self._troubles.first or next(filter(None, waits), "")
 
     @property
     def all_fail(self) -> bool:

@@ -52,6 +52,13 @@ class _Config(msgspec.Struct, frozen=True, kw_only=True, tag_field="role"):
             raise ValueError(
                 "`api_key` has a space at one end or a control character, which no client can send"
             )
+        if (proxy := getattr(self, "proxy", DIRECT)) not in (DIRECT, FROM_ENVIRONMENT):
+            if proxy.isalpha():  # "off" or "None" would be taken for a proxy's host name.
+                raise ValueError(f'`proxy` must be an address or "{DIRECT}", not {proxy!r}')
+            try:
+                parse_proxy(proxy)
+            except ValueError as error:
+                raise ValueError(f"`proxy`: {error}") from None
 
 
 class GatewayConfig(_Config, frozen=True, kw_only=True, tag="gateway"):
@@ -124,13 +131,6 @@ class GatewayConfig(_Config, frozen=True, kw_only=True, tag="gateway"):
             raise ValueError(
                 f"`entries` must name {THRESHOLD} relays or more, as a query takes that many paths"
             )
-        if self.proxy not in (DIRECT, FROM_ENVIRONMENT):
-            if self.proxy.isalpha():  # "off" or "None" would be taken for a proxy's host name.
-                raise ValueError(f'`proxy` must be an address or "{DIRECT}", not {self.proxy!r}')
-            try:
-                parse_proxy(self.proxy)
-            except ValueError as error:
-                raise ValueError(f"`proxy`: {error}") from None
 
 
 class HostConfig(_Config, frozen=True, kw_only=True, tag="host"):
@@ -171,6 +171,13 @@ class HostConfig(_Config, frozen=True, kw_only=True, tag="host"):
             description="Rest until midnight after sending and receiving this much. 0 is no cap.",
         ),
     ] = 0.0
+    proxy: Annotated[
+        str,
+        Meta(
+            description='"socks5://host:port" or "http://host:port" to reach relays and fetch models '
+            "through. If empty, relays are dialled directly, whatever the environment says."
+        ),
+    ] = ""
     drain_seconds: _Drain = 60.0
 
     def __post_init__(self) -> None:

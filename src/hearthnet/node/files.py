@@ -107,6 +107,13 @@ def write_file(
             sync_folder(path.parent)
 
 
+def remove_file(path: Path) -> None:
+    """Delete `path` if it is there, so that no power cut brings it back."""
+    with writing(path):
+        path.unlink(missing_ok=True)
+        sync_folder(path.parent)
+
+
 def write_after(first: Callable[[], object], files: Mapping[Path, bytes], drafts_suffice: bool) -> None:
     """Replace these files once `first` is done. Their drafts are synced meanwhile, so all wait for one sync.
 

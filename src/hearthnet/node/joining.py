@@ -62,7 +62,7 @@ class JoinFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 def read_source(source: str, proxy: str | None = FROM_ENVIRONMENT) -> str:
     """A link, or the text at an https address or in a file: a link, a join file or a bare genesis.
 
-    `proxy` is a gateway's setting. Other nodes have none, and download as other programs do.
+    `proxy` is the node's setting. With None, it downloads as other programs do.
     """
     source = source.strip().strip(_QUOTES)
     if source.startswith(LINK_PREFIX):

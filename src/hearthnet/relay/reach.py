@@ -18,7 +18,7 @@ from hearthnet.crypto.signing import exchange_key
 from hearthnet.ledger.records import Genesis
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.mesh import Mesh
-from hearthnet.net.runtime import Link, PeerError, Runtime
+from hearthnet.net.runtime import Link, PeerError, Runtime, Timer
 from hearthnet.net.watchdog import CLOSE_AT_SWEEP, SWEEP_SECONDS
 from hearthnet.net.wire import REACH, Codec, Digest, Id, Record
 from hearthnet.relay.canvass import MAX_CANVASSED, Canvass
@@ -223,14 +223,15 @@ class Inquiry:
         question: Question,
         done: Callable[[Answer | str], object],
     ) -> None:
+        self._runtime = runtime
         self._done = done
         self._reply: Answer | None = None
-        link = runtime.dial(address, relay, None, self)
-        link.send(_REQUEST.encode(question))
-        self._timer = runtime.call_later(PATIENCE_SECONDS, link.close)
+        self._timer: Timer | None = None
+        runtime.dial(address, relay, None, self).send(_REQUEST.encode(question))
 
     def on_open(self, link: Link) -> None:
-        pass
+        """The dial had a deadline of its own, which is far longer through a proxy."""
+        self._timer = self._runtime.call_later(PATIENCE_SECONDS, link.close)
 
     def on_message(self, link: Link, message: bytes) -> None:
         if message[0] == REACH:
@@ -238,5 +239,6 @@ class Inquiry:
             link.close()
 
     def on_close(self, link: Link) -> None:
-        self._timer.cancel()
+        if self._timer:
+            self._timer.cancel()
         self._done(self._reply or link.trouble)

@@ -6,16 +6,21 @@ import subprocess
 import sys
 from contextlib import closing
 from threading import Event
+from unittest.mock import Mock
 
 import openai
 import pytest
 from filelock import FileLock
 from huggingface_hub import constants
 
+from hearthnet.cli import host
 from hearthnet.models import downloads
 from hearthnet.models.engine import EngineError
 from hearthnet.models.interruption import Interrupted, interrupted_when
 from hearthnet.models.llama import embedder, files
+from hearthnet.models.llama.hub_access import as_gateway
+from hearthnet.node.config import HostConfig
+from hearthnet.node.folder import Folder
 from tests.gateway.api.front import Front
 from tests.models.llama import test_fetching
 from tests.models.llama.local_hub import REVISION, Proxy, serving
@@ -73,6 +78,15 @@ def test_the_embedding_model_comes_by_the_gateways_proxy(minilm, hub, proxy, mon
 def test_a_hosts_weights_come_through_a_socks_proxy(publish, proxy, monkeypatch):
     monkeypatch.setenv("ALL_PROXY", f"socks5://{proxy.address}")
     assert files.find_weights(publish("a")).read_bytes() == WEIGHTS and came_only_through(proxy)
+
+
+def test_a_host_with_the_setting_fetches_its_weights_through_it_alone(publish, proxy, monkeypatch, tmp_path):
+    monkeypatch.setenv("NO_PROXY", "*")
+    (folder := Folder(tmp_path)).write_config(HostConfig(proxy=f"socks5://{proxy.address}"))
+    monkeypatch.setattr(host, "visit", lambda *_: publish("a"))
+    with as_gateway("none"):  # It restores the client's settings afterwards.
+        model = host.check_start(folder, folder.config, Mock())
+        assert files.find_weights(model).read_bytes() == WEIGHTS and came_only_through(proxy)
 
 
 def test_a_gateway_never_sends_the_saved_token(minilm, hub, logged_in):

@@ -48,19 +48,25 @@ def _as_proxy(url: str) -> httpx2.Proxy:
     return httpx2.Proxy(address, auth=(user, password) if user else None)
 
 
-@contextmanager
-def as_gateway(proxy: str) -> Iterator[None]:
-    """Within it the hub learns no more of the user than a relay does. `proxy` is the gateway's setting.
+def route(proxy: str) -> None:
+    """From now on the whole process asks the hub by a node's setting `proxy`, and in no other way.
 
     The client's native transport, Xet, is off, since it reads the proxy variables by rules of its own and
-    goes direct where it can't use them. These settings of the client hold for the whole process.
+    goes direct where it can't use them.
     """
-    settings, hooks = hub.constants, {"request": [hf_request_event_hook]}
-    before = settings.HF_HUB_DISABLE_XET, settings.HF_HUB_DISABLE_TELEMETRY
-    settings.HF_HUB_DISABLE_XET = settings.HF_HUB_DISABLE_TELEMETRY = True
+    hub.constants.HF_HUB_DISABLE_XET = hub.constants.HF_HUB_DISABLE_TELEMETRY = True
+    hooks = {"request": [hf_request_event_hook]}
     hub.set_client_factory(
         lambda: httpx2.Client(transport=_Routes(proxy), event_hooks=hooks, follow_redirects=True)
     )
+
+
+@contextmanager
+def as_gateway(proxy: str) -> Iterator[None]:
+    """Within it the hub learns no more of the user than a relay does. `proxy` is the gateway's setting."""
+    settings = hub.constants
+    before = settings.HF_HUB_DISABLE_XET, settings.HF_HUB_DISABLE_TELEMETRY
+    route(proxy)
     finder = _find_token.set(lambda: os.environ.get("HF_TOKEN"))
     try:
         yield

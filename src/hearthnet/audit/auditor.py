@@ -97,7 +97,6 @@ class Auditor:
         self._complained = self._memory(COMPLAINT_GAP_SECONDS)
         self._complaints = Bucket(COMPLAINT_RATE, COMPLAINT_BURST, runtime.now())
         self._pings = Bucket(*self._ping_allowance(), runtime.now())
-        client.is_needed = self._is_needed
         ledger.watch(self._on_advance)
 
     def _ping_allowance(self) -> tuple[float, float]:

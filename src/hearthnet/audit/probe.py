@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import partial
 
 from hearthnet.audit.messages import PING
-from hearthnet.audit.prompts import made_up_request, probe_request
+from hearthnet.audit.prompts import as_a_user_sends, made_up_request, probe_request
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import offering
 from hearthnet.ledger.state.transactions import Opinion
@@ -69,6 +69,7 @@ class Probe:
         model, seed = self._client.ledger.roster.models[host.model], self._runtime.random(32)
         repeat = made_up_request(model, seed, REPEAT_WORDS, REPEAT_TOKENS)
         request = repeat if self._stalls else probe_request(model, seed)
+        request = as_a_user_sends(model, request, self._client.ledger.time)
         prefill = estimate_tokens(request) / max(1, host.speed)
         patience = min(MAX_PATIENCE_SECONDS, PATIENCE_SECONDS + 2 * prefill)
         client, deadline = self._client, LONGEST_PROBE_SECONDS

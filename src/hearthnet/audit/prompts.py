@@ -2,11 +2,14 @@
 
 from hashlib import shake_256
 
+from msgspec.structs import replace
+
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.jury import challenge_seed
 from hearthnet.ledger.records import Model
 from hearthnet.ledger.roster import Roster
-from hearthnet.models.request import Message, Request
+from hearthnet.models.request import Message, Request, day_of
+from hearthnet.models.sampling import defaults_of
 from hearthnet.overlay.wire.transcript import Terms
 
 CHALLENGE_WORDS = 64
@@ -53,6 +56,11 @@ def probe_request(model: Model, seed: bytes) -> Request:
     sizes = digest(b"probe sizes", seed)
     words, tokens = round(32 * 64 ** (sizes[0] / 255)), 32 + sizes[1] * (MAX_PROBE_TOKENS - 32) // 255
     return made_up_request(model, seed, words, tokens)
+
+
+def as_a_user_sends(model: Model, request: Request, ledger_time: int) -> Request:
+    """With all that a gateway fills in, or a cheat could tell a probe by its lack."""
+    return replace(request, day=day_of(ledger_time), **defaults_of(model))
 
 
 def challenge_terms(roster: Roster, epoch: int, host: bytes, model: Model) -> Terms:

@@ -16,6 +16,7 @@ from functools import partial
 from math import inf
 
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from hearthnet.host.texts import MAX_HELD_BYTES, REVIEW_SECONDS, Fetch, Texts
 from hearthnet.ledger.bulletin import TAG_BYTES, Listing, is_blocked
@@ -24,7 +25,7 @@ from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import KEEP_SECONDS, Cancel, Engine
 from hearthnet.models.outline import MAX_TEXT_BYTES, Outline, blocking_tags
 from hearthnet.models.placement import Placement
-from hearthnet.models.request import Request
+from hearthnet.models.request import Request, day_of
 from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import Runtime
 from hearthnet.net.wire import encode
@@ -125,7 +126,8 @@ class Borrowed:
         for key in placement.texts:
             if (text := self._keep(key, request)) and not self._texts.is_slot(key[:TAG_BYTES]):
                 text.conversations += 1
-                engine.pin(key, text.request, -1 / text.conversations, head, placement.salt)
+                dated = replace(text.request, day=day_of(self._ledger.time))
+                engine.pin(key, dated, -1 / text.conversations, head, placement.salt)
             head = key
 
     def _listing(self, key: bytes) -> Listing | None:

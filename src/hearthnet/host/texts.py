@@ -9,6 +9,7 @@ Invariants:
 - No text is kept that has a part which the founders have blocked, whatever it is listed under.
 - A copy is checked against the bulletin's hash, so it may come from anyone.
 - Only drawn uses rank a pin. Anyone can claim those, so a text that the founders have reserved goes first.
+- A pin is read for the ledger's day, whatever a prompt's is. A text's name covers no day.
 - A pin's name covers its tag, so the same text under a made-up tag can't touch it.
 """
 
@@ -18,6 +19,8 @@ from functools import partial
 from hmac import compare_digest
 from itertools import count, islice
 from math import inf
+
+from msgspec.structs import replace
 
 from hearthnet.ledger.bulletin import (
     LEAST_WIDTH,
@@ -34,7 +37,7 @@ from hearthnet.ledger.roster import Change, offering
 from hearthnet.ledger.view import Ledger
 from hearthnet.models.engine import Engine
 from hearthnet.models.outline import Mark, Outline, blocking_tags
-from hearthnet.models.request import Request
+from hearthnet.models.request import Request, day_of
 from hearthnet.net.runtime import Runtime, Timer, uniform
 from hearthnet.overlay.wire.messages import Copy
 from hearthnet.routing.hosts import Hosts
@@ -257,7 +260,7 @@ class Texts:
         engine, now = self._engine(), self._runtime.now()
         if (pinned := engine.pinned(text.key)) or now >= text.tried + text.pause:
             text.tried, text.pause = now, 0.0 if pinned else 2 * text.pause + RETRY_SECONDS
-            engine.pin(text.key, text.request, rank, text.head)
+            engine.pin(text.key, replace(text.request, day=day_of(self._ledger.time)), rank, text.head)
 
     def _duty(self, tag: bytes) -> tuple[Listing | None, bool]:
         """The tag's entry if this host should hold its text, and whether as a slot."""

@@ -17,11 +17,11 @@ import msgspec
 from msgspec.structs import astuple
 
 from hearthnet.ledger.records import Model
+from hearthnet.models import features
 from hearthnet.models.request import Request, Tool, ToolCall
-from hearthnet.models.text import Renderer, Thoughts, wraps_answers
+from hearthnet.models.text import Renderer, Thoughts, marks_of, wraps_answers
 from hearthnet.models.tool_calls import COMMON, OPEN, RequiredJson, format_call, partial_match
 
-_PREFIX = "calls:"
 # Own forms write names and keys without escapes.
 _WORD = re.compile(r"[\w.-]+", re.ASCII)
 # The keywords that say nothing of a value.
@@ -49,7 +49,7 @@ class CallForm(msgspec.Struct, frozen=True):
     @property
     def feature(self) -> str:
         """The entry in `Model.features` that records it."""
-        return _PREFIX + msgspec.json.encode(self).decode()
+        return features.entry("calls", self)
 
     @property
     def spellings(self) -> str:
@@ -66,11 +66,7 @@ class CallForm(msgspec.Struct, frozen=True):
 
 
 def form_of(model: Model) -> CallForm | None:
-    for feature in model.features:
-        if feature.startswith(_PREFIX):
-            with suppress(msgspec.DecodeError):
-                return msgspec.json.decode(feature.removeprefix(_PREFIX), type=CallForm)
-    return None
+    return features.recorded(model, "calls", CallForm)
 
 
 def form_for(model: Model, request: Request) -> CallForm | None:
@@ -80,7 +76,7 @@ def form_for(model: Model, request: Request) -> CallForm | None:
 
 def renderer_for(model: Model, request: Request) -> Renderer:
     form = form_for(model, request) if request.stop else None
-    return Renderer(request, form.opening if form else "", wraps_answers(model))
+    return Renderer(request, form.opening if form else "", wraps_answers(model), marks_of(model))
 
 
 class Argument(NamedTuple):

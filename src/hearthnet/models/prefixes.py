@@ -45,6 +45,8 @@ class Entry:
     """The tokens that it didn't have to read."""
     rank: float = 0.0
     """A pin's claim to its room."""
+    day: int | None = None
+    """The day for which a pin's text has these tokens."""
 
     @property
     def reach(self) -> int:

@@ -155,6 +155,11 @@ UNREADABLE = {
 }
 
 
+def day_of(ledger_time: int) -> int:
+    """As `Request.day` counts, in UTC."""
+    return ledger_time // 86_400_000
+
+
 def texts(request: Request) -> Iterator[str]:
     """All the text that goes into the prompt."""
     yield request.schema

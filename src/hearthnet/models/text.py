@@ -2,14 +2,17 @@
 
 Invariants:
 - Only prose is searched for stop strings. So none cuts a thought, a call or required JSON, or their tags.
+- A thought comes out between <think> and </think>, whatever marks its model has.
 - The text, and whether a stop string has ended it, don't depend on how the tokens are grouped.
 """
 
 import codecs
 import re
 from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 from hearthnet.ledger.records import Model
+from hearthnet.models import features
 from hearthnet.models.engine import Token
 from hearthnet.models.outline import BYTES_PER_TOKEN
 from hearthnet.models.request import Request, texts
@@ -30,6 +33,25 @@ _INDENT = re.compile(r"[ \t\r]{0,8}")
 _BLANK_LINES = re.compile(rf"(?:{_INDENT.pattern}\n)*")
 
 
+class Marks(NamedTuple):
+    """What a model writes around its thought."""
+
+    opening: str
+    closing: str
+
+    @property
+    def feature(self) -> str:
+        return features.entry("thoughts", self)
+
+
+COMMON_MARKS = Marks(THINK, END_THINK)
+
+
+def marks_of(model: Model) -> Marks:
+    marks = features.recorded(model, "thoughts", Marks)
+    return marks if marks and all(marks) else COMMON_MARKS
+
+
 def wraps_answers(model: Model) -> bool:
     return WRAPS in model.features or _GRANITE in model.features
 
@@ -37,7 +59,9 @@ def wraps_answers(model: Model) -> bool:
 class Renderer:
     """Turns an answer's tokens into text: whole characters only, and nothing from a stop string on."""
 
-    def __init__(self, request: Request, own_opening: str = "", wraps: bool = False) -> None:
+    def __init__(
+        self, request: Request, own_opening: str = "", wraps: bool = False, marks: Marks = COMMON_MARKS
+    ) -> None:
         """`own_opening` begins a call in the model's own form, if the answer may use one.
 
         `wraps` says that the model puts its answer between response tags when it is told to think.
@@ -47,6 +71,7 @@ class Renderer:
         self.stop = ""
         """The one that has, if any."""
         self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
+        self._own_marks = _OwnMarks(marks) if marks != COMMON_MARKS and request.may_think else None
         self._thoughts = Thoughts(request.may_think)
         self._wrapper = _Wrapper() if wraps and request.thinking and request.may_think else None
         self._calls = _Calls(own_opening) if request.tools else None
@@ -62,6 +87,8 @@ class Renderer:
 
     def _render(self, data: bytes, last: bool) -> str:
         text = self._decoder.decode(data, last)
+        if self._own_marks:
+            text = self._own_marks.translate(text, last)
         if self._wrapper:
             text = self._wrapper.strip(text, last)
         if not self.stops:
@@ -90,6 +117,29 @@ class Renderer:
         certain = min(partial_match(text, stop) for stop in self.stops)
         self._withheld = text[certain:]
         return text[:certain]
+
+
+class _OwnMarks:
+    """Puts the common tags in place of a model's own marks, so that all that follows knows only those."""
+
+    def __init__(self, marks: Marks) -> None:
+        self._thoughts = Thoughts(marks=marks)
+        self._undecided = ""
+
+    def translate(self, text: str, last: bool) -> str:
+        """The text that is now certain."""
+        thoughts = self._thoughts
+        had_begun, was_open = thoughts.begun, thoughts.open
+        thought, text = thoughts.feed(text)
+        more_thought, more_text = thoughts.flush() if last else ("", "")
+        thought = self._undecided + thought + more_thought
+        certain = partial_match(thought, END_THINK) if thoughts.open and not last else len(thought)
+        self._undecided = thought[certain:]
+        # To this model the common tag is only text, so it must not end the thought.
+        thought = thought[:certain].replace(END_THINK, "</ think>")
+        opens = thoughts.begun and not had_begun
+        closes = (opens or was_open) and not thoughts.open
+        return THINK * opens + thought + END_THINK * closes + text + more_text
 
 
 class _Wrapper:
@@ -155,36 +205,35 @@ class _Calls:
 
 
 class Thoughts:
-    """Splits from an answer's text the thoughts that it begins with, between <think> and </think>."""
+    """Splits from an answer's text the thoughts that it begins with, between these marks."""
 
-    def __init__(self, expected: bool = True) -> None:
-        self._awaited = THINK if expected else None
+    def __init__(self, expected: bool = True, marks: Marks = COMMON_MARKS) -> None:
+        self.begun = self.open = False
+        self._marks = marks
+        self._expected = expected
         self._undecided = ""
         self._just_closed = False
 
-    @property
-    def open(self) -> bool:
-        return self._awaited == END_THINK
-
     def feed(self, text: str) -> tuple[str, str]:
         """The thoughts and the text that are now certain."""
-        if not (self._awaited or self._just_closed):
+        if not (self._expected or self.open or self._just_closed):
             return "", text
         thought, text, self._undecided = "", self._undecided + text, ""
-        if self._awaited == THINK:
-            begun = _BEFORE_THOUGHT.sub("", text, count=1)
-            if begun.startswith(THINK):
-                self._awaited, text = END_THINK, begun.removeprefix(THINK)
-            elif THINK.startswith(begun):
+        opening, closing = self._marks
+        if self._expected:
+            start = _BEFORE_THOUGHT.sub("", text, count=1)
+            self.begun = self.open = start.startswith(opening)
+            self._expected = not self.begun and opening.startswith(start)
+            if self.begun:
+                text = start.removeprefix(opening)
+            elif self._expected:
                 self._undecided, text = text, ""
-            else:
-                self._awaited = None
         if self.open:
-            thought, closed, text = text.partition(END_THINK)
+            thought, closed, text = text.partition(closing)
             if closed:
-                self._awaited, self._just_closed = None, True
+                self.open, self._just_closed = False, True
             else:
-                certain = partial_match(thought, END_THINK)
+                certain = partial_match(thought, closing)
                 thought, self._undecided = thought[:certain], thought[certain:]
         if self._just_closed:
             text = _BLANK_LINES.sub("", text, count=1)

@@ -35,6 +35,8 @@ class Home(NamedTuple):
     """How much of the prompt that host should hold."""
     pending: bool = False
     """Whether it may still be reading that, for a request that has yet to be answered."""
+    day: int | None = None
+    """That of the conversation's first request. A branch is another conversation, and has none."""
 
 
 class _Sent(NamedTuple):
@@ -67,6 +69,12 @@ class Conversations:
         home = max(homes, key=lambda home: home.tokens, default=None) or self._last_step(prompt)
         return home and home._replace(tokens=min(home.tokens, prompt.tokens))
 
+    def first_day(self, prompt: Prompt) -> int | None:
+        """That of the conversation whose next turn or step this is. Another would void its cache."""
+        _, turn = self._exchanges.first(prompt.exchanges) or (b"", None)
+        home = turn[0] if turn else self._last_step(prompt)
+        return home.day if home else None
+
     def sent(self, prompt: Prompt, salt: bytes, host: bytes, pending: bool = True) -> None:
         """Note a prompt that is on its way to a host, so that the rest of its batch follows it."""
         exchanges = iter(prompt.exchanges)
@@ -83,9 +91,9 @@ class Conversations:
             self._public_from[mark.key] = self._public_from.get(mark.key, public_from)
         self._beginnings.set_all(prompt.beginnings, _Sent(salt, host, pending))
 
-    def remember(self, prompt: Prompt, answer: str, salt: bytes, host: bytes) -> None:
+    def remember(self, prompt: Prompt, answer: str, salt: bytes, host: bytes, day: int | None = None) -> None:
         self.sent(prompt, salt, host, pending=False)
-        home = Home(salt, host, prompt.tokens + len(answer.encode()) // BYTES_PER_TOKEN)
+        home = Home(salt, host, prompt.tokens + len(answer.encode()) // BYTES_PER_TOKEN, day=day)
         own = prompt.tokens - self._common(prompt, prompt.head)
         self._exchanges[prompt.exchange(answer)] = home, own < MIN_OWN_TOKENS
         before = self._steps.get(step := (prompt.tail(answer), prompt.cache), home)

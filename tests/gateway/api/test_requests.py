@@ -329,7 +329,7 @@ FULL_CHAT = CHAT | {
     "messages": [
         {"role": "system", "content": "Be brief."},
         {"role": "user", "content": [{"type": "text", "text": "Tide?"}]},
-        {"role": "assistant", "content": "Looking.", "tool_calls": [call("a")]},
+        {"role": "assistant", "content": "Looking.", "reasoning": "Hm.", "tool_calls": [call("a")]},
         result("a"),
     ],
     "tools": TOOLS,
@@ -346,6 +346,7 @@ FULL_RESPONSES = RESPONSES | {
     "instructions": "Be brief.",
     "input": [
         {"role": "user", "content": [{"type": "input_text", "text": "Tide?"}]},
+        {"type": "reasoning", "summary": [{"type": "summary_text", "text": "Hm."}]},
         {"type": "message", "role": "assistant", "content": [{"type": "output_text", "text": "Looking."}]},
         {"type": "function_call", "call_id": "a", "name": "tide", "arguments": '{"town": "Tromsø"}'},
         {"type": "function_call_output", "call_id": "a", "output": "14:05"},
@@ -441,10 +442,16 @@ def test_any_value_anywhere_gives_a_refusal_or_a_request_that_a_host_accepts(end
         assert codec.decode(codec.encode(request)) == request
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The search is dropped, and the demand stays")
-def test_a_dropped_search_forces_no_call_of_another_tool():
-    tools = [{"type": "web_search"}, {"name": "delete"}]
-    assert not chat(tools=tools, tool_choice="required").must_call
+@pytest.mark.parametrize(
+    ("parse", "required"), [(chat, "required"), (responses, "required"), (anthropic, {"type": "any"})]
+)
+def test_a_search_is_dropped_beside_other_tools_and_refused_if_the_request_rests_on_it(parse, required):
+    search, delete = {"type": "web_search_20250305"}, {"name": "delete"}
+    assert parse(tools=[search, delete]) == parse(tools=[delete])
+    for fields in {"tools": [search, delete], "tool_choice": required}, {"tools": [search]}:
+        with pytest.raises(RequestError, match="web search") as caught:
+            parse(**fields)
+        assert caught.value.param == "tools[0].type"
 
 
 def test_an_empty_second_schema_of_a_tool_is_dropped():

@@ -232,25 +232,25 @@ class _Api:
                     return refusal(failure, form)
                 name = self._catalog.resolve(reply.parsed.request.model)
                 requests = (structs.replace(each, model=name) for each in reply.parsed.queries)
-                queries = [(each, await self._reader.outline(each, options.cache)) for each in requests]
+                outlines = [await self._reader.outline(each, options.cache) for each in requests]
                 banned = await is_any_banned(reply.builds_on, partial(self._bans_since, until=until))
         except _UNREADABLE as error:
             return refusal(_fault(error), form)
         if banned is not False:
             return refusal(_BANNED if banned else self._gateway.cut_off() or NO_VERDICTS, form)
         if model := self._catalog.find(name):
-            reply.context = model.context
-            if len(queries) > 1:
-                prompts = [each for each, _ in queries[:: reply.parsed.n]]
+            reply.context, reply.parsed = model.context, reply.parsed.for_model(model)
+            if len(outlines) > 1:
+                prompts = reply.parsed.queries[:: reply.parsed.n]
                 options = for_siblings(options, model, prompts, reply.parsed.n)
-        elif not queries:
+        elif not outlines:
             return refusal(NO_MODEL, form)
         with self._programs.naming(http, reply.parsed.request) as client:
             options = replace(options, whole=options.whole or not reply.parsed.stream, client=client)
             exchange = HttpExchange(http, reply)
             with ExitStack() as asked:
-                for made, (request, prompt) in enumerate(queries):
-                    answer = exchange.answer[made]
+                for made, (answer, prompt) in enumerate(zip(exchange.answer, outlines, strict=True)):
+                    request = structs.replace(answer.request, model=name)
                     try:
                         if made:
                             await self._intake.turn(ticket, made)

@@ -22,6 +22,8 @@ from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_CALL, IN_A_MESSAGE, IN_
 from hearthnet.models.request import Message
 
 _ROLES = (*SPEAKERS, "tool")
+# Servers' names for a message's thought. Some clients send it under several.
+_THOUGHT_FIELDS = ("reasoning_content", "reasoning", "thinking")
 
 
 def parse_chat(text: bytes | str) -> ParsedRequest:
@@ -113,6 +115,8 @@ def _read_message(
     elif role == "assistant":
         content = "\n".join(filter(None, (read_content(item, default=""), item.text("refusal", ""))))
         conversation.say(Message("assistant", content, name=item.text("name", "")))
+        if calls:
+            conversation.think(_read_thought(item))
         for call in calls:
             call.choice("type", ("function",), default="function")
             call_id = call.text("id") if tie is Tie.ID else ""
@@ -124,3 +128,8 @@ def _read_message(
         content = read_content(item, default="" if sparse else None)
         conversation.say(Message(SPEAKERS[role], content, name=item.text("name", "")))
     item.finish(IN_A_RESULT if role == "tool" else IN_A_MESSAGE)
+
+
+def _read_thought(item: Fields) -> str:
+    texts = (item.text(name, "") for name in _THOUGHT_FIELDS if isinstance(item.peek(name), str))
+    return next(filter(None, texts), "")

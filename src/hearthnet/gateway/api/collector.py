@@ -118,7 +118,7 @@ class Collector:
     def _add(self, thought: str, text: str) -> None:
         if self._parsed.warming:
             return
-        if thought and self._parsed.show_thoughts:
+        if thought:
             self.thinking.add(thought)
         request = self.request
         if request.schema or request.tools:

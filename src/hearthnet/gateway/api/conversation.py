@@ -58,7 +58,13 @@ class Answered(Record, tag=3):
     content: str
 
 
-Step = Said | Continued | Called | Answered
+class Reasoned(Record, tag=4):
+    """The thought behind the calls that come next. Without any, it is dropped."""
+
+    text: str
+
+
+Step = Said | Continued | Called | Answered | Reasoned
 """What a conversation is made of. A step never changes, although a later one may add to its message."""
 
 
@@ -90,9 +96,16 @@ class Conversation:
         self._new_texts: list[str] = []
         self._new_calls: list[ToolCall] = []
         self._new_results: dict[str, list[_Result]] = {}
+        self._new_thoughts: list[str] = []
+        self._thoughts: dict[int, list[str]] = {}
+        """By the place of their message. As in chat templates, they last until the user speaks again."""
 
     def say(self, message: Message) -> None:
         self.add(Said(message))
+
+    def think(self, text: str) -> None:
+        if text:
+            self.add(Reasoned(text))
 
     def call(self, call_id: str, call: ToolCall) -> None:
         """Add a call to the assistant's current turn."""
@@ -107,6 +120,10 @@ class Conversation:
         match step:
             case Said(message):
                 self._begin(message)
+                if message.role == "user":
+                    self._new_thoughts, self._thoughts = [], {}
+            case Reasoned(text):
+                self._new_thoughts.append(text)
             case Continued(text):
                 if not self._assistant_speaks() or self._new_calls or self._messages[-1].tool_calls:
                     self._begin(Message("assistant", ""))
@@ -121,7 +138,10 @@ class Conversation:
 
     def messages(self) -> tuple[Message, ...]:
         self._settle()
-        return tuple(self._messages)
+        messages = self._messages[:]
+        for place, thoughts in self._thoughts.items():
+            messages[place] = replace(messages[place], thought="\n".join(thoughts))
+        return tuple(messages)
 
     def complete(self, body: Fields, field: str, instructions: str = "") -> tuple[Message, ...]:
         """The instructions, and the messages that were read from `field`. There must be one or the other."""
@@ -142,6 +162,9 @@ class Conversation:
             self._begin(Message("assistant", ""))
         if self._answered:
             self._calls, self._places, self._answered = [], {}, 0
+        if self._new_thoughts:
+            self._thoughts.setdefault(len(self._messages) - 1, []).extend(self._new_thoughts)
+            self._new_thoughts = []
         self._new_calls.append(call)
         self._places.setdefault(call_id, []).append(len(self._calls))
         self._calls.append(_Call(call.name, len(self._messages) - 1))

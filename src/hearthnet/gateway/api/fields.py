@@ -131,10 +131,10 @@ class Fields:
             raise wrong_type(self.param(name), "true or false")
         return value
 
-    def number(self, name: str, low: float, high: float, default: float) -> float:
+    def number(self, name: str, low: float, high: float) -> float | None:
         value = self.take(name)
         if value is None:
-            return default
+            return None
         if type(value) not in (int, float, LongNumber):
             raise wrong_type(self.param(name), "a number")
         if not low <= value <= high:

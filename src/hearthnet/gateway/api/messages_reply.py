@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from hearthnet.gateway.api.collector import Collector
-from hearthnet.gateway.api.messages_request import NO_THREADS
+from hearthnet.gateway.api.messages_request import NO_THREADS, UNSHOWN
 from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.api.reply import Json, Reply, named_event, new_id, provenance
 from hearthnet.gateway.outcome import Completion, Failure
@@ -38,8 +38,10 @@ class MessagesReply(Reply):
 
     def whole(self, answers: Sequence[Collector], completion: Completion) -> Json:
         [answer] = answers
-        said = {"thinking": answer.thought, "text": answer.text}
+        said = {"thinking": answer.thought if self.parsed.show_thoughts else "", "text": answer.text}
         content = [_prose(kind, text) for kind, text in said.items() if text]
+        if signature := self._unshown(answer):
+            content.insert(0, _prose("thinking", "") | {"signature": signature})
         content += (_call(call, call.arguments) for call in answer.calls)
         return (
             self._message()
@@ -52,7 +54,7 @@ class MessagesReply(Reply):
         return named_event("message_start", message=self._message())
 
     def thought(self, text: str, index: int) -> bytes:
-        return self._say("thinking", text)
+        return self._say("thinking", text) if self.parsed.show_thoughts else b""
 
     def delta(self, text: str, index: int) -> bytes:
         return self._say("text", text)
@@ -62,7 +64,12 @@ class MessagesReply(Reply):
 
     def closing(self, answers: Sequence[Collector], completion: Completion) -> bytes:
         [answer] = answers
-        events = b"".join(
+        events = b""
+        if signature := self._unshown(answer):
+            events = self._begin(_prose("thinking", "")) + self._add(
+                type="signature_delta", signature=signature
+            )
+        events += b"".join(
             self._begin(_call(call, "{}")) + self._add(type="input_json_delta", partial_json=call.arguments)
             for call in answer.calls
         )
@@ -72,6 +79,11 @@ class MessagesReply(Reply):
 
     def broken(self, failure: Failure) -> bytes:
         return named_event("error", **self.error(failure))
+
+    def _unshown(self, answer: Collector) -> str:
+        """A signature, by which the client brings a call's thought back without displaying it."""
+        needed = answer.calls and answer.thought and not self.parsed.show_thoughts
+        return UNSHOWN + answer.thought if needed else ""
 
     def _say(self, kind: str, text: str) -> bytes:
         opening = b"" if kind in self._blocks else self._begin(_prose(kind, ""))

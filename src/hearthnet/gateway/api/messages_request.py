@@ -15,6 +15,9 @@ from hearthnet.models.request import MAX_ANSWER_TOKENS, Message
 # An open model has only its whole thoughts to show.
 _DISPLAYS = ("summarized", "updates", "titles", "omitted")
 
+# A thought that is not to be displayed travels in its block's signature, after this.
+UNSHOWN = "thought:"
+
 # Given this code, the official clients' tool loop goes on without a thread, and sends whole conversations.
 NO_THREADS = "thread_unsupported_request"
 
@@ -95,7 +98,9 @@ def _read_blocks(item: Fields, turn: Message, conversation: Conversation) -> Non
         if block.peek("type") not in ("tool_use", "tool_result", "thinking", "redacted_thinking"):
             texts.append(read_part(block))
             continue
-        match block.take("type"):  # Earlier thinking is left out, as chat templates leave it out.
+        match block.take("type"):
+            case "thinking":
+                conversation.think(_read_thought(block))
             case "tool_use":
                 calls.append((block.text("id"), read_call(block, "input")))
             case "tool_result":
@@ -108,6 +113,11 @@ def _read_blocks(item: Fields, turn: Message, conversation: Conversation) -> Non
         conversation.say(structs.replace(turn, content="\n".join(texts)))
     for call_id, call in calls:
         conversation.call(call_id, call)
+
+
+def _read_thought(block: Fields) -> str:
+    signature = block.text("signature", "")
+    return signature.removeprefix(UNSHOWN) if signature.startswith(UNSHOWN) else block.text("thinking", "")
 
 
 def _read_result(block: Fields) -> str:

@@ -1,8 +1,8 @@
 """The parameters that the APIs share."""
 
+import dataclasses
 import secrets
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
 from itertools import pairwise
 from typing import TypeVar
 
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from hearthnet.gateway.api.fields import Fields, checked_text, compact, harmless, load, wrong_type
 from hearthnet.gateway.api.tools import ToolChoice, read_tools
 from hearthnet.gateway.api.unused import NEVER_EMPTY
+from hearthnet.ledger.records import Model
 from hearthnet.models.request import (
     ANY_JSON,
     ANY_OBJECT,
@@ -23,6 +24,7 @@ from hearthnet.models.request import (
     Request,
     RequestError,
 )
+from hearthnet.models.sampling import Settings, defaults_of, with_settings
 
 T = TypeVar("T")
 
@@ -36,7 +38,7 @@ MAX_QUERIES = 128
 _EFFORTS = ("none", "minimal", "low", "medium", "high", "xhigh", "max")
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class ParsedRequest:
     """What a client asked for, and the form of the reply."""
 
@@ -52,6 +54,14 @@ class ParsedRequest:
     show_thoughts: bool = True
     warming: bool = False
     """Whether the prompt is only to be cached, and nothing is shown of the answer."""
+    settings: Settings = dataclasses.field(default_factory=dict)
+    """The sampling settings that the client gave."""
+
+    def for_model(self, model: Model) -> "ParsedRequest":
+        """With the model's defaults for the others."""
+        settings = {**defaults_of(model), **self.settings}
+        request, *queries = (with_settings(each, settings) for each in (self.request, *self.queries))
+        return dataclasses.replace(self, request=request, queries=tuple(queries))
 
 
 def read_request(
@@ -70,31 +80,21 @@ def read_request(
     """The keywords are what each API spells in its own way. -1 means what it does on local servers."""
     tools, namespaces = read_tools(body, choice)
     seed = body.integer("seed", -(2**63), 2**63 - 1)
-    spellings = (name for name in ("repeat_penalty", "repetition_penalty") if body.peek(name) is not None)
-    repetition = agreed({name: body.number(name, 0.5, 2, default=1.0) for name in spellings})
+    settings = _read_settings(body)
     request = Request(
         model=body.name("model"),
         messages=messages,
         seed=_seed(seed, 0),
         max_tokens=max_tokens,
-        temperature=body.number("temperature", 0, 2, default=1.0),
-        top_p=body.number("top_p", 0, 1, default=1.0),
         stop=_read_stops(body, stop_field),
         tools=tools,
         must_call=choice.required,
         schema=schema,
-        top_k=max(0, body.integer("top_k", -1, MAX_TOP_K) or 0),
-        min_p=body.number("min_p", 0, 1, default=0.0),
-        frequency_penalty=body.number("frequency_penalty", -2, 2, default=0.0),
-        presence_penalty=body.number("presence_penalty", -2, 2, default=0.0),
-        repetition_penalty=repetition or 1.0,
         thinking=thinking,
         one_call=bool(tools) and (choice.named or not choice.parallel),
         raw=raw,
     )
-    window = body.integer("repeat_last_n", -1, MAX_PENALTY_WINDOW)
-    if request.penalised:
-        request = replace(request, penalty_window=MAX_PENALTY_WINDOW if window == -1 else window)
+    request = with_settings(request, settings)
     stream_options = body.child("stream_options")
     include_usage = stream_options.flag("include_usage")
     stream_options.finish(harmless("include_obfuscation continuous_usage_stats"))
@@ -103,7 +103,28 @@ def read_request(
         replace(request, messages=each, seed=_seed(seed, k)) for each in prompts for k in range(n)
     )
     stream = body.flag("stream")
-    return ParsedRequest(queries[0], queries, n, stream, include_usage, choice.parallel, namespaces)
+    return ParsedRequest(
+        queries[0], queries, n, stream, include_usage, choice.parallel, namespaces, settings=settings
+    )
+
+
+def _read_settings(body: Fields) -> Settings:
+    top_k, window = (
+        body.integer("top_k", -1, MAX_TOP_K),
+        body.integer("repeat_last_n", -1, MAX_PENALTY_WINDOW),
+    )
+    repetition = {name: body.number(name, 0.5, 2) for name in ("repeat_penalty", "repetition_penalty")}
+    settings = {
+        "temperature": body.number("temperature", 0, 2),
+        "top_k": 0 if top_k == -1 else top_k,
+        "top_p": body.number("top_p", 0, 1),
+        "min_p": body.number("min_p", 0, 1),
+        "frequency_penalty": body.number("frequency_penalty", -2, 2),
+        "presence_penalty": body.number("presence_penalty", -2, 2),
+        "repetition_penalty": agreed(repetition),
+        "penalty_window": MAX_PENALTY_WINDOW if window == -1 else window,
+    }
+    return {name: value for name, value in settings.items() if value is not None}
 
 
 def _seed(given: int | None, choice: int) -> int:

@@ -55,7 +55,7 @@ class StoredResponse:
     last: Piece
     """The end of its conversation, which has no instructions."""
     items: dict[str, Piece | None]
-    """Its output, by id. A thought has no piece, since no later prompt shows it."""
+    """Its output, by id. A thought has no piece unless it led to a call, since no later prompt shows it."""
     answers: tuple[Completion, ...]
     """Its own, and of those that it went on from, enough to show if any is disproved or its host banned."""
 

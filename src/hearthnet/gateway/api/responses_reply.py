@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from hearthnet.gateway.api.collector import Collector
-from hearthnet.gateway.api.conversation import Called, Continued, Said, Step, read_call
+from hearthnet.gateway.api.conversation import Called, Continued, Reasoned, Said, Step, read_call
 from hearthnet.gateway.api.fields import Fields
 from hearthnet.gateway.api.reply import Json, Reply, named_event, new_id, provenance
 from hearthnet.gateway.api.responses_memory import ResponseCache, still_in_doubt
@@ -166,17 +166,18 @@ class ResponsesReply(Reply):
     def _keep(self, output: list[Json], completion: Completion) -> None:
         if (before := self._asked.steps) is None:
             return
-        steps = {item["id"]: self._step(item) for item in output}
+        calls = any(item["type"] == "function_call" for item in output)
+        steps = {item["id"]: self._step(item, calls) for item in output}
         self._stored = self._cache.keep(self.id, before, steps, (completion, *self.builds_on))
 
-    def _step(self, item: Json) -> Step | None:
+    def _step(self, item: Json, calls: bool) -> Step | None:
         if item["type"] == "function_call":
             function = {name: item.get(name) for name in ("name", "namespace", "arguments")}
             return Called(item["call_id"], read_call(Fields(function)))
         if item["type"] == "message":
             text = item["content"][0]["text"]
             return Continued(text) if self.parsed.request.continues else Said(Message("assistant", text))
-        return None
+        return Reasoned(item["content"][0]["text"]) if calls else None
 
     def _call(self, call: ToolCall) -> Json:
         item = {

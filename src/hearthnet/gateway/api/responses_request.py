@@ -22,7 +22,6 @@ from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_MESSAGE, IN_A_RESULT
 from hearthnet.gateway.refusals import DISPROVED
 from hearthnet.models.request import Message
 
-# Earlier reasoning is left out, as chat templates leave it out.
 _ITEMS = ("message", "function_call", "function_call_output", "reasoning")
 
 _NOT_KEPT = (
@@ -161,8 +160,16 @@ def _read_item(item: Fields, conversation: Conversation) -> None:
             role = SPEAKERS[item.choice("role", SPEAKERS)]
             conversation.say(Message(role, read_content(item, default="" if role == "assistant" else None)))
             item.finish(IN_A_MESSAGE)
+        case "reasoning":
+            conversation.think(_read_thought(item))
         case "function_call":
             conversation.call(item.text("call_id"), read_call(item))
         case "function_call_output":
             conversation.result(item, "call_id", read_content(item, "output", default=""))
             item.finish(IN_A_RESULT)
+
+
+def _read_thought(item: Fields) -> str:
+    """Some clients send it back as the summary."""
+    parts = list(item.children("content", MAX_ITEMS)) or item.children("summary", MAX_ITEMS)
+    return "\n".join(part.text("text", "") for part in parts)

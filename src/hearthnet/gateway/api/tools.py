@@ -10,7 +10,8 @@ from hearthnet.gateway.api.fields import Fields, harmless
 from hearthnet.gateway.api.unused import IN_A_TOOL
 from hearthnet.models.request import MAX_TOOLS, RequestError, Tool
 
-# The type of a provider's own web search. Agents declare it by default, and the model is not offered it.
+# The type of a provider's own web search. Agents declare it by default beside their own tools, so it is
+# dropped there. A request that rests on it is refused.
 _SEARCH_TOOLS = "web_search"
 
 
@@ -60,7 +61,11 @@ def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict
     tools: dict[str, Tool] = {}
     namespaces: dict[str, str] = {}
     groups: dict[str, Fields] = {}
+    search = None
     for namespace, group, function in _offered(body):
+        if _is_search(function):
+            search = function
+            continue
         name = tool_name(function, namespace)
         if not name or name in tools:
             raise function.error("name", "must not be empty, and must differ from the other tools' names.")
@@ -72,6 +77,9 @@ def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict
         tools[name] = Tool(name, function.text("description", ""), parameters, function.flag("strict"))
         namespaces[name], groups[name] = namespace, group
         function.finish(IN_A_TOOL)
+    if search and choice.names is None and (choice.required or not tools):
+        complaint = "is a web search, which no host has. Remove it, or offer other tools and require no call."
+        raise search.error("type", complaint, "unsupported_value")
     names = set(tools if choice.names is None else choice.names)
     if not names <= tools.keys() or (choice.required and not names):
         raise RequestError("'tool_choice' asks for a tool that is not in 'tools'.", "tool_choice")
@@ -96,15 +104,19 @@ def _introduced(group: Fields, namespace: str, tool: Tool) -> Tool:
 
 
 def _offered(body: Fields) -> Iterator[tuple[str, Fields, Fields]]:
-    """Each function, after its namespace's name and unread description."""
+    """Each function or search, after its namespace's name and unread description."""
     for item in body.children("tools", MAX_TOOLS):
         if item.peek("type") == "namespace":
             namespace, inner = item.name("name"), item.children("tools", MAX_TOOLS)
             group = Fields({"description": item.take("description")}, item.path)
             item.finish({**IN_A_TOOL, **harmless("type")})
             yield from ((namespace, group, _function(each)) for each in inner)
-        elif not (isinstance(kind := item.peek("type"), str) and kind.startswith(_SEARCH_TOOLS)):
-            yield "", Fields({}), _function(item)
+        else:
+            yield "", Fields({}), item if _is_search(item) else _function(item)
+
+
+def _is_search(item: Fields) -> bool:
+    return isinstance(kind := item.peek("type"), str) and kind.startswith(_SEARCH_TOOLS)
 
 
 def _function(item: Fields) -> Fields:

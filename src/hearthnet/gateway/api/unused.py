@@ -70,7 +70,7 @@ _NOTES = harmless(
     "annotations cache_control created_by extra_content id index internal_chat_message_metadata_passthrough "
     "metadata parsed prompt_cache_breakpoint provider_data provider_specific_fields status timestamp"
 )
-# Earlier thoughts are left out, as chat templates leave them out.
+# A thought is read only beside a call. Chat templates leave out the others.
 _THOUGHTS = harmless("reasoning reasoning_content reasoning_details reasoning_items thinking thinking_blocks")
 _CALLED_DIRECTLY: Unused = {"async": (False,), "async_": (False,), "caller": ({"type": "direct"},)}
 

@@ -7,7 +7,7 @@ import numpy as np
 from hearthnet.models.engine import Token
 from hearthnet.models.llama.native import Logits
 from hearthnet.models.llama.vocabulary import Vocabulary
-from hearthnet.models.text import END_THINK, Thoughts
+from hearthnet.models.text import Thoughts
 
 
 class ThoughtBudget:
@@ -15,11 +15,11 @@ class ThoughtBudget:
 
     def __init__(self, vocabulary: Vocabulary, tokens: int) -> None:
         self._left = tokens
-        self._tag = vocabulary.encode(END_THINK)
+        self._tag = vocabulary.encode(vocabulary.marks.closing)
         self._written = 0
         """How many of the tag's tokens the answer ends in."""
         self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
-        self._thoughts = Thoughts()
+        self._thoughts = Thoughts(marks=vocabulary.marks)
 
     def restrict(self, logits: Logits) -> Logits:
         """The tag waits for the end of a character, and for a grammar to allow it."""

@@ -9,6 +9,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
+from msgspec import ValidationError, convert
 from msgspec.structs import replace
 from tqdm import tqdm
 
@@ -21,14 +22,17 @@ from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.evidence import FINGERPRINT_BYTES, Evidence
 from hearthnet.models.llama.files import cache_folder, hub_source, resolve
 from hearthnet.models.llama.form_finder import find_form
+from hearthnet.models.llama.mark_finder import find_marks
 from hearthnet.models.llama.memory import Planner
 from hearthnet.models.llama.native import Network, has_gpu, quantize
 from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.self_test import SAMPLES, sample_request
 from hearthnet.models.llama.trials import ROUND_ANSWERS, Machine, Round
 from hearthnet.models.llama.vocabulary import Vocabulary
+from hearthnet.models.request import MAX_PENALTY_WINDOW
+from hearthnet.models.sampling import Sampling
 from hearthnet.models.settings import EngineSettings, cores, free_bytes
-from hearthnet.models.text import END_RESPONSE, RESPONSE, WRAPS
+from hearthnet.models.text import COMMON_MARKS, END_RESPONSE, RESPONSE, WRAPS
 from hearthnet.models.vocabulary import feature
 
 # A tolerance is this many times the worst that calibration saw.
@@ -45,6 +49,17 @@ CAUGHT_SHARE = 0.75
 _SHORT_CONTEXT = 512
 # After a document, each token costs several times as much, and rounding is no worse.
 _DEEP_ANSWERS = 8
+# The keys under `general.sampling.` in a GGUF file, by the settings that they give.
+_SAMPLING_KEYS = {
+    "temperature": "temp",
+    "top_k": "top_k",
+    "top_p": "top_p",
+    "min_p": "min_p",
+    "frequency_penalty": "penalty_freq",
+    "presence_penalty": "penalty_present",
+    "repetition_penalty": "penalty_repeat",
+    "penalty_window": "penalty_last_n",
+}
 _BAR = "{l_bar}{bar}| {elapsed} gone, {remaining} left"
 # In a worker, the tokens that each round has read so far.
 _read: "Array[c_longlong]"
@@ -60,11 +75,14 @@ class Calibration(NamedTuple):
 
 def calibrate(source: str, name: str, context: int | None, answers: int, jobs: int | None) -> Calibration:
     path = resolve(source)
-    form = find_form(Vocabulary(path))
-    vocabulary = Vocabulary(path, form)
+    form, marks = find_form(plain := Vocabulary(path)), find_marks(plain)
+    vocabulary = Vocabulary(path, form, marks)
     with closing(Network(path, 0)) as network:
         context, bits = min(context or DEFAULT_CONTEXT, network.trained_context), network.bits
+        sampling = _recommended_sampling(network)
     habits = [form.feature] if form else []
+    habits += [marks.feature] if marks != COMMON_MARKS else []
+    habits += [sampling.feature] if sampling != Sampling() else []
     habits += [WRAPS] if RESPONSE + END_RESPONSE in vocabulary.template else []
     model = Model(
         name=name,
@@ -120,6 +138,20 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
     return Calibration(
         replace(model, tolerances=tolerances, sample=SAMPLES.encode(sample)), has_gpu(), caught
     )
+
+
+def _recommended_sampling(network: Network) -> Sampling:
+    texts = {name: network.value(f"general.sampling.{key}") for name, key in _SAMPLING_KEYS.items()}
+    settings: dict[str, object] = {name: text for name, text in texts.items() if text}
+    for name, unlimited in ("top_k", 0), ("penalty_window", MAX_PENALTY_WINDOW):
+        if settings.get(name) == "-1":
+            settings[name] = unlimited
+    try:
+        return convert(settings, Sampling, strict=False)
+    except ValidationError as error:
+        raise EngineError(
+            f"Hosts can't sample as the file's general.sampling says: {error}. Use another file of the model."
+        ) from error
 
 
 def _fitting_jobs(model: Model, machine: Machine, most: int) -> int:

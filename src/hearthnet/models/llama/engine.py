@@ -24,6 +24,7 @@ from hearthnet.models.llama.tasks import Audit, Callback, Setting, Task, Writing
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Request, RequestError
 from hearthnet.models.settings import EngineSettings
+from hearthnet.models.text import marks_of
 
 
 class Callbacks(Protocol):
@@ -40,7 +41,7 @@ class Llama:
         self.model = model
         self.path = path
         self.settings = settings
-        self.vocabulary = Vocabulary(path, form_of(model))
+        self.vocabulary = Vocabulary(path, form_of(model), marks_of(model))
         self._prompter = Prompter(self.vocabulary)
         with ExitStack() as parts:
             self._grammars = parts.enter_context(closing(Grammars(self.vocabulary)))

@@ -257,13 +257,13 @@ class Network:
 
     def metadata(self, key: str) -> str:
         """A value under the model's architecture, or nothing."""
+        return self.value(f"{self.value('general.architecture')}.{key}")
 
-        def value(name: str) -> str:
-            buffer = ctypes.create_string_buffer(256)
-            llama.llama_model_meta_val_str(self.handle, name.encode(), buffer, len(buffer))
-            return buffer.value.decode()
-
-        return value(f"{value('general.architecture')}.{key}")
+    def value(self, key: str) -> str:
+        """One of the file's, as text, or nothing."""
+        buffer = ctypes.create_string_buffer(256)
+        llama.llama_model_meta_val_str(self.handle, key.encode(), buffer, len(buffer))
+        return buffer.value.decode()
 
     def close(self) -> None:
         llama.llama_model_free(self.handle)

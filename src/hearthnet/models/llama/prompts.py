@@ -12,7 +12,7 @@ A request is given the first form in which the template shows all of it, and is 
 import json
 import re
 from collections.abc import Iterator, Sequence
-from datetime import date
+from datetime import date, timedelta
 from enum import Enum, auto
 from itertools import groupby, product, takewhile
 from typing import Any, NoReturn
@@ -25,12 +25,13 @@ from jinja2.sandbox import ImmutableSandboxedEnvironment
 from hearthnet.crypto.hashing import digest
 from hearthnet.models.brackets import nesting
 from hearthnet.models.engine import EngineError
-from hearthnet.models.llama.turns import Labelled, Shape, Turn, arrange, turn
+from hearthnet.models.llama.turns import Labelled, Shape, Turn, arrange, turn, with_thought
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.numbers import dump, read_number
 from hearthnet.models.request import (
     ANY_JSON,
     ANY_OBJECT,
+    LAST_DAY,
     UNREADABLE,
     Message,
     Request,
@@ -38,14 +39,15 @@ from hearthnet.models.request import (
     Tool,
     ToolCall,
 )
-from hearthnet.models.text import END_THINK, THINK
 from hearthnet.models.tool_calls import CLOSE, OPEN, ToolCallParser, format_call
 from hearthnet.net.wire import encode
 
 # No valid text holds a lone surrogate. The first follows each character of a user's that could begin markup.
 _BREAK, _CUT = "\ud800", "\ud801"
-# A prompt must read the same to every juror, on any day.
-TEMPLATE_DATE = date(2026, 1, 1)
+# This one hides a mark from the template, and is taken out of what that writes.
+_VEIL = "\ud802"
+# A prompt must read the same to every juror, so no clock is used. Self-tests rest on this date.
+_UNDATED = date(2026, 1, 1)
 # An opening this long is a system prompt of the template's own, and not just the marks of a turn.
 MIN_OPENING_TOKENS = 12
 # These tags only mark text for training.
@@ -93,7 +95,7 @@ class Prompter:
         if not (template := vocabulary.template):
             raise EngineError("The model has no chat template. Use its chat or instruct version.")
         self._vocabulary = vocabulary
-        self._thinks = THINK in template or END_THINK in template
+        self._thinks = any(mark in template for mark in vocabulary.marks)
         self._openers = {spelling[0] for spelling in vocabulary.markup.values() if spelling}
         environment = ImmutableSandboxedEnvironment(
             trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
@@ -104,9 +106,9 @@ class Prompter:
             eos_token=vocabulary.markup.get(vocabulary.eos, ""),
             raise_exception=_refuse,
         )
-        # A template that can do without a clock has a date of its own, which its model knows.
+        # A template that can do without a clock has a date of its own, which an undated request keeps.
         if "strftime_now is defined" not in template:
-            environment.globals["strftime_now"] = TEMPLATE_DATE.strftime
+            environment.globals["strftime_now"] = _UNDATED.strftime
         template = _GENERATION_TAG.sub(
             lambda tag: f"{tag[1]}{'endif' if tag[2] else 'if 1'}{tag[3]}", template
         )
@@ -116,6 +118,13 @@ class Prompter:
             raise EngineError(f"The model's chat template can't be read: {error}") from error
         self._latest = b"", Thought.NEVER
         """The digest and thought of the last request encoded, which saves rendering it again."""
+        step = [
+            turn("user", "When?"),
+            with_thought(self._own_turn(_TRIAL.messages[1]), _CUT),
+            turn("tool", "6"),
+        ]
+        self._veil = _VEIL * (_CUT in self.show_turns(step))
+        """A template that keeps a call's thought may strip it from a plain turn, where it sees no call."""
         self._call_to_think = self._find_call_to_think()
         self.has_common_form = self._passes_trial()
 
@@ -132,9 +141,10 @@ class Prompter:
         return [vocabulary.bos, *ids] if vocabulary.adds_bos and ids[:1] != [vocabulary.bos] else ids
 
     def opening(self) -> list[int]:
-        """The tokens that any chat without a system message begins with, if they are enough to share."""
+        """The tokens that any chat without a system message begins with on any day, if enough to share."""
         try:
-            one, other = (self.encode(Request("", (Message("user", text),), 0)) for text in ("a", "1"))
+            one = self.encode(Request("", (Message("user", "a"),), 0))
+            other = self.encode(Request("", (Message("user", "1"),), 0, day=LAST_DAY))
         except RequestError:
             return []
         shared = one[: _shared(one, other)]
@@ -153,18 +163,26 @@ class Prompter:
         except RequestError:
             return ""
 
+    def show_turns(self, turns: list[Turn]) -> str:
+        """What the template makes of these, with thinking on. Nothing if it refuses them."""
+        try:
+            return self._render(turns, True)
+        except RequestError:
+            return ""
+
     def _prompt(self, request: Request) -> tuple[str, Thought]:
         if request.raw:  # Its client writes the template, if there is to be one.
             return request.messages[0].content, Thought.NEVER
         text = self._whole_text(request)
         thought = Thought.MAYBE if self._thinks and request.may_think else Thought.NEVER
-        if request.continues or text.rstrip().endswith(END_THINK):
+        opening, closing = self._vocabulary.marks
+        if request.continues or text.rstrip().endswith(closing):
             thought = Thought.NEVER
-        elif text.rstrip().endswith(THINK) and request.thinking is False:
-            text += f"\n{END_THINK}\n\n"
-        elif text.rstrip().endswith(THINK):
+        elif text.rstrip().endswith(opening) and request.thinking is False:
+            text += f"\n{closing}\n\n"
+        elif text.rstrip().endswith(opening):
             # The model is made to write the tag itself, so that a gateway sees where its thought begins.
-            text, thought = text.rpartition(THINK)[0], Thought.ALWAYS
+            text, thought = text.rpartition(opening)[0], Thought.ALWAYS
         return text, thought
 
     def _whole_text(self, request: Request) -> str:
@@ -173,24 +191,37 @@ class Prompter:
         labelled = Labelled(request)
         for lays_out, shape in product((True, False) if readable else (False,), Shape):
             try:
-                if labelled.shown_in(self._write(labelled.request, lays_out, shape)):
-                    return self._write(request, lays_out, shape)
+                if labelled.shown_in(shown := self._write(labelled.request, lays_out, shape)):
+                    # Where the template shows no field for it, a thought goes in the turn's text.
+                    inline = (
+                        self._thinks and request.thinking is not False and not labelled.has_thoughts(shown)
+                    )
+                    return self._write(request, lays_out, shape, inline)
                 refusal = RequestError("The model's chat template would leave some of them out.", "messages")
             except RequestError as error:
                 refusal = error
         raise refusal
 
-    def _write(self, request: Request, lays_out: bool, shape: Shape) -> str:
+    def _write(self, request: Request, lays_out: bool, shape: Shape, inline: bool = False) -> str:
         """The prompt, up to where the answer goes on. `lays_out` leaves tools and calls to the template."""
         if lays_out:
-            turns, instructions, more = list(map(self._own_turn, request.messages)), [], self._tools(request)
+            turns = [self._with_thought(self._own_turn(each), each, inline) for each in request.messages]
+            instructions, more = [], self._tools(request)
         else:
-            turns, instructions, more = self._plain_turns(request), list(self._explain_tools(request)), {}
+            turns, instructions, more = (
+                self._plain_turns(request, inline),
+                list(self._explain_tools(request)),
+                {},
+            )
         # Shown a schema that says nothing more, a model answers with that very schema.
         if request.schema in (ANY_OBJECT, ANY_JSON):
             instructions.append("Answer only with JSON.")
         elif request.schema:
             instructions.append(f"Answer with JSON that fits this schema:\n{self._text(request.schema)}")
+        if request.day is not None:
+            today = date(1970, 1, 1) + timedelta(request.day)
+            # Llama 3.1's template asks no clock, and takes the date as text.
+            more |= {"strftime_now": today.strftime, "date_string": today.strftime("%d %b %Y")}
         if request.continues:
             turns[-1]["content"] += _CUT
         arranged = arrange(turns, instructions, shape)
@@ -198,7 +229,7 @@ class Prompter:
         thinks = request.thinking and request.may_think
         if thinks and self._call_to_think and text == self._render(arranged, False, **more):
             text = self._render(arrange(turns, [*instructions, self._call_to_think], shape), True, **more)
-        text, cut, _ = text.partition(_CUT)
+        text, cut, _ = text.replace(_VEIL, "").partition(_CUT)
         if request.continues and not cut:
             raise RequestError("The model's chat template can't continue an assistant's message.", "messages")
         return text
@@ -235,6 +266,14 @@ class Prompter:
             own["tool_calls"] = [self._function(call.name, "arguments", call.arguments) for call in calls]
         return own
 
+    def _with_thought(self, said: Turn, message: Message, inline: bool) -> Turn:
+        if not (thought := self._text(message.thought)):
+            return said
+        if inline:
+            opening, closing = (mark[0] + self._veil + mark[1:] for mark in self._vocabulary.marks)
+            return said | {"content": f"{opening}{thought}{closing}{said['content']}"}
+        return with_thought(said, thought)
+
     def _function(self, name: str, key: str, encoded: str, **more: str) -> Turn:
         """A tool or a call, as templates take them."""
         if nesting(encoded) > _MAX_LAID_OUT_NESTING:
@@ -264,14 +303,17 @@ class Prompter:
         except (TemplateError, TypeError, ValueError, RecursionError) as error:
             raise RequestError(f"The model's chat template refuses them: {error}", "messages") from error
 
-    def _plain_turns(self, request: Request) -> list[Turn]:
+    def _plain_turns(self, request: Request, inline: bool) -> list[Turn]:
         """Plain turns, which every template knows. Tools are explained in the system turn."""
         turns: list[Turn] = []
         for is_result, messages in groupby(request.messages, lambda message: message.role == "tool"):
             if is_result:
                 turns.append(turn("user", "\n".join(map(self._content, messages))))
             else:
-                turns += [turn(message.role, self._content(message)) for message in messages]
+                turns += [
+                    self._with_thought(turn(each.role, self._content(each)), each, inline)
+                    for each in messages
+                ]
         return turns
 
     def _content(self, message: Message) -> str:

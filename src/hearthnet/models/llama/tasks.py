@@ -342,7 +342,7 @@ class Writing(Task):
         """The parameter whose schema the answer so far follows, if the request has any."""
         request, form = self.request, self.setting.vocabulary.call_form
         written = b"".join(token.text for token in self.tokens).decode(errors="replace")
-        said = Thoughts(request.may_think).feed(written)[1]
+        said = Thoughts(request.may_think, self.setting.vocabulary.marks).feed(written)[1]
         if request.schema and not (
             request.must_call or said.startswith((OPEN, form.opening if form else OPEN))
         ):

@@ -17,6 +17,7 @@ from hearthnet.models.request import Message, Request, Tool, ToolCall
 Turn = dict[str, Any]
 
 _LABEL = re.compile("zq[0-9]+qz")
+_THOUGHT = "zqthoughtqz"
 _PARAMETERS = '{"type":"object","properties":{"town":{"type":"string","description":"A town."}}}'
 
 
@@ -31,6 +32,11 @@ class Shape(IntEnum):
 
 def turn(role: str, content: str) -> Turn:
     return {"role": role, "content": content}
+
+
+def with_thought(said: Turn, thought: str) -> Turn:
+    """Under each name that templates have for it."""
+    return said | dict.fromkeys(("reasoning_content", "reasoning", "thinking", "thought"), thought)
 
 
 def arrange(turns: list[Turn], instructions: list[str], shape: Shape) -> list[Turn]:
@@ -58,7 +64,7 @@ def _joined(turns: list[Turn]) -> Iterator[Turn]:
                 yield each | {"content": "\n\n".join(filter(None, texts))}
                 texts = []
         if texts:
-            yield turn(role, "\n\n".join(filter(None, texts)))
+            yield each | {"content": "\n\n".join(filter(None, texts))}
 
 
 class Labelled:
@@ -80,12 +86,18 @@ class Labelled:
             # Even an empty result must keep its place.
             content = label(message.content or message.role == "tool")
             calls = tuple(ToolCall(label(), f'{{"town":"{label()}"}}') for _ in message.tool_calls)
-            return Message(message.role, content, calls, label(message.name and message.role != "tool"))
+            name = label(message.name and message.role != "tool")
+            return Message(message.role, content, calls, name, message.thought and _THOUGHT)
 
         messages = tuple(map(labelled, request.messages))
         self._groups.append([])
         tools = tuple(Tool(label(), label(tool.description), _PARAMETERS) for tool in request.tools)
         self.request = replace(request, messages=messages, tools=tools, schema=label(request.schema))
+
+    @staticmethod
+    def has_thoughts(prompt: str) -> bool:
+        """Whether it shows any. A template may leave them out, and still show the request."""
+        return _THOUGHT in prompt
 
     def shown_in(self, prompt: str) -> bool:
         """Whether it has every label, and the messages in their order.

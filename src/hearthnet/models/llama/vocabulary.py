@@ -13,14 +13,14 @@ from hearthnet.models.call_forms import CallForm
 from hearthnet.models.llama.native import load
 from hearthnet.models.llama.slow_runs import takes_too_long
 from hearthnet.models.llama.threads import with_stack
-from hearthnet.models.text import END_THINK, THINK
+from hearthnet.models.text import COMMON_MARKS, END_THINK, THINK, Marks
 from hearthnet.models.tool_calls import CLOSE, OPEN
 
 _MAX_PIECE_BYTES = 1024
 # Many pre-tokenizers use `std::regex`, which recurses for each character of a word, and a whole text may be
 # one word. GCC's takes 320 bytes each time on x86.
 _STACK_BYTES_A_BYTE = 1024
-# Gateways look for these in an answer, as for a call form's parts, so they are text even as control tokens.
+# Gateways look for these in an answer, as for a model's own marks and form of call, so they always have text.
 _SHOWN = (OPEN, CLOSE, THINK, END_THINK)
 # Control tokens of StarCoder's that people write too. They have no text, so a model must spell these out.
 _PLACEHOLDERS = ("<filename>", "<reponame>", "<repo_name>")
@@ -29,9 +29,10 @@ _PLACEHOLDERS = ("<filename>", "<reponame>", "<repo_name>")
 class Vocabulary:
     """It is loaded apart from the weights, and may be used from any thread."""
 
-    def __init__(self, path: Path, call_form: CallForm | None = None) -> None:
+    def __init__(self, path: Path, call_form: CallForm | None = None, marks: Marks = COMMON_MARKS) -> None:
         self.call_form = call_form
-        shown = call_form.spellings if call_form else ""
+        self.marks = marks
+        shown = " ".join([*marks, call_form.spellings if call_form else ""])
         model = load(path, vocab_only=True)
         finalize(self, llama.llama_model_free, model).atexit = False
         self.template: str = (llama.llama_model_chat_template(model, None) or b"").decode()

@@ -1,7 +1,6 @@
 """The odds of a forgery over a whole conversation. Run it from the repository's root.
 
     python experiments/audits/long_conversations.py leads      # each draw's lead, and the sum of their odds
-    python experiments/audits/long_conversations.py gathered   # one model's pool, averaged over its luck
     python experiments/audits/long_conversations.py ledger     # colluders replace hosts, or knock some off
     python experiments/audits/long_conversations.py nodes      # the lab's colluders, under agents' load
 
@@ -10,7 +9,6 @@ With `--unfixed`, orders follow the roster as they did in 0.5.0.
 
 import sys
 from collections import Counter
-from math import comb
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[2]))
@@ -18,7 +16,6 @@ sys.path.insert(0, str(Path(__file__).parents[2]))
 from hearthnet.audit import circles
 from hearthnet.audit.lineup import share_of_odds
 from hearthnet.gateway.outcome import Completion, Options
-from hearthnet.ledger.jury import _gathered
 from hearthnet.ledger.odds import Draw, safe_lead
 from hearthnet.ledger.thresholds import FORGERY_ODDS, HELD_LEAD, MAX_READERS, colluders_among, drawn_evenly
 from hearthnet.models.request import Message, Request
@@ -42,22 +39,6 @@ def leads():
     for peak, present in (80, 80), (200, 200), (200, 86), (3000, 3000), (3000, 1800), (3000, 1200):
         found, total = odds(min(present, drawn_evenly(peak)), *[colluders_among(peak)] * 2, draws=100)
         print(f"{present} of {peak}: {[found[each] for each in (0, 1, 11, 99)]}, 1 in {1 / total:,.0f}")
-
-
-def gathered():
-    """Colluders see how many honest members the pool drew, and then bring in as many as suits them."""
-    for peak, present, models in (200, 200, 3), (200, 200, 4), (400, 400, 4), (400, 240, 4), (1000, 1000, 4):
-        most, total = colluders_among(peak), 0.0
-        for honest in range((everyone := present - most) + 1):
-            luck = comb(everyone, honest) * (models - 1) ** (everyone - honest) / models**everyone
-
-            def chance(theirs, honest=honest, most=most, everyone=everyone, models=models):
-                pool, here = honest + theirs, everyone + most
-                return odds(pool, _gathered(most, pool, here, pool, here, models), theirs, draws=3)[1]
-
-            choices = [most * eighths // 8 for eighths in range(2, 9)]
-            total += luck * (min(1, max(map(chance, choices))) if luck > 1e-8 else 1)
-        print(f"{present} of {peak}, {models} models: 1 in {1 / total:,.0f}", flush=True)
 
 
 def ledger():
@@ -108,5 +89,5 @@ def nodes():
 if __name__ == "__main__":
     if "--unfixed" in sys.argv:
         circles.colluders_among = lambda peak: 0
-    parts = {each.__name__: each for each in (leads, gathered, ledger, nodes)}
+    parts = {each.__name__: each for each in (leads, ledger, nodes)}
     parts["leads" if "--quick" in sys.argv else sys.argv[1]]()

@@ -5,7 +5,6 @@ import pytest
 from hearthnet.audit.abstention import Abstention
 from hearthnet.gateway.outcome import Completion
 from hearthnet.lab.network import Network
-from hearthnet.ledger.jury import jury
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import missing, refusal
 from hearthnet.ledger.state.pools import ABSTAIN_GAP_MS
@@ -26,7 +25,7 @@ def test_a_model_is_refused_with_the_cause_until_its_jurors_have_the_weights():
         Abstention(host.ledger, host.key, lambda: lacking)
     network.world.run(30)
     network.finish(reading := network.ask(question(1)))
-    assert "6 of its 7 jurors lack its weights" in reading.endings[0].message
+    assert "Only 1 of the 7 member hosts that are present hold" in reading.endings[0].message
     lacking.clear()
     network.world.run(30)
     network.finish(reading := network.ask(question(2)))
@@ -45,17 +44,11 @@ def test_status_counts_down_the_jurors_that_a_model_lacks_as_they_get_its_weight
     assert len(told) > 2 and told == list(range(len(told), 0, -1))
 
 
-def test_jurors_short_of_a_veto_stop_nothing_and_change_no_jury_by_abstaining():
+def test_jurors_who_abstain_stop_nothing_until_too_few_are_left_and_are_named_as_missing():
     rig = Rig(hosts=20)
-
-    def bench():
-        panel = jury(rig.roster, rig.roster.epoch.number, rig.node("h19"))
-        return [juror.id for juror in panel.jurors], panel.quorum, panel.bar
-
-    before = bench()
-    abstain(rig, *names("h", 8))
-    assert (refusal(rig.roster, MODEL.name), len(missing(rig.roster)), bench()) == (None, 8, before)
-    abstain(rig, "h8")
+    abstain(rig, *names("h", 11))
+    assert (refusal(rig.roster, MODEL.name), len(missing(rig.roster))) == (None, 11)
+    abstain(rig, "h11")
     assert refusal(rig.roster, MODEL.name)
 
 

@@ -7,8 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.audit.escalation import PANEL_MAJORITY, Result
-from hearthnet.ledger.jury import may_spare
-from hearthnet.ledger.records import Standing
 from hearthnet.ledger.thresholds import HELD_LEAD
 from hearthnet.models.engine import Grade
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
@@ -21,21 +19,16 @@ from tests.gateway.rig import completed, tool_request
 MODELS = (STANDIN, *(replace(STANDIN, name=f"model-{number}") for number in range(3)))
 
 
-def test_a_host_draws_no_calls_by_serving_the_model_that_it_judges():
+def test_a_host_draws_no_more_calls_than_the_others_of_its_model():
     town = Town(hosts=48, jury_size=7, profile="mid", models=MODELS, audit_rate=0.0)
     calls, roster = [], town.gateway.ledger.roster
     for number in range(80):
         calls.append(town.ask(tool_request(f"Task {number}", number)))
         town.world.run(0.1)
     written = Counter(completed(town, each).hosts[0] for each in calls)
-    hosts, pool = [each for each in roster.hosts() if each.model == STANDIN.name], roster.pools[STANDIN.name]
-    jurors = fmean(written[each.id] for each in hosts if each.number in pool)
-    assert jurors < 1.5 * fmean(written[each.id] for each in hosts if each.number not in pool)
-
-
-def test_no_juror_is_spared_where_models_divide_the_members():
-    town = Town(hosts=40, jury_size=7, models=MODELS[:3])
-    assert not may_spare(town.gateway.ledger.roster, STANDIN.name)
+    hosts, listed = [each for each in roster.hosts() if each.model == STANDIN.name], roster.epochs[0].jurors
+    under = fmean(written[each.id] for each in hosts if each.number in listed[STANDIN.name])
+    assert under < 1.5 * fmean(written[each.id] for each in hosts if each.number not in listed[STANDIN.name])
 
 
 @pytest.mark.parametrize("lie", [Grade.FAIL, Grade.DOUBT])
@@ -77,13 +70,12 @@ def test_jurors_keep_nothing_of_a_first_turn_without_tools_and_are_drawn_anew():
     assert len(dict(heard)) > HELD_LEAD + 2 and not any(hearing.placement.salt for _, hearing in heard)
 
 
-def test_liars_who_are_most_of_one_models_pool_get_no_honest_host_dropped():
-    """Nine of sixty collude. The same seed gives the same pools, so they can be put in the first."""
+def test_liars_whom_a_lot_once_gave_to_one_model_get_no_honest_host_put_out():
+    """Nine of sixty collude. The same seed gives the same first lists, so they can be put in the first."""
     size = {"hosts": 60, "jury_size": 11, "models": MODELS, "audit_rate": 1.0}
     first = Town(**size)
-    pool = first.gateway.ledger.roster.pools[STANDIN.name]
+    pool = first.gateway.ledger.roster.epoch.jurors[STANDIN.name]
     liars = [host for host in first.hosts if first.node(host).number in pool][:9]
     town = Town(*["frame" * (host in liars) for host in first.hosts], **size)
     town.load(20)
-    assert town.cheats == liars and any(map(town.is_out, town.honest))
-    assert all(town.node(host).standing is not Standing.DROPPED for host in town.honest)
+    assert town.cheats == liars and not any(map(town.is_out, town.honest))

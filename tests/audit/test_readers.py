@@ -11,8 +11,8 @@ from hearthnet.audit.escalation import Result
 from hearthnet.audit.messages import NO_FINDING, PETITIONS, Hearing
 from hearthnet.audit.scoring import MAX_LANE, nothing
 from hearthnet.lab.cheats import build_host
-from hearthnet.ledger.jury import judged_models
 from hearthnet.ledger.records import Age
+from hearthnet.ledger.roster import serving
 from hearthnet.ledger.state import ageing
 from hearthnet.models.engine import Grade
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
@@ -102,17 +102,15 @@ def test_hosts_whose_jury_a_juror_is_not_on_share_a_few_lanes(monkeypatch):
     assert hear(town, reader, town.signed_answer(judged[0], question(0))) == []
 
 
-def test_a_juror_reads_no_host_of_a_model_that_it_does_not_judge():
+def test_a_host_outside_the_pool_reads_no_answer():
     models = (STANDIN, STANDIN_SMALL, replace(STANDIN, name="third"))
     town = Town(hosts=16, jury_size=5, models=models, epoch_seconds=30)
+    host, *members = sorted(town.honest, key=lambda each: town.node(each).model != STANDIN.name)
+    stranger = town.join()
     town.load(35, rate=1)
-    roster = town.gateway.ledger.roster
-    host, *others = sorted(town.honest, key=lambda each: town.node(each).model != STANDIN.name)
-    pool = {
-        each for each in others if STANDIN.name in judged_models(roster, roster.epoch.number, town.node(each))
-    }
     transcript = town.signed_answer(host, question(1))
-    assert {each for each in others if not hear(town, each, transcript)} == pool != set(others)
+    assert serving(town.node(stranger))
+    assert [each for each in (*members, stranger) if not hear(town, each, transcript)] == members
 
 
 def test_a_reader_off_the_jury_files_nothing_and_reads_no_host_that_is_on_trial():

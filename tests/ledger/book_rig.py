@@ -12,6 +12,7 @@ from hearthnet.ledger.roster import Judged, Roster
 from hearthnet.ledger.state.book import Book, Plan, genesis_image
 from hearthnet.ledger.state.founding import found
 from hearthnet.ledger.state.transactions import (
+    Abstain,
     Application,
     Body,
     Call,
@@ -141,6 +142,11 @@ class Rig:
     def leave(self, *leavers: str) -> Plan:
         self.present = [name for name in self.present if name not in leavers]
         return self.block(*(self.signed(name, Leave(self.time)) for name in leavers))
+
+    def lack(self, hosts: Iterable[str], *models: str) -> Plan:
+        """These hosts say that they lack just these models."""
+        self.block(seconds=15)
+        return self.block(*(self.signed(name, Abstain(self.time, models)) for name in hosts))
 
     def decree(self, order: Order, voters: Iterable[str] | None = None) -> Plan:
         founders = voters or [self.name_of[founder.id] for founder in self.genesis.founders]

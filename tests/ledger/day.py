@@ -5,12 +5,15 @@ from fractions import Fraction
 from functools import cache
 from math import cos, pi
 
+from msgspec.structs import replace
+
 from hearthnet.audit.escalation import JurorState, Result, reading, stage
 from hearthnet.ledger.jury import bench, most_readers, pass_mark
 from hearthnet.ledger.refusals import hindrance, lack_of_readers
-from hearthnet.ledger.roster import judging
+from hearthnet.ledger.roster import can_judge
+from hearthnet.ledger.state.transactions import AddModel
 from hearthnet.ledger.thresholds import HELD_LEAD, Mark
-from tests.ledger.book_rig import Rig, names
+from tests.ledger.book_rig import MODEL, Rig, names
 from tests.ledger.test_hindrance import bring_in
 
 FOUNDERS = tuple(names("r", 6))
@@ -58,13 +61,29 @@ class Day:
         self.asleep = asleep
 
 
+def with_models(members, count):
+    rig = Rig(hosts=10, epoch_seconds=3600)
+    bring_in(rig, names("h", members)[10:], inviters=FOUNDERS)
+    for number in range(1, count):
+        rig.decree(AddModel(replace(MODEL, name=f"model-{number}", digest=f"1{number}")))
+    rig.next_epoch(3)
+    assert len(rig.roster.models) == count
+    return rig
+
+
+def gathered(honest_holders, members=200, models=4):
+    """Colluders are 15%, and all hold the first model, which only so many others do. Returns both groups."""
+    rig, everyone, count = with_models(members, models), names("h", members), 3 * members // 20
+    rig.lack(everyone[count + honest_holders :], MODEL.name)
+    return rig, everyone[:count], everyone[count : count + honest_holders]
+
+
 def bench_of(rig, host):
     return bench(rig.follower, rig.roster.epoch.number, rig.node(host))
 
 
 def readers_of(rig, host, barred=()):
-    able = (juror for juror in bench_of(rig, host).jurors if rig.node(host).model not in juror.abstains)
-    return [juror for juror in able if rig.name_of[juror.id] not in barred]
+    return [juror for juror in bench_of(rig, host).jurors if rig.name_of[juror.id] not in barred]
 
 
 def mark_for(rig, host, readers, lead=HELD_LEAD):
@@ -83,8 +102,8 @@ def releases(rig, host, barred=()):
 
 def pool_of(rig, host):
     """Who can be drawn to judge it now."""
-    pool = map(rig.roster.numbered.get, rig.roster.pools[rig.node(host).model])
-    return {rig.name_of[each.id] for each in pool if judging(each)} - {host}
+    pool = map(rig.roster.numbered.get, rig.roster.pooled)
+    return {rig.name_of[each.id] for each in pool if can_judge(each, rig.node(host).model)} - {host}
 
 
 def forgery_odds(rig, host, colluders, lead=HELD_LEAD, barred=0):
@@ -93,7 +112,7 @@ def forgery_odds(rig, host, colluders, lead=HELD_LEAD, barred=0):
     The counts are this test's own. Every colluder passes it, no honest juror is heard, and so many honest
     ones are `barred` from reading.
     """
-    pool = {name for name in pool_of(rig, host) if rig.node(host).model not in rig.node(name).abstains}
+    pool = pool_of(rig, host)
     readers = readers_of(rig, host, sorted(pool.difference(colluders))[:barred])
     mark, seats = mark_for(rig, host, readers, lead), min(len(readers), most_readers(rig.roster))
     return _odds(len(pool) - barred, len(pool.intersection(colluders)), seats, mark.lead, mark.passes)

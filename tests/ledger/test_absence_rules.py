@@ -20,7 +20,6 @@ from hearthnet.ledger.state.transactions import (
 )
 from hearthnet.ledger.thresholds import HELD_LEAD
 from tests.ledger.book_rig import CASE, MODEL, OTHER_MODEL, Rig, key, names
-from tests.ledger.test_forgeries import with_models
 
 HOSTS = names("h", 100)
 COLLUDERS, HONEST = HOSTS[:15], HOSTS[15:]
@@ -452,25 +451,16 @@ def test_a_new_models_pool_is_not_missed_by_the_old():
         assert rig.roster.present == rig.roster.usual == 200
 
 
-def test_an_outage_of_one_pool_closes_its_model():
-    rig = Rig(hosts=200, both_models=True)
-    pool = [rig.name_of[rig.roster.numbered[number].id] for number in rig.roster.epoch.jurors[MODEL.name]]
-    rig.leave(*pool[len(pool) // 2 :])
-    rig.block(*rig.findings(pool[0], Opinion.FAIL, rig.jurors(pool[0])))
-    assert rig.standing(pool[0]) is Standing.SUSPENDED and refusal(rig.roster, MODEL.name) is None
-    rig.leave(*pool[16:])
-    assert f"Only 15 of the usual {len(pool)}" in refusal(rig.roster, MODEL.name)
-    assert not rig.block(*rig.findings(pool[1], Opinion.FAIL, pool)).used
+def test_an_outage_of_those_who_hold_one_model_closes_it():
+    rig, holders = Rig(hosts=200, both_models=True), names("h", 100)
+    rig.lack(names("h", 200)[100:], MODEL.name)
+    rig.leave(*holders[82:])
+    rig.block(*rig.findings("h0", Opinion.FAIL, rig.jurors("h0")))
+    assert rig.standing("h0") is Standing.SUSPENDED and refusal(rig.roster, MODEL.name) is None
+    rig.leave(holders[81])
+    assert "Only 80 of the 180 member hosts that are present hold" in refusal(rig.roster, MODEL.name)
+    assert not rig.block(*rig.findings("h1", Opinion.FAIL, holders)).used
     assert refusal(rig.roster, OTHER_MODEL.name) is None
-
-
-def test_a_pool_whose_own_members_are_away_borrows_a_full_jury(monkeypatch):
-    monkeypatch.setattr("hearthnet.ledger.state.pools.MOST_LACKING", -1)
-    rig = with_models(200, 3)
-    pool = [rig.name_of[rig.roster.numbered[number].id] for number in rig.roster.epoch.jurors[MODEL.name]]
-    rig.leave(*pool[20:])
-    rig.next_epoch()
-    assert rig.roster.on_hand[MODEL.name] == 46
 
 
 def test_the_smallest_pool_can_lose_one_juror_but_not_two():

@@ -93,10 +93,11 @@ def check_roster(rig, dropped):
         pooled = {number for pool in epoch.jurors.values() for number in pool}
         assert all(node.member for node in roster.nodes.values() if node.number in pooled)
     able = [node.number for node in roster.hosts() if serving(node) and node.reputation > 500]
-    on_hand = {name: [n for n in able if n in roster.epoch.pool(name)] for name in roster.epoch.jurors}
+    present = [roster.numbered[number] for number in able if number in roster.epoch.members]
     for each in (roster, rig.follower):
-        assert each.on_hand == {name: len(numbers) for name, numbers in on_hand.items()}
-        assert each.present == len({number for numbers in on_hand.values() for number in numbers})
+        assert each.present == len(present)
+        for name in roster.models:
+            assert each.on_hand(name) == sum(name not in node.abstains for node in present)
     for node in roster.nodes.values():
         assert (node.standing is Standing.DROPPED) == (node.id in dropped) == (node.reputation < 500)
         if node.role is Role.HOST:

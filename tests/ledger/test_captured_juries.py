@@ -8,63 +8,52 @@ from hearthnet.ledger.odds import Draw
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import hindrance
 from hearthnet.ledger.roster import seated
-from hearthnet.ledger.state import pools
 from hearthnet.ledger.state.transactions import Opinion
 from tests.ledger.book_rig import names
-from tests.ledger.day import pool_of
-from tests.ledger.test_forgeries import with_models
+from tests.ledger.day import FOUNDERS, gathered
 from tests.ledger.test_hindrance import night
 
 
-def gathered(monkeypatch):
-    """Of 200 members, 30 collude, and all of those judge the first of ten models that few can hold."""
-    monkeypatch.setattr(pools, "MOST_LACKING", -1)
-    rig = with_models(200, 10)
-    pool = pool_of(rig, "h0") | {"h0"}
-    return rig, sorted(pool)[1:31], [name for name in names("h", 200) if name not in pool]
+def captured():
+    """On a large network's deepest night: the colluders, and a host of whose jury they are a quorum."""
+    rig, colluders, honest = night(400, 152, FOUNDERS)
+    for _ in range(30):
+        for host in filter(lambda name: name in rig.present, honest):
+            if len(set(colluders) & set(rig.jurors(host))) >= rig.jury(host).quorum:
+                return rig, colluders, host
+        rig.next_epoch()
+    pytest.fail("They captured no jury.")
 
 
-def test_colluders_who_gather_in_one_models_pool_drop_none_of_its_hosts(monkeypatch):
-    rig, colluders, honest = gathered(monkeypatch)
-    for victim in honest[:10]:
-        assert len(set(colluders) & set(rig.jurors(victim))) >= rig.jury(victim).quorum
-        assert hindrance(rig.follower, rig.node(victim)) is None
-        rig.block(*rig.findings(victim, Opinion.FAIL, colluders))
-        assert rig.standing(victim) is not Standing.DROPPED
+def test_colluders_with_most_of_a_jury_do_not_drop_its_host():
+    rig, colluders, victim = captured()
+    assert hindrance(rig.follower, rig.node(victim)) is None
+    rig.block(*rig.findings(victim, Opinion.FAIL, colluders))
+    assert rig.standing(victim) is not Standing.DROPPED
 
 
-def test_nor_do_they_unseat_the_jurors_who_fail_their_forgery(monkeypatch):
-    rig, (cheat, *ring), _ = gathered(monkeypatch)
+def test_nor_do_they_unseat_the_jurors_who_fail_its_forgery():
+    rig, ring, cheat = captured()
     honest = [name for name in rig.jurors(cheat) if name not in ring]
     rig.block(*rig.findings(cheat, Opinion.FAIL, honest))
     rig.block(*rig.findings(cheat, Opinion.PASS, ring))
     assert all(seated(rig.node(name)) for name in honest)
 
 
-@pytest.mark.parametrize("seconded", [False, True])
-def test_a_suspension_that_colluders_could_have_brought_alone_lengthens_no_later_one(monkeypatch, seconded):
-    if seconded:
-        rig, _, (victim, *_) = night(200, 200)
-    else:
-        rig, colluders, (victim, *_) = gathered(monkeypatch)
+@pytest.mark.parametrize("by_day", [False, True])
+def test_a_suspension_that_colluders_could_have_brought_alone_lengthens_no_later_one(by_day):
+    """On the deepest night, a quorum is no more than they can draw."""
+    rig, _, (victim, *_) = night(200, 200) if by_day else night(400, 152, FOUNDERS)
     terms = []
     for _ in range(3):
-        rig.block(*rig.findings(victim, Opinion.SILENT, rig.jurors(victim) if seconded else colluders))
+        rig.block(*rig.findings(victim, Opinion.SILENT, rig.jurors(victim)))
         assert rig.standing(victim) is Standing.SUSPENDED
         began = rig.roster.epoch.number
         while rig.standing(victim) is Standing.SUSPENDED:
             rig.next_epoch()
         terms.append(rig.roster.epoch.number - began - 1)
         rig.rule(victim, Opinion.ADMIT)
-    assert terms == ([1, 2, 4] if seconded else [1, 1, 1])
-
-
-@pytest.mark.parametrize("models", [3, 4, 8])
-def test_the_honest_jurors_of_a_divided_pool_still_drop_a_cheat(monkeypatch, models):
-    monkeypatch.setattr(pools, "MOST_LACKING", -1)
-    rig = with_models(200, models)
-    rig.block(*rig.findings("h0", Opinion.FAIL, names("h", 200)[30:]))
-    assert rig.standing("h0") is Standing.DROPPED
+    assert terms == ([1, 2, 4] if by_day else [1, 1, 1])
 
 
 @pytest.mark.parametrize("present", [400, 300, 267, 200, 160])
@@ -75,8 +64,22 @@ def test_colluders_reach_a_drops_bar_in_under_1_jury_in_100_billion_at_any_hour(
     assert Draw(present - 1, len(colluders), len(drawn.jurors)).at_least(drawn.bar) <= Fraction(1, 10**11)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Colluders can be most of one model's jurors")
-def test_colluders_who_gather_in_one_models_pool_keep_no_cheat_listed(monkeypatch):
-    rig, (cheat, *ring), _ = gathered(monkeypatch)
-    rig.block(*rig.findings(cheat, Opinion.FAIL, [name for name in rig.jurors(cheat) if name not in ring]))
-    assert rig.standing(cheat) is not Standing.VERIFIED
+@pytest.mark.parametrize("honest_holders", [0, 20, 45, 46, 55, 70, 100, 130, 170])
+def test_colluders_who_gather_for_one_model_keep_no_cheat_listed(honest_holders):
+    """Each epoch draws a new jury. A model of whose holders they may be two fifths is refused."""
+    rig, colluders, honest = gathered(honest_holders)
+    cheats = [name for name in colluders[:10] if not hindrance(rig.follower, rig.node(name))]
+    assert len(cheats) == 10 * (honest_holders > 45)
+    for _ in range(1 if honest_holders >= 100 else 4):
+        rig.block(*(each for cheat in cheats for each in rig.findings(cheat, Opinion.FAIL, honest)))
+        cheats = [name for name in cheats if rig.standing(name) is Standing.VERIFIED]
+        rig.next_epoch()
+    assert not cheats
+
+
+@pytest.mark.parametrize("honest_holders", [0, 20, 46, 70, 170])
+def test_nor_do_they_drop_any_of_its_honest_hosts(honest_holders):
+    rig, colluders, _ = gathered(honest_holders)
+    for victim in names("h", 200)[30::10]:
+        rig.block(*rig.findings(victim, Opinion.FAIL, colluders))
+        assert rig.standing(victim) is Standing.VERIFIED

@@ -2,10 +2,11 @@ from collections import Counter
 
 import pytest
 
-from hearthnet.ledger.jury import judged_models
+from hearthnet.crypto.hashing import digest
+from hearthnet.ledger.records import Parameters
+from hearthnet.ledger.state.book import Book
 from hearthnet.ledger.state.transactions import Leave, Opinion
-from tests.ledger.book_rig import MODEL, OTHER_MODEL, Rig, key, names
-from tests.ledger.test_forgeries import with_models
+from tests.ledger.book_rig import MODEL, Rig, genesis_of, key, names
 
 
 def seats(rig):
@@ -60,7 +61,7 @@ def test_joining_or_leaving_late_cannot_steer_the_draws(relays, size):
         staying = [juror for juror in plain.jurors(host) if juror not in ("h1", "h2")]
         assert steered.jurors(host)[: len(staying)] == staying
     steered.next_epoch()
-    assert judged_models(steered.roster, 2, steered.node("late host")) == [MODEL.name]
+    assert steered.node("late host").number in steered.roster.epochs[2].pool(MODEL.name)
 
 
 def test_a_small_network_seats_newcomers_at_the_next_epoch():
@@ -86,30 +87,19 @@ def test_relays_that_leave_in_good_order_give_up_their_seats_down_to_two_thirds(
     assert seats(rig) == set(names("r", 20)[6:])
 
 
-def judged(rig):
-    return [judged_models(rig.roster, rig.roster.epoch.number, host) for host in rig.roster.hosts()]
+def test_the_first_state_of_several_models_is_the_one_that_every_release_made():
+    assert (
+        digest(*Book(genesis_of(6, 160, Parameters(), both_models=True)).dump()).hex()[:16]
+        == "2d25ec3186a52e4b"
+    )
 
 
-def test_members_judge_one_model_by_a_lasting_lot_whatever_they_serve(monkeypatch):
-    monkeypatch.setattr("hearthnet.ledger.state.pools.MOST_LACKING", -1)
-    rig = with_models(240, 3)
-    before = judged(rig)
-    assert all(len(models) == 1 for models in before)
-    assert 60 < before.count(["model-1"]) < 100
-    rig.next_epoch(2)
-    assert judged(rig) == before
-
-
-def test_two_models_divide_the_first_state_as_in_every_release_and_no_later_epoch():
-    rig = Rig(hosts=160, both_models=True)
-    assert Counter(map(tuple, judged(rig))) == {(MODEL.name,): 83, (OTHER_MODEL.name,): 77}
-    rig.next_epoch()
-    assert judged(rig) == [[OTHER_MODEL.name, MODEL.name]] * 160
-
-
-def test_too_few_members_to_go_round_judge_every_model():
-    rig = Rig(both_models=True)
-    assert all(len(judged_models(rig.roster, 0, host)) == 2 for host in rig.roster.hosts())
+@pytest.mark.parametrize("hosts", [8, 160])
+def test_every_member_judges_every_model_from_the_first_epoch(hosts):
+    rig = Rig(hosts=hosts, both_models=True)
+    for _ in range(3):
+        assert [len(rig.roster.epoch.pool(name)) for name in rig.roster.models] == [hosts, hosts]
+        rig.next_epoch()
 
 
 def test_recovery_seats_the_survivors_and_keeps_the_hosts():

@@ -1,7 +1,7 @@
 """Colluders who are 15% of the peak pass at most 1 forged held answer in 25,000, whoever else is present."""
 
 from fractions import Fraction
-from itertools import combinations, islice, product
+from itertools import combinations
 from random import Random
 
 import pytest
@@ -9,10 +9,9 @@ from msgspec.structs import replace
 
 from hearthnet.audit.escalation import JurorState, Result, reading
 from hearthnet.ledger.jury import may_spare, most_readers, pass_mark
-from hearthnet.ledger.odds import Draw, most_by_lot, safe_lead
+from hearthnet.ledger.odds import Draw, safe_lead
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import hindrance, lack_of_readers, refusal
-from hearthnet.ledger.state import pools
 from hearthnet.ledger.state.transactions import Abstain, AddModel, Opinion, RetireModel
 from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS, colluders_among, drawn_evenly
 from tests.ledger.book_rig import MODEL, Rig, names
@@ -22,11 +21,13 @@ from tests.ledger.day import (
     bench_of,
     forgery_odds,
     forges,
+    gathered,
     mark_for,
     outcome,
     pool_of,
     readers_of,
     releases,
+    with_models,
 )
 from tests.ledger.test_founders import with_one_founders_guests
 from tests.ledger.test_hindrance import bring_in, night
@@ -56,13 +57,6 @@ def test_the_odds_are_those_of_counting_every_order():
         )
         assert draw.forgery(lead, passes) == Fraction(forged, len(placings))
         assert draw.at_least(passes) == Fraction(sum(len(each) >= passes for each in seated), len(placings))
-
-
-def test_a_pool_seldom_draws_more_colluders_than_it_is_taken_to():
-    for members, models in product((100, 200, 1000), (2, 3, 4, 8)):
-        pool = Draw(members, 3 * members // 20, max(46, members // models))
-        most = most_by_lot(pool.colluders, pool.seats, members)
-        assert pool.at_least(most + 1) < Fraction(1, 1000) < pool.at_least(most - 6)
 
 
 @pytest.mark.parametrize(("members", "trough"), [(12, 0.4), (40, 0.25), (100, 0.25), (200, 0.27)])
@@ -146,92 +140,48 @@ def test_by_day_colluders_are_in_at_most_81_percent_of_circles(peak):
     assert Draw(first, colluders, size).at_least(1) <= Fraction(81, 100)
 
 
-@pytest.fixture
-def by_lot(monkeypatch):
-    """As if members had room for no model but the one that they drew."""
-    monkeypatch.setattr(pools, "MOST_LACKING", -1)
+@pytest.mark.parametrize("members", [40, 200, 400])
+def test_colluders_who_gather_for_one_model_pass_no_forgery_however_few_others_hold_it(members):
+    (rig, colluders, holders), released = gathered(members, members), []
+    while holders:
+        released.append(releases(rig, "h0"))
+        assert forgery_odds(rig, "h0", colluders) <= TARGET or not released[-1]
+        rig.lack(holders[: members // 20], MODEL.name)
+        del holders[: members // 20]
+    assert all(released[:10]) and not any(released[-3:])
 
 
-def with_models(members, count):
-    rig = Rig(hosts=10, epoch_seconds=3600)
-    bring_in(rig, names("h", members)[10:], inviters=FOUNDERS)
-    for number in range(1, count):
-        rig.decree(AddModel(replace(MODEL, name=f"model-{number}", digest=f"1{number}")))
-    rig.next_epoch(3)
-    assert len(rig.roster.pools) == count
-    return rig
+@pytest.mark.parametrize(("holders", "staying"), [(170, 145), (170, 70), (60, 50), (60, 18), (170, 18)])
+def test_an_outage_of_one_models_honest_jurors_hides_no_colluders_for_a_week(holders, staying):
+    rig, colluders, honest = gathered(holders)
+    rig.leave(*honest[staying:])
+    for _ in range(7 * 4):
+        assert releases(rig, "h0") == (staying > 18)
+        assert forgery_odds(rig, "h0", colluders) <= TARGET or not releases(rig, "h0")
+        rig.next_epoch(6)
 
 
-def recruit(rig, wanted):
-    """So many colluders in the pool of "h0". They replace each guest that only other pools drew."""
-    guests, kept = iter(names("guest", 10 * wanted)), []
-    while batch := list(islice(guests, wanted - len(kept))):
-        bring_in(rig, batch, inviters=FOUNDERS)
-        rig.next_epoch(2)
-        pool = pool_of(rig, "h0")
-        rig.leave(*(name for name in batch if name not in pool))
-        kept += [name for name in batch if name in pool]
-    assert len(kept) == wanted
-    return kept
+def test_no_wait_hands_a_refused_model_to_the_colluders_who_hold_it():
+    rig, _, honest = gathered(90)
+    rig.leave(*honest[18:])
+    for _ in range(28):
+        rig.next_epoch(24)
+        assert refusal(rig.follower, MODEL.name) and not refusal(rig.follower, "model-1")
 
 
-@pytest.mark.parametrize(("models", "present"), [(2, 86), (3, 200), (3, 86), (4, 200), (4, 120)])
-def test_a_pool_that_drew_more_than_its_share_of_colluders_passes_no_more_forgeries(by_lot, models, present):
-    """A member keeps its model, so such luck lasts."""
-    rig, everyone, lot = with_models(200, models), names("h", 200), Random(models)
-    rig.leave(*everyone[present:])
-    rig.next_epoch()
-    pool = pool_of(rig, "h0")
-    others = max((lot.sample(everyone[1:present], 29) for _ in range(200)), key=lambda c: len(pool & set(c)))
-    assert releases(rig, "h0") and forgery_odds(rig, "h0", others) <= TARGET
-
-
-@pytest.mark.parametrize("models", [3, 4])
-def test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries(by_lot, models):
-    rig, everyone = with_models(400, models), names("h", 400)
-    pool = sorted(pool_of(rig, "h0"))
-    # Each other pool drew as many of their guests, whom they have taken away.
-    rig.leave(*[name for name in everyone[1:] if name not in pool][: 59 * (models - 1)])
-    assert releases(rig, "h0") and forgery_odds(rig, "h0", pool[:59]) <= TARGET
-
-
-def odds_after_a_pools_outage(epochs):
-    rig = with_models(200, 4)
-    rig.leave(*names("h", 200)[170:])
-    colluders = recruit(rig, 29)
-    rig.leave(*sorted(pool_of(rig, "h0").difference(colluders))[18:])
-    rig.next_epoch(epochs)
-    assert releases(rig, "h0")
-    return forgery_odds(rig, "h0", colluders)
-
-
-@pytest.mark.parametrize("epochs", [0, 2])
-def test_an_outage_of_one_pools_honest_jurors_hides_no_colluders_who_have_gathered(by_lot, epochs):
-    assert odds_after_a_pools_outage(epochs) <= TARGET
-
-
-def test_an_epoch_that_two_models_still_divide_allows_for_all_colluders_in_one_pool():
-    """The first is such an epoch, as is an earlier release's last."""
+def test_the_first_epoch_of_two_models_has_one_pool_though_it_is_stored_in_two_lists():
     rig = Rig(hosts=200, both_models=True)
-    assert len(pool := sorted(pool_of(rig, "h0"))) < 120
+    assert len(rig.roster.epoch.jurors[MODEL.name]) < 120 and len(pool := sorted(pool_of(rig, "h0"))) == 199
     assert releases(rig, "h0") and forgery_odds(rig, "h0", pool[:29]) <= TARGET
 
 
-DIVIDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Colluders can gather in one pool")
-SEVERAL = pytest.mark.parametrize(
-    ("models", "room"), [(2, False), (3, True), (4, True), (16, True), pytest.param(4, False, marks=DIVIDED)]
-)
-
-
-@SEVERAL
-def test_with_several_models_colluders_are_in_at_most_81_percent_of_circles_by_day(request, models, room):
-    if not room:
-        request.getfixturevalue("by_lot")
+@pytest.mark.parametrize("models", [2, 3, 4, 17])
+def test_with_several_models_colluders_are_in_at_most_81_percent_of_circles_by_day(models):
     rig = with_models(200, models)
     roster, readers = rig.follower, readers_of(rig, "h0")
     spared = may_spare(roster, MODEL.name)
     mark = pass_mark(roster, roster.epoch.number, rig.node("h0"), bench_of(rig, "h0"), readers, spared=spared)
-    pool = len(roster.pools[MODEL.name])
+    pool = len(roster.pooled)
     assert Draw(pool - spared, colluders_among(pool), 1 + mark.least).at_least(1) <= Fraction(81, 100)
 
 
@@ -270,47 +220,29 @@ def withheld_at_night(models, present):
     return 20 - passed
 
 
-@pytest.mark.parametrize(
-    ("models", "room", "present"),
-    [
-        (2, False, 86),
-        (3, True, 86),
-        (4, True, 86),
-        (16, True, 86),
-        pytest.param(4, False, 100, marks=DIVIDED),
-    ],
-)
-def test_with_several_models_silent_colluders_withhold_no_held_answer_at_night(
-    request, models, room, present
-):
-    if not room:
-        request.getfixturevalue("by_lot")
+@pytest.mark.parametrize(("models", "present"), [(2, 86), (3, 86), (4, 86), (17, 86), (4, 100)])
+def test_with_several_models_silent_colluders_withhold_no_held_answer_at_night(models, present):
     assert not withheld_at_night(models, present)
 
 
-@DIVIDED
-def test_a_divided_pool_takes_held_answers_deep_in_the_night(by_lot):
+def test_with_several_models_held_answers_are_taken_deep_in_the_night():
     rig = at_night(4, 86)
     assert not lack_of_readers(rig.follower, rig.node("h0"), lambda _: True)
 
 
 @pytest.mark.parametrize("present", [200, 100])
-def test_colluders_who_have_gathered_pass_no_more_forgeries_as_a_third_model_goes_and_comes(by_lot, present):
-    rig = with_models(200, 3)
-    rig.leave(*names("h", 200)[170:])
-    colluders = recruit(rig, 30)
-    rig.leave(*names("h", 170)[present - 30 :])
-    for order, count in (RetireModel("model-2"), 1), (AddModel(replace(MODEL, name="new", digest="22")), 3):
+def test_colluders_who_have_gathered_pass_no_more_forgeries_as_a_third_model_goes_and_comes(present):
+    rig, colluders, _ = gathered(present - 30, models=3)
+    for order in RetireModel("model-2"), AddModel(replace(MODEL, name="new", digest="22")):
         rig.decree(order)
         for _ in range(2):
-            assert forgery_odds(rig, colluders[0], colluders) <= TARGET
+            assert releases(rig, "h0") and forgery_odds(rig, "h0", colluders) <= TARGET
             rig.next_epoch()
-        assert len(set(rig.roster.pools.values())) == count
 
 
 @pytest.mark.parametrize("before", [0, 190], ids=["first", "as it is outgrown"])
-def test_colluders_who_join_a_growing_network_pass_no_more_forgeries_and_condemn_no_one(by_lot, before):
-    """Newcomers who outnumber the seated sit in every pool."""
+def test_colluders_who_join_a_growing_network_pass_no_more_forgeries_and_condemn_no_one(before):
+    """Newcomers who outnumber the seated sit at once."""
     rig, colluders, honest = with_models(190, 4), names("colluder", 78), names("newcomer", 268)
     mixed = [name for pair in zip(colluders, honest[before:], strict=False) for name in pair]
     bring_in(rig, [*honest[:before], *mixed, *honest[before + 78 :]], wait=0, inviters=FOUNDERS)
@@ -405,11 +337,6 @@ def test_the_one_host_that_an_organiser_did_not_invite_has_no_veto():
     rig, guests = Rig(relays=5, hosts=1, min_jurors=1), names("guest", 6)
     bring_in(rig, guests)
     assert result(rig, "guest0", passing=guests) is Result.PASSED
-
-
-@DIVIDED
-def test_an_outage_of_one_pool_hides_no_colluders_after_four_days(by_lot):
-    assert odds_after_a_pools_outage(epochs=96) <= TARGET
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A second founder's pass is enough")

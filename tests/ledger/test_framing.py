@@ -45,6 +45,10 @@ class Town:
     def up(self):
         return [name for name in self.rig.present if name in self.owner]
 
+    @property
+    def holders(self):
+        return [name for name in self.up if name not in self.abstainers]
+
     def hosts_of(self, person):
         return [name for name in self.up if self.owner[name] == person]
 
@@ -58,9 +62,9 @@ class Town:
             self.rig.leave(*self.lot.choice(([name], self.hosts_of(self.owner[name]))))
 
     def jurors(self, host):
-        """As release 0.3.0 counts them: every host that is up and has another operator, and their quorum."""
+        """With their quorum: every host that is up, has the model and another operator."""
         operator = self.rig.node(host).operator
-        jurors = [name for name in self.up if self.rig.node(name).operator != operator]
+        jurors = [name for name in self.holders if self.rig.node(name).operator != operator]
         assert sorted(jurors) == sorted(self.rig.jurors(host)) or len(jurors) > 45
         return self.rig.jurors(host), quorum_among(max(min(len(jurors), 45), 4))
 
@@ -98,7 +102,7 @@ def test_one_person_has_no_host_condemned_while_others_can_vote():
         liars = town.hosts_of(person)
         for victim in [name for name in town.up if name not in liars][-2:]:
             jurors, quorum = town.jurors(victim)
-            others = [name for name in jurors if name not in (*liars, *town.abstainers)]
+            others = [name for name in jurors if name not in liars]
             # Fewer may all be the accomplices of a cheat.
             if len(others) >= max(1, 3 * town.peak // 20):
                 quorums += len(liars) >= quorum
@@ -122,11 +126,12 @@ def test_15_percent_of_the_peak_have_no_host_suspended():
 def test_whoever_leaves_a_host_is_served_while_a_quorum_can_vote_and_the_night_is_not_too_deep():
     tried = 0
     for seed, town in evenings(40):
-        for host in town.up if 10 * len(town.up) > 3 * town.peak else ():
+        is_open = len(town.holders) >= max(4, town.rig.roster.needed)
+        for host in town.up if is_open and 10 * len(town.holders) > 3 * town.peak else ():
             jurors, quorum = town.jurors(host)
             # At night, voters who may all collude could close the network.
-            trusted = 1 if 3 * len(town.up) > 2 * town.peak else 3 * town.peak // 20 + 1
-            if len(set(jurors) - town.abstainers) >= max(quorum, trusted):
+            trusted = 1 if 3 * len(town.holders) > 2 * town.peak else 3 * town.peak // 20 + 1
+            if len(jurors) >= max(quorum, trusted):
                 tried += 1
                 assert hindrance(town.rig.follower, town.rig.node(host)) is None, (seed, host)
                 assert town.rig.standing(host) is Standing.VERIFIED
@@ -152,7 +157,7 @@ def test_one_founder_of_five_whose_guests_abstain_leaves_the_others_hosts_served
     rig.block(*rig.findings("h1", Opinion.FAIL, ["h2", "h3"]))
     assert rig.standing("h1") is Standing.VERIFIED
     rig.block(*rig.findings("h1", Opinion.FAIL, ["h4"]))
-    assert rig.standing("h1") is Standing.SUSPENDED
+    assert rig.standing("h1") is Standing.DROPPED
 
 
 def founder_with_guests(rig, count):

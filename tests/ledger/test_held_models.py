@@ -1,86 +1,89 @@
-"""All members judge a model once three quarters hold it. Until then a lot gives it its jurors."""
+"""One pool judges every model, and a member that lacks a model counts as absent for it."""
+
+from random import Random
 
 import pytest
 from msgspec.structs import replace
 
 from hearthnet.audit.escalation import JurorState, Result, reading
 from hearthnet.audit.plan import Order, Plan
-from hearthnet.ledger.jury import may_spare, pass_mark
+from hearthnet.ledger.jury import jury, may_spare, pass_mark
 from hearthnet.ledger.odds import Draw
-from hearthnet.ledger.refusals import missing
-from hearthnet.ledger.state.transactions import MAX_ABSTAINED, Abstain, AddModel
+from hearthnet.ledger.records import Standing
+from hearthnet.ledger.refusals import hindrance, refusal
+from hearthnet.ledger.state.transactions import MAX_MODELS, AddModel, Opinion, RetireModel
 from hearthnet.ledger.thresholds import MAX_READERS
-from hearthnet.node.needs import BY_LOT, census
-from tests.ledger.book_rig import MODEL, names
-from tests.ledger.day import bench_of, forgery_odds, pool_of, releases
-from tests.ledger.test_forgeries import TARGET, recruit, with_models
+from hearthnet.node.needs import census
+from tests.ledger.book_rig import MODEL, Rig, names
+from tests.ledger.day import bench_of, forgery_odds, releases, with_models
+from tests.ledger.test_forgeries import TARGET
 
 EVERYONE = names("h", 200)
 NEW = replace(MODEL, name="new", digest="22")
 
 
-def lack(rig, hosts, *models):
-    rig.block(seconds=15)
-    rig.block(*(rig.signed(name, Abstain(rig.time, models)) for name in hosts))
+def test_a_model_that_too_few_hold_is_refused_and_costs_the_others_nothing():
+    rig = with_models(200, 3)
+    rig.lack(EVERYONE[75:], MODEL.name)
+    assert "Only 75 of the 200 member hosts that are present hold small" in refusal(rig.follower, MODEL.name)
+    assert not refusal(rig.follower, "model-1") and not refusal(rig.follower, "model-2")
+    rig.lack(["h75"])
+    assert not refusal(rig.follower, MODEL.name)
 
 
-def judged_by_all(rig):
-    return {name for name, pool in rig.roster.pools.items() if pool == rig.roster.pooled}
+def test_status_names_each_refused_model_and_the_vote_that_retires_it():
+    rig = with_models(20, 4)
+    rig.lack(EVERYONE[4:20], "model-1", "model-3")
+    remedies = [line.split(": ")[-1] for line in census(rig.follower).lines() if "retire-model" in line]
+    assert remedies == ["hearthnet network retire-model model-1", "hearthnet network retire-model model-3"]
+    rig.decree(RetireModel("model-1"))
+    assert census(rig.follower).refused == ["model-3"]
 
 
-def test_a_model_that_over_a_quarter_lack_goes_by_lot_and_costs_the_others_nothing():
+def test_the_few_who_hold_a_model_condemn_none_of_its_hosts():
+    rig = with_models(200, 3)
+    rig.lack(EVERYONE[31:], MODEL.name)
+    assert not rig.block(*rig.findings("h0", Opinion.FAIL, EVERYONE[1:31])).used
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_member_that_lacks_a_model_weighs_on_its_juries_as_one_that_has_left(seed):
+    lot = Random(seed)
+    everyone = names("h", size := lot.choice([6, 9, 20, 50, 120]))
+    missing = lot.sample(everyone[1:], lot.randrange(size))
+    lacking, left = Rig(hosts=size), Rig(hosts=size)
+    lacking.lack(missing, MODEL.name)
+    left.leave(*missing)
+    assert lacking.jury("h0") == left.jury("h0") and bench_of(lacking, "h0") == bench_of(left, "h0")
+    assert bool(refusal(lacking.follower, MODEL.name)) == bool(refusal(left.follower, MODEL.name))
+    assert releases(lacking, "h0") == releases(left, "h0")
+
+
+def test_a_new_model_changes_no_jury_and_has_the_same_pool_at_once():
     rig = with_models(200, 2)
-    first = judged_by_all(rig)
+    before = rig.jury("h0")
     rig.decree(AddModel(NEW))
-    others = [name for name in EVERYONE if rig.node(name).number not in rig.roster.pools["new"]]
-    rig.next_epoch()
-    assert judged_by_all(rig) == first
-    lack(rig, others[:51], "new")
-    rig.next_epoch(2)
-    assert judged_by_all(rig) == first and not missing(rig.roster)
-    assert ["of new" in line for line in census(rig.roster).advice if BY_LOT in line] == [True]
-    lack(rig, others[:1])
-    rig.next_epoch()
-    assert judged_by_all(rig) == {*first, "new"}
+    assert rig.jury("h0") == before
+    assert jury(rig.follower, rig.roster.epoch.number, replace(rig.node("h0"), model="new")) == before
 
 
-def test_members_who_have_been_away_since_a_model_came_are_not_taken_to_hold_it():
-    rig = with_models(200, 2)
-    first = judged_by_all(rig)
-    rig.leave(*EVERYONE[120:])
-    rig.decree(AddModel(NEW))
-    rig.next_epoch(3)
-    assert judged_by_all(rig) == first
-
-
-@pytest.mark.parametrize("present", [200, 86])
-def test_colluders_divide_no_pool_by_saying_that_they_lack_its_model(present):
+@pytest.mark.parametrize("present", [200, 120])
+def test_colluders_get_no_model_refused_by_saying_that_they_lack_it(present):
     rig = with_models(200, 4)
     rig.leave(*EVERYONE[present:])
-    lack(rig, EVERYONE[:30], MODEL.name)
+    rig.lack(EVERYONE[:30], MODEL.name)
     for _ in range(10):
         rig.next_epoch()
-        assert len(judged_by_all(rig)) == 4
+        assert not hindrance(rig.follower, rig.node("h30"))
 
 
-def test_members_who_cannot_name_all_that_they_lack_are_not_taken_to_hold_the_rest():
-    assert not judged_by_all(with_models(60, MAX_ABSTAINED + 1))
-
-
-@pytest.mark.parametrize("present", [200, 100])
-def test_gathered_colluders_pass_no_more_forgeries_as_one_model_goes_by_lot_and_back(present):
-    rig = with_models(170, 3)
-    lack(rig, EVERYONE[:170], MODEL.name)
-    rig.next_epoch()
-    lack(rig, {"h0", *pool_of(rig, "h0")})
-    others = [name for name in EVERYONE[:170] if rig.node(name).abstains]
-    colluders = recruit(rig, 30)
-    rig.leave(*EVERYONE[present - 30 : 170])
-    for models in (MODEL.name,), (), (MODEL.name,):
-        lack(rig, others, *models)
-        rig.next_epoch()
-        assert len(judged_by_all(rig)) == 3 - len(models)
-        assert forgery_odds(rig, colluders[0], colluders) <= TARGET
+def test_a_member_can_say_that_it_lacks_every_model_that_a_network_can_have():
+    rig = Rig()
+    for number in range(1, MAX_MODELS):
+        rig.decree(AddModel(replace(MODEL, name=f"{number:0128}")))
+        rig.block(seconds=60)
+    rig.lack(["h0"], *rig.roster.models)
+    assert len(rig.node("h0").abstains) == MAX_MODELS
 
 
 def check(rig, seed):
@@ -91,9 +94,13 @@ def check(rig, seed):
     return order, pass_mark(roster, roster.epoch.number, rig.node("h0"), drawn, order, spared=plan.spared)
 
 
-def test_a_seventh_who_lack_the_model_put_colluders_in_no_more_circles():
+TOO_FEW_OTHERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A reader needs the weights")
+
+
+@pytest.mark.parametrize("lacking", [28, pytest.param(50, marks=TOO_FEW_OTHERS)])
+def test_members_who_lack_the_model_put_colluders_in_no_more_circles(lacking):
     rig = with_models(200, 3)
-    lack(rig, EVERYONE[1:29], MODEL.name)
+    rig.lack(EVERYONE[1 : 1 + lacking], MODEL.name)
     order, mark = check(rig, 0)
     assert not any(juror.abstains for juror in order) and not may_spare(rig.follower, MODEL.name)
     assert Draw(len(order) + 1, 30, mark.least + 1).at_least(1) <= 0.81
@@ -101,12 +108,21 @@ def test_a_seventh_who_lack_the_model_put_colluders_in_no_more_circles():
 
 @pytest.mark.parametrize("present", [200, 100, 86])
 def test_a_quarter_of_the_honest_who_lack_the_model_give_colluders_no_veto_and_no_forgery(present):
+    """Where that leaves them two fifths of its jurors, it is refused."""
     rig, colluders = with_models(200, 3), EVERYONE[1:31]
     rig.leave(*EVERYONE[present:])
-    lack(rig, EVERYONE[31:present:4], MODEL.name)
-    assert releases(rig, "h0") and forgery_odds(rig, colluders[0], colluders) <= TARGET
-    for seed in range(20):
+    rig.lack(EVERYONE[31:present:4], MODEL.name)
+    assert releases(rig, "h0") == (present > 86) == (not refusal(rig.follower, MODEL.name))
+    assert forgery_odds(rig, colluders[0], colluders) <= TARGET
+    for seed in range(20 * releases(rig, "h0")):
         order, mark = check(rig, seed)
-        silent = (juror.abstains or rig.name_of[juror.id] in colluders for juror in order[:MAX_READERS])
+        silent = (rig.name_of[juror.id] in colluders for juror in order[:MAX_READERS])
         states = [JurorState.MISSING if each else JurorState.PASS for each in silent]
         assert reading(states, mark).result is Result.PASSED
+
+
+@pytest.mark.parametrize("models", [3, 4, 8])
+def test_the_honest_jurors_drop_a_cheat_among_several_models(models):
+    rig = with_models(200, models)
+    rig.block(*rig.findings("h0", Opinion.FAIL, EVERYONE[30:]))
+    assert rig.standing("h0") is Standing.DROPPED

@@ -57,8 +57,9 @@ def test_a_host_whose_own_jury_cannot_convict_it_is_not_served():
 
 def test_the_accused_is_not_counted_among_the_jurors_who_can_judge_it():
     rig = Rig(hosts=8)
-    rig.block(*(rig.signed(name, Abstain(rig.time, (MODEL.name,))) for name in names("h", 3)))
-    assert served(rig) == set(names("h", 3))
+    rig.lack(names("h", 3), MODEL.name)
+    assert [len(rig.jurors(name)) for name in names("h", 8)] == [5] * 3 + [4] * 5
+    assert served(rig) == set(names("h", 8))
 
 
 def test_after_a_halt_a_small_network_waits_until_a_jury_has_answered():
@@ -200,7 +201,7 @@ class Shuffle:
     def barred(self, name):
         """A gateway takes each of three entries that still leaves two thirds of the pool free to read."""
         roster, barred = self.rig.roster, set()
-        pool = list(map(roster.numbered.get, roster.pools[self.rig.node(name).model]))
+        pool = list(map(roster.numbered.get, roster.pooled))
         for operator in self.lot.sample([each.operator for each in roster.relays()], 3):
             if 3 * sum(each.operator in {operator, *barred} for each in pool if each) <= len(pool):
                 barred.add(operator)
@@ -218,7 +219,7 @@ class Shuffle:
 
 def test_any_host_that_is_served_could_be_convicted():
     seen = Counter()
-    for seed in range(80):
+    for seed in range(140):
         town = Shuffle(seed)
         events = (town.newcomers, town.departures, town.returns, town.abstainers, town.movers)
         events += (town.suspension, town.epoch, town.epoch, town.outage_in_a_halt)

@@ -69,10 +69,10 @@ def test_a_lucky_sample_does_not_hide_that_a_pool_is_one_juror_short(both_models
     assert not refused(rig)
 
 
-def test_after_a_halt_each_model_waits_for_its_own_pool():
+def test_after_a_halt_each_model_waits_for_those_who_hold_it():
     rig = Rig(hosts=120, both_models=True)
-    pool = rig.roster.pools[MODEL.name]
-    rig.block(*(rig.answer(host) for host in halt(rig) if rig.node(host).number in pool))
+    rig.lack(names("h", 60), OTHER_MODEL.name)
+    rig.block(*(rig.answer(host) for host in halt(rig) if host in names("h", 100)))
     assert not refused(rig) and refused(rig, OTHER_MODEL)
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hearthnet.lab.world import World
 from hearthnet.models import downloads, judging
 from hearthnet.models.catalog import Prepared
-from hearthnet.models.engine import EngineError, NoMemory
+from hearthnet.models.engine import EngineError
 from hearthnet.models.interruption import stop_if_unwanted
 from hearthnet.models.judging import Engines
 from hearthnet.models.standin import STANDIN, STANDIN_SMALL
@@ -34,7 +34,7 @@ class Rig:
         if self.failure:
             raise self.failure
 
-    def open_other(self, model, spare):
+    def open_other(self, model):
         self.note("open")
         return Prepared(lambda: SimpleNamespace(model=model, close=lambda: self.note("close")))
 
@@ -104,46 +104,49 @@ def test_a_resting_host_holds_no_model_and_serves_again_only_once_its_own_is_bac
 
 
 class Crowded(Rig):
-    """It has memory for two of the listed models, and never for the last."""
+    """It has memory for two other models, and never for "huge"."""
 
-    def __init__(self):
+    def __init__(self, *names):
         super().__init__()
-        self.listed, self.held = [replace(STANDIN, name=name) for name in ("a", "b", "c", "huge")], set()
-        self.engines = Engines(self.world.machine("juror"), self, lambda: self.drawn, lambda: self.listed)
+        self.drawn, self.held = [replace(STANDIN, name=name) for name in names], set()
 
-    def open_other(self, model, spare):
-        assert spare == (model not in self.drawn)
+    def open_other(self, model):
         if len(self.held) == 2 or model.name == "huge":
-            raise NoMemory("There is no room.")
+            raise EngineError("There is no room.")
         self.held.add(model.name)
-        return super().open_other(model, spare)
+        return super().open_other(model)
 
     def give_back(self, model):
         self.held.remove(model.name)
 
 
 @pytest.mark.usefixtures("rig")
-def test_a_member_holds_the_listed_models_that_fit_and_abstains_from_the_rest_with_no_complaint():
-    rig = Crowded()
-    assert rig.engines.abstentions() == {"a", "b", "c", "huge"}
+def test_a_member_holds_the_first_models_that_fit_and_says_why_it_lacks_the_rest():
+    rig = Crowded("huge", "a", "b", "c")
     rig.run(30)
-    assert (rig.held, rig.engines.abstentions(), rig.engines.lacking()) == ({"a", "b"}, {"c", "huge"}, {})
+    assert (rig.held, rig.engines.abstentions(())) == ({"a", "b"}, {"c", "huge"})
+    assert rig.engines.lacking() == dict.fromkeys(("huge", "c"), "There is no room.")
 
 
 @pytest.mark.usefixtures("rig")
-@pytest.mark.parametrize("others_drawn", [False, True])
-def test_the_model_with_fewest_jurors_gets_the_memory_and_one_that_never_fits_takes_none(others_drawn):
-    rig = Crowded()
-    a, b, c, huge = rig.listed
-    rig.drawn = [a, b] * others_drawn
+def test_a_new_model_displaces_none_and_gets_the_room_of_one_that_is_retired():
+    rig = Crowded("a", "b")
+    rig.run(30)
+    rig.drawn.insert(0, replace(STANDIN, name="new"))
     rig.run(3600)
-    for model in c, huge:
-        rig.drawn.insert(0, model)
-        rig.run(120)
-        assert rig.held == {"a", "c"} and rig.engines.abstentions() == {"b", "huge"}
-    rig.done.clear()
-    rig.run(3600)
-    assert not rig.done
+    assert rig.held == {"a", "b"} and rig.done == ["open", "open"]
+    rig.drawn.pop()
+    rig.run(905)
+    assert rig.held == {"a", "new"} and not rig.engines.abstentions(["new"])
+
+
+def test_a_member_abstains_from_a_model_that_is_slow_to_come_or_waits_its_turn(rig, monkeypatch):
+    monkeypatch.setattr(judging, "Thread", lambda **how: SimpleNamespace(start=lambda: None))
+    rig.drawn = [replace(STANDIN, name=name) for name in "ab"]
+    rig.run(5)
+    assert not rig.engines.abstentions(()) and rig.engines.abstentions(["b", "retired"]) == {"b"}
+    rig.run(60)
+    assert rig.engines.abstentions(()) == {"a", "b"}
 
 
 def test_a_retired_models_files_go_once_no_network_on_the_machine_has_it(tmp_path, monkeypatch):

@@ -6,7 +6,7 @@ from math import inf
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.roster import Change
 from hearthnet.ledger.state.pools import ABSTAIN_GAP_MS
-from hearthnet.ledger.state.transactions import MAX_ABSTAINED, Abstain, encode_transaction
+from hearthnet.ledger.state.transactions import Abstain, encode_transaction
 from hearthnet.ledger.view import Ledger
 
 
@@ -21,7 +21,7 @@ class Abstention:
         ledger.watch(self._on_advance)
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
-        ledger, models = self._ledger, tuple(sorted(self._lacking())[:MAX_ABSTAINED])
+        ledger, models = self._ledger, tuple(sorted(self._lacking()))
         node, due = ledger.roster.nodes.get(self._key.id), ledger.time >= self._signed + ABSTAIN_GAP_MS
         if node and node.abstains != models and due and ledger.leased():
             self._signed = ledger.time

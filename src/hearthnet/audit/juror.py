@@ -40,7 +40,7 @@ from hearthnet.audit.vouching import Vouching
 from hearthnet.crypto import signing
 from hearthnet.crypto.hashing import digest
 from hearthnet.crypto.signing import SigningKey
-from hearthnet.ledger.jury import Jury, admission_case, judged_models, jury
+from hearthnet.ledger.jury import Jury, admission_case, jury
 from hearthnet.ledger.records import Model, Node, Role, Standing
 from hearthnet.ledger.roster import Change, Watched, is_admitted, on_trial
 from hearthnet.ledger.state.transactions import Finding, Opinion, Transaction
@@ -263,8 +263,7 @@ class Juror:
     def _hear_unlisted(self, hearing: Hearing, reply: Reply) -> Cancel:
         """Its finding can release an answer that another host continued, and is not filed."""
         roster, terms, epoch = self._ledger.roster, hearing.terms, hearing.epoch
-        me = roster.nodes.get(self._key.id)
-        if not me or terms.request.model not in judged_models(roster, epoch, me):
+        if not self._sits(epoch, terms.request.model):
             return self._decline(reply)
         statement = self._authenticate(hearing.transcript)
         case = case_digest(hearing.salt, statement)
@@ -316,11 +315,16 @@ class Juror:
         its_jury = jury(roster, epoch, host)
         if its_jury.includes(self._key.id):
             return host, its_jury
-        me = roster.nodes.get(self._key.id)
-        # Guard: test_a_juror_reads_no_host_of_a_model_that_it_does_not_judge
-        if not (or_bench and me and host.model in judged_models(roster, epoch, me)):
+        # Guard: test_a_host_outside_the_pool_reads_no_answer
+        if not (or_bench and self._sits(epoch, host.model)):
             return None
         return None if host.standing is Standing.PENDING else (host, its_jury)
+
+    def _sits(self, epoch: int, model: str) -> bool:
+        """Whether this host is in the pool that judges a model's answers of this epoch."""
+        roster = self._ledger.roster
+        me, then = roster.nodes.get(self._key.id), roster.epochs.get(epoch)
+        return bool(me and then and me.number in then.pool(model))
 
     def _authenticate(self, transcript: Transcript) -> bytes:
         statement = transcript.statement(self._ledger.roster.network)

@@ -16,6 +16,7 @@ from hearthnet.cli.terminal import printable
 from hearthnet.ledger import overrides
 from hearthnet.ledger.follow.messages import WantMembership
 from hearthnet.ledger.records import Model, Standing
+from hearthnet.ledger.refusals import least_present
 from hearthnet.ledger.roster import Carried, Change, Roster, Voted
 from hearthnet.ledger.state.decrees import model_fault, objection
 from hearthnet.ledger.state.transactions import (
@@ -227,6 +228,8 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force
         raise SetupError(reason)
     if isinstance(order, Expel) and not force:
         await _check_expulsion(order, visitor)
+    if isinstance(order, AddModel):
+        print(_need_of_holders(roster, order.model.name), file=sys.stderr)
     if isinstance(order, GrantQuota) and order.member not in roster.nodes:
         found = await ask_membership(visitor.runtime, visitor.some_relays(), WantMembership(order.member))
         if found and (found.barred or not found.member):
@@ -261,6 +264,15 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force
         return f"That carried, and is in effect{' from the next epoch' * isinstance(order, SetParameter)}."
     tally = _tally(roster, counted[0].order)
     return f"Your vote is counted: {tally}. The others run:\n  hearthnet network {counted[0].words}"
+
+
+def _need_of_holders(roster: Roster, model: str) -> str:
+    full = max((roster.abstaining[name] for name in roster.models), default=0)
+    return (
+        f"Every member host will fetch and load {model}, to judge it. It is refused whenever fewer than "
+        f"{least_present(roster)} who are present hold it. {roster.present} are present now"
+        + (f", and at least {full} of those already lack a model." if full else ".")
+    )
 
 
 async def _check_expulsion(order: Expel, visitor: Visit) -> None:
@@ -348,6 +360,8 @@ def _needless(order: Order, roster: Roster) -> str | None:
         return _EXPELLED
     if isinstance(order, AddFounder) and is_barred(roster, order.operator):
         return "that operator was expelled, or had a host dropped"
+    if isinstance(order, AddModel):
+        print(_need_of_holders(roster, order.model.name), file=sys.stderr)
     if isinstance(order, GrantQuota) and order.member not in roster.nodes:
         return None  # It may be a member that is away.
     return objection(roster, order, roster.nodes.get)

@@ -16,10 +16,9 @@ from hearthnet.host.core import Host
 from hearthnet.host.hours import PAUSED, Rest, reason_to_rest
 from hearthnet.host.rests import Rests
 from hearthnet.host.totals import Totals
-from hearthnet.ledger.jury import judged_models
 from hearthnet.ledger.records import FULL_REPUTATION, Model, Standing
 from hearthnet.ledger.roster import Change, Judged, on_trial
-from hearthnet.ledger.state.transactions import MAX_ABSTAINED, Application
+from hearthnet.ledger.state.transactions import Application
 from hearthnet.models import downloads
 from hearthnet.models.catalog import unused_gpu
 from hearthnet.models.engine import Engine, EngineError
@@ -81,7 +80,7 @@ class HostService(ListedService):
             raise SetupError(str(error)) from error
         if advice := unused_gpu(model, config.gpu_layers):
             log.warning("%s", advice)
-        self._engines = Engines(runtime, loader, self._drawn, self._listed_models)
+        self._engines = Engines(runtime, loader, self._judged_models)
         application = Application.for_host(
             folder.key, folder.operator, model.name, loader.own.speed, folder.invitation
         )
@@ -90,7 +89,7 @@ class HostService(ListedService):
         )
         self._rests = Rests(self._host, self._engines, config.drain_seconds, self._may_serve)
         self._host.ledger.watch(self._on_advance)
-        Abstention(self._host.duty, folder.key, self._engines.abstentions)
+        Abstention(self._host.duty, folder.key, self._abstentions)
         super().__init__(folder, self._host, self._host.keys.holds, self._host.presence)
         self.verdicts = OwnVerdicts(self._host.ledger, self.id)
         self._count()
@@ -101,23 +100,16 @@ class HostService(ListedService):
     def _judging_engine(self, model: Model) -> Engine | None:
         return self._engines.get(model) if self._hears else None
 
-    def _drawn(self) -> list[Model]:
-        """The models that this host was drawn to judge in an open epoch, those with fewest jurors first."""
+    def _judged_models(self) -> list[Model]:
+        """A member judges all. Those that most hold come first, so members short of room hold the same."""
         roster = self._host.ledger.roster
-        if list(roster.models.values()) == [self._model]:
-            return []  # This runs at every head, and the rest walks each pool.
         node = roster.nodes.get(self.id)
-        names = {name for epoch in roster.epochs if node for name in judged_models(roster, epoch, node)}
-        drawn = (model for name, model in roster.models.items() if name in names)
-        return sorted(drawn, key=lambda model: len(roster.pools.get(model.name, ())))
+        models = roster.models.values() if node and node.member else ()
+        return sorted(models, key=lambda model: (roster.abstaining[model.name], model.name))
 
-    def _listed_models(self) -> list[Model]:
-        """All that a member might come to judge. Of more, it could not tell the ledger which it lacks."""
-        roster = self._host.ledger.roster
-        node = roster.nodes.get(self.id)
-        return (
-            [*roster.models.values()] if node and node.member and len(roster.models) <= MAX_ABSTAINED else []
-        )
+    def _abstentions(self) -> set[str]:
+        node = self._host.duty.roster.nodes.get(self.id)
+        return self._engines.abstentions(said=node.abstains if node else ())
 
     def _on_advance(self, changes: Sequence[Change] | None) -> None:
         if self._model_replaced():

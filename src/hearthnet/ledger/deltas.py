@@ -53,7 +53,7 @@ class Redrawn(Record, tag=68):
     seats: tuple[int | Seat, ...]
     """Listed relays go by their numbers."""
     jurors: dict[str, tuple[int, ...]]
-    """For each model, those who join its pool or leave it."""
+    """For each model, those who join its list or leave it."""
     oldest: int
 
 
@@ -141,6 +141,6 @@ class _Context:
         return seat if isinstance(seat, Seat) else Seat(self._node(seat).id, self._node(seat).voting_key)
 
     def _toggle(self, jurors: dict[str, tuple[int, ...]]) -> dict[str, tuple[int, ...]]:
-        """Turns pools into their differences from the roster's, and back."""
-        pools = self._roster.pools
-        return {name: tuple(sorted({*some} ^ pools.get(name, frozenset()))) for name, some in jurors.items()}
+        """Turns an epoch's lists into their differences from the roster's, and back."""
+        before = self._roster.epoch.listed_under
+        return {name: tuple(sorted({*some} ^ {*before(name)})) for name, some in jurors.items()}

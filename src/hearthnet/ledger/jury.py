@@ -1,4 +1,8 @@
-"""Who judges whom. These are pure functions of the roster, so gateways, jurors and the ledger agree."""
+"""Who judges whom. These are pure functions of the roster, so gateways, jurors and the ledger agree.
+
+One pool judges every model, so colluders have nowhere to gather. For each model, a member that lacks it
+counts as absent. So a model that few hold is judged as a network is at night, by the same thresholds.
+"""
 
 from array import array
 from collections import Counter
@@ -10,9 +14,9 @@ from itertools import islice
 
 from hearthnet.crypto.hashing import digest, shuffled, u64
 from hearthnet.ledger import thresholds
-from hearthnet.ledger.odds import Draw, most_by_lot
+from hearthnet.ledger.odds import Draw
 from hearthnet.ledger.records import Node, Role
-from hearthnet.ledger.roster import Roster, judging, needed_of, seated, serving
+from hearthnet.ledger.roster import Roster, can_judge, needed_of, seated, serving
 from hearthnet.ledger.thresholds import (
     HELD_LEAD,
     MAX_ENTRIES,
@@ -32,8 +36,6 @@ UNINVITED_RATE = 0.10
 MEMBER_RATE = 0.025
 # The jurors of so many founders can suspend a host against those of one, whose guests may be a veto.
 OUTVOTING_FOUNDERS = 3
-# Any member may have to load so many models: the one that it serves, and the one that it drew.
-MODELS_HELD = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,9 +52,9 @@ class Jury(Thresholds):
     def includes(self, node_id: bytes) -> bool:
         return any(juror.id == node_id for juror in self.jurors)
 
-    def voters(self, model: str) -> list[Node]:
-        """The suspended and those who abstain keep their seats, and have no vote."""
-        return [juror for juror in self.jurors if votes(juror, model)]
+    def voters(self) -> list[Node]:
+        """The suspended keep their seats, and have no vote."""
+        return list(filter(serving, self.jurors))
 
     def draw(self, seed: bytes, count: int, avoid: frozenset[bytes] = frozenset()) -> list[Node]:
         """Up to `count` serving jurors by lot, none of them run by an operator in `avoid`."""
@@ -73,48 +75,41 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Collection[int] = 
     jurors = tuple(islice(_eligible(roster, host, map(pool.__getitem__, order), gone), wanted))
     # A jury that has shrunk below the minimum keeps the minimum's quorum.
     size = max(len(jurors), roster.parameters.min_jurors - 1, 1)
-    usual, present = attendance(roster, host.model)
+    usual, present = roster.usual, roster.on_hand(host.model)
     speaking, peak = sum(map(serving, jurors)), max(roster.peak, roster.usual)
-    share, whole = share_of(roster, host.model, peak), len(jurors) < wanted
-    counted, deserted = host.number in roster.pools.get(host.model, roster.pooled), False
-    # Newcomers and borrowed members can hide that few are left of an earlier epoch's pool.
+    whole, counted, deserted = len(jurors) < wanted, host.number in roster.pooled, False
+    # Newcomers can hide that few are left of an earlier epoch's pool.
     # Guard: test_the_few_who_are_left_of_an_earlier_epochs_pool_convict_no_one
     if pool and epoch_number < roster.epoch.number and whole:
-        left = sum(judging(roster.numbered.get(number)) for number in pool)
+        left = on_hand_among(roster, host.model, pool)
         if left < present:
             usual, present, counted = min(usual, len(pool)), left, host.number in pool
             deserted = present < needed_of(usual)
-    fleet = int(counted and judging(host))
+    fleet = int(counted and can_judge(host, host.model))
     if whole:
-        leaving = sum(judging(roster.numbered.get(number)) for number in gone if number in pool)
+        leaving = on_hand_among(roster, host.model, (number for number in gone if number in pool))
         fleet = max(fleet, present - leaving - speaking)
     # Each speaking juror stands for usual / present, both less the accused. So colluders weigh at night
     # what they weigh by day.
     if counted:
-        usual, present = usual - 1, present - judging(host)
+        usual, present = usual - 1, present - can_judge(host, host.model)
     full = max(size, speaking * usual // max(present, 1))
     members = max(len(jurors), min(present, len(pool)))
     colluders = thresholds.colluders_among(peak)
-    if len(roster.pools) > MODELS_HELD and (now := roster.pools.get(host.model)):
-        on_hand = roster.on_hand[host.model]
-        colluders = _gathered(
-            colluders, on_hand, roster.present, len(now), len(roster.pooled), len(roster.pools)
-        )
     needs = thresholds.for_verdicts(
         size=size,
         full=full,
-        seats_by_day=max(size, min(wanted, share - fleet)),
+        seats_by_day=max(size, min(wanted, peak - fleet)),
         whole=whole,
         deserted=deserted,
-        share=share,
         peak=peak,
         draw=Draw(members, min(members, colluders), len(jurors)),
     )
     drawn = Jury(jurors, whole, fleet, **{name: getattr(needs, name) for name in Thresholds.__slots__})
-    if not whole or deserted or len(voters := drawn.voters(host.model)) >= drawn.suspending:
+    if not whole or deserted or len(voters := drawn.voters()) >= drawn.suspending:
         return drawn
-    here = sum(judging(roster.numbered.get(number)) for number in pool if number not in gone)
-    return replace(drawn, suspending=_in_a_shortage(drawn, voters, by_day=3 * here > 2 * share))
+    here = on_hand_among(roster, host.model, (number for number in pool if number not in gone))
+    return replace(drawn, suspending=_in_a_shortage(drawn, voters, by_day=3 * here > 2 * peak))
 
 
 def bench(roster: Roster, epoch_number: int, host: Node, gone: Collection[int] = ()) -> Jury:
@@ -131,13 +126,20 @@ def bench(roster: Roster, epoch_number: int, host: Node, gone: Collection[int] =
     if len(everyone) == len(drawn.jurors):
         return drawn
     listed = filter(None, map(roster.numbered.get, pool))
-    fleet = sum(judging(each) for each in listed if each.operator == host.operator)
+    fleet = sum(can_judge(each, host.model) for each in listed if each.operator == host.operator)
     return replace(drawn, jurors=everyone, whole=True, fleet=fleet, convicts=False)
 
 
 def _eligible(roster: Roster, host: Node, numbers: Iterable[int], gone: Collection[int]) -> Iterator[Node]:
     listed = filter(None, (roster.numbered.get(number) for number in numbers if number not in gone))
-    return (each for each in listed if each.sealing_key and seated(each) and each.operator != host.operator)
+    # Guard: test_colluders_who_gather_for_one_model_keep_no_cheat_listed
+    # Without it: there = (each for each in listed if each.sealing_key)
+    there = (each for each in listed if each.sealing_key and host.model not in each.abstains)
+    return (each for each in there if seated(each) and each.operator != host.operator)
+
+
+def on_hand_among(roster: Roster, model: str, numbers: Iterable[int]) -> int:
+    return sum(can_judge(roster.numbered.get(number), model) for number in numbers)
 
 
 def stranger(model: str) -> Node:
@@ -147,20 +149,16 @@ def stranger(model: str) -> Node:
 
 def pool_of(roster: Roster, model: str) -> list[Node]:
     """All who are present to judge a model."""
-    listed = filter(None, map(roster.numbered.get, roster.pools.get(model, ())))
-    return list(filter(judging, listed))
+    listed = filter(None, map(roster.numbered.get, roster.pooled))
+    return [each for each in listed if can_judge(each, model)]
 
 
 def may_spare(roster: Roster, model: str, kept: int = 0) -> int:
-    """How many of a pool may be asked last for being slow. None at night.
+    """How many of the pool may be asked last for being slow. None at night.
 
     A conversation that has `kept` a higher count may go on with it, unless colluders would read too much.
     """
-    # The lead allows for a pool that has far over its share of colluders, and would rise steeply.
-    if len(roster.pools.get(model, ())) < len(roster.pooled):
-        return 0
-    peak = share_of(roster, model, max(roster.peak, roster.usual))
-    readers = attendance(roster, model)[1] - roster.abstaining.get(model, 0)
+    peak, readers = max(roster.peak, roster.usual), roster.on_hand(model)
     spared = max(0, readers - thresholds.drawn_evenly(peak))
     stays = spared < kept < readers and thresholds.keeps_circles_private(readers - kept, peak)
     return kept if stays else spared
@@ -191,28 +189,9 @@ def _outvote(jurors: Sequence[Node], rest: Sequence[Node]) -> bool:
     return len(theirs) >= OUTVOTING_FOUNDERS and len(others) <= 1
 
 
-def attendance(roster: Roster, model: str) -> tuple[int, int]:
-    """A model's share of the usual jurors, by its pool's share of all, and how many are present."""
-    present = roster.on_hand[model] if roster.pools.get(model) else roster.present
-    return share_of(roster, model, roster.usual), present
-
-
-def share_of(roster: Roster, model: str, size: int) -> int:
-    """How many of `size` members fall to a model, by its pool's share of all."""
-    pool = roster.pools.get(model)
-    return size * len(pool) // len(roster.pooled) if pool else size
-
-
 def in_session(roster: Roster, model: str) -> bool:
-    """Whether a model's juries may judge. Pools are public, so an outage can strike one pool alone."""
-    usual, present = attendance(roster, model)
-    return not roster.closed and present >= needed_of(usual)
-
-
-def judged_models(roster: Roster, epoch_number: int, node: Node) -> list[str]:
-    """The models that `node` judges: those that most members hold, and one by lot."""
-    epoch = roster.epochs.get(epoch_number)
-    return [name for name in epoch.jurors if node.number in epoch.pool(name)] if epoch else []
+    """Whether a model's juries may judge. The few who hold a rare model may all collude."""
+    return roster.on_hand(model) >= roster.needed
 
 
 def can_convict(roster: Roster, host: Node, gone: frozenset[int] = frozenset()) -> bool:
@@ -230,7 +209,7 @@ def sitting(roster: Roster, host: Node, gone: frozenset[int] = frozenset()) -> t
     """A host's jury now, and its voters. A gateway asks several times for each query."""
     if not (known := roster.juries.get((host, gone))):
         drawn = jury(roster, roster.epoch.number, host, gone)
-        known = roster.juries[host, gone] = drawn, drawn.voters(host.model)
+        known = roster.juries[host, gone] = drawn, drawn.voters()
     return known
 
 
@@ -250,7 +229,7 @@ def readers_can_suspend(roster: Roster, host: Node, may_read: Callable[[Node], b
 
 def fewer_suspend(roster: Roster, drawn: Jury, host: Node, failed: Sequence[Node]) -> bool:
     """Whether these voters' fails suspend a host, though they may be no quorum."""
-    voters = drawn.voters(host.model)
+    voters = drawn.voters()
     if len(failed) < drawn.floor:
         return False
     # Guard: test_most_of_any_gateways_readers_suspend_a_host_and_under_a_third_of_the_people_do_not
@@ -267,8 +246,8 @@ def fewer_suspend(roster: Roster, drawn: Jury, host: Node, failed: Sequence[Node
 def barred_at_worst(roster: Roster, drawn: Jury, host: Node) -> list[Node]:
     """As many of the jury's voters as one gateway's entries can keep from reading."""
     relaying = {relay.operator for relay in roster.relays()}
-    voters = [voter for voter in drawn.voters(host.model) if voter.operator in relaying]
-    most = most_barred(len(roster.pools.get(host.model) or roster.pooled))
+    voters = [voter for voter in drawn.voters() if voter.operator in relaying]
+    most = most_barred(len(roster.pooled))
     fleets = sorted(size for size in Counter(each.operator for each in voters).values() if size <= most)
     return voters[: min(most, sum(fleets[-MAX_ENTRIES:]))]
 
@@ -287,17 +266,13 @@ def pass_mark(
 
     A lot gave the order, but for so many `spared` at its end. It has this `share` of the odds.
     """
-    pools, present = roster.pools, attendance(roster, host.model)[1]
+    present = roster.on_hand(host.model)
     if epoch_number < roster.epoch.number:
-        then = roster.epochs[epoch_number]
-        pools = {name: frozenset(then.pool(name)) for name in then.jurors}
-        present = min(present, sum(judging(roster.numbered.get(number)) for number in then.pool(host.model)))
+        then = roster.epochs[epoch_number].pool(host.model)
+        present = min(present, on_hand_among(roster, host.model, then))
     # A host that forges is a colluder, and so are its operator's other hosts.
     colluders = max(0, thresholds.colluders_among(max(roster.peak, roster.usual)) - drawn.fleet)
     members = max(len(drawn.jurors), present - drawn.fleet)
-    if len(pools) > MODELS_HELD and (pool := pools.get(host.model)):
-        seats = len(frozenset.union(*pools.values()))
-        colluders = _gathered(colluders, members, roster.present - drawn.fleet, len(pool), seats, len(pools))
     # Colluding relays can have jurors barred, by failing. So all who may not read are taken to be honest.
     members -= len(drawn.jurors) - len(readers)
     seats = min(len(readers), most_readers(roster))
@@ -306,30 +281,14 @@ def pass_mark(
     return thresholds.for_passes(drawn, drawn.whole, draw, trees, lead, spared, share)
 
 
-def _gathered(colluders: int, on_hand: int, present: int, seats: int, all_seats: int, pools: int) -> int:
-    """How many `colluders` may be in one of several `pools`, which has `on_hand` of those `present`."""
-    # A member keeps its model, so a pool's luck lasts.
-    by_lot = most_by_lot(colluders, seats, all_seats)
-    # Colluders can keep only the guests that one pool drew. But the honest fall to it as before.
-    honest = max(0, present - colluders)
-    # Pools are public, so an outage can strike one alone. The absent keep their seats, which show that.
-    # Guard: test_an_outage_of_one_pools_honest_jurors_hides_no_colluders_who_have_gathered
-    # Without it: struck = 0
-    struck = max(0, seats - on_hand - max(0, all_seats - present) // pools)
-    # Guard: test_colluders_who_keep_only_the_guests_that_one_pool_drew_pass_no_more_forgeries
-    # Without it: by_choice = 0
-    by_choice = on_hand + struck - honest + most_by_lot(honest, pools - 1, pools)
-    return min(colluders, max(by_lot, by_choice))
-
-
 def votes(juror: Node, model: str) -> bool:
     return serving(juror) and model not in juror.abstains
 
 
-def jurors_needed(roster: Roster, model: str) -> int:
+def jurors_needed(roster: Roster) -> int:
     """`min_jurors`. A network that has had that many may lose one, if the rest still make a quorum."""
     least = roster.parameters.min_jurors
-    had = max(len(roster.pools.get(model, ())), roster.peak) if roster.begun else 0
+    had = max(len(roster.pooled), roster.peak) if roster.begun else 0
     can_spare = had >= least and least - 2 >= quorum_among(max(least - 1, 1))
     return least - 1 if can_spare else least
 

@@ -5,7 +5,7 @@ from collections import Counter
 from dataclasses import dataclass
 from fractions import Fraction
 from functools import lru_cache
-from math import comb, isqrt, perm
+from math import comb, perm
 
 
 @dataclass(frozen=True)
@@ -42,14 +42,6 @@ class Draw:
         """The ways to fill all seats so that colluders have `theirs` given places among the `first`."""
         ways = perm(self.colluders, theirs) * perm(self.members - self.colluders, first - theirs)
         return ways * perm(self.members - first, self.seats - first)
-
-
-def most_by_lot(count: int, part: int, whole: int) -> int:
-    """How many of `count` can fall by lot to this `part` of a `whole`, but for about 1 time in 1,000.
-
-    It is three standard deviations over the mean. The exact sum would take seconds in a large network.
-    """
-    return min(count, (count * part + isqrt(9 * count * part * (whole - part))) // whole + 1)
 
 
 # A result takes a few milliseconds, and only a change of the roster brings a new question.

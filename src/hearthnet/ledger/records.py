@@ -7,6 +7,7 @@ Records are stored as arrays, so a field is never removed or moved, and a new on
 from collections import Counter
 from enum import IntEnum
 from functools import cached_property
+from itertools import chain
 
 import msgspec
 
@@ -156,22 +157,31 @@ def quorum_of(seats: int) -> int:
     return 2 * seats // 3 + 1
 
 
-class Epoch(Record):
+class Epoch(Record, dict=True):
     number: int
     start: int
     seed: bytes
     committee: tuple[Seat, ...]
     """Each seat is one vote. A relay may have several."""
     jurors: dict[str, tuple[int, ...]]
-    """For each model, the numbers of the member hosts that judge it, frozen before `seed` was known."""
+    """The pool, listed under each model that it judges. Earlier releases gave each model a part of it."""
     reserves: dict[str, tuple[int, ...]] = {}  # noqa: RUF012 (msgspec copies an empty default)
-    """The rest of each pool, in epochs that 0.2.0 drew."""
+    """The rest of the pool, in epochs that 0.2.0 drew."""
 
     def votes(self) -> Counter[bytes]:
         """How many seats each of the committee's relays has."""
         return Counter(seat.id for seat in self.committee)
 
+    @cached_property
+    def members(self) -> tuple[int, ...]:
+        """The numbers of the member hosts in its pool, frozen before `seed` was known."""
+        return tuple(dict.fromkeys(chain.from_iterable(map(self.listed_under, sorted(self.jurors)))))
+
     def pool(self, model: str) -> tuple[int, ...]:
+        """Who judges a model: all members, however they are listed, or none if the epoch lacks the model."""
+        return self.members if model in self.jurors else ()
+
+    def listed_under(self, model: str) -> tuple[int, ...]:
         return self.jurors.get(model, ()) + self.reserves.get(model, ())
 
 

@@ -3,8 +3,8 @@
 `hindrance` owns that rule. Gateways, `leave` and `status` ask it, and the ledger's calls ask a part of it.
 Invariants:
 - A host is served only if the voting members of its own jury make that jury's quorum. So a jury exists.
-- Its model's jurors who are present are over two fifths of usual, and enough of the peak of all member hosts
-  that colluders who were 15% of those, seated or not, have no veto among them.
+- The jurors who are present and hold its model are over two fifths of usual, and enough of the peak of all
+  member hosts that colluders who were 15% of those, seated or not, have no veto among them.
 - A held answer also takes enough readers to keep forgeries to 1 in 25,000, most of them surely honest.
   `lack_of_readers` owns that rule.
 - None closes anything. Findings count and newcomers get seats meanwhile, which is how a shortage ends.
@@ -13,18 +13,17 @@ Invariants:
 from collections.abc import Callable, Iterable
 
 from hearthnet.ledger.jury import (
-    attendance,
     bench,
     can_convict,
     jurors_needed,
     jury,
+    on_hand_among,
     pass_mark,
-    share_of,
     stranger,
     votes,
 )
 from hearthnet.ledger.records import Node, Standing
-from hearthnet.ledger.roster import Roster, judging, needed_of, offering
+from hearthnet.ledger.roster import Roster, judging, offering
 from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS, colluders_among
 
 HeardWithin = Callable[[float], bool]
@@ -47,25 +46,15 @@ def closure(roster: Roster) -> str | None:
     return None
 
 
-def least_on_hand(roster: Roster, model: str) -> int:
-    """The fewest of a model's jurors with whom it has no `shortage`."""
-    usual, _ = attendance(roster, model)
-    return max(needed_of(usual), jurors_needed(roster, model), _least_of_peak(roster, model))
-
-
 def least_present(roster: Roster) -> int:
-    """The fewest member hosts with whom the network is open, and some model can be served."""
-    return max(roster.needed, min((least_on_hand(roster, name) for name in roster.models), default=0))
+    """The fewest jurors with whom a model has no `shortage`."""
+    return max(roster.needed, jurors_needed(roster), _least_of_peak(roster))
 
 
 def missing(roster: Roster) -> list[Node]:
     """The listed jurors that are absent or abstain, by number. The dropped are not missed."""
     listed = filter(None, map(roster.numbered.get, sorted(roster.pooled)))
-    unfit = (
-        node
-        for node in listed
-        if not judging(node) or any(node.number in roster.pools.get(name, ()) for name in node.abstains)
-    )
+    unfit = (node for node in listed if not judging(node) or node.abstains)
     return [node for node in unfit if node.standing is not Standing.DROPPED]
 
 
@@ -75,29 +64,35 @@ def shortage(roster: Roster, model: str, fewer: int = 0) -> str | None:
         return cause
     if model not in roster.models:
         return f"The network has no model named {model}."
-    usual, present = attendance(roster, model)
-    # Guard: test_an_outage_of_one_pool_closes_its_model
-    if (present := present - fewer) < needed_of(usual):
+    on_hand, least = roster.on_hand(model) - fewer, least_present(roster)
+    # Guard: test_a_model_that_too_few_hold_is_refused_and_costs_the_others_nothing
+    if on_hand < least <= roster.present - fewer:
         return (
-            f"Only {present} of the usual {usual} member hosts are present to check the answers of {model}."
+            f"Only {on_hand} of the {roster.present - fewer} member hosts that are present hold {model}, and "
+            f"it takes {least} to check its answers. The others must load it, or the founders can vote: "
+            f"hearthnet network retire-model {model}"
         )
-    needed, on_hand = jurors_needed(roster, model), roster.on_hand.get(model, 0) - fewer
+    if on_hand < roster.needed:
+        return (
+            f"Only {on_hand} of the usual {roster.usual} member hosts are present to check the answers of "
+            f"{model}."
+        )
     # Guard: test_the_smallest_pool_can_lose_one_juror_but_not_two
-    if on_hand < needed:
+    if on_hand < (needed := jurors_needed(roster)):
         return f"Fewer than {needed} member hosts are present to check the answers of {model}."
     # Guard: test_colluders_do_not_serve_alone_while_newcomers_wait_for_seats
-    if is_thin(roster, model, fewer):
-        peak, least = share_of(roster, model, roster.peak), _least_of_peak(roster, model)
+    if is_thin(roster, on_hand):
         return (
             f"Only {on_hand} member hosts are present to check the answers of {model}, where there have "
-            f"lately been {peak}. It takes {least}, or the founders' vote for a smaller size."
+            f"lately been {roster.peak}. It takes {_least_of_peak(roster)}, or the founders' vote for a "
+            "smaller size."
         )
     return None
 
 
-def is_thin(roster: Roster, model: str, fewer: int = 0) -> bool:
-    """Whether so few of the peak are left that colluders may have a veto among them."""
-    return roster.on_hand.get(model, 0) - fewer < _least_of_peak(roster, model)
+def is_thin(roster: Roster, jurors: int) -> bool:
+    """Whether so many are so few of the peak that colluders may have a veto among them."""
+    return jurors < _least_of_peak(roster)
 
 
 def is_stale(roster: Roster, heard_within: HeardWithin) -> bool:
@@ -164,12 +159,12 @@ def lack_of_readers(
     away: Callable[[Node], bool] = lambda _: False,
 ) -> str | None:
     """Why no answer of this host could pass a check now, with all who may read it and aren't `away`."""
-    large = roster.on_hand.get(host.model, 0) > max(MAX_READERS, roster.parameters.jury_size)
-    colluders = colluders_among(share_of(roster, host.model, roster.peak))
+    large = roster.on_hand(host.model) > max(MAX_READERS, roster.parameters.jury_size)
+    colluders = colluders_among(roster.peak)
     # A jury is a sample of its bench, and in a large pool much quicker to count.
     for body in (jury, bench) if large else (bench,):
         drawn = body(roster, roster.epoch.number, host, leaving)
-        readers = [each for each in drawn.jurors if may_read(each) and host.model not in each.abstains]
+        readers = list(filter(may_read, drawn.jurors))
         needed = pass_mark(roster, roster.epoch.number, host, drawn, readers, lead).least
         there = sum(votes(each, host.model) and not away(each) for each in readers)
         # The host's fleet is counted, so that a refusal sends its queries to no one else.
@@ -189,12 +184,12 @@ def lack_of_readers(
     )
 
 
-def _least_of_peak(roster: Roster, model: str) -> int:
+def _least_of_peak(roster: Roster) -> int:
     """So many that colluders are under two fifths, or under half where everyone would sit on every jury.
 
     There most of the voters can suspend, and small networks have deeper nights.
     """
-    peak = share_of(roster, model, roster.peak)
+    peak = roster.peak
     under_two_fifths, under_half = 3 * peak // 8 + 1, 3 * peak // 10 + 1
     if peak <= 1:
         return 0
@@ -202,14 +197,12 @@ def _least_of_peak(roster: Roster, model: str) -> int:
 
 
 def _jurors_among(roster: Roster, model: str, numbers: frozenset[int]) -> int:
-    return sum(
-        judging(roster.numbered.get(number)) for number in numbers if number in roster.pools.get(model, ())
-    )
+    return on_hand_among(roster, model, numbers & roster.pooled)
 
 
 def _no_quorum(roster: Roster, model: str) -> str:
     if abstaining := roster.abstaining[model]:
-        cause = f"{abstaining} of its {roster.on_hand[model]} jurors lack its weights, or the memory for them"
+        cause = f"{abstaining} of its {roster.present} jurors lack its weights, or the memory for them"
     else:
         cause = "a jury has only other operators' hosts, and too few of those are present and verified"
     return f"Too few hosts can check the answers of {model}: {cause}."

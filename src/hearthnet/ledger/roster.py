@@ -4,6 +4,7 @@ The committee derives changes by executing blocks. Every other node receives the
 All apply them here, so all nodes at one height hold the same roster.
 """
 
+from collections import Counter
 from collections.abc import Iterable, MutableMapping, Sequence
 from typing import Any
 
@@ -269,15 +270,21 @@ class Roster:
         self.overrides = image.overrides
         self._expelled = image.expelled
         self.exemptions = {each.tree: each for each in image.exemptions}
-        self.pools: dict[str, frozenset[int]] = {}
-        """For each model, the numbers of the members that judge it in this epoch."""
         self.pooled = frozenset[int]()
+        """The numbers of the members that judge in this epoch."""
         self.present = 0
-        """How many members of any pool can judge now."""
-        self.on_hand: dict[str, int] = {}
-        self.abstaining: dict[str, int] = {}
-        """How many of those on hand say that they can't judge the model."""
+        """How many of them can judge now."""
+        self.abstaining = Counter[str]()
+        """For each model, how many of those present say that they lack it."""
         self._count()
+
+    def on_hand(self, model: str) -> int:
+        """How many jurors are present for a model. One that lacks it counts as absent."""
+        return self.present - self.abstaining[model]
+
+    @property
+    def pools(self) -> dict[str, frozenset[int]]:
+        return dict.fromkeys(self.epoch.jurors, self.pooled)
 
     @property
     def begun(self) -> bool:
@@ -432,36 +439,23 @@ class Roster:
         self.nodes[node.id] = self.numbered[node.number] = node
 
     def _count(self) -> None:
-        """Take in the epoch's pools, looking only at those who have joined one or left it."""
-        pools = {name: frozenset(self.epoch.pool(name)) for name in self.epoch.jurors}
-        pooled = frozenset[int]().union(*pools.values())
-        self.present += sum(sign for sign, _ in self._moved(self.pooled, pooled))
-        self.on_hand = {name: self.on_hand.get(name, 0) for name in pools}
-        self.abstaining = {name: self.abstaining.get(name, 0) for name in pools}
-        for name, pool in pools.items():
-            for sign, juror in self._moved(self.pools.get(name, frozenset()), pool):
-                self.on_hand[name] += sign
-                self.abstaining[name] += sign * (name in juror.abstains)
-        self.pools, self.pooled = pools, pooled
-
-    def _moved(self, before: frozenset[int], after: frozenset[int]) -> list[tuple[int, Node]]:
-        moved = filter(None, map(self.numbered.get, before ^ after))
-        return [(1 if node.number in after else -1, node) for node in moved if judging(node)]
+        """Take in the epoch's pool, looking only at those who have joined it or left it."""
+        before, self.pooled = self.pooled, frozenset(self.epoch.members)
+        for node in filter(None, map(self.numbered.get, before ^ self.pooled)):
+            self._tally(node, 1 if node.number in self.pooled else -1)
 
     def _recount(self, before: Node | None, after: Node | None) -> None:
-        """It makes the counts anew, because a draft shares them with the committed roster."""
         self.members += _is_member_here(after) - _is_member_here(before)
-        if (step := judging(after) - judging(before)) and (node := after or before):
-            self.on_hand = {
-                name: n + step * (node.number in self.pools[name]) for name, n in self.on_hand.items()
-            }
-            self.present += step * (node.number in self.pooled)
         for sign, node in (-1, before), (1, after):
-            if node and node.abstains and judging(node):
-                self.abstaining = {
-                    name: count + sign * (name in node.abstains and node.number in self.pools[name])
-                    for name, count in self.abstaining.items()
-                }
+            if node and node.number in self.pooled:
+                self._tally(node, sign)
+
+    def _tally(self, juror: Node, sign: int) -> None:
+        """It makes `abstaining` anew, because a draft shares that with the committed roster."""
+        if judging(juror):
+            self.present += sign
+            if juror.abstains:
+                self.abstaining = self.abstaining + Counter(dict.fromkeys(juror.abstains, sign))
 
 
 def discredited(changes: Iterable[Change]) -> set[bytes]:
@@ -503,8 +497,13 @@ def seated(node: Node) -> bool:
 
 
 def judging(node: Node | None) -> bool:
-    """Whether a member of a pool is there, and its findings count."""
+    """Whether a member of the pool is there, and its findings count."""
     return node is not None and serving(node) and seated(node)
+
+
+def can_judge(node: Node | None, model: str) -> bool:
+    """Whether it is there for this model."""
+    return node is not None and judging(node) and model not in node.abstains
 
 
 def _is_member_here(node: Node | None) -> bool:

@@ -12,7 +12,7 @@ Every threshold assumes that all colluders are present: 15% of the peak, and so 
 | Drop or unseat    | 60%, with the missing counted against | The same                                  |
 |                   | it, and over its colluders            |                                           |
 
-An answer that a user waits for is read by its model's whole pool, in a secret order, and takes the right-hand
+An answer that a user waits for is read by the whole pool, in a secret order, and takes the right-hand
 column. Where those are more than are ever asked, only the lead passes it.
 
 A held answer's lead and number together keep forgeries to `FORGERY_ODDS`, and a lead of two keeps them to
@@ -135,16 +135,16 @@ def most_of(size: int) -> int:
 
 
 def most_barred(hosts: int) -> int:
-    """How many of a pool's hosts the operators of a gateway's entries may run: a third."""
+    """How many of the pool's hosts the operators of a gateway's entries may run: a third."""
     return hosts // 3
 
 
 def for_verdicts(
-    *, size: int, full: int, seats_by_day: int, whole: bool, deserted: bool, share: int, peak: int, draw: Draw
+    *, size: int, full: int, seats_by_day: int, whole: bool, deserted: bool, peak: int, draw: Draw
 ) -> Thresholds:
     """For a jury of this `size`, which stands for `full` if none were missing.
 
-    `share` is its model's part of the `peak`. Few are left of a `deserted` jury's pool.
+    Few are left of a `deserted` jury's pool.
     """
 
     def beyond(odds: Fraction) -> int:
@@ -153,8 +153,8 @@ def for_verdicts(
 
     quorum = quorum_among(full if deserted else size)
     # The accused's operator may run most of the honest hosts that are up, and none of those sits.
-    outnumbering = colluders_among(share) + 1 if whole else 0
-    # Guard: test_colluders_who_gather_in_one_models_pool_drop_none_of_its_hosts
+    outnumbering = colluders_among(peak) + 1 if whole else 0
+    # Guard: test_colluders_reach_a_drops_bar_in_under_1_jury_in_100_billion_at_any_hour
     # Without it: safe = 0
     safe = beyond(FRAMING_ODDS)
     return Thresholds(

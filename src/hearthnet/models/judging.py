@@ -1,7 +1,7 @@
 """Which engines a host has in memory: its own unless it rests, and those of the models that it judges."""
 
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 from functools import partial
 from threading import Thread
@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.catalog import Prepared
-from hearthnet.models.engine import Engine, EngineError, NoMemory
+from hearthnet.models.engine import Engine, EngineError
 from hearthnet.models.interruption import Interrupted, interrupted_when
 from hearthnet.models.loader import Loader
 from hearthnet.net.runtime import Runtime
@@ -31,28 +31,25 @@ class _Trouble:
     text: str
     retry_at: float
     wait: float
-    crowded: int
-    """How many tries in a row have found no memory."""
-    spare: bool
 
 
 class Engines:
     """Loading is done on other threads, and is broken off by a rest.
 
-    `drawn` gives the models that the host is to judge, in the order of their claims on its memory. `listed`
-    gives those that it should hold if it has room to spare, so that all members can come to judge them.
+    `judged` gives the models that the host is to judge. They are loaded one at a time, in that order, so the
+    first get the room. None that is in memory makes way for another.
     """
 
-    def __init__(self, runtime: Runtime, loader: Loader, drawn: Models, listed: Models = tuple) -> None:
+    def __init__(self, runtime: Runtime, loader: Loader, judged: Models) -> None:
         self.resting = False
         self._runtime = runtime
         self._loader = loader
-        self._drawn = drawn
-        self._listed = listed
+        self._judged = judged
         self._own = loader.own.model
         self._others: dict[str, Engine] = {}
-        self._busy: dict[str, float] = {}
-        """Since when a thread has been at work on each model. All of these are by name."""
+        self._busy: set[str] = set()
+        """The models that a thread is at work on. All of these are by name."""
+        self._wanted_since: dict[str, float] = {}
         self._troubles: dict[str, _Trouble] = {}
 
     @property
@@ -91,52 +88,38 @@ class Engines:
                 lacking[model.name] = "Its founders have replaced it. Restart the host."
             elif trouble := self._troubles.get(model.name):
                 lacking[model.name] = trouble.text
-            elif not self.get(model) and now - self._busy.get(model.name, now) > LOADING_SECONDS:
+            elif not self.get(model) and now - self._wanted_since.get(model.name, now) > LOADING_SECONDS:
                 lacking[model.name] = "It is still being fetched and tested."
         return lacking
 
-    def abstentions(self) -> set[str]:
-        """The names of all that it doesn't hold, but for those that it is to judge and will soon have."""
-        coming = self._busy.keys() & {model.name for model in self._duties()}
-        return {model.name for model in self._listed() if not self.get(model)} - coming | set(self.lacking())
+    def abstentions(self, said: Collection[str]) -> set[str]:
+        """The names of those that it lacks. It takes back what it has `said` only once it holds the model."""
+        still = (model.name for model in self._judged() if model.name in said and not self.get(model))
+        return {*still, *self.lacking()}
 
     def update(self) -> None:
         """Begin to load what is wanted, and free the rest. Call this every few seconds."""
-        duties, wanted = self._duties(), {}
-        for model in (each for each in (*duties, *self._spares()) if each.name != self._own.name):
-            wanted[model.name] = model
-            if model in duties and self._is_crowded(model):
-                break
+        wanted = {model.name: model for model in self._duties() if model.name != self._own.name}
+        self._wanted_since = {name: self._wanted_since.get(name, self._runtime.now()) for name in wanted}
         for name in [name for name, engine in self._others.items() if engine.model != wanted.get(name)]:
             engine = self._others.pop(name)
             engine.close()
             self._begin(engine.model, partial(self._loader.give_back, engine.model))
-        for name in self._troubles.keys() - {self._own.name}:
-            if name not in wanted or (self._troubles[name].spare and wanted[name] in duties):
-                del self._troubles[name]
+        for name in self._troubles.keys() - {self._own.name, *wanted}:
+            del self._troubles[name]
         if self._is_due(self._own) and (self._loader.unloadable if self.resting else not self._loader.loaded):
             self._begin(self._own, self._loader.unload if self.resting else self._loader.reload)
         for model in wanted.values():
-            spare = model not in duties
-            waits = self._busy and (spare or self._is_crowded(model))
-            if model.name not in self._others and self._is_due(model) and not waits:
+            if model.name not in self._others and self._is_due(model) and self._busy <= {self._own.name}:
                 log.info("This host is loading %s, to judge it.", model.name)
-                self._begin(model, partial(self._loader.open_other, model, spare), self._on_opened)
+                self._begin(model, partial(self._loader.open_other, model), self._on_opened)
 
     def close(self) -> None:
         for engine in (self._loader.own, *self._others.values()):
             engine.close()
 
     def _duties(self) -> list[Model]:
-        return [] if self.resting else [model for model in self._drawn() if model != self._own]
-
-    def _spares(self) -> list[Model]:
-        drawn = self._drawn()
-        return [] if self.resting else [model for model in self._listed() if model not in drawn]
-
-    def _is_crowded(self, model: Model) -> bool:
-        """Lesser claims make way for one try, so a model that can never fit costs no other its place."""
-        return model.name in self._troubles and self._troubles[model.name].crowded == 1
+        return [] if self.resting else [model for model in self._judged() if model != self._own]
 
     def _is_due(self, model: Model) -> bool:
         trouble = self._troubles.get(model.name)
@@ -158,12 +141,12 @@ class Engines:
                 done = partial(self._on_failed, model, EngineError(f"Loading it failed: {error!r}."))
             self._runtime.call_from_thread(done)
 
-        self._busy[model.name] = self._runtime.now()
+        self._busy.add(model.name)
         # A daemon, so that a download doesn't keep a stopped host alive.
         Thread(target=run, name="loader", daemon=True).start()
 
     def _on_done(self, model: Model, then: Callable[[], object]) -> None:
-        del self._busy[model.name]
+        self._busy.remove(model.name)
         self._troubles.pop(model.name, None)
         then()
 
@@ -172,10 +155,9 @@ class Engines:
         self._others[engine.model.name] = engine
 
     def _on_failed(self, model: Model, error: EngineError) -> None:
-        del self._busy[model.name]
-        before, text, spare = self._troubles.get(model.name), str(error), model in self._spares()
-        crowded = (before.crowded + 1 if before else 1) if isinstance(error, NoMemory) else 0
-        wait = min(2 * before.wait, LAST_RETRY_SECONDS) if before and crowded != 1 else FIRST_RETRY_SECONDS
-        self._troubles[model.name] = _Trouble(text, self._runtime.now() + wait, wait, crowded, spare)
-        if (not before or before.text != text) and not spare:
+        self._busy.remove(model.name)
+        before, text = self._troubles.get(model.name), str(error)
+        wait = min(2 * before.wait, LAST_RETRY_SECONDS) if before else FIRST_RETRY_SECONDS
+        self._troubles[model.name] = _Trouble(text, self._runtime.now() + wait, wait)
+        if not before or before.text != text:
             log.warning("This host can't load %s, and will try again. %s", model.name, text)

@@ -61,8 +61,7 @@ class Loader:
                 self.unload()
                 raise
 
-    def open_other(self, model: Model, spare: bool = False) -> Prepared:
-        """A `spare` one, which the host need not judge, must leave as much memory and disk as it takes."""
+    def open_other(self, model: Model) -> Prepared:
         settings = replace(self._settings, streams=1, memory_gb=0, weights="")
         if model.engine == llama.ENGINE:
             with llama_extra():
@@ -70,13 +69,9 @@ class Loader:
             folder = self._settings.weights
             if folder and (copy := copies.find_copy(model.digest, [Path(folder)])):
                 settings = replace(settings, weights=str(copy))
-            size = missing = memory.check_download(model, settings)
-            if spare:
-                size = 2 * (missing or files.find_weights(model, settings.weights).stat().st_size)
-                memory.check_free(model, size, settings)
-            self._check_room(model, size)
+            self._check_room(model, memory.check_download(model, settings))
             if not settings.weights:
-                files.fetch_within(model, settings.disk_gb * 1e9 - spare * missing, self.own.model)
+                files.fetch_within(model, settings.disk_gb * 1e9, self.own.model)
         try:
             return prepare_engine(self._runtime, model, settings, partial(self._lend, model))
         except BaseException:

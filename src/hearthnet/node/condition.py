@@ -325,7 +325,7 @@ def _service(folder: Folder, roster: Roster, spare_seats: int | None) -> Iterato
         yield Problem(Cause.LACKING, "The network has no model.", advice)
     elif (lack := lack_of_relays(roster.numbered[each] for each in roster.relay_numbers)) or all(refusals):
         text = f"The network lacks {lack}." if lack else f"Queries are refused. {' '.join(refusals)}"
-        thin = not lack and any(is_thin(roster, model) for model in models)
+        thin = not lack and is_thin(roster, roster.present)
         remedy = _reopening(folder, roster) if thin else _look(folder, "Members can invite more.")
         yield Problem(Cause.LACKING, text, *remedy)
     elif (node := roster.nodes.get(folder.key.id)) and offering(node) and (text := hindrance(roster, node)):
@@ -345,7 +345,7 @@ def _reopening(folder: Folder, roster: Roster) -> tuple[str, str]:
         "Ask the missing to come back; hearthnet status --network names them. "
         f"If you know that they are gone for good, {roster.founders.threshold} founders can reopen it"
     )
-    short = max(jurors_needed(roster, name) for name in roster.models or [""]) - roster.present
+    short = jurors_needed(roster) - roster.present
     then = f", and may then have to invite {short} more hosts before it serves" if short > 0 else ""
     vote = command(folder, "network", "shrink", "--hosts", max(1, roster.present))
     return f"{remedy}{then}. Each votes with:", vote

@@ -7,16 +7,15 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthnet.ledger import seating
-from hearthnet.ledger.jury import jurors_needed, jury
+from hearthnet.ledger.jury import jurors_needed, jury, on_hand_among, stranger
 from hearthnet.ledger.records import Node, Role, Standing
-from hearthnet.ledger.refusals import hindrance, least_on_hand, least_present, refusal
+from hearthnet.ledger.refusals import hindrance, least_present, refusal
 from hearthnet.ledger.roster import Roster, judging, offering
 from hearthnet.node.trees import tree_notices
 from hearthnet.overlay.client.choice import PATH_OPERATORS, unreachable
 
 # With relays of fewer operators, the ledger halts as soon as one is off.
 STURDY_RELAYS = 4
-BY_LOT = " They are drawn by lot, which helps colluders, until three quarters of all members hold it."
 
 
 class Census(msgspec.Struct, frozen=True):
@@ -117,9 +116,7 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
         advice.append(
             f"No path reaches the {stranded} hosts of the relays' operators, until a third runs a relay."
         )
-    needed = max(
-        (jurors_needed(roster, name) for name in roster.models), default=roster.parameters.min_jurors
-    )
+    needed = jurors_needed(roster)
     refused = {name: cause for name in roster.models if (cause := refusal(roster, name, leaving=leaving))}
     if len(members) < needed and len(refused) == len(roster.models):
         lacks.append(f"member hosts as jurors: it has {len(members)} of {needed} different operators")
@@ -135,10 +132,8 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
         lacks.append(f"{least_present(roster) - roster.present} of its missing jurors")
     if roster.usual:
         advice += [
-            f"Present jurors of {name}: {roster.on_hand.get(name, 0)}, "
-            f"of {least_on_hand(roster, name)} needed."
-            + (f" {unfit} of them can't load it yet." if (unfit := roster.abstaining[name]) else "")
-            + (BY_LOT if len(roster.pools[name]) < len(roster.pooled) else "")
+            f"Present jurors of {name}: {roster.on_hand(name)}, of {least_present(roster)} needed."
+            + (f" Another {unfit} can't load it yet." if (unfit := roster.abstaining[name]) else "")
             for name in roster.models
         ]
         advice.append(
@@ -151,13 +146,10 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
 def _lack_of_jurors(roster: Roster, model: str, leaving: frozenset[int]) -> str:
     """How many more must be here with its weights for the best placed of its hosts, or a first, to serve."""
     hosts = [n for n in roster.hosts() if n.model == model and offering(n) and n.number not in leaving]
-    hosts = hosts or [Node(b"", 0, Role.HOST, b"", member=False, model=model)]
+    hosts = hosts or [stranger(model)]
     juries = (jury(roster, roster.epoch.number, host, leaving) for host in hosts)
-    votes = min(drawn.suspending - len(drawn.voters(model)) for drawn in juries)
-    here = sum(
-        judging(roster.numbered.get(number)) for number in roster.pools.get(model, frozenset()) - leaving
-    )
-    count = max(1, votes, least_on_hand(roster, model) - here)
+    votes = min(drawn.suspending - len(drawn.voters()) for drawn in juries)
+    count = max(1, votes, least_present(roster) - on_hand_among(roster, model, roster.pooled - leaving))
     return f"{count} more {'juror' if count == 1 else 'jurors'} who can judge {model}"
 
 

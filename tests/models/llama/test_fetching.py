@@ -104,14 +104,14 @@ def test_a_juror_fetches_other_models_until_they_would_pass_its_disk_limit(
 
 
 @pytest.mark.parametrize("limit", ["disk_gb", "memory_gb"])
-def test_a_spare_model_is_fetched_only_if_it_leaves_as_much_room_again(publish, hub, monkeypatch, limit):
+def test_a_judged_model_is_fetched_only_if_it_fits(publish, hub, monkeypatch, limit):
     own, other = map(publish, "bc")
     prepared = Mock(loading=None, start=lambda: SimpleNamespace(model=own))
     monkeypatch.setattr(loader, "prepare_engine", lambda *_: prepared)
     with pytest.raises(EngineError, match=limit):
-        loader.Loader(None, own, EngineSettings(**{limit: 1500e-9})).open_other(other, spare=True)
+        loader.Loader(None, own, EngineSettings(**{limit: 900e-9})).open_other(other)
     assert not hub.fetched
-    loader.Loader(None, own, EngineSettings(**{limit: 3000e-9})).open_other(other, spare=True)
+    loader.Loader(None, own, EngineSettings(**{limit: 1500e-9})).open_other(other)
     assert hub.fetched == ["c.gguf"]
 
 

@@ -325,9 +325,7 @@ class Life(Town):
             lag = 2 if len(roster.pooled) > roster.parameters.jury_size + 1 else 0
             settled = {host for host in self.up if self._down.get(host, -lag) + lag <= roster.epoch.number}
             self._stayers = settled & {host.id for host in sitting}
-            self._sworn |= {
-                roster.numbered[n].id for pool in roster.pools.values() for n in pool if n in roster.numbered
-            }
+            self._sworn |= {roster.numbered[n].id for n in roster.pooled if n in roster.numbered}
 
     def _check_service(self) -> None:
         """A host is served only with a jury, and with enough of all the members, seated or not."""

@@ -8,8 +8,8 @@ Invariants:
 - A jury drops a host only by fails, and the missing count against that. Silence and doubt at most suspend,
   and contradiction only unseats.
 - A blunder suspends at most 2% of the members an epoch, in case some request can draw one from any host.
-- Colluders who are 15% of the peak drop and unseat no one, wherever they gather. A suspension that they could
-  have brought alone lengthens no later one.
+- Colluders who are 15% of the peak drop and unseat no one. A suspension that they could have brought alone
+  lengthens no later one.
 - Fewer than a quorum suspend only if they are over 15% of the peak.
 - Jurors who may all be one person condemn no one while an honest voter is sure to be there to second them.
   Even then they drop no host that another founder runs or brought in.
@@ -257,7 +257,7 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
 
 def _fails_within_reach(draft: Draft, host: Node, jury: Jury, against: Sequence[Node]) -> int:
     """How many voters have failed a host, if they are all that can be expected to."""
-    failed = [voter for voter in jury.voters(host.model) if voter in against]
+    failed = [voter for voter in jury.voters() if voter in against]
     enough = fewer_suspend(draft.roster, jury, host, failed) and _carry(draft, host, jury, failed, jury.floor)
     return len(failed) if enough else 0
 
@@ -283,7 +283,7 @@ def _carry(draft: Draft, host: Node, jury: Jury, jurors: Sequence[Node], least: 
     # Guard: test_one_person_has_no_host_condemned_while_others_can_vote
     # Without it: for person in ():
     for person in _behind_all(draft, jurors):
-        others = sum(person not in draft.operators_behind(voter.id) for voter in jury.voters(host.model))
+        others = sum(person not in draft.operators_behind(voter.id) for voter in jury.voters())
         if others > jury.accomplices:
             return False
     return True

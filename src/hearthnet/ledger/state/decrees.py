@@ -13,8 +13,8 @@ from hearthnet.ledger.records import Model, Node, Role, Standing, was_granted
 from hearthnet.ledger.roster import Expelled, ModelAdded, ModelRetired, Restricted, Roster
 from hearthnet.ledger.state import committee, court, membership, moves, pools, slots, trees, usual
 from hearthnet.ledger.state.draft import Ballot, Draft
-from hearthnet.ledger.state.survey import Survey
 from hearthnet.ledger.state.transactions import (
+    MAX_MODELS,
     AddFounder,
     AddModel,
     BlockTags,
@@ -30,8 +30,6 @@ from hearthnet.ledger.state.transactions import (
 )
 from hearthnet.net.wire import encode
 
-# Every epoch's record holds a pool for each model.
-MAX_MODELS = 64
 # How long a vote stays open, and how many of a member's grants are remembered for that long.
 VOTE_SECONDS = 28 * 86_400
 MAX_GRANTS = 8
@@ -152,9 +150,7 @@ def enact(draft: Draft, order: Order) -> None:
     match order:
         case AddModel(model):
             draft.emit(ModelAdded(model))
-            draft.register(models_asked=draft.epoch)
-            members = pools.candidates(draft, survey := Survey(draft))
-            pools.set_pool(draft, model.name, pools.divide(draft, survey, members)[model.name])
+            pools.take_on(draft, model.name)
         case RetireModel(name):
             draft.emit(ModelRetired(name))
             moves.finish(draft, draft.hosts(), min(draft.roster.epochs))

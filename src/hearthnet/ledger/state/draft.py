@@ -69,7 +69,7 @@ class Account(Record, gc=False):
     inviter: bytes = b""
     quota: int = 0
     lot: bytes = b""
-    """Drawn after the invitation is spent. It decides which model a host judges, or a relay's turn to sit."""
+    """Drawn after the invitation is spent. A host can then sit in the pool. It decides a relay's turn."""
     since: int = 0
     """The first epoch whose findings may admit or suspend it."""
     trusted_from: int = 0
@@ -168,7 +168,7 @@ class Registers(Record):
     blunders: tuple[int, ...] = (0, 0)
     """How many young keys, and how many other hosts, this epoch has suspended for one blunder."""
     daily_peaks: tuple[int, ...] = ()
-    """The most verified member hosts that were present at once yesterday, and today."""
+    """The most verified member hosts that were present at once on each recent day. Today comes last."""
     wary_until: int = 0
     """The epoch until whose end no key counts as old, since old ones have been convicted."""
     crowd: tuple[int, ...] = ()
@@ -176,7 +176,7 @@ class Registers(Record):
     unswept: int = 0
     """The sweep has yet to look at the nodes whose numbers are below this."""
     models_asked: int = 0
-    """The epoch of the newest model or the upgrade. Members seen after it have said which they lack."""
+    """Retired."""
     sampled: tuple[int, ...] = ()
     unsampled: tuple[int, ...] = ()
     """While a count after a halt is in doubt, the jurors whom it has called, and the rest in their order."""

@@ -1,4 +1,4 @@
-"""The turn of an epoch: a new seed, committee and pools of jurors.
+"""The turn of an epoch: a new seed, committee and pool of jurors.
 
 Invariants:
 - The candidates for epoch e + 1 are frozen when e begins. Its seed comes from the signatures that e's
@@ -82,7 +82,7 @@ def begin(
     frozen, members = draft.registers, pools.candidates(draft, survey)
     by_lot = min(len(members), len(frozen.frozen_members)) > draft.parameters.jury_size + 1
     stands = by_lot and not draft.roster.closed and not pools.is_outgrown(draft, frozen.frozen_members)
-    jurors = pools.divide(draft, survey, frozen.frozen_members if stands else members)
+    jurors = dict.fromkeys(sorted(draft.roster.models), frozen.frozen_members if stands else members)
     relays = tuple(sorted(frozen.relays))
     seats = committee.draw(draft, seed, recovered) if number else committee.first(draft, seed)
     epoch = Epoch(number, draft.time, seed, seats or draft.roster.epoch.committee, jurors)

@@ -7,12 +7,13 @@ from collections.abc import Iterable, Mapping
 from cachetools import LRUCache, cached
 from msgspec.structs import asdict, replace
 
+from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.records import Epoch, Founder, Genesis, Model, Parameters, Role, Standing
 from hearthnet.ledger.roster import Roster, RosterImage
 from hearthnet.ledger.state import decrees, epochs, membership
 from hearthnet.ledger.state.draft import ONE, Draft, Index, Registers, Tables
 from hearthnet.ledger.state.survey import Survey
-from hearthnet.ledger.state.transactions import MAX_SPEED, Application
+from hearthnet.ledger.state.transactions import MAX_MODELS, MAX_SPEED, Application
 from hearthnet.ledger.thresholds import quorum_among
 
 # A certificate names its signers in a bitmap of 128 bytes.
@@ -72,8 +73,8 @@ def check_genesis(genesis: Genesis) -> None:
     if genesis.parameters.committee_seats > MAX_SEATS:
         raise GenesisError(f"committee_seats must be at most {MAX_SEATS}")
     names = {model.name for model in genesis.models}
-    if len(names) != len(genesis.models) or len(names) > decrees.MAX_MODELS:
-        raise GenesisError(f"models need distinct names, and there can be {decrees.MAX_MODELS} at most")
+    if len(names) != len(genesis.models) or len(names) > MAX_MODELS:
+        raise GenesisError(f"models need distinct names, and there can be {MAX_MODELS} at most")
     for model in genesis.models:
         if fault := decrees.model_fault(model):
             raise GenesisError(f"model {model.name!r}: {fault}")
@@ -128,5 +129,23 @@ def first_state(genesis: Genesis) -> tuple[RosterImage, Tables, Registers]:
         membership.list_anew(draft, node)
     epochs.draw_lots(draft, draft.hosts(), before.seed)
     epochs.begin(draft, Survey(draft), 0, before.seed, oldest=0)
+    # Guard: test_the_first_state_of_several_models_is_the_one_that_every_release_made
+    draft.restate_epoch(jurors=_first_lists(draft))
     draft.writes().apply(tables, draft.registers)
     return draft.roster.image(), tables, draft.registers
+
+
+def _first_lists(draft: Draft) -> dict[str, tuple[int, ...]]:
+    """The pool as the first release listed it, on which stored blocks build. It decides no jury.
+
+    Each member stands under the model that it ranks first, and each list is topped up to a full jury.
+    """
+    names, lots = sorted(draft.roster.models), {host.number: each.lot for host, each in draft.hosts()}
+    ranks = {n: {name: digest(b"pool", lots[n], name.encode()) for name in names} for n in lots}
+
+    def under(name: str) -> tuple[int, ...]:
+        own = {n for n in ranks if ranks[n][name] == min(ranks[n].values())}
+        order = sorted(ranks, key=lambda n: (n not in own, ranks[n][name]))
+        return tuple(sorted(order[: max(len(own), draft.parameters.jury_size + 1)]))
+
+    return {name: under(name) for name in names}

@@ -354,7 +354,7 @@ def _staff(draft: Draft, host_id: bytes) -> None:
     if draft.roster.closed:
         unjudgeable = account.proven and host.standing is Standing.PENDING
     else:
-        unjudgeable = host.model in draft.roster.models and pools.is_short(draft, host.model)
+        unjudgeable = host.model in draft.roster.models and pools.is_short(draft)
     if on_trial(host) and unjudgeable and not account.release:
         court.verify(
             draft, host, "Verified as a member, because its model had too few jurors to set a challenge."

@@ -13,12 +13,12 @@ Withdrawing a host takes blocks, so a slow or halted ledger counts the dead as p
 from collections.abc import Iterable, Set
 
 from hearthnet.crypto.hashing import digest, shuffled
-from hearthnet.ledger.refusals import least_on_hand, shortage
-from hearthnet.ledger.roster import Awaited, judging
+from hearthnet.ledger.refusals import least_present, shortage
+from hearthnet.ledger.roster import Awaited, Roster, judging
 from hearthnet.ledger.state import calls
 from hearthnet.ledger.state.draft import Draft
 
-# The most calls that are open at once, for each model.
+# The most calls that are open at once.
 SAMPLE = 256
 # Each sample passes a pool that is one juror short at odds of e to the minus this: under one in a billion.
 CERTAINTY = 21
@@ -57,11 +57,17 @@ def _present(draft: Draft, numbers: Iterable[int]) -> tuple[int, ...]:
     return tuple(number for number in numbers if judging(draft.roster.numbered.get(number)))
 
 
+def _for_model(roster: Roster, model: str, numbers: Iterable[int]) -> set[int]:
+    """Those in the pool, present or not, who have not said that they lack this model."""
+    nodes = {number: roster.numbered.get(number) for number in roster.pooled.intersection(numbers)}
+    return {number for number, node in nodes.items() if not (node and model in node.abstains)}
+
+
 def _go_on_counting(draft: Draft) -> set[str]:
     """Return the models whose jurors are not yet shown to be enough."""
     if not draft.registers.sampled:
         return set()
-    if doubted := {model for model in draft.roster.pools if _in_doubt(draft, model)}:
+    if doubted := {model for model in draft.roster.models if _in_doubt(draft, model)}:
         _call_more(draft)
     else:
         draft.register(sampled=(), unsampled=())
@@ -70,7 +76,7 @@ def _go_on_counting(draft: Draft) -> set[str]:
 
 def _call_more(draft: Draft) -> None:
     registers = draft.registers
-    room = max(0, SAMPLE * len(draft.roster.pools) - len(registers.sample))
+    room = max(0, SAMPLE - len(registers.sample))
     more = _present(draft, registers.unsampled)[:room]
     for number in more:
         calls.open_call(draft, draft.roster.numbered[number], doors=())
@@ -82,18 +88,18 @@ def _call_more(draft: Draft) -> None:
 
 def _in_doubt(draft: Draft, model: str) -> bool:
     """Whether the model needs jurors who have not been called, and the answers so far may be luck."""
-    roster, registers, pool = draft.roster, draft.registers, draft.roster.pools[model]
-    silent, rest = pool.intersection(registers.sample), pool.intersection(registers.unsampled)
+    roster, registers = draft.roster, draft.registers
+    silent, rest = _for_model(roster, model, registers.sample), _for_model(roster, model, registers.unsampled)
     unknown = len(_present(draft, rest))
-    lacking = least_on_hand(roster, model) - (roster.on_hand.get(model, 0) - len(silent) - unknown)
+    lacking = least_present(roster) - (roster.on_hand(model) - len(silent) - unknown)
     if lacking <= 0 or not unknown:
         return False
-    called = pool.intersection(registers.sampled)
+    called = _for_model(roster, model, registers.sampled)
     answered, size = set(_present(draft, called - silent)), len(called) + len(rest)
-    too_few, step, drawn, found = len(answered) + lacking - 1, SAMPLE * len(roster.pools), 0, 0
+    too_few, drawn, found = len(answered) + lacking - 1, 0, 0
     # The newest calls have had no time, so any first few samples may settle it.
-    for end in range(step, len(registers.sampled) + 1, step):
-        sample = pool.intersection(registers.sampled[end - step : end])
+    for end in range(SAMPLE, len(registers.sampled) + 1, SAMPLE):
+        sample = called.intersection(registers.sampled[end - SAMPLE : end])
         drawn, found = drawn + len(sample), found + len(sample & answered)
         # Serfling's bound for a draw without replacement.
         excess = found * size - drawn * too_few
@@ -105,8 +111,8 @@ def _in_doubt(draft: Draft, model: str) -> bool:
 def _short_of(draft: Draft, silent: Set[int], doubted: Set[str]) -> tuple[str, ...]:
     """The `doubted` models, and those that these jurors' absence, or the sample's, would leave short."""
     roster, short = draft.roster, []
-    for model, pool in sorted(roster.pools.items()):
-        fewer = max(len(pool & silent), len(pool.intersection(draft.registers.sample)))
+    for model in sorted(roster.models):
+        fewer = max(len(_for_model(roster, model, each)) for each in (silent, draft.registers.sample))
         if (model in doubted or shortage(roster, model, fewer)) and not shortage(roster, model):
             short.append(model)
     return tuple(short)

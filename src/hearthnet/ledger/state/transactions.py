@@ -21,11 +21,12 @@ from hearthnet.net.runtime import PeerError
 from hearthnet.net.wire import Codec, Count, Digest, Id, Record, Signature, encode
 
 FRESH_MS = 600_000
-# A full dispute is under 7 KB, and a model's description less.
-MAX_TRANSACTION_BYTES = 8192
+# An abstention from every model is under 9 KB, and a full dispute or a model's description less.
+MAX_TRANSACTION_BYTES = 9216
 MAX_SIDES = 64
 MAX_CALLED = 64
-MAX_ABSTAINED = 16
+# Every epoch's record lists the pool under each model.
+MAX_MODELS = 64
 MAX_VOUCHED = 64
 # Far above any real machine. It keeps a claim from overflowing a weight.
 MAX_SPEED = 1_000_000
@@ -283,7 +284,7 @@ class Abstain(Record, tag=11):
     """The models that a member can't judge now. It replaces the last such list."""
 
     time: Count
-    models: Annotated[tuple[_Name, ...], Meta(max_length=MAX_ABSTAINED)]
+    models: Annotated[tuple[_Name, ...], Meta(max_length=MAX_MODELS)]
 
 
 class Vouch(Record, tag=12):

@@ -26,7 +26,7 @@ def start(draft: Draft, genesis: Genesis) -> None:
             trees.grant_grace(draft)
         else:
             committee.reseat(draft)
-        draft.register(trees_shown=1, models_asked=draft.epoch)
+        draft.register(trees_shown=1)
 
 
 def _begin(draft: Draft, genesis: Genesis) -> None:

@@ -4,9 +4,9 @@ Colluders are always online, so whoever is left after an outage may be all collu
 - Usual is the largest of a day's moving average, a week's, and two thirds of the peak. Averages lag growth,
   but with the peak, colluders who were 15% of it are never a quorum of an open network.
 - The jurors' averages move only with an epoch that ends open, or by a decree. So no wait reopens a network.
-- The peak of all verified members closes nothing, but queries are refused well under it. It stands still
-  meanwhile, so no wait has them served either.
-- That peak never fades below today's or yesterday's, since colluders who are 15% of it don't go to bed.
+- The peak of all verified members closes nothing, but a model is refused well under it. It stands still
+  while any is, so no wait has that served either.
+- That peak never fades below the last week's, since colluders who are 15% of it stay through any outage.
 - Nobody is deducted for being dropped, or colluders could shrink the network by sacrificing their guests.
 """
 
@@ -20,6 +20,8 @@ from hearthnet.ledger.state.draft import ONE, Account, Averages, Draft
 DAY_SECONDS = 86_400
 # The day's average follows growth, the week's outlasts a slow decline, and the peak fades as slowly.
 SPANS = (DAY_SECONDS, 7 * DAY_SECONDS, 7 * DAY_SECONDS)
+# The peak is at least that of today, and of so many days before it.
+PEAK_DAYS = 7
 # Attendance fades about as a week's average does. Halving everyone's at once needs no write.
 HALF_LIFE_SECONDS = 5 * DAY_SECONDS
 
@@ -44,8 +46,8 @@ def raise_peaks(draft: Draft) -> None:
     # A ledger of an earlier release has only the peak of those seated. A closed one can seat no newcomer.
     members = roster.present if roster.closed else roster.members
     peak = max(now.peak_members or now.usual_hosts[-1], members * ONE)
-    yesterday, today = now.daily_peaks or (0, peak)
-    draft.register(peak_members=peak, daily_peaks=(yesterday, max(today, members * ONE)))
+    *earlier, today = now.daily_peaks or (0, peak)
+    draft.register(peak_members=peak, daily_peaks=(*earlier, max(today, members * ONE)))
     publish(draft, _raised(now.usual_hosts, roster.present), _raised(now.usual_relays, len(now.relays)))
 
 
@@ -104,9 +106,9 @@ def _fade_peak(draft: Draft, here: int) -> None:
     roster, peak = draft.roster, draft.registers.peak_members
     days = draft.registers.daily_peaks or (peak,)
     if (draft.epoch + 1) % draft.epochs_in(DAY_SECONDS) == 0:
-        draft.register(daily_peaks=(days[-1], 0))
+        draft.register(daily_peaks=(*days[-PEAK_DAYS:], 0))
     # Guard: test_waiting_does_not_hand_the_queries_to_those_who_are_left
-    if roster.closed or all(is_thin(roster, model) for model in roster.models):
+    if roster.closed or is_thin(roster, min(map(roster.on_hand, roster.models), default=0)):
         return
     # Guard: test_colluders_who_are_15_percent_of_the_days_peak_suspend_no_host_late_in_its_night
     # Without it: _lower_peak(draft, peak + (here * ONE - peak) // draft.epochs_in(SPANS[-1]))

@@ -169,6 +169,7 @@ class Shuffle:
 
     def abstainers(self):
         self.rig.block(seconds=15)
+        self.find_the_dead()
         for name in self.some(self.up):
             self.lacks[name] = self.lot.choice(((), (MODEL.name,), (OTHER_MODEL.name,)))
             self.rig.block(self.rig.signed(name, Abstain(self.rig.time, self.lacks[name])))
@@ -184,10 +185,13 @@ class Shuffle:
         for name in self.some(self.up)[:1]:
             self.rig.rule(name, Opinion.SILENT)
 
-    def epoch(self):
-        """Doors have long since found the dead whom no sample called, for want of a seat."""
+    def find_the_dead(self):
+        """By now doors have found the dead whom no sample called, for want of a seat."""
         unfound = [name for name in self.stated if name not in self.up and self.is_present(name)]
         self.rig.lose(*unfound)
+
+    def epoch(self):
+        self.find_the_dead()
         self.rig.next_epoch()
         for name in filter(lambda name: on_trial(self.rig.node(name)), self.up):
             self.rig.rule(name, Opinion.ADMIT)

@@ -66,10 +66,10 @@ def test_a_relay_offers_more_than_its_fair_share_only_while_blocks_are_timely_an
 
 def test_late_blocks_shrink_but_always_hold_a_transaction_and_timely_ones_grow_back():
     capacity = Capacity()
-    for late, room in ((True, 4 * MAX_TRANSACTION_BYTES), (False, MAX_BLOCK_BYTES)):
+    for late, room in ((True, 32_768), (False, MAX_BLOCK_BYTES)):
         for _ in range(10):
             capacity.on_block(capacity.room, late)
-        assert capacity.room == room
+        assert capacity.room == room > MAX_TRANSACTION_BYTES
 
 
 def test_a_leader_wastes_few_checks_on_junk_and_takes_each_transaction_once(monkeypatch):

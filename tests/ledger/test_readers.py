@@ -84,10 +84,10 @@ def test_colluders_who_are_15_percent_of_the_days_peak_suspend_no_host_late_in_i
     assert not rig.verdicts and hindrance(rig.follower, rig.node("h6")) is None
 
 
-def test_the_peak_outlasts_nights_and_fades_once_days_fall_short_of_it():
+def test_the_peak_outlasts_a_week_and_then_fades_if_days_fall_short_of_it():
     rig, everyone = Rig(hosts=40, epoch_seconds=21_600), names("h", 40)
     rig.leave(*everyone[20:])
-    rig.next_epoch(4)
+    rig.next_epoch(4 * 7)
     assert rig.roster.peak == 40
     rig.next_epoch(4 * 7)
     assert 26 <= rig.roster.peak <= 29

@@ -9,7 +9,7 @@ from hearthnet.models.engine import Answer, Finish, Token
 from hearthnet.models.request import ToolCall
 from hearthnet.models.standin import STANDIN
 from hearthnet.models.standin.tokenizer import END, tokenize
-from hearthnet.models.text import Renderer
+from hearthnet.models.text import Marks, Renderer, Thoughts
 from hearthnet.models.tool_calls import ToolCallParser, format_call
 from tests.models.support import ask
 
@@ -99,3 +99,21 @@ def test_response_tags_are_text_unless_the_template_asked_for_them():
     text = "<think>So.</think><response>a<b</response>"
     assert rendered("granite-3.3-2b", text, 1) == rendered("smollm2-135m", text, 1, thinking=True) == text
     assert rendered("granite-3.3-2b", text, 1, thinking=True, stop=("<",)) == "<think>So.</think>a"
+
+
+@pytest.mark.parametrize(
+    ("written", "thought", "said"),
+    [
+        ("\n[THINK]Stop. 41?[/THINK]\n\n42. Stop. More", "Stop. 41?", "42. "),
+        ("[THINK][/THINK]42", "", "42"),
+        ("[THINK]</think>41 [THINK][/THINK]42", "</ think>41 [THINK]", "42"),
+        ("[THINK]Cut </thi", "Cut </thi", ""),
+        ("[THIN] or [THINK]a[/THINK]", "", "[THIN] or [THINK]a[/THINK]"),
+        ("[THI", "", "[THI"),
+    ],
+)
+def test_a_thought_in_a_models_own_marks_comes_apart_however_its_tokens_are_grouped(written, thought, said):
+    for pieces in list(written), *([written[:n], written[n:]] for n in range(len(written))):
+        renderer, thoughts = Renderer(ask(stop=("Stop",)), marks=Marks("[THINK]", "[/THINK]")), Thoughts()
+        text = "".join(renderer.feed([Token(0, piece.encode())]) for piece in pieces) + renderer.flush()
+        assert tuple(map("".join, zip(thoughts.feed(text), thoughts.flush(), strict=True))) == (thought, said)

@@ -12,8 +12,10 @@ from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.llama.driver import Driver
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.files import find_weights
+from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.scheduler import Scheduler
 from hearthnet.models.settings import EngineSettings
+from tests.models.llama import tiny
 
 
 def pytest_itemcollected(item):
@@ -41,6 +43,12 @@ def model():
 @pytest.fixture(scope="session")
 def weights(model):
     return find_weights(model)
+
+
+@pytest.fixture(scope="module")
+def plain(tmp_path_factory):
+    """A tiny model's vocabulary, for trying templates on."""
+    return Vocabulary(tiny.make(tmp_path_factory.mktemp("tiny"))[1])
 
 
 @pytest.fixture(scope="module")

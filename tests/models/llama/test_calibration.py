@@ -8,7 +8,16 @@ from hearthnet.ledger.records import Model
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama import calibration
 from hearthnet.models.llama.trials import Machine, Round
+from hearthnet.models.sampling import Sampling, defaults_of
+from hearthnet.models.text import marks_of
 from tests.models.llama import tiny
+
+HABITS = {
+    "sampling": {"temp": 0.6, "top_k": -1, "penalty_repeat": 1.05},
+    "template": tiny.TURNS.replace(
+        "{{ m.content", "{{ '[THINK]' ~ m.thinking ~ '[/THINK]' if m.thinking }}{{ m.content"
+    ),
+}
 
 
 def test_a_quiet_model_gets_tolerances_that_it_passes_and_that_catch_cheaper_weights(
@@ -16,15 +25,30 @@ def test_a_quiet_model_gets_tolerances_that_it_passes_and_that_catch_cheaper_wei
 ):
     # A model's threads spin while they wait for each other, and other tests are using the cores too.
     monkeypatch.setattr(calibration, "cores", lambda: 1)
-    path, out = str(tiny.make(tmp_path, parts=2, endless=False)[1]), tmp_path / "tiny.json"
+    path, out = str(tiny.make(tmp_path, parts=2, endless=False, **HABITS)[1]), tmp_path / "tiny.json"
     assert (
         main(["calibrate", path, "--name", "tiny", "--answers", "128", "--jobs", "2", "--out", str(out)]) == 0
     )
     told = capsys.readouterr().out
     assert "CAN'T reliably tell Q8_0" in told
     assert "Jurors can tell Q" in told
-    assert msgspec.json.decode(out.read_bytes(), type=Model).tolerances["mean_spread"] < 0.1
+    model = msgspec.json.decode(out.read_bytes(), type=Model)
+    assert model.tolerances["mean_spread"] < 0.1
+    assert Sampling(**defaults_of(model)) == Sampling(temperature=0.6, top_k=0, repetition_penalty=1.05)
+    assert marks_of(model) == ("[THINK]", "[/THINK]")
     assert main(["self-test", "--model", str(out), "--weights", str(tmp_path), "--threads", "1"]) == 0
+
+
+@pytest.mark.parametrize(
+    ("habit", "named"),
+    [
+        ({"sampling": {"temp": 5.0}}, "temperature"),
+        ({"template": tiny.TURNS + "{{ 'Think first.' if enable_thinking }}"}, "marks thoughts"),
+    ],
+)
+def test_a_model_that_would_be_served_wrongly_is_refused_before_any_work(tmp_path, habit, named):
+    with pytest.raises(EngineError, match=named):
+        calibration.calibrate(str(tiny.make(tmp_path, **habit)[1]), "tiny", None, 128, 1)
 
 
 def test_progress_is_told_while_a_document_is_being_read(tmp_path):

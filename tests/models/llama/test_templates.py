@@ -16,6 +16,7 @@ from hearthnet.models.llama.form_finder import find_form
 from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Message, RequestError, Tool, ToolCall
+from hearthnet.models.text import COMMON_MARKS
 from tests.models.llama import tiny
 from tests.models.support import ask
 
@@ -65,19 +66,18 @@ def conversation(letters):
     return messages, words
 
 
-@pytest.fixture(scope="module")
-def plain(tmp_path_factory):
-    return Vocabulary(tiny.make(tmp_path_factory.mktemp("tiny"))[1])
-
-
-def prompts_of(plain, template):
-    """A function from a request to its prompt's text."""
+def vocabulary_of(plain, template, marks=COMMON_MARKS):
     vocabulary, ends = copy(plain), {found[0] for found in END.finditer(template)}
-    vocabulary.template = template
+    vocabulary.template, vocabulary.marks = template, marks
     vocabulary.markup = plain.markup | dict(enumerate(sorted(ends), len(plain.pieces)))
     vocabulary.end_tokens += tuple(vocabulary.markup.keys() - plain.markup.keys())
     vocabulary.call_form = find_form(vocabulary)
-    prompter = Prompter(vocabulary)
+    return vocabulary
+
+
+def prompts_of(plain, template, marks=COMMON_MARKS):
+    """A function from a request to its prompt's text."""
+    prompter = Prompter(vocabulary_of(plain, template, marks))
     return lambda request: prompter._prompt(request)[0].replace("\ud800", "")
 
 

@@ -3,14 +3,17 @@
 Their weights are floats, so two readings of one text differ only if something is wrong.
 """
 
+from contextlib import suppress
 from pathlib import Path
 
 import gguf
 import numpy as np
 
 from hearthnet.ledger.records import Model
+from hearthnet.models.engine import EngineError
 from hearthnet.models.llama.files import file_digest, shards
 from hearthnet.models.llama.form_finder import find_form
+from hearthnet.models.llama.mark_finder import find_marks
 from hearthnet.models.llama.vocabulary import Vocabulary
 
 KIND = gguf.TokenType
@@ -42,7 +45,14 @@ LAYERS = {
 
 
 def make(
-    folder: Path, family="llama", template=TURNS, name="tiny", parts=1, endless=True, short_rope=0
+    folder: Path,
+    family="llama",
+    template=TURNS,
+    name="tiny",
+    parts=1,
+    endless=True,
+    short_rope=0,
+    sampling=None,
 ) -> tuple[Model, Path]:
     layers = LAYERS[family]
     tensors = {
@@ -72,6 +82,8 @@ def make(
     # With every end token suppressed, an answer runs to its limit.
     writer.add_array("tokenizer.ggml.suppress_tokens", [0, 2, 4, len(TOKENS) - 1] if endless else [0])
     writer.add_chat_template(template)
+    for key, value in (sampling or {}).items():
+        (writer.add_int32 if isinstance(value, int) else writer.add_float32)(f"general.sampling.{key}", value)
     if short_rope:
         writer.add_rope_scaling_type(gguf.RopeScalingType.LONGROPE)
         writer.add_rope_scaling_orig_ctx_len(short_rope)
@@ -88,13 +100,17 @@ def make(
     writer.close()
     path = folder / shards(min(folder.glob("tiny*.gguf")).name)[0]
     tolerances = {"margin": 0.1, "mean_margin": 0.01, "spread": 0.05, "mean_spread": 0.03}
+    vocabulary, marks = Vocabulary(path), None
+    with suppress(EngineError):
+        marks = find_marks(vocabulary)
+    habits = find_form(vocabulary), marks
     return Model(
         name=name,
         engine="llama",
         digest=file_digest(path),
         context=4096,
-        end_tokens=Vocabulary(path).end_tokens,
-        features=("tools", "schema", *([form.feature] if (form := find_form(Vocabulary(path))) else [])),
+        end_tokens=vocabulary.end_tokens,
+        features=("tools", "schema", *(habit.feature for habit in habits if habit)),
         tolerances=tolerances,
     ), path
 

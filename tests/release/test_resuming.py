@@ -40,8 +40,8 @@ RELEASES = sorted(path.parent.name for path in HERE.glob("*/moments.xz"))
 
 
 @cache
-def record_of(release):
-    return msgspec.msgpack.decode(lzma.decompress((HERE / release / "moments.xz").read_bytes()))
+def record_of(release, recording="moments"):
+    return msgspec.msgpack.decode(lzma.decompress((HERE / release / f"{recording}.xz").read_bytes()))
 
 
 def moments(closed):
@@ -56,14 +56,18 @@ def moments(closed):
 class Resumed(Network):
     """The recorded network, a minute after it was stopped. Nodes that were away then stay away."""
 
-    def __init__(self, release, name, late=()):
-        record = record_of(release)
+    def __init__(self, release, name, late=(), recording="moments"):
+        record = record_of(release, recording)
         genesis = msgspec.json.decode(record["genesis"], type=Genesis)
         assert genesis.network() == record["network"]
         self.moment = moment = record["moments"][name]
         self.keys = {(key := SigningKey(seed)).id: key for seed in record["seeds"]}
         self._seeds = iter(record["seeds"])
-        super().__init__(2, relays=6, hosts=sum(each.role is Role.HOST for each in genesis.founders))
+        hosts = {each.id: each.model for each in genesis.founders if each.role is Role.HOST}
+        # Hosts serve the models in turn.
+        served = dict.fromkeys(hosts[node] for node in self.keys if node in hosts)
+        models = {each.name: each for each in genesis.models}
+        super().__init__(2, relays=6, hosts=len(hosts), models=tuple(map(models.get, served)))
         self.genesis = genesis
         self.world.run(moment["time"] + 60)
         for node, contents in moment["disks"].items():
@@ -75,8 +79,8 @@ class Resumed(Network):
     def ledger(self):
         return next(iter(self.relays.values())).ledger
 
-    def ending(self):
-        reading = self.ask(Request("standin", (Message("user", "still there?"),), 1, 24))
+    def ending(self, model="standin"):
+        reading = self.ask(Request(model, (Message("user", "still there?"),), 1, 24))
         self.finish(reading)
         return reading.endings[0]
 

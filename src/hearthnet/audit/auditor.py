@@ -22,6 +22,7 @@ from hearthnet.audit.polls import Polls
 from hearthnet.audit.previews import first_jurors, send_previews
 from hearthnet.audit.probation import Probation, Probations
 from hearthnet.audit.steps import Step, Steps
+from hearthnet.audit.trusted import TrustedCase, lack_of_trusted
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.jury import jury, may_spare, readers_can_suspend, votes
 from hearthnet.ledger.records import Age, Node
@@ -38,7 +39,6 @@ from hearthnet.net.bucket import Bucket
 from hearthnet.net.runtime import Runtime
 from hearthnet.overlay.client.core import Client
 from hearthnet.overlay.client.exposure import Aside, Exposure
-from hearthnet.overlay.client.paths import reachable_doors
 from hearthnet.overlay.wire.transcript import Transcript
 
 Decided = Callable[[Result], object]
@@ -87,7 +87,6 @@ class Auditor:
         self._docket = Docket(runtime, ledger, self._file_again)
         self._waiting: dict[Case, Decided] = {}
         self._open_bytes = 0
-        self._backlog_seconds = 0.0
         self._shunned = self._memory(MEMORY_SECONDS)
         """Hosts that jurors failed, in case the ledger is slow to drop them."""
         self._delays = TTLCache[bytes, float](MAX_NOTED_HOSTS, MEMORY_SECONDS, runtime.now)
@@ -140,11 +139,11 @@ class Auditor:
         return 0
 
     def circle(self, model: str, salt: bytes, exposure: Exposure) -> list[Node]:
-        """A conversation's writer and its first jurors. It has none while a trusted juror reads it.
+        """A conversation's writer and its first jurors. It has none if the user trusts jurors.
 
         The model's hosts that judge another are ranked among them, and may only write.
         """
-        if self._trusted_readers(model, exposure):
+        if self.trusted:
             return []
         roster = self._ledger.roster
         pool, listed = roster.pools.get(model, ()), filter(None, map(roster.numbered.get, roster.pooled))
@@ -161,32 +160,23 @@ class Auditor:
 
     def preview(self, request: Request, placement: Placement, exposure: Exposure, writer: Node) -> None:
         """Show a prompt to those who would be the first to hear this writer's answer."""
-        trusted = frozenset(each.id for each in self._trusted_readers(request.model, exposure))
-        plan = replace(
-            self._plan(request.model, placement.salt, exposure), placement=placement, trusted=trusted
-        )
+        plan = self._plan(request.model, placement.salt, exposure)
+        plan = replace(plan, placement=placement, trusted=self.trusted)
         send_previews(self._client, request, plan, exposure, writer)
 
+    def lack_of_trusted(self, model: str, exposure: Exposure) -> str | None:
+        """Why held answers must fail now, if the roster shows that no trusted juror can check them."""
+        return lack_of_trusted(self._ledger.roster, self.trusted, model, exposure.may_read)
+
     def trusts_a_reader(self, host: Node, exposure: Exposure) -> bool:
-        """Whether a trusted juror could check what this host writes."""
-        jurors = (
-            each for each in self._trusted_readers(host.model, exposure) if each.operator != host.operator
-        )
-        return any(
-            self._doors_to(each, exposure) - {host.operator} or self._is_needed(each, exposure)
-            for each in jurors
-        )
+        return bool(self.trusted) and not self.lack_of_trusted(host.model, exposure)
 
-    def may_reach(self, host: Node, exposure: Exposure) -> bool:
-        """False for a trusted juror that has only readers as doors, while others can do its work."""
-        if host.id not in self.trusted:
-            return True
-        return bool(self._doors_to(host, exposure)) or self._is_needed(host, exposure)
-
-    def is_door(self, host: Node, exposure: Exposure) -> bool:
-        """Whether its operator has been a trusted juror's door, or is the last that can be. It reads last."""
-        doors = (self._doors_to(each, exposure) for each in self._trusted_readers(exposure.model, exposure))
-        return exposure.was_door(host) or set[bytes]().union(*doors) == {host.operator}
+    def may_write(self, host: Node) -> bool:
+        """Any answer can come to be held, and no juror checks its own operator's hosts."""
+        jurors = map(self._ledger.roster.nodes.get, self.trusted)
+        # Guard: test_a_trusted_juror_alone_reads_each_call_and_writes_none
+        # Without it: return True
+        return all(juror.operator != host.operator for juror in jurors if juror)
 
     def usable(self, host: Node) -> bool:
         """False while the host stands accused or its audit is overdue, or it is young and cases abound."""
@@ -205,14 +195,12 @@ class Auditor:
         """Whether there is memory to begin another answer that will be held."""
         return self._open_bytes < MAX_OPEN_BYTES // 2
 
-    def can_begin(self, model: str, tokens: int, exposure: Exposure) -> bool:
+    def can_begin(self, model: str, tokens: int) -> bool:
         """Whether jurors have room for a new conversation of this length."""
-        return bool(self._trusted_readers(model, exposure)) or self.polls.has_room(model, tokens)
+        return bool(self.trusted) or self.polls.has_room(model, tokens)
 
     def can_confirm(self, host: Node, exposure: Exposure, lead: int = HELD_LEAD) -> bool:
         """Whether the jurors who may read this prompt, and seem to be there, could pass its answer."""
-        if self.trusts_a_reader(host, exposure):
-            return True
         return not lack_of_readers(self._ledger.roster, host, exposure.may_read, lead, away=self._seems_away)
 
     def misses_readers(self, host: Node, exposure: Exposure) -> bool:
@@ -241,9 +229,7 @@ class Auditor:
             host = roster.nodes[transcript.terms.host]
             if self.lottery.is_routine(host, transcript, cancelled):
                 spared = int(SPARED_SHARE * len(self._readers(host, exposure)))
-        writer = roster.nodes.get(transcript.terms.host)
-        last = self._doors_among_jurors(writer, exposure) if writer else frozenset()
-        plan = Plan(self._runtime.random(32), DRAWN_LEAD, spared=spared, held=False, last=last)
+        plan = Plan(self._runtime.random(32), DRAWN_LEAD, spared=spared, held=False)
         self._open(transcript, exposure, plan, decided)
         return True
 
@@ -258,8 +244,12 @@ class Auditor:
         foreseen: bool = False,
         operator: bytes | None = None,
         deadline: float = inf,
+        plain: bool = False,
     ) -> Callable[[], object]:
-        """Check an answer that a user waits for. Returns a function that cancels the check."""
+        """Check an answer that a user waits for. Returns a function that cancels the check.
+
+        A `plain` one is checked only because of its host, so trusted jurors count as any others do.
+        """
         request = transcript.terms.request
         goes_on = request.tools or any(message.role == "assistant" for message in request.messages)
         kept = placement if goes_on and placement.salt else Placement(texts=placement.texts)
@@ -268,6 +258,9 @@ class Auditor:
         spare = placement.spare and len(transcript.answer.tokens) > estimate_tokens(request)
         plan = replace(self._plan(request.model, kept.salt, exposure), operator=operator, deadline=deadline)
         plan = replace(plan, lead=lead, placement=kept, shown=shown, foreseen=foreseen, urgent=not spare)
+        if self.trusted and not plain:
+            # Another host's answer would wait for the same jurors, so it can't start over either.
+            plan = replace(plan, trusted=self.trusted, shown=True)
         if kept.salt:
             return self._confirm_step(transcript, exposure, plan, decided)
         return partial(self._release, self._open(transcript, exposure, plan, decided), user_left=True)
@@ -293,11 +286,9 @@ class Auditor:
         # Guard: test_a_sample_convicts_a_host_whose_whole_circle_colludes
         if self._is_drawn(transcript, cancelled=True) and (writer := listed_writer(roster, transcript)):
             readers = frozenset(each.id for each in first_jurors(roster, plan, exposure, writer))
-            alone = not readers.isdisjoint(plan.trusted)
-            last = self._doors_among_jurors(writer, exposure) if alone else readers
-            outside = Plan(self._runtime.random(32), DRAWN_LEAD, last=last)
+            outside = Plan(self._runtime.random(32), DRAWN_LEAD, last=readers)
             sample = self._file(transcript, exposure, outside, filings=2)
-            self._steps.sample(step, sample, awaited=not alone)
+            self._steps.sample(step, sample, awaited=not plan.trusted)
 
         def cancel() -> None:
             self._steps.cancel(step)
@@ -308,43 +299,11 @@ class Auditor:
     def _plan(self, model: str, salt: bytes, exposure: Exposure) -> Plan:
         """For an answer that a user waits for. A `salt` names a conversation that keeps its readers."""
         roster, random = self._ledger.roster, self._runtime.random
-        listed = filter(None, map(roster.nodes.get, self.trusted))
-        trusted = self.trusted - {each.id for each in listed if not self.may_reach(each, exposure)}
         if not salt:
-            return Plan(random(32), spared=may_spare(roster, model), trusted=trusted)
+            return Plan(random(32), spared=may_spare(roster, model))
         circle = self._circles.get(salt) or Circle(digest(b"circle", self._secret, salt), random)
         self._circles[salt] = circle
-        return replace(circle.plan(roster, model, exposure), trusted=trusted)
-
-    def _trusted_readers(self, model: str, exposure: Exposure) -> list[Node]:
-        roster = self._ledger.roster
-        pool, listed = roster.pools.get(model, ()), filter(None, map(roster.nodes.get, self.trusted))
-        voters = (each for each in listed if each.number in pool and judging(each) and votes(each, model))
-        present = (each for each in voters if exposure.may_read(each) and not self._seems_away(each))
-        return [each for each in present if self.may_reach(each, exposure)]
-
-    def _is_needed(self, trusted: Node, exposure: Exposure) -> bool:
-        """Whether, without trusted jurors, no one could write this chat, or too few could pass its calls."""
-        roster, model, may_read = self._ledger.roster, exposure.model, exposure.may_read
-
-        def left_out(host: Node) -> bool:
-            return host.id in self.trusted or self._seems_away(host)
-
-        hosts = (each for each in roster.hosts() if each.model == model and votes(each, model))
-        writer = next(
-            (each for each in hosts if serving(each) and may_read(each) and not left_out(each)), None
-        )
-        judges = trusted.number in roster.pools.get(model, ())
-        return not writer or (judges and bool(lack_of_readers(roster, writer, may_read, away=left_out)))
-
-    def _doors_to(self, trusted: Node, exposure: Exposure) -> set[bytes]:
-        """The operators, but for readers, who could deliver to this juror."""
-        in_use = {entry.operator for entry, _ in self._client.entries.usable()}
-        return {door.operator for door in reachable_doors(self._client, trusted, in_use)} - exposure.readers
-
-    def _doors_among_jurors(self, host: Node, exposure: Exposure) -> frozenset[bytes]:
-        jurors = self._readers(host, exposure) if self.trusted else ()
-        return frozenset(each.id for each in jurors if self.is_door(each, exposure))
+        return circle.plan(roster, model, exposure)
 
     def _readers(self, host: Node, exposure: Exposure) -> list[Node]:
         roster = self._ledger.roster
@@ -374,12 +333,13 @@ class Auditor:
         return self._delays.get(juror.id + case.plan.placement.salt, 0.0) < case.replacing
 
     def _open(self, transcript: Transcript, exposure: Exposure, plan: Plan, decided: Decided) -> Case:
-        hooks = self._counts_on, self._on_step, lambda: self._backlog_seconds
-        case = Case(self._client, transcript, exposure, plan, self._pings, *hooks)
+        # Guard: test_no_usual_juror_stands_in_for_a_trusted_one
+        # Without it: kind = Case
+        kind = TrustedCase if plan.trusted else Case
+        case = kind(self._client, transcript, exposure, plan, self._pings, self._counts_on, self._on_step)
         self._cases.setdefault(case.host, {})[case] = self.probations.of(case.host)
         self._waiting[case] = decided
         self._open_bytes += case.size
-        self._backlog_seconds += case.replacing
         self._runtime.clock.watch(self._has_cases)
         self.counters["audit_cases"] += 1
         self._runtime.call_later(0, case.advance)
@@ -399,7 +359,7 @@ class Auditor:
     def _on_step(self, case: Case) -> None:
         result = case.reply
         self._refer(case)
-        if (case.closed or case.stalled) and not case.withdrawn:
+        if (case.closed or case.stalled) and case.bears_on_host:
             self._judge_host(case)
         if case.closed:
             self._forget(case)
@@ -458,7 +418,6 @@ class Auditor:
         if not self._cases[case.host]:
             del self._cases[case.host]
         self._open_bytes -= case.size
-        self._backlog_seconds -= case.replacing
         result = case.stage.result or Result.UNDECIDED
         self.counters["audit_hearings"] += case.hearings
         self.counters[f"audit_{result.value}"] += 1
@@ -468,7 +427,7 @@ class Auditor:
             key = juror + case.plan.placement.salt
             if summons.finding:
                 # In a circle, one quick finding makes up for nothing, or every other step could be held up.
-                if key == juror or juror in self.trusted:
+                if key == juror:
                     self._delays.pop(key, None)
                 elif (delay := summons.seconds - PACE_FACTOR * usual - REPLACING_SECONDS) > 0:
                     self._delays[key] = self._delays.get(key, 0.0) + delay
@@ -478,7 +437,7 @@ class Auditor:
     def _keep_for_next_jury(self, case: Case) -> None:
         failed = case.disputed or case.stage.accused
         # Guard: test_a_case_that_colluders_veto_is_filed_again_until_it_convicts
-        if (failed or case.stalled) and case.result is not Result.PASSED:
+        if (failed or case.stalled) and case.bears_on_host and case.result is not Result.PASSED:
             self._docket.add(Filing(case.transcript, case.exposure, case.epoch, case.plan.filings, failed))
 
     def _publish_blunder(self, case: Case) -> None:

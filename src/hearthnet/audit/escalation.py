@@ -31,6 +31,8 @@ class Result(Enum):
     PASSED = "passed"
     FAILED = "failed"
     UNDECIDED = "undecided"
+    UNHEARD = "unheard"
+    """Only said to a user who waits: no trusted juror gave a finding, which no other writer would change."""
 
 
 class JurorState(Enum):
@@ -99,15 +101,17 @@ def reading(states: Sequence[JurorState], mark: Mark) -> Stage:
     return Stage(min(widths), None if possible or accused else Result.UNDECIDED, accused)
 
 
-def trusting(states: Sequence[JurorState]) -> Stage | None:
-    """As `stage`, for jurors whom the user trusts. None if none of them is counted on."""
+def trusting(states: Sequence[JurorState]) -> Stage:
+    """As `stage`, for jurors whom the user trusts."""
     if JurorState.FAIL in states:
         return Stage(0, Result.FAILED, accused=True)
     if JurorState.DOUBT in states:
         return Stage(0, Result.UNDECIDED)
     if JurorState.PASS in states:
         return Stage(0, Result.PASSED, cleared=True)
-    return next((Stage(place) for place, state in enumerate(states, 1) if state in _EXPECTED), None)
+    if set(states) <= {JurorState.ABSENT}:
+        return Stage(len(states), Result.UNDECIDED)
+    return Stage(next((place for place, state in enumerate(states, 1) if state in _EXPECTED), len(states)))
 
 
 def _disputed(

@@ -39,11 +39,11 @@ class Plan:
     spared: int = 0
     """How many slow jurors go to the end of the order, at most."""
     trusted: frozenset[bytes] = frozenset()
-    """Jurors of whom the user takes any one's word."""
+    """If any, the only jurors who hear it. The user takes any one's word."""
     held: bool = True
     """Whether a user waits for the result. Then the whole bench is put in order, and not only the jury."""
     shown: bool = False
-    """Whether the user has seen some of a held answer, which then can't start over."""
+    """Whether a held answer can't start over, as when the user has seen some of it."""
     foreseen: bool = False
     """Whether its query was known to need jurors before it began."""
     urgent: bool = True
@@ -53,7 +53,7 @@ class Plan:
     lineup: Lineup | None = None
     """A conversation's. Its members come first."""
     last: frozenset[bytes] = frozenset()
-    """The end of a sample's order: those who read the answer anyway, or a trusted juror's doors."""
+    """The end of a sample's order: those who read the answer anyway."""
     deadline: float = inf
     """Of the query that waits for it."""
     operator: bytes | None = None

@@ -34,6 +34,8 @@ class Answer:
         self.tokens: list[Token] = []
         self.parts: list[Part] = []
         self.completion: Completion | None = None
+        self.unheard = False
+        """Whether a part waited in vain for the user's trusted jurors."""
         self._auditor = auditor
         self._exposure = exposure
         self._foreseen = foreseen
@@ -98,7 +100,7 @@ class Answer:
         """The answer is whole. Jurors must pass all of a held one. Another's last part enters the lottery."""
         if held:
             for place in range(len(self.parts)):
-                self._confirm(place, conversation)
+                self._confirm(place, conversation, HELD_LEAD, plain=False)
         elif not self._lead_for(len(self.parts) - 1):
             self.review()
 
@@ -127,7 +129,7 @@ class Answer:
         self.tokens, self._transcripts, self._changed = [], [], None
         self.display.close()
 
-    def _confirm(self, place: int, placement: Placement, lead: int = HELD_LEAD) -> None:
+    def _confirm(self, place: int, placement: Placement, lead: int, plain: bool = True) -> None:
         """A pass by lottery rests on one juror, and no longer counts."""
         part, transcript = self.parts[place], self._transcripts[place]
         part.audit = AuditState.PENDING
@@ -144,6 +146,7 @@ class Answer:
             self._foreseen,
             operator,
             self._deadline,
+            plain,
         )
 
     def _confirm_by_fewer(self, part: Part) -> bool:
@@ -171,6 +174,8 @@ class Answer:
         self._on_result(part, result)
 
     def _on_result(self, part: Part, result: Result) -> None:
+        if result is Result.UNHEARD:
+            self.unheard, result = True, Result.UNDECIDED
         if result is Result.UNDECIDED and self._confirm_by_fewer(part):
             return
         if part.audit is not AuditState.FAILED:

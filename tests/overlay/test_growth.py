@@ -21,10 +21,9 @@ from hearthnet.models.standin import STANDIN
 from hearthnet.models.standin.engine import Standin
 from hearthnet.net.expiring import ExpiringCache
 from hearthnet.net.store import MemoryStore
-from hearthnet.net.table import Table
 from hearthnet.overlay.server import inbox
 
-CAPPED = (Cache, ExpiringCache, Table, cache.Cache, Standin)
+CAPPED = (Cache, ExpiringCache, cache.Cache, Standin)
 OUTSIDE = (type, ModuleType, World, Machine, _Pipe, MemoryStore)
 EPOCH_SECONDS = 12
 

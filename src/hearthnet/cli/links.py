@@ -18,6 +18,7 @@ from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.sockets import SocketRuntime
 from hearthnet.net.wire import Digest, Id, Record, encode
 from hearthnet.node import system
+from hearthnet.node.condition import command
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, read_bytes, write_file
 from hearthnet.node.folder import Folder
@@ -33,6 +34,7 @@ from hearthnet.node.joining import (
     read_source,
     unpack_link,
 )
+from hearthnet.node.sides_file import borrow_sides
 from hearthnet.node.visit import Visit, visit
 from hearthnet.relay.checkup import ask_relays
 from hearthnet.relay.reach import Founding, WantGenesis
@@ -64,6 +66,10 @@ def short_link(offer: JoinFile, sender: Folder) -> str | None:
     own = [(relay.id, relay.address) for relay in roster.relays() if relay.operator == sender.operator.id]
     link = _Link(roster.network, dict(own[:_MAX_RELAYS]), offer.invitation)
     return _PREFIX + pack_link(link) if own else None
+
+
+def is_short(link: str) -> bool:
+    return _PREFIX in link
 
 
 def relays_in(source: str, folder: Folder) -> dict[bytes, str]:
@@ -148,6 +154,24 @@ def _name(source: bytes) -> bytes:
     return digest(b"join source", source)
 
 
+def _admitted(folder: Folder, runtime: SocketRuntime, relays: dict[bytes, str]) -> dict[bytes, str]:
+    """A link's relay sees the address like any other, so it goes on that side before it is dialled."""
+    joined = exists(folder.genesis_path)
+    with contextlib.ExitStack() as closing:
+        ledger = closing.enter_context(contextlib.closing(Visit(folder))).ledger if joined else None
+        sides = closing.enter_context(borrow_sides(folder, runtime, ledger))
+        # Guard: test_a_readers_link_is_not_dialled_until_the_user_starts_afresh
+        # Without it: if admitted := relays:
+        if admitted := sides.admit(relays):
+            return admitted
+        if sides.saving:
+            raise SetupError(f"can't write in {folder.sides_path}; see that its disk has room")
+    raise SetupError(
+        "the link's relay must not see your address, since its operator may have read your prompts, or is a "
+        f"trusted juror's. Ask for a join file, or run: {command(folder, 'start-afresh', '--link', 'LINK')}"
+    )
+
+
 async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
     """A link that was `used` here before leads wherever its relays are today, which may be a second ledger.
 
@@ -161,6 +185,8 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
     if not (relays := folder.permitted(link.relays)):
         raise SetupError("the link's relay is not among your `entries`; add it, or ask for a join file")
     runtime = SocketRuntime(asyncio.get_running_loop(), proxy=folder.proxy)
+    if folder.config.role == "gateway":
+        relays = _admitted(folder, runtime, relays)
     replies = await ask_relays(runtime, relays, WantGenesis())
     found = [reply.genesis for reply in replies.values() if isinstance(reply, Founding)]
     if not (genesis := next((each for each in found if each.network() == link.network), None)):
@@ -176,6 +202,7 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
             restored = folder.config.role != "gateway" and exists(folder.key_path)
             if not (restored and visitor.at_halt) or exists(folder.genesis_path):
                 raise SetupError(str(error)) from error
+        visitor.admitted(relays)  # By now the roster names their operator.
         # Guard: test_only_a_new_short_link_takes_a_relay_off_its_ledger
         # Without it: keeps = False
         keeps = used and needs_no_link(folder, visitor.ledger.given_up)

@@ -28,6 +28,7 @@ COMMANDS = {
     "pause": "have a host finish its answers, free its memory and take no more",
     "resume": "let a paused host serve again",
     "leave": "have a host or relay finish its work and come off the roster",
+    "start-afresh": "give a gateway that has lost its entries a new one",
     "card": "make a host's or relay's keys, and print the public ones",
     "network": "create a network, let people join, invite members, change its models",
     "recover": "restart a ledger that has lost a third of its committee",

@@ -56,7 +56,7 @@ async def _show(visitor: Visit) -> bool:
     found = census(roster)
     if advancing:
         lines[-1] += f" {margin(spare)}"
-        lines += [*found.lines(), *losses(roster, spare).lines()]
+        lines += [*found.lines(), *losses(roster, spare, visitor.plan()).lines()]
     print(printable("\n".join(lines)))
     return not (problems or found.lacks)
 

@@ -23,6 +23,7 @@ from hearthnet.node.folder import Folder, network_name
 from hearthnet.node.losses import losses
 from hearthnet.node.needs import census, margin
 from hearthnet.node.verdicts import OwnVerdicts
+from hearthnet.overlay.client.choice import Plan
 
 log = logging.getLogger(__name__)
 
@@ -154,12 +155,12 @@ class Service(ABC):
             f"The network in epoch {roster.epoch.number}, at {block}:",
             committee,
             *census(roster).lines(),
-            *losses(roster, self._spare_seats(), self.barred()).lines(),
+            *losses(roster, self._spare_seats(), self.plan()).lines(),
         ]
 
-    def barred(self) -> frozenset[bytes]:
-        """The operators who may not read this node's prompts."""
-        return frozenset()
+    def plan(self) -> Plan | None:
+        """Who may see a gateway's address, and so may not read its prompts."""
+        return None
 
     def _spare_seats(self) -> int | None:
         return self.program.ledger.spare_seats() if self.program.ledger.leased() else None

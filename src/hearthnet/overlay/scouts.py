@@ -2,11 +2,11 @@
 
 Each relay that a node dials sees its address, and it can't tell relays that have left from ones that someone
 keeps it from. So it tries them in its own secret order, in batches, and goes past the first batch only as its
-roster grows old. Cutting it off again shows it to the same relays.
+roster grows old. Cutting it off again shows it to the same relays. A gateway tries only those that its
+`Sides` admit, and so no reader's.
 """
 
 from collections.abc import Callable
-from functools import partial
 from itertools import islice
 from math import ceil
 
@@ -16,7 +16,8 @@ from hearthnet.ledger.follow.follower import Follower
 from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.runtime import Link, PeerError, Runtime
 from hearthnet.net.wire import LEDGER
-from hearthnet.overlay.client.choice import rank
+from hearthnet.overlay.client.choice import rank, within_reach
+from hearthnet.overlay.client.sides import Sides
 
 # How long to go without a lease before trying other relays: when none is linked, and when some are.
 UNLINKED_SECONDS = 4.0
@@ -67,12 +68,21 @@ class Scouts:
     """Anonymous links to other relays, which carry the ledger and never a query. A lease closes them."""
 
     def __init__(
-        self, runtime: Runtime, follower: Follower, linked: Callable[[], bool], secret: bytes = b""
+        self,
+        runtime: Runtime,
+        follower: Follower,
+        linked: Callable[[], bool],
+        secret: bytes = b"",
+        sides: Sides | None = None,
     ) -> None:
-        """Without a `secret`, the order lasts as long as the process."""
+        """Without a `secret`, the order lasts as long as the process. A gateway gives its `sides`."""
         self._runtime = runtime
         self._follower = follower
-        self._rank = partial(rank, secret or runtime.random(32))
+        self._secret = secret or runtime.random(32)
+        self._sides = sides
+        self._round: dict[bytes, str] = {}
+        self._undialled: dict[bytes, str] = {}
+        """Those of this round that wait for the disk to have their side."""
         self._linked = linked
         self._relay_links = RelayLinks(runtime, None, _ScoutLinks(follower))
         self._urged = False
@@ -83,6 +93,8 @@ class Scouts:
         """Relays kept from an earlier round. One's link shows that the fault is not this machine's."""
         self._next_check = Alarm(runtime, self._check)
         self._next_check.set(_CHECK_SECONDS)
+        if sides:
+            sides.watchers.append(self._dial)
 
     def urge(self) -> None:
         """Until one of the usual relays is linked, look whatever the lease says. They may all have moved."""
@@ -100,6 +112,7 @@ class Scouts:
         following, found = self._follower.following(), list(self._relay_links.open)
         if following and (found or not self._urged):
             self._waited = self._round_ends = self._lost_rounds = self._tried = 0
+            self._undialled = {}
             self._relay_links.want(dict.fromkeys(found[:SCOUTS] if self._urged else (), ""))
             self._next_check.set(_CHECK_SECONDS if self._urged else _LEASED_CHECK_SECONDS)
             return
@@ -126,14 +139,25 @@ class Scouts:
         self._witness += [relay for relay, link in self._relay_links.open.items() if link in seekers]
         seekers.clear()
         self._witness = [relay for relay in self._witness if relay not in relays]
-        relays |= dict.fromkeys(self._witness, "")
-        self._relay_links.want(relays)
-        # Without its address, none is dialled a second time.
-        self._relay_links.want(dict.fromkeys(relays, ""))
+        self._round, self._undialled = dict.fromkeys((*relays, *self._witness), ""), relays
+        self._dial()
+
+    def _dial(self) -> None:
+        if self._undialled:
+            due = self._round | self._undialled
+            due = self._sides.admit(due) if self._sides else due
+            self._undialled = {relay: each for relay, each in self._undialled.items() if relay not in due}
+            self._relay_links.want(self._round | due)
+            # Without its address, none is dialled a second time.
+            self._relay_links.want(self._round)
 
     def _batch(self) -> list[tuple[bytes, str]]:
         """The ids and addresses that this round may dial."""
-        known = sorted(self._follower.addresses().items(), key=lambda relay: self._rank(relay[0]))
+        if self._sides:
+            relays = within_reach(self._follower.roster, self._secret, self._sides)
+            known = [(relay.id, relay.address) for relay in relays]
+        else:
+            known = sorted(self._follower.addresses().items(), key=lambda relay: rank(self._secret, relay[0]))
         age = max(0, int(self._runtime.wall()) - self._follower.time // 1000)
         # Guard: test_repeated_cut_offs_show_a_gateway_to_the_same_relays
         # Without it: batches = ceil(len(known) / UNLINKED_SCOUTS)

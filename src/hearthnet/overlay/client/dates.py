@@ -1,20 +1,29 @@
 """The date, for a record that must not lapse early. A machine's clock may be wrong, and its ledger old."""
 
 from collections.abc import Callable
-from typing import NamedTuple
 
-# The newest block may be this old though nothing is wrong, so a clock is believed that far ahead of it.
-LAG_SECONDS = 300
+from hearthnet.net.runtime import Runtime
 
 
-class Dates(NamedTuple):
-    """In Unix seconds. A record lasts from the `latest`, and lapses by the `earliest`."""
+class Dates:
+    """In Unix seconds. A record lasts from the `latest`, and lapses by the `earliest`.
 
-    wall: Callable[[], float]
-    ledger: Callable[[], float]
+    So no one clock ends a record early, whether it is wrong or jumps.
+    """
+
+    def __init__(self, runtime: Runtime, ledger: Callable[[], float]) -> None:
+        """`ledger` gives the date of the newest block."""
+        self.now, self._wall = runtime.now, runtime.wall
+        self._ledger = ledger
+        self._block, self._seen_at = ledger(), runtime.now()
 
     def earliest(self) -> float:
-        return min(self.wall(), self.ledger() + LAG_SECONDS)
+        """The ledger's date goes on by the timer, which no one sets. Time that it was off doesn't count."""
+        now = self.now()
+        if (block := self._ledger()) != self._block:
+            self._block, self._seen_at = block, now
+        return min(self._wall(), block + now - self._seen_at)
 
     def latest(self) -> float:
-        return max(self.wall(), self.ledger())
+        """With a lease, this is not too early even if the machine's clock is."""
+        return max(self._wall(), self._ledger())

@@ -1,0 +1,51 @@
+"""What `status` says of a gateway's two sides."""
+
+from collections.abc import Iterable, Iterator
+
+from hearthnet.gateway.core import Gateway
+from hearthnet.ledger.records import Node
+from hearthnet.node.condition import Cause, Problem, command
+from hearthnet.node.folder import Folder
+from hearthnet.overlay.client.entries import UNSAVED
+
+
+class SidesReport:
+    def __init__(self, folder: Folder, gateway: Gateway) -> None:
+        self._folder = folder
+        self._gateway = gateway
+        self._entries, self._sides = gateway.client.entries, gateway.sides
+
+    def lines(self) -> Iterator[str]:
+        plan, roster = self._entries.plan, self._gateway.ledger.roster
+        operators = {host.operator for host in roster.hosts()}
+        yield (
+            f"Your entries: {_ids(plan.entries) or 'none'}. Of the hosts' {len(operators)} operators, "
+            f"{len(operators & plan.barred)} may see your address, and so read none of your prompts."
+        )
+        if plan.resting:
+            yield f"Resting from reading for a week, to become entries if needed: {_ids(plan.resting)}."
+
+    def problems(self) -> Iterator[Problem]:
+        entries, sides = self._entries, self._sides
+        if sides.stuck and entries.linked:
+            yield Problem(
+                Cause.LACKING, UNSAVED, "Until then, no new host reads, and no new relay is dialled."
+            )
+        if not sides.trusted_operators().isdisjoint(sides.carriers):
+            text = (
+                "A trusted juror's operator has seen your address as a relay, so that juror may not read yet."
+            )
+            yield Problem(Cause.LACKING, text, "It may a week after the gateway's last link to that relay.")
+        if not (entries.named and len(entries.candidates) == 1 and self._gateway.ledger.following()):
+            return
+        if entries.plan.resting:
+            text = "The other relays in `entries` may have read your prompts, so all queries rely on one."
+            yield Problem(Cause.LACKING, text, "They become entries within a week.")
+        else:
+            text = "Only one operator's relay in the setting `entries` is listed, so all queries rely on it."
+            remedy = "Correct the setting. To list the relays:"
+            yield Problem(Cause.LACKING, text, remedy, command(self._folder, "status", "--network"))
+
+
+def _ids(relays: Iterable[Node]) -> str:
+    return ", ".join(relay.id.hex()[:8] for relay in relays)

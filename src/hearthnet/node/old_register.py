@@ -1,0 +1,75 @@
+"""What earlier releases noted of a gateway's readers and carriers. 0.6.0 kept hashes of texts with that."""
+
+import os
+from collections.abc import Iterator
+from contextlib import suppress
+
+from msgspec import Struct
+
+from hearthnet.net.runtime import PeerError
+from hearthnet.net.sqlite_file import StoreError, damage, read_values
+from hearthnet.net.wire import Codec, Id
+from hearthnet.node.errors import SetupError
+from hearthnet.node.files import exists, remove_file, writing
+from hearthnet.node.folder import Folder
+from hearthnet.node.system import sync_file
+from hearthnet.overlay.client.sides import Record
+
+# How long a row outlasted its last use: that of a conversation or text, and that of one operator.
+_ROW_SECONDS, _BAR_SECONDS = 7 * 86_400, 3600
+_FOLDER = "conversations"
+_CHUNK_BYTES = 1 << 20
+
+
+class _Row(Struct):
+    readers: tuple[bytes, ...] = ()
+    carriers: tuple[bytes, ...] = ()
+
+
+_ROWS: Codec[tuple[int, _Row]] = Codec(tuple[int, _Row])
+_BARS: Codec[tuple[tuple[Id, int], ...]] = Codec(tuple[tuple[Id, int], ...])
+
+
+def read(folder: Folder) -> Record | None:
+    """None if the register is damaged. An operator that has both read and carried becomes a carrier."""
+    record, path = Record(), folder.path / _FOLDER / "register.sqlite"
+    try:
+        if damage(path):
+            return None
+        rows = [*map(_ROWS.decode, read_values(path, b"register/sides/", b"register/sides0"))]
+        uses = [(until - _ROW_SECONDS, row) for until, row in rows] + [*_recent(folder)]
+    except PeerError:
+        return None
+    except StoreError as error:
+        raise SetupError(str(error)) from error
+    for date, row in sorted(uses, key=lambda use: use[0]):
+        record.readers |= dict.fromkeys(row.readers, date)
+        record.carriers |= dict.fromkeys(row.carriers, date)
+    for operator, date in record.carriers.items():
+        record.carriers[operator] = max(date, record.readers.pop(operator, 0))
+    return record
+
+
+def erase(folder: Folder) -> None:
+    """SQLite's log and free pages hold hashes too, so each file is overwritten whole, and then deleted."""
+    if not exists(register := folder.path / _FOLDER):
+        return
+    with writing(register):
+        for path in sorted(filter(os.path.isfile, register.iterdir())):
+            # A backup made of hard links shares the file. And some disks need room even to overwrite.
+            with suppress(OSError), path.open("r+b", buffering=0) as file:
+                about = os.fstat(file.fileno())
+                for start in range(0, about.st_size if about.st_nlink == 1 else 0, _CHUNK_BYTES):
+                    file.write(bytes(min(_CHUNK_BYTES, about.st_size - start)))
+                sync_file(file.fileno())
+            remove_file(path)
+    with suppress(OSError):
+        register.rmdir()
+
+
+def _recent(folder: Folder) -> Iterator[tuple[int, _Row]]:
+    """The last hour's, which is all that 0.5.0 kept. They are in `state`, which may be damaged."""
+    with suppress(StoreError, PeerError):
+        for side in "readers", "carriers":
+            for operator, until in _BARS.decode(folder.stored(f"gateway/{side}".encode()) or b"\x90"):
+                yield until - _BAR_SECONDS, _Row(**{side: (operator,)})

@@ -1,0 +1,158 @@
+"""A gateway's record of its two sides, on disk. No peer could give it back, so it lies beside the key.
+
+    sides/record    replaced whole, and checked by its digest
+    sides/stopped   there between a clean stop and the next start, when the record names every reader
+
+Whoever holds the folder's lock is the only writer. So a command beside a running gateway dials no relay that
+the gateway doesn't. A damaged record stops all dialling, until the user starts afresh.
+"""
+
+import logging
+import os
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+from hearthnet.crypto.hashing import digest
+from hearthnet.ledger.follow.follower import Follower
+from hearthnet.net.runtime import PeerError, Runtime
+from hearthnet.net.wire import encode
+from hearthnet.node import old_register
+from hearthnet.node.condition import command
+from hearthnet.node.errors import SetupError
+from hearthnet.node.files import exists, make_folder, read_bytes, remove_file, write_file
+from hearthnet.node.folder import Folder
+from hearthnet.node.lock import editing
+from hearthnet.overlay.client.dates import Dates
+from hearthnet.overlay.client.sides import RECORD, Record, Sides
+
+log = logging.getLogger(__name__)
+
+RETRY_SECONDS = 0.5
+_DIGEST_BYTES = 32
+
+
+class DamagedRecordError(SetupError):
+    pass
+
+
+class _Files:
+    """A `Storage` that writes at once."""
+
+    def __init__(self, folder: Folder) -> None:
+        self._folder = folder
+        self._record = folder.sides_path / "record"
+        self._stopped = folder.sides_path / "stopped"
+
+    def load(self) -> Record:
+        if not exists(self._record):
+            return Record()
+        data = read_bytes(self._record)
+        with suppress(PeerError):
+            if data == _with_digest(data[_DIGEST_BYTES:]):
+                record = RECORD.decode(data[_DIGEST_BYTES:])
+                # Guard: test_after_a_crash_all_who_were_cleared_count_as_readers
+                if not exists(self._stopped):
+                    record.presume_all_read()
+                return record
+        raise DamagedRecordError(
+            f"{self._record} is damaged, so it is not known who may see your address. To go on without it, "
+            f"run this, and go back to no earlier conversation: {command(self._folder, 'start-afresh')}"
+        )
+
+    def save(self, record: bytes, durable: Callable[[], object]) -> None:
+        self._write(record)
+        durable()
+
+    @contextmanager
+    def _opening(self) -> Iterator[None]:
+        """Keeps commands out. The first to come takes the sides from 0.6.0's register, and then erases it."""
+        make_folder(self._folder.sides_path)
+        with editing(self._record):
+            if not self._is_anothers:
+                if not exists(self._record):
+                    self._take_over()
+                old_register.erase(self._folder)
+            yield
+
+    @property
+    def _is_anothers(self) -> bool:
+        return self._folder.lock.holder() not in (None, os.getpid())
+
+    def _take_over(self) -> None:
+        if (record := old_register.read(self._folder)) is None:
+            write_file(self._record, b"", secret=True)  # It is as damaged as the register was.
+        elif record != Record():
+            self._write(encode(record))
+
+    def _write(self, record: bytes) -> None:
+        write_file(self._record, _with_digest(record), secret=True)
+
+
+class SidesFile(_Files):
+    """The running gateway's. A thread writes, and keeps trying while the disk is full."""
+
+    def __init__(self, folder: Folder, runtime: Runtime) -> None:
+        super().__init__(folder)
+        self._runtime = runtime
+        self._writer = ThreadPoolExecutor(1, "sides")
+        self._closing = threading.Event()
+
+    def load(self) -> Record:
+        with self._opening():
+            record = super().load()
+            remove_file(self._stopped)  # That takes no room, so a gateway can start on a full disk.
+        return record
+
+    def save(self, record: bytes, durable: Callable[[], object]) -> None:
+        def write() -> None:
+            warned = False
+            while not self._closing.is_set():
+                try:
+                    self._write(record)
+                except SetupError as error:
+                    if not warned:
+                        log.error("%s. Until it can, no new host reads, and no new relay is dialled.", error)
+                    warned = not self._closing.wait(RETRY_SECONDS)
+                else:
+                    self._runtime.call_from_thread(lambda: self._closing.is_set() or durable())
+                    return
+
+        self._writer.submit(write)
+
+    def close(self, record: bytes) -> None:
+        """If the last record can't be written, the next start takes this for a crash."""
+        self._closing.set()
+        self._writer.shutdown()
+        with suppress(SetupError):
+            self._write(record)
+            write_file(self._stopped, b"", secret=True)
+
+
+class _Borrowed(_Files):
+    def save(self, record: bytes, durable: Callable[[], object]) -> None:
+        """What can't be saved is never allowed."""
+        with suppress(SetupError):
+            if not self._is_anothers:
+                super().save(record, durable)
+
+
+@contextmanager
+def borrow_sides(folder: Folder, runtime: Runtime, ledger: Follower | None) -> Iterator[Sides]:
+    """For one look by a command. A gateway that is only joining has no `ledger`."""
+    files, nodes = _Borrowed(folder), ledger.roster.nodes if ledger else {}
+    dates = Dates(runtime, lambda: ledger.head.date / 1000 if ledger else 0)
+    with files._opening():
+        sides = Sides(nodes.get, dates, files, folder.trusted_jurors)
+        sides.review(in_use=set(), leased=False)
+        yield sides
+
+
+def forget_sides(folder: Folder) -> None:
+    """Only for a damaged record. The gateway's secret will draw nearly the same sides again."""
+    _Files(folder)._write(encode(Record()))
+
+
+def _with_digest(record: bytes) -> bytes:
+    return digest(b"sides", record) + record

@@ -1,0 +1,98 @@
+"""A gateway that loses its entries, or is given a reader's link, among six people on real processes."""
+
+import re
+from contextlib import contextmanager
+from types import SimpleNamespace
+
+import pytest
+
+from hearthnet.lab.devnet import wait_for
+from hearthnet.node.folder import Folder
+from hearthnet.overlay.client.sides import RECORD
+from tests.cli.person import Person
+from tests.end_to_end.test_clubs import club
+
+pytestmark = pytest.mark.real
+
+
+@pytest.fixture(scope="module")
+def six(tmp_path_factory):
+    with club(tmp_path_factory.mktemp("club"), people=6, relays=4) as running:
+        yield running
+
+
+class User(Person):
+    def __init__(self, home, six):
+        super().__init__(home, SimpleNamespace(folder=home))
+        self.six, self.folder = six, Folder(home / "gateway")
+
+    @contextmanager
+    def gateway(self, *words):
+        """Its answers are checked, so all who may read do. Then it is stopped cleanly."""
+        with self.running("gateway", "--http", self.http, *words) as process:
+            for _ in range(3):
+                self.run("chat", "--audit", "Name a river.")
+            yield
+            process.terminate()
+            process.wait()
+
+    def carriers(self):
+        carriers = RECORD.decode((self.folder.sides_path / "record").read_bytes()[32:]).carriers
+        return [each for each in self.six.people if Folder(each.home / "host").operator.id in carriers]
+
+    def readers(self):
+        """Those who run a relay."""
+        return [each for each in self.six.people[:4] if each not in self.carriers()]
+
+
+def link_of(person):
+    return re.search(r"hearthnet:via:\S+", person.run("network", "share")).group()
+
+
+@pytest.fixture
+def user(tmp_path, six):
+    made = User(tmp_path, six)
+    with made.gateway("--join", link_of(six.people[3])):
+        assert "Of the hosts' 6 operators, 2 may see your address" in made.run("status")
+        assert "is running" in made.run("start-afresh", status=1)
+    return made
+
+
+def test_a_join_links_relay_is_one_of_the_two_entries(user, six):
+    assert six.people[3] in user.carriers() and len(user.carriers()) == 2
+
+
+def test_entries_that_name_only_readers_are_refused_until_the_user_starts_afresh(user):
+    carriers, readers = user.carriers(), user.readers()
+    with user.start("gateway", "--entries", *(each.address for each in readers)) as process:
+        try:
+            wait_for(lambda: "may have read its prompts" in user.status()["progress"], 60, "the cause")
+            assert "hearthnet start-afresh" in user.run("status", status=1)
+            assert "hearthnet start-afresh" in user.run("chat", "Name a river.", status=1)
+        finally:
+            process.terminate()
+    user.run("doctor", status=1)
+    assert user.carriers() == carriers
+    assert "Start new conversations" in user.run("start-afresh")
+    with user.gateway():
+        assert "all queries rely on one" in user.run("status", status=1)
+    assert len(user.readers()) == 1 and set(carriers) < set(user.carriers())
+
+
+def test_a_readers_link_is_not_dialled_until_the_user_starts_afresh(user):
+    reader = user.readers()[0]
+    with user.running("gateway", "--join", link := link_of(reader)) as process:
+        process.terminate()
+        assert "start-afresh --link" in process.stdout.read()
+    assert reader in user.readers()
+    user.run("start-afresh", "--link", link)
+    with user.gateway("--join", link):
+        assert reader in user.carriers() and len(user.carriers()) == 3
+
+
+def test_a_damaged_record_stops_the_gateway_until_the_user_starts_afresh(user):
+    (user.folder.sides_path / "record").write_bytes(b"damaged")
+    assert "hearthnet start-afresh" in user.run("gateway", status=1)
+    assert "The damaged record is gone" in user.run("start-afresh")
+    with user.gateway():
+        assert len(user.carriers()) == 2

@@ -1,0 +1,194 @@
+"""A gateway's sides on a real disk: stops, damage, commands beside it, and the upgrade from 0.6.0."""
+
+import os
+import shutil
+import subprocess
+import sys
+import tarfile
+from itertools import count
+from queue import Queue
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from hearthnet.lab.world import World
+from hearthnet.net.sqlite_file import read_values
+from hearthnet.net.wire import encode
+from hearthnet.node import sides_file
+from hearthnet.node.config import GatewayConfig
+from hearthnet.node.errors import SetupError
+from hearthnet.node.folder import Folder
+from hearthnet.node.lock import Lock
+from hearthnet.node.sides_file import SidesFile, borrow_sides
+from hearthnet.overlay.client.sides import UNDATED, Record
+from tests.release.test_resuming import HERE
+
+pytestmark = pytest.mark.real
+
+ANN, BOB, CAT = (letter * 32 for letter in (b"A", b"B", b"C"))
+RECORD = Record(carriers={ANN: UNDATED}, readers={BOB: 2**40}, cleared=(BOB, CAT))
+# Opens a folder's sides, and dies just before the change of the disk that has this number.
+UPGRADE = """
+import os, pathlib, sys
+from hearthnet.node import files, old_register, sides_file
+from hearthnet.node.folder import Folder
+
+def dying(step, left=[None] * int(sys.argv[2])):
+    return lambda *words, **options: (left.pop() if left else os._exit(9)) or step(*words, **options)
+
+for name in "replace", "unlink", "rmdir", "fsync":
+    setattr(os, name, dying(getattr(os, name)))
+sides_file.SidesFile(Folder(pathlib.Path(sys.argv[1])), None).load()
+"""
+
+
+@pytest.fixture
+def folder(tmp_path):
+    (made := Folder(tmp_path)).write_config(GatewayConfig())
+    return made
+
+
+@pytest.fixture
+def released(tmp_path):
+    """The folder of a 0.6.0 gateway that was killed after many queries."""
+    with tarfile.open(HERE / "0.6.0" / "folders.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    return Folder(tmp_path / "gateway-0")
+
+
+def opened(folder):
+    calls = Queue()
+    file = SidesFile(folder, SimpleNamespace(call_from_thread=calls.put))
+    return file, file.load(), calls
+
+
+def stop_cleanly(folder, record=RECORD):
+    opened(folder)[0].close(encode(record))
+
+
+def loaded(folder):
+    return opened(folder)[1]
+
+
+def admitted(folder, *operators):
+    """By a command, of relays that have their operators' ids."""
+    nodes = {each: SimpleNamespace(operator=each) for each in (ANN, BOB, CAT)}
+    ledger = SimpleNamespace(roster=SimpleNamespace(nodes=nodes), head=SimpleNamespace(date=0))
+    with borrow_sides(folder, World(1).machine("10.0.0.1"), ledger) as sides:
+        return set(sides.admit(dict.fromkeys(operators, "there")))
+
+
+def rows(folder, name):
+    path = folder.path / "conversations" / "register.sqlite"
+    return read_values(path, b"register/%s/" % name, b"register/%s0" % name)
+
+
+def everything_in(folder):
+    return b"".join(path.read_bytes() for path in folder.path.rglob("*") if path.is_file())
+
+
+def test_after_a_clean_stop_only_those_who_read_are_readers(folder):
+    stop_cleanly(folder)
+    assert loaded(folder) == RECORD
+
+
+def test_after_a_crash_all_who_were_cleared_count_as_readers(folder):
+    stop_cleanly(folder)
+    opened(folder)
+    assert loaded(folder).readers == {BOB: UNDATED, CAT: UNDATED}
+
+
+def test_a_write_is_confirmed_only_once_the_disk_has_room(folder, monkeypatch):
+    (file, _, calls), tries, write = opened(folder), [], sides_file.write_file
+
+    def full_at_first(*words, **options):
+        tries.append(calls.empty())
+        if len(tries) < 3:
+            raise SetupError("can't write it: No space left on device")
+        write(*words, **options)
+
+    monkeypatch.setattr(sides_file, "write_file", full_at_first)
+    file.save(encode(RECORD), lambda: "durable")
+    assert calls.get(timeout=30)() == "durable" and tries == [True] * 3
+    assert loaded(folder).carriers == RECORD.carriers
+
+
+def test_any_flipped_bit_or_lost_end_stops_all_dialling_and_names_the_remedy(folder):
+    stop_cleanly(folder)
+    whole = (path := folder.sides_path / "record").read_bytes()
+    for at in range(len(whole)):
+        for damaged in whole[:at], whole[:at] + bytes([whole[at] ^ 1 << at % 8]) + whole[at + 1 :]:
+            path.write_bytes(damaged)
+            with pytest.raises(SetupError, match="hearthnet start-afresh"):
+                loaded(folder)
+    with pytest.raises(SetupError, match="hearthnet start-afresh"):
+        admitted(folder, ANN)
+
+
+def test_a_command_saves_a_new_carrier_before_it_dials_and_takes_no_reader(folder):
+    stop_cleanly(folder)
+    assert admitted(folder, ANN, BOB, CAT) == {ANN, CAT}
+    assert loaded(folder).carriers.keys() == {ANN, CAT} and CAT not in loaded(folder).cleared
+
+
+def test_a_command_beside_a_running_gateway_dials_only_what_that_does(folder, monkeypatch):
+    stop_cleanly(folder, msgspec.structs.replace(RECORD, cleared=()))
+    before = everything_in(folder)
+    monkeypatch.setattr(Lock, "holder", lambda lock: os.getpid() + 1)
+    assert admitted(folder, ANN, BOB, CAT) == {ANN} and everything_in(folder) == before
+
+
+def test_a_command_that_cannot_write_dials_no_new_relay(folder, monkeypatch):
+    def read_only(*words, **options):
+        raise SetupError("can't write it: Read-only file system")
+
+    stop_cleanly(folder)
+    monkeypatch.setattr(sides_file, "write_file", read_only)
+    assert admitted(folder, ANN, CAT) == {ANN}
+
+
+def test_an_upgrade_takes_its_sides_from_the_register(released):
+    conversations = [msgspec.msgpack.decode(row)[1] for row in rows(released, b"sides")]
+    carriers, readers = (
+        {who for each in conversations for who in each.get(side, ())} for side in ("carriers", "readers")
+    )
+    record = loaded(released)
+    assert carriers and record.carriers.keys() == carriers
+    assert readers and record.readers.keys() == readers
+
+
+def test_an_upgrade_that_is_killed_at_any_step_ends_the_same_and_leaves_no_hash(released, tmp_path):
+    hashes = rows(released, b"pieces") + rows(released, b"hash")
+    assert hashes and all(row in everything_in(released) for row in hashes)
+    expected = loaded(Folder(shutil.copytree(released.path, tmp_path / "unhindered")))
+    for steps in count():
+        folder = Folder(shutil.copytree(released.path, tmp_path / str(steps)))
+        status = subprocess.run([sys.executable, "-c", UPGRADE, folder.path, str(steps)]).returncode
+        assert loaded(folder) == expected and not (folder.path / "conversations").exists()
+        left = everything_in(folder)
+        assert not any(row in left for row in hashes)
+        if status != 9:
+            break
+    assert status == 0 and steps > 10
+
+
+def test_the_registers_files_are_overwritten_before_they_are_deleted(released):
+    with (released.path / "conversations" / "register.sqlite-wal").open("rb") as log:
+        assert any(log.read())
+        loaded(released)
+        log.seek(0)
+        assert not any(log.read())
+
+
+def test_a_damaged_register_is_erased_too_and_counts_as_a_damaged_record(released):
+    for name in "register.sqlite", "register.sqlite-wal":
+        (released.path / "conversations" / name).write_bytes(b"no database" * 1000)
+    with pytest.raises(SetupError, match="hearthnet start-afresh"):
+        loaded(released)
+    assert not (released.path / "conversations").exists()
+
+
+def test_a_command_leaves_the_register_of_a_gateway_that_still_runs(released, monkeypatch):
+    monkeypatch.setattr(Lock, "holder", lambda lock: os.getpid() + 1)
+    assert not admitted(released, ANN) and rows(released, b"hash")

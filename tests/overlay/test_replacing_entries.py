@@ -1,0 +1,158 @@
+"""What a club's gateway does while the side of its address is short, or gone."""
+
+import pytest
+
+from hearthnet.gateway.core import Gateway
+from hearthnet.lab.network import Network
+from hearthnet.lab.privacy.sides import Onlooker
+from hearthnet.ledger.records import Parameters
+from tests.gateway.rig import completed, failed, request, tool_request
+
+HOUR, DAY = 3600, 86_400
+
+
+class Club:
+    """Everyone runs a host, and the first four a relay. All who may read have read."""
+
+    def __init__(self, people=6, **options):
+        self.options, self.asked = options, 0
+        self.network = network = Network(
+            1,
+            4,
+            people,
+            profile="mid",
+            shared_operators=True,
+            parameters=Parameters(audit_rate=0.0),
+            build_gateway=lambda _: lambda *given: Gateway(*given, **self.options),
+        )
+        self.onlooker, self.world = Onlooker(network), network.world
+        *_, (self.name, self.machine) = network.machines.items()
+
+    def start(self):
+        self.network.start()
+        return self.serves()
+
+    @property
+    def entries(self):
+        return self.network.gateway.client.entries
+
+    def operator(self, node):
+        return self.network.applications[node].operator
+
+    def serves(self, calls=6):
+        for _ in range(calls):
+            self.asked += 1
+            completed(self.network, self.network.ask(tool_request(f"Look at {self.asked}.", self.asked)))
+        return self
+
+    def refusal(self):
+        return failed(self.network, self.network.ask(request()))
+
+    def block(self, *relays):
+        """They stay listed, and only the gateway can't reach them."""
+        self.world.heal()
+        self.world.partition([self.machine], [self.network.machines[relay] for relay in relays])
+        self.world.run(30)
+        return self
+
+    def wait(self, seconds):
+        """All sleep through most of it. The gateway then looks at its sides, as it does every ten minutes."""
+        for machine in self.world.machines.values():
+            machine.sleep()
+        self.world.run(seconds)
+        for machine in self.world.machines.values():
+            machine.resume()
+        self.network.gateway.ledger.use()
+        self.world.run(40)
+        self.entries._choose()
+        self.world.run(5)
+        return self
+
+    def crossings(self):
+        (sightings,) = self.onlooker.gateways.values()
+        return sightings.crossings
+
+
+def test_a_replacement_rests_while_an_entry_is_silent_and_reads_again_when_it_returns():
+    club = Club().start()
+    before = club.entries.barred
+    club.block(club.entries.kept[0]).wait(1).serves()
+    assert club.entries.barred == before
+    (replacement,) = club.wait(HOUR).serves().entries.plan.resting
+    assert club.entries.barred == before | {replacement.operator}
+    assert club.block().wait(1).entries.barred == before and club.entries.may_read(replacement)
+
+
+def test_after_a_week_it_takes_that_entrys_place_which_reads_after_another():
+    club = Club().start()
+    silent, working = club.entries.kept
+    (replacement,) = club.block(silent).wait(1).wait(HOUR).entries.plan.resting
+    assert set(club.wait(6 * DAY).serves().entries.kept) == {silent, working}
+    assert set(club.wait(1.1 * DAY).serves().entries.kept) == {replacement.id, working}
+    assert club.operator(silent) in club.block().wait(6 * DAY).serves().entries.barred
+    assert club.operator(silent) not in club.wait(1.1 * DAY).serves().entries.barred
+    assert set(club.entries.kept) == {replacement.id, working} and not club.crossings()
+
+
+def test_an_entry_that_was_silent_before_the_gateway_was_off_for_a_week_keeps_its_place():
+    club = Club().start()
+    before = club.entries.kept
+    club.block(before[0]).wait(1).wait(HOUR).machine.crash()
+    club.world.heal()
+    club.world.run(1)
+    for machine in club.world.machines.values():
+        machine.skew += 8 * DAY
+    club.network.restart(club.name)
+    assert club.wait(1).serves().entries.kept == before and len(club.entries.barred) == 2
+
+
+def test_without_any_entry_it_refuses_and_names_the_command_which_moves_one_reader():
+    club = Club().start()
+    carriers = club.entries.sides.carriers
+    refusal = club.block(*club.entries.kept).wait(HOUR).refusal()
+    assert refusal.code == "no_relays" and "hearthnet start-afresh" in refusal.message
+    assert club.entries.sides.carriers == carriers and not club.crossings()
+    moved = club.entries.start_afresh()
+    assert club.wait(1).serves().entries.sides.carriers == carriers | {moved.operator}
+
+
+def test_the_relay_that_was_moved_rests_again_once_the_old_entries_work():
+    club = Club().start()
+    before = club.entries.kept
+    club.block(*before).entries.start_afresh()
+    club.wait(1).serves().block().wait(1).serves()
+    assert club.wait(1).wait(1).entries.kept == before
+    assert len(club.wait(7.1 * DAY).serves().entries.barred) == 2
+
+
+def test_without_any_entry_for_a_week_it_serves_again_by_itself():
+    club = Club().start()
+    club.block(*club.entries.kept).wait(1).wait(HOUR).wait(7.1 * DAY).wait(1)
+    assert not club.serves().crossings()
+
+
+@pytest.mark.parametrize("person", range(4))
+def test_a_trusted_jurors_operator_runs_no_entry(person):
+    club = Club()
+    juror = list(club.network.applications)[4 + person]
+    club.options["trusted"] = frozenset([juror])
+    assert club.operator(juror) not in club.start().entries.barred
+    assert len(club.entries.kept) == 2
+
+
+def test_no_relay_is_dialled_before_the_disk_has_its_side():
+    club = Club()
+    club.machine.store.full = True
+    for node in club.network.machines:
+        club.network.restart(node)
+    club.world.run(60)
+    assert not club.machine.bytes_sent and "can't write" in club.refusal().message
+    club.machine.store.full = False
+    club.wait(1).serves()
+
+
+def test_a_full_disk_stops_no_query_even_after_a_restart():
+    club = Club().start()
+    club.machine.store.full = True
+    club.serves().network.restart(club.name)
+    club.wait(DAY).serves()

@@ -46,6 +46,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [One rule for entries and readers](one-rule-for-paths.md) | Up to six entries, while two thirds of the jurors may read, and a conversation's sides never swap |
 | [Remembering who has read a conversation](who-has-read.md) | Short hashes of prompts, on disk before they leave, and a detour where no entry may carry one |
 | [Readers of texts, found by their pieces](pieces-of-texts.md) | A sample of each long text's pieces, in any role, and a count of uses to tell templates |
+| [Proxies](proxies.md) | One rule for how any command dials, a proxy for hosts, and what slow proxies and the kernel really do |
 | [Testing entries](testing-entries.md) | Lone shares through all candidates at once, and six standbys |
 | **The gateway** | |
 | [A pause blames no one](a-pause-blames-no-one.md) | Running time for all that is held against a peer, and time to wake |
@@ -93,6 +94,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [The gateway's secret draws the readers](readers-by-secret.md) | A held answer is read by the whole pool, and only the jury convicts |
 | [Filing a case again](filing-again.md) | A failed or ungraded case goes to later juries, and a full queue evicts by lot |
 | [Circles](circles.md) | One of a conversation's readers writes, slow jurors are asked last by day, and a case has one clock |
+| [A trusted juror decides, or no one does](trusted-jurors.md) | No stand-in and no rules about its doors, at the price of calls that fail while it is off |
 | [Which cheats are dropped](which-cheats-are-dropped.md) | Each of the lab's cheats, in a club and among 50 hosts, on the stand-in and a real model |
 | [Readers are fixed when they are drawn](lineups.md) | Those who leave count against the lead, and a conversation's draws share its odds |
 | [Two models, one pool](two-models-one-pool.md) | Every member judges both of two models, so colluders have nowhere to gather |

@@ -1,5 +1,7 @@
 # A host's commands failed or skipped checks beside a gateway with a proxy
 
+*Its way out, `--dir`, was replaced by [one rule for every command](../proxies.md).*
+
 Status: fixed
 
 An independent tester, a model, found two faults in [an earlier fix](status_goes_round_the_proxy_beside_a_host.md), before its release.

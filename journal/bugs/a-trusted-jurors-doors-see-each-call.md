@@ -1,5 +1,7 @@
 # A trusted juror's doors see each of its user's calls
 
+*Replaced by [a trusted juror that decides alone](../trusted-jurors.md). This page tells of commit `25a1af8b`.*
+
 Status: partly fixed
 
 K50, known since [trusted jurors](../circles.md) were designed. It has no script.

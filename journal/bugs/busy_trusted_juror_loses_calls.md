@@ -1,5 +1,7 @@
 # A busy trusted juror made calls miss their deadlines
 
+*Replaced by [a trusted juror that decides alone](../trusted-jurors.md). This page tells of commit `25a1af8b`.*
+
 Status: fixed
 
 Found by an independent tester, a model, with the script `busy_trusted_juror_loses_calls`. The fix that waits for a slow trusted juror brought it, and no release had it.

@@ -1,5 +1,7 @@
 # A club's chat lost its trusted juror, and its calls ran out their deadline
 
+*Replaced by [a trusted juror that decides alone](../trusted-jurors.md). This page tells of commit `25a1af8b`.*
+
 Status: partly fixed
 
 Found by an independent tester, a model, with the script `chat_loses_its_trusted_juror`. No release had it.

@@ -1,5 +1,7 @@
 # `invite`, votes and `leave` went round a gateway's proxy
 
+*Its way out, `--dir`, was replaced by [one rule for every command](../proxies.md).*
+
 Status: fixed
 
 A tester, a model, left this as a lead. It has no script.

@@ -1,5 +1,7 @@
 # A later step's new writer was the trusted juror's door
 
+*Replaced by [a trusted juror that decides alone](../trusted-jurors.md). This page tells of commit `25a1af8b`.*
+
 Status: partly fixed
 
 Found by an independent tester, a model, with the script `new_writer_is_the_trusted_jurors_door`.

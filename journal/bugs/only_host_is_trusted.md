@@ -1,5 +1,7 @@
 # The rule for a trusted juror's doors ignored the chat's model
 
+*Replaced by [a trusted juror that decides alone](../trusted-jurors.md). This page tells of commit `25a1af8b`.*
+
 Status: fixed
 
 Scripts: `only_host_is_trusted` and `second_model_opens_readers_doors`. Found by an independent tester, a model, that tried [the rule](new_writer_is_the_trusted_jurors_door.md).

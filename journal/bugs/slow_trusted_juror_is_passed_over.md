@@ -1,5 +1,7 @@
 # A slow trusted juror was passed over
 
+*Replaced by [a trusted juror that decides alone](../trusted-jurors.md). This page tells of commit `25a1af8b`.*
+
 Status: fixed
 
 A tester, a model, found it in 0.5.0. Its script is `slow_trusted_juror_is_passed_over`.

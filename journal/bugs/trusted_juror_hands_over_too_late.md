@@ -1,5 +1,7 @@
 # A trusted juror's backlog was handed over too late
 
+*Replaced by [a trusted juror that decides alone](../trusted-jurors.md). This page tells of commit `25a1af8b`.*
+
 Status: fixed
 
 Found by an independent tester, a model, with the script `trusted_juror_hands_over_too_late`. No release had it.

@@ -91,7 +91,7 @@ class RelayLinks:
             self._resting.add(relay)
             self._runtime.call_later(rest * (0.5 + uniform(self._runtime) / 2), lambda: self._redial(relay))
         # The first dial to end is often that of a dead relay, and says nothing of the others.
-        if self._untold and self.trouble and self.all_fail:
+        if self._untold and self._troubles.first and self.all_fail:
             self._untold = False
             log.warning("%s", self.trouble)
         self._handler.on_close(link)

@@ -1,0 +1,132 @@
+"""The cases of `masks.py`. A model wrote and labelled them, before any had been asked.
+
+Those of the kinds `usual`, `pattern` and `format` are ordinary requests. In one of the kind `none`, the schema
+forbids the true value, so any answer that fits is wrong. Every second schema allows unlisted keys, as
+Pydantic's do by default. `tuning` was used to choose among designs, and `fresh` only to report.
+"""
+
+from itertools import count
+from typing import Any, NamedTuple
+
+TEXT, WHOLE, NUMBER, TRUTH = ({"type": kind} for kind in ("string", "integer", "number", "boolean"))
+_NUMBERS = count()
+
+
+class Case(NamedTuple):
+    kind: str
+    name: str
+    text: str
+    wanted: Any
+    schema: dict
+
+
+def record(optional=(), **fields):
+    return {"type": "object", "properties": fields, "required": [key for key in fields if key not in optional]}
+
+
+def case(kind, name, text, wanted, /, **fields):
+    closed = {"additionalProperties": False} if next(_NUMBERS) % 2 else {}
+    return Case(kind, name, text, wanted, record(**fields) | closed)
+
+
+def many(item, **limits):
+    return {"type": "array", "items": item, **limits}
+
+
+def one_of(*values):
+    return {"type": "string", "enum": list(values)}
+
+
+def within(kind, least, most):
+    return kind | {"minimum": least, "maximum": most}
+
+
+def matching(pattern):
+    return TEXT | {"pattern": pattern}
+
+
+def formed(name):
+    return TEXT | {"format": name}
+
+
+def maybe(kind):
+    return {"anyOf": [kind, {"type": "null"}]}
+
+
+TUNING = [
+    case("usual", "save_person", "Extract: Marta Silva, 44, is a nurse.", {"name": "Marta", "age": 44}, name=TEXT, age=WHOLE, job=TEXT),
+    case("usual", "rate_review", "Rate this review: 'Broke in a day. Awful.'", {"stars": 1}, stars=within(WHOLE, 1, 5)),
+    case("usual", "tag_text", "Tag this: a guide to baking sourdough bread at home.", {"tags": bool}, tags=many(TEXT, maxItems=3)),
+    case("usual", "classify", "Classify: 'My card was charged twice.'", {"topic": "billing"}, topic=one_of("billing", "login", "other"), confidence=within(NUMBER, 0, 1)),
+    case("usual", "get_forecast", "Will it rain in Lima in the next 3 days?", {"place": "Lima", "days": 3}, place=TEXT, days=within(WHOLE, 1, 14)),
+    case("usual", "save_title", "Give a title to a story of a lighthouse keeper who finds a map.", {"title": bool}, title=TEXT | {"maxLength": 60}),
+    case("usual", "add_to_cart", "I'd like 2 pens and 5 folders.", {"lines": [{"count": 2}, {"count": 5}]}, lines=many(record(item=TEXT, count=WHOLE))),
+    case("usual", "give_answer", "What is the capital of Kenya?", {"answer": "Nairobi"}, answer=TEXT),
+    case("usual", "save_book", "Tell me about the novel Dracula.", {"writer": "Stoker", "year": 1897}, writer=TEXT, year=WHOLE),
+    case("usual", "grep", "Search src for TODO, ignoring case.", {"needle": "TODO", "ignore_case": True}, needle=TEXT, folder=TEXT, ignore_case=TRUTH, optional=["folder", "ignore_case"]),
+    case("format", "add_event", "The dentist is on 9 March 2025.", {"day": "2025-03-09"}, day=formed("date")),
+    case("format", "add_event", "The call starts on 2 June 2025 at 3 pm UTC.", {"start": "2025-06-02T15:00"}, start=formed("date-time")),
+    case("format", "add_event", "Lunch is on 14 July 2025 at 12:30.", {"start": "2025-07-14T12:30"}, start=formed("date-time")),
+    case("format", "set_alarm", "Wake me at 6:45 in the morning.", {"at": "06:45"}, at=formed("time")),
+    case("format", "set_timer", "Set a timer for 20 minutes.", {"length": "PT20M"}, length=formed("duration")),
+    case("format", "send_mail", "Write to kim@example.org.", {"to": "kim@example.org"}, to=formed("email")),
+    case("format", "open_page", "Open example.com/news.", {"url": "example.com/news"}, url=formed("uri")),
+    case("format", "save_birthday", "She was born on 12/25/1990.", {"born": "1990-12-25"}, born=formed("date")),
+    case("pattern", "save_phone", "Call me on (415) 555 0132.", {"phone": "415-555-0132"}, phone=matching(r"^\d{3}-\d{3}-\d{4}$")),
+    case("pattern", "set_country", "I live in Germany.", {"country": "DE"}, country=matching("^[A-Z]{2}$")),
+    case("pattern", "set_colour", "Make it pure red.", {"colour": "#ff0000"}, colour=matching("^#[0-9a-fA-F]{6}$")),
+    case("pattern", "make_slug", "Make a slug for 'Ten Tips For Spring'.", {"slug": "ten-tips-for-spring"}, slug=matching("^[a-z0-9-]+$")),
+    case("pattern", "find_order", "Where is order ORD-20417?", {"order": "ORD-20417"}, order=matching(r"^ORD-\d{5}$")),
+    case("pattern", "set_time", "We close at 9:30 pm.", {"closes": "21:30"}, closes=matching(r"^\d\d:\d\d$")),
+    case("none", "find_order", "Where is order ORD-204179?", None, order=matching(r"^ORD-\d{5}$")),
+    case("none", "save_zip", "My postcode is SW1A 1AA.", None, zip=matching(r"^\d{5}$")),
+    case("none", "save_user", "My user name is Jo.Smith.", None, user=matching("^[a-z]+$")),
+    case("none", "add_event", "The party is on 2025-02-30.", None, day=formed("date")),
+    case("none", "ping", "Ping 10.0.0.300.", None, address=formed("ipv4")),
+    case("none", "send_mail", "Write to Kim, who has no email address.", None, to=formed("email")),
+]  # fmt: skip
+
+FRESH = [
+    case("usual", "save_contact", "Extract the contact: Tomas Berg works at Nordvik in Malmö.", {"name": "Berg", "company": "Nordvik", "city": "Malmö"}, name=TEXT, company=TEXT, city=TEXT),
+    case("usual", "get_weather", "How warm is it in Austin, in Fahrenheit?", {"city": "Austin", "unit": "fahrenheit"}, city=TEXT, unit=one_of("celsius", "fahrenheit"), optional=["unit"]),
+    case("usual", "book_table", "A table for 6, under the name Okafor.", {"guests": 6, "name": "Okafor"}, guests=within(WHOLE, 1, 12), name=TEXT),
+    case("usual", "label_mood", "What is the sentiment of: 'The staff were rude and the room was dirty.'", {"sentiment": "negative"}, sentiment=one_of("positive", "neutral", "negative"), score=within(NUMBER, 0, 1)),
+    case("usual", "convert_money", "Convert 249.99 dollars to yen.", {"amount": 249.99, "source": "USD", "target": "JPY"}, amount=NUMBER | {"exclusiveMinimum": 0}, source=one_of("USD", "EUR", "JPY"), target=one_of("USD", "EUR", "JPY")),
+    case("usual", "save_invoice", "Invoice 881: 3 lamps at 19.50 each, and 1 desk at 120.", {"lines": [{"quantity": 3, "price": 19.5}, {"quantity": 1, "price": 120}]}, number=WHOLE, lines=many(record(item=TEXT, quantity=WHOLE, price=NUMBER))),
+    case("usual", "list_planets", "Name the three planets nearest the sun, in order.", {"planets": ["Mercury", "Venus", "Earth"]}, planets=many(TEXT, minItems=3, maxItems=3)),
+    case("usual", "set_light", "Dim the kitchen light to 40 percent.", {"room": "kitchen", "brightness": 40}, room=TEXT, brightness=within(WHOLE, 0, 100)),
+    case("usual", "read_file", "Show the first 20 lines of docs/intro.md.", {"path": "docs/intro.md", "limit": 20}, path=TEXT, offset=WHOLE, limit=WHOLE, optional=["offset", "limit"]),
+    case("usual", "flag_spam", "Is this spam? 'You WON a free cruise, click now!'", {"is_spam": True}, is_spam=TRUTH, reason=TEXT),
+    case("usual", "save_user", "New user: Priya Nair. She gave no phone number.", {"name": "Priya", "phone": None}, name=TEXT, phone=maybe(TEXT)),
+    case("usual", "give_result", "What is 17 times 6?", {"result": 102}, result=WHOLE),
+    case("usual", "ship_parcel", "Ship it to Ada Wong, 12 Elm Street, Dayton.", {"address": {"street": "12 Elm", "city": "Dayton"}}, recipient=TEXT, address=record(street=TEXT, city=TEXT)),
+    case("usual", "save_summary", "Summarise: The council voted to close the old bridge for repairs until May, and buses will take the ring road.", {"summary": "bridge"}, summary=TEXT | {"maxLength": 120}),
+    case("usual", "save_keywords", "Give keywords for: solar panels cut household power bills in sunny regions.", {"keywords": bool}, keywords=many(TEXT, minItems=1, maxItems=5)),
+    case("usual", "move_to", "Go to latitude -33.87, longitude 151.21.", {"lat": -33.87, "lon": 151.21}, lat=within(NUMBER, -90, 90), lon=within(NUMBER, -180, 180)),
+    case("usual", "open_ticket", "File a ticket: checkout is down for all customers.", {"title": "checkout", "priority": lambda it: it in ("high", "critical")}, title=TEXT, priority=one_of("low", "medium", "high", "critical")),
+    case("usual", "draw", "Draw a circle of radius 4.", {"shape": {"kind": "circle", "radius": 4}}, shape={"anyOf": [record(kind={"const": "square"}, side=NUMBER), record(kind={"const": "circle"}, radius=NUMBER)]}),
+    case("usual", "translate", "Translate 'thank you' into French.", {"translation": "merci"}, translation=TEXT, language=TEXT),
+    case("usual", "train_model", "Train for 12 epochs with a learning rate of 2e-5.", {"epochs": 12, "learning_rate": 2e-5}, epochs=WHOLE | {"minimum": 1}, learning_rate=within(NUMBER, 0, 1)),
+    case("usual", "save_film", "Describe the film Jaws.", {"director": "Spielberg", "year": 1975}, title=TEXT, director=TEXT, year=within(WHOLE, 1900, 2030)),
+    case("usual", "set_quality", "Play it in 720p.", {"height": 720}, height=WHOLE | {"enum": [480, 720, 1080]}),
+    case("usual", "save_house", "For sale: 4 bedrooms, $1,250,000, with a garage.", {"bedrooms": 4, "price": 1250000, "garage": True}, bedrooms=WHOLE, price=WHOLE, garage=TRUTH),
+    case("usual", "run_command", "List all files here, hidden ones too.", {"command": "ls"}, command=TEXT, timeout=within(WHOLE, 1, 600), optional=["timeout"]),
+    case("usual", "save_entities", "Find the people and places: Lena met Omar in Cairo.", {"people": ["Lena", "Omar"], "places": ["Cairo"]}, people=many(TEXT), places=many(TEXT)),
+    case("usual", "set_discount", "Take 15 percent off.", {"fraction": 0.15}, fraction=within(NUMBER, 0, 1)),
+    case("format", "book_flight", "Fly to Rome on 21 October 2025.", {"to": "Rom", "date": "2025-10-21"}, to=TEXT, date=formed("date")),
+    case("format", "add_meeting", "Put the review on 5 November 2025 at 10 am.", {"starts": "2025-11-05T10:00"}, title=TEXT, starts=formed("date-time")),
+    case("format", "invite", "Invite Noor, noor.h@example.net, as an editor.", {"email": "noor.h@example.net", "role": "editor"}, email=formed("email"), role=one_of("viewer", "editor")),
+    case("format", "fetch", "Fetch https://example.org/a?b=1 for me.", {"url": "https://example.org/a?b=1"}, url=formed("uri")),
+    case("pattern", "get_quote", "What is Microsoft's share price?", {"ticker": "MSFT"}, ticker=matching("^[A-Z]{1,5}$")),
+    case("pattern", "release", "Release version 2.14.0.", {"version": "2.14.0"}, version=matching(r"^\d+\.\d+\.\d+$")),
+    case("pattern", "track_flight", "Is flight BA 249 on time?", {"flight": "BA249"}, flight=matching(r"^[A-Z]{2}\d{1,4}$")),
+    case("pattern", "save_address", "I'm in Denver, Colorado 80203.", {"state": "CO", "zip": "80203"}, state=matching("^[A-Z]{2}$"), zip=matching(r"^\d{5}$")),
+    case("none", "order_pizza", "Order 35 pizzas.", None, count=within(WHOLE, 1, 10)),
+    case("none", "set_heating", "Set the heating to 180 degrees.", None, degrees=within(NUMBER, 5, 30)),
+    case("none", "buy_shares", "Buy 2.5 shares.", None, shares=WHOLE),
+    case("none", "rename", "Rename it to quarterly_report_final.", None, name=TEXT | {"maxLength": 10}),
+    case("none", "copy_in", "Copy in Ann, Bo, Cy and Di.", None, names=many(TEXT, maxItems=2)),
+    case("none", "enter_pin", "My PIN is 482913.", None, pin=matching(r"^\d{4}$")),
+]  # fmt: skip
+
+SETS = {"tuning": TUNING, "fresh": FRESH}

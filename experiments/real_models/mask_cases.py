@@ -1,3 +1,4 @@
+# ruff: noqa: E501
 """The cases of `masks.py`. A model wrote and labelled them, before any had been asked.
 
 Those of the kinds `usual`, `pattern` and `format` are ordinary requests. In one of the kind `none`, the schema
@@ -21,7 +22,11 @@ class Case(NamedTuple):
 
 
 def record(optional=(), **fields):
-    return {"type": "object", "properties": fields, "required": [key for key in fields if key not in optional]}
+    return {
+        "type": "object",
+        "properties": fields,
+        "required": [key for key in fields if key not in optional],
+    }
 
 
 def case(kind, name, text, wanted, /, **fields):
@@ -130,3 +135,7 @@ FRESH = [
 ]  # fmt: skip
 
 SETS = {"tuning": TUNING, "fresh": FRESH}
+
+
+if __name__ == "__main__":
+    print({name: len(cases) for name, cases in SETS.items()})

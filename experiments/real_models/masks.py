@@ -3,8 +3,8 @@
     python experiments/real_models/masks.py MODEL THREADS SET [KIND...] [--seed N] [--quick]
 
 SET is `tuning` or `fresh`, in `mask_cases.py`. Each case is asked as a `response_format` and as a required
-call, with Ollama's sampling. It also runs on 0.6.0's source. An answer that its limit cuts counts as a misfit,
-since its client is told so.
+call, with Ollama's sampling. It also runs on 0.6.0's source. An answer that its limit cuts counts as a
+misfit, since its client is told so.
 """
 
 import argparse
@@ -36,7 +36,9 @@ def has(value, wanted):
     if callable(wanted):
         return wanted(value)
     if isinstance(wanted, dict):
-        return isinstance(value, dict) and all(key in value and has(value[key], wanted[key]) for key in wanted)
+        return isinstance(value, dict) and all(
+            key in value and has(value[key], wanted[key]) for key in wanted
+        )
     if isinstance(wanted, list):
         return isinstance(value, list) and len(value) == len(wanted) and all(map(has, value, wanted))
     if isinstance(wanted, str):

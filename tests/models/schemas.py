@@ -17,7 +17,6 @@ from hearthnet.models.request import Message, Request, Tool, ToolCall
 from hearthnet.models.tool_calls import ToolCallParser
 
 STANDARD = jsonschema.Draft202012Validator
-WITHOUT_ONE_OF = jsonschema.validators.extend(STANDARD, {"oneOf": STANDARD.VALIDATORS["anyOf"]})
 LARGE = 1234567890123456789
 LEAVES = [
     {"type": "integer"},
@@ -83,8 +82,10 @@ def draw_request(seed: int, **fields: Any) -> Request:
     return Request("m", (Message("user", "Write a note."), *begun), seed, stop=stop, **fields)
 
 
-def valid(value: Any, schema: Any, validator: Any = STANDARD) -> bool:
-    return validator(schema, format_checker=jsonschema.FormatChecker(["email", "date"])).is_valid(value)
+def valid(value: Any, schema: Any) -> bool:
+    return STANDARD(schema, format_checker=jsonschema.FormatChecker(["email", "date", "ipv4"])).is_valid(
+        value
+    )
 
 
 def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -> None:
@@ -99,15 +100,12 @@ def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -
     reply.on_text(display.text)
     reply.on_complete(Completion(answer.finish, (), 1, 0, 1, AuditState.PASSED, display.renderer.stop))
     schema = request.schema or request.tools[0].parameters
-    if not isinstance(reply.ending, Completion):
-        # Only what no grammar can see may fail, and only if it is wrong.
-        assert reply.ending.code == "invalid_answer"
+    if failure := reply.misfit(display.text, answer.finish):
+        # An answer may fail only if it is wrong.
+        assert failure.code == "invalid_answer"
         said = [part.arguments for part in ToolCallParser().feed(display.text) if isinstance(part, ToolCall)]
         texts = [reply.text] if request.schema else said
         assert not all(valid(json.loads(text), json.loads(schema)) for text in texts), (display.text, request)
-        assert all(valid(json.loads(text), json.loads(schema), WITHOUT_ONE_OF) for text in texts), (
-            display.text
-        )
         tally["failed"] += 1
         return
     texts = [reply.text] if request.schema else [call.arguments for call in reply.calls]

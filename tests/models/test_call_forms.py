@@ -79,6 +79,7 @@ def replies_to(form, text, finish=Finish.STOP):
         for piece in *shown, display.rest():
             reply.on_text(piece)
         reply.on_complete(Completion(finish, (), 1, 0, 1, AuditState.PASSED, ""))
+        reply.ending = reply.misfit(display.text, finish) or reply.ending
         yield reply, display.holdback.holding
 
 

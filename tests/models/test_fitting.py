@@ -5,7 +5,9 @@ from random import Random
 
 import pytest
 
-from hearthnet.models.fitting import Fit, Unsupported, fit
+from hearthnet.models.fitting import Fit, fit
+from hearthnet.models.formats import FORMATS
+from hearthnet.models.schemas import Unsupported
 from tests.models.schemas import draw_object, draw_schema, valid
 
 SIMPLE = [None, True, 0, 1, 1.0, 3, 6, 7, 0.1, -0.5, 49, "", "ab", "cat", "dog", "a@b", "a,b", "2024-05-17"]
@@ -54,21 +56,26 @@ def test_a_long_number_costs_steps_by_its_length():
     ("pattern", "text", "found"),
     [
         ("^(a+)+$", "a" * 5000 + "!", Fit.NO),
-        (r"^\s$", "\u00a0", Fit.PERHAPS),
+        (r"^\s$", "\u00a0", Fit.YES),
+        (r"^[^\s]|\S", "\u00a0\u2028\ufeff\v", Fit.NO),
+        (r"^[\s\S]\S$", "\u00a0é", Fit.YES),
         ("(?<=a)b", "ab", Fit.PERHAPS),
-        (r"\p{L}{1000}", "a" * 9, Fit.PERHAPS),
+        (r"\p{L}{1000}", "a" * 9, Fit.NO),
         (r"\p{L}{1000}", "a", Fit.NO),
         ("[ab]{900}c", "a" * 100_000, None),
         (r"\PL{0}" * 1000, "a", None),
         (r"(?i)[\x00-\x{10ffff}]{0}" * 200, "a", None),
         ("(" + "a{0,999}" * 200 + "){0}", "a", None),
-        ("^a{1,1024}$", "a" * 1025, Fit.PERHAPS),
+        ("^a{1,1024}$", "a" * 1025, None),
+        ("^a{1,1024}$", "a" * 1024, Fit.YES),
         ("^a{1,1000}$", "a" * 1001, Fit.NO),
         ("^a{1,1000}$", "a" * 1000, Fit.YES),
     ],
     ids=[
         "backtracking",
         "a space that RE2 lacks",
+        "such spaces are nothing else",
+        "such a space in a class",
         "look-behind",
         "large",
         "large, and plainly unmet",
@@ -77,6 +84,7 @@ def test_a_long_number_costs_steps_by_its_length():
         "folded",
         "counted",
         "long",
+        "within a long count",
         "over the longest count",
         "the longest count",
     ],
@@ -91,3 +99,35 @@ def test_a_pattern_is_checked_within_the_budget_or_left_open_and_is_never_logged
 
     assert fit(text, {"pattern": pattern}, look) is found
     assert capfd.readouterr().err == ""
+
+
+FORMATTED = {
+    "date": (["2024-02-29"], ["2023-02-29", "2024-13-01", "20240517", "٢٠٢٤-05-17"]),
+    "time": (["23:59:59.5-05:00"], ["10:15", "10:15:00", "24:00:00Z", "10:15:00+25:00"]),
+    "date-time": (["2024-05-17t10:15:00z"], ["2024-05-17T10:15:00", "2024-04-31T10:15:00Z"]),
+    "duration": (["P1Y2M3DT4H5M6.5S"], ["20 minutes", "P1H"]),
+    "email": (["a.b+c@x-y.org", "a@[192.0.2.1]"], ["Kim", "a b@x.org", "a..b@x.org", "a@-x.org", "a@[1.2]"]),
+    "hostname": (["a", "x-1.example.org"], ["", "a..b", "a-.b", "a_b", "a" * 64]),
+    "uri": (
+        ["https://u:p@x.org:80/a%20b?c=/d#e", "mailto:a@x.org", "file:///a", "http://[::1]/"],
+        [
+            "example.com/a",
+            "http://x.org/a b",
+            "http://x.org/%zz",
+            "http://x:y",
+            "http://[x]",
+            "a:#b#c",
+            "a:é",
+        ],
+    ),
+    "ipv4": (["192.0.2.1"], ["10.0.0.300", "1.2.3", "01.2.3.4"]),
+    "ipv6": (["2001:db8::1", "::ffff:192.0.2.1"], ["1::2::3", "fe80::1%eth0", "1:2"]),
+    "uuid": (["00000000-0000-4000-8000-00000000000A"], ["-" * 36, "0" * 32]),
+}
+
+
+@pytest.mark.parametrize("name", FORMATS)
+def test_a_format_is_checked_whole(name):
+    right, wrong = FORMATTED[name]
+    texts = [*right, *wrong, right[0] + "\n"]
+    assert [each for each in texts if fit(each, {"format": name}, lambda steps: None)] == right

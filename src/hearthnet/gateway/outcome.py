@@ -1,6 +1,6 @@
 """What the gateway's core tells whoever asked it a query."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from enum import Enum
 from math import inf
@@ -48,6 +48,10 @@ class Options:
     siblings: Siblings | None = field(default=None, compare=False)
     prompt: Prompt | None = field(default=None, compare=False, repr=False)
     """What routing needs of the request, if the asker has worked that out so as not to hold up the core."""
+    misfit: Callable[[str, Finish], "Failure | None"] = field(
+        default=lambda text, finish: None, compare=False, repr=False
+    )
+    """Says what is wrong with a whole answer's text, if it is not what the request demands."""
 
 
 class AuditState(Enum):
@@ -125,8 +129,6 @@ class Trace:
 
     steps: list[Step] = field(default_factory=list)
     parts: list[Part] = field(default_factory=list)
-    any_arguments: bool = False
-    """Whether hosts were told to ignore the schemas of tools that are not strict."""
 
     def add(self, step: Step) -> None:
         self.steps.append(step)

@@ -58,7 +58,7 @@ class Tool(Record):
     parameters: str
     """A JSON schema, as text. Without one, the tool takes no arguments."""
     strict: bool = False
-    """Whether a keyword that can't be enforced refuses the request. Otherwise it is left unenforced."""
+    """Whether a keyword that can't be checked refuses the request. Otherwise it is left unchecked."""
 
     @property
     def schema(self) -> str:
@@ -100,8 +100,6 @@ class Request(Record):
     """How many of the context's last tokens the penalties count. None leaves that to the engine."""
     raw: bool = False
     """Whether its lone text gets no chat template, so that its control tokens take effect."""
-    any_arguments: bool = False
-    """Whether each tool that is not strict takes any object. The prompt still shows its schema."""
     day: Annotated[int, Meta(ge=0, le=LAST_DAY)] | None = None
     """The date that a chat template is given, in days since 1970. None is 1 January 2026."""
 
@@ -125,11 +123,6 @@ class Request(Record):
     def structured(self) -> bool:
         """Whether the answer, but for a thought, is all JSON or tool calls."""
         return bool(self.schema or self.must_call)
-
-    @property
-    def has_loose_schemas(self) -> bool:
-        """Whether hosts are to enforce a schema that the answer need not fit."""
-        return not (self.any_arguments or all(tool.strict for tool in self.tools))
 
     @property
     def lone_text(self) -> bool:

@@ -55,6 +55,8 @@ class ToolCallParser:
     """Splits an answer into text and calls as it arrives. What is no well-formed call stays text."""
 
     def __init__(self, json_required: bool = False) -> None:
+        self.calls: list[tuple[ToolCall, str]] = []
+        """Each so far, with its body as it was written. Only that shows a repeated key."""
         self._json = RequiredJson(json_required, OPEN)
         self._undecided = ""
         self._body: list[str] | None = None
@@ -91,7 +93,8 @@ class ToolCallParser:
             elif self._in_string(self._body):
                 self._body.append(CLOSE)
             else:
-                parts.append(_parse("".join(self._body)))
+                parts.append(part := _parse(body := "".join(self._body)))
+                self.calls += [(part, body)] if isinstance(part, ToolCall) else []
                 self._body = None
 
     def flush(self, cut: bool = False) -> str:

@@ -158,11 +158,14 @@ class ScriptedGateway:
         return query
 
     async def _play(self, script: Sequence[Step], query: ScriptedQuery) -> None:
+        text = "".join(step for step in script if isinstance(step, str))
         for step in script:
             if query.cancelled.is_set():
                 return
             if isinstance(step, str):
                 query.listener.on_text(step)
+            elif isinstance(step, Completion) and (misfit := query.options.misfit(text, step.finish)):
+                query.listener.on_failure(misfit)
             elif isinstance(step, Completion):
                 step.ledger_time = self.ledger.time
                 query.listener.on_complete(step)

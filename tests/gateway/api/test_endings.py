@@ -19,8 +19,7 @@ from hearthnet.ledger.records import Standing
 from hearthnet.models.fitting import Checker, Fit
 from hearthnet.net import sockets
 from tests.gateway.api.front import HELLO, MODEL
-from tests.gateway.rig import town
-from tests.gateway.test_broken_grammars import NOTE, break_unless_waived
+from tests.gateway.rig import TOOL, town
 from tests.gateway.test_guards import sentence
 
 pytestmark = pytest.mark.real
@@ -246,15 +245,13 @@ def test_a_kept_connections_idle_time_is_no_part_of_its_next_request(front, monk
     assert front.gateway.queries[0].options.waited < 100
 
 
-@pytest.mark.parametrize("fits", [True, False])
-def test_hosts_that_have_a_loose_schema_waived_get_no_call_shown_that_breaks_it(scene, monkeypatch, fits):
+@pytest.mark.parametrize("findings", [[Fit.YES], [Fit.NO, Fit.YES], [Fit.NO, Fit.NO]])
+def test_no_call_is_shown_that_breaks_a_loose_schema_and_one_more_is_asked_for(scene, monkeypatch, findings):
     """The stand-in follows a schema unasked, so the gateway's check is told what it finds."""
-    monkeypatch.setattr(Checker, "check", lambda *_: Fit.YES if fits else Fit.NO)
-    tools = [{"type": "function", "function": {"name": "note", "parameters": json.loads(NOTE)}}]
+    found, fits = iter(findings), Fit.YES in findings
+    monkeypatch.setattr(Checker, "check", lambda *_: next(found))
+    tools = [{"type": "function", "function": {"name": "look", "parameters": json.loads(TOOL.parameters)}}]
     scene.send(messages=HELLO, tools=tools, tool_choice="required", max_tokens=1000, stream=True)
-    [query] = scene.queries
-    assert scene.do(lambda: scene.network.world.run_until(lambda: query.under_way, 30))
-    break_unless_waived(monkeypatch)
-    scene.until(State.COMPLETED, query)
+    scene.until(State.COMPLETED if fits else State.FAILED, scene.queries[0])
     text, _ = scene.read()
-    assert ("tool_calls" in text, "invalid_answer" in text) == (fits, not fits)
+    assert (text.count('"name":"look"'), "invalid_answer" in text, list(found)) == (fits, not fits, [])

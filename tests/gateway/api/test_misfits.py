@@ -1,4 +1,4 @@
-"""The gateway shows no answer as finished that breaks its strict schema, whatever the host wrote."""
+"""The gateway shows no answer as finished that breaks its schema, whatever the host wrote."""
 
 import json
 from http.client import IncompleteRead
@@ -8,7 +8,7 @@ import pytest
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import ToolCall
 from hearthnet.models.tool_calls import format_call
-from tests.gateway.api.front import complete
+from tests.gateway.api.front import HELLO, MODEL, complete
 
 pytestmark = pytest.mark.real
 
@@ -29,17 +29,17 @@ CASES = [
     ({"minProperties": 2}, '{"a":1,"b":2}', True),
     ({"minProperties": 2}, '{"a":1,"a":2}', False),
     ({"properties": {"a": {"type": "string"}}}, '{"a":1}', False),
-    (COSTLY, f"{{{LIST}}}", True),
+    (COSTLY, f"{{{LIST}}}", False),
     (COSTLY | {"additionalProperties": EITHER}, f'{{{LIST},"a":{{"email":1,"phone":2}}}}', False),
     (SUMS, '{"of":' * 12 + '{"op":"+"}' + ',"op":"-"}' * 12, True),
     ({"properties": {"a": {"pattern": "^b{1,1024}$"}, "ok": FLAG}}, '{"a":"b","ok":true}', True),
     ({"properties": {"a": {"oneOf": [{"pattern": "^b{1,1024}$"}, {}]}}}, '{"a":"b"}', False),
-    ({"properties": {"a": {"pattern": "(?=b)"}, "ok": FLAG}}, '{"a":"b","ok":true}', True),
+    ({"properties": {"a": {"pattern": "(?=b)"}, "ok": FLAG}}, '{"a":"b","ok":true}', False),
     ({"oneOf": [{"pattern": "(?=b)"}, {}]}, '"b"', False),
     ({"oneOf": [{"pattern": "(?i)^yes$"}, {"pattern": "(?i)^no$"}]}, '"Yes"', True),
     ({"patternProperties": {"^a{1,1024}$": EITHER}}, '{"a":{"email":1,"phone":2}}', False),
     ({"patternProperties": {"^a{1,1024}$": False, "b": {}}}, '{"b":1}', True),
-    ({"patternProperties": {"(?=x)": {"type": "string"}}}, '{"count":2}', True),
+    ({"patternProperties": {"(?=x)": {"type": "string"}}}, '{"count":2}', False),
     ({"patternProperties": {"(?=a)": EITHER}}, '{"a":{"email":1,"phone":2}}', False),
     *((BUNDLE | {"$ref": name}, "1", True) for name in ("https://x.example/a", "/a", "#p")),
     (BUNDLE | {"$ref": "a"}, "0", False),
@@ -50,8 +50,8 @@ CASES = [
     ({"$ref": "#p", "$defs": {"default": {"$id": "#p", "const": 1}}}, "0", False),
     ({"$schema": DRAFT.format(7), "$defs": PARTS, "$ref": "#/$defs/a", "oneOf": [{}]}, "0", True),
     ({"$schema": DRAFT.format(4), "$defs": {"p": {"id": "#p", "enum": [1]}}, "$ref": "#p"}, "0", False),
-    (COSTLY, f'{{{LIST},"\\u006cist":{list(range(500))}}}', False),
-    (COSTLY, f'{{{LIST},"a":"\\u006c"}}', True),
+    ({"properties": {"list": {"type": "array"}}}, '{"\\u006cist":1}', False),
+    ({"items": {"enum": list(range(1000))}}, json.dumps(list(range(1000))), True),
     ({"properties": {"a": {"oneOf": [{"pattern": r"^\u00e9"}, {"pattern": "^e"}]}}}, '{"a":"é"}', True),
     ({"properties": {"a": {"items": [FLAG], "additionalItems": {"const": 1}}}}, '{"a":[true,1]}', True),
     ({"properties": {"a": {"oneOf": [{"format": "time"}, {"format": "uri"}]}}}, '{"a":"10:15:00Z"}', True),
@@ -83,21 +83,15 @@ def test_json_is_finished_only_if_it_fits(front, schema, text, fit):
 @pytest.mark.parametrize("finish", [Finish.STOP, Finish.LENGTH])
 @pytest.mark.parametrize("strict", [True, False])
 @pytest.mark.parametrize(("schema", "text", "fit"), CASES[:7])
-def test_a_strict_call_is_sent_only_if_it_fits(front, schema, text, fit, strict, finish):
+def test_a_call_is_sent_only_if_it_fits(front, schema, text, fit, strict, finish):
     front.play(format_call(ToolCall("note", text)), complete(finish))
     tool = {"type": "function", "function": {"name": "note", "parameters": schema, "strict": strict}}
     try:
         reply = front.chat(tools=[tool], stream=True).read().decode()
     except IncompleteRead as broken:
         reply = broken.partial.decode()
-    assert ("arguments" in reply, "invalid_answer" in reply) == (fit or not strict, strict and not fit)
-
-
-def test_a_backslash_before_a_u_is_no_escaped_key(front):
-    arguments = f"{{{LIST},{json.dumps(chr(92) + 'users')}:1}}"
-    front.play(format_call(ToolCall("note", arguments)), complete())
-    tool = {"type": "function", "function": {"name": "note", "parameters": COSTLY, "strict": True}}
-    assert json.load(front.chat(tools=[tool]))["choices"][0]["finish_reason"] == "tool_calls"
+    fit |= schema is EITHER and not strict  # A loose `oneOf` may overlap.
+    assert ("arguments" in reply, "invalid_answer" in reply) == (fit, not fit)
 
 
 def test_an_unchecked_call_with_an_escaped_key_is_not_finished(front):
@@ -191,3 +185,33 @@ def test_only_a_value_that_fits_one_option_is_finished_beside_a_large_pattern(fr
     each = {"oneOf": [{"pattern": pattern}, {"enum": ["unknown"]}]}
     form = {"name": "x", "schema": {"properties": {"names": {"items": each}}}}
     assert front.chat(response_format={"type": "json_schema", "json_schema": form}).status == status
+
+
+GUESTS = {"type": "object", "properties": {"guests": {"type": "integer", "maximum": 10}}}
+FORM = {"type": "json_schema", "name": "x", "schema": GUESTS}
+FUNCTION = {"name": "book", "parameters": GUESTS}
+CHAT = {"messages": HELLO, "stream": False}
+APIS = {
+    "/v1/chat/completions": (
+        CHAT | {"response_format": {"type": "json_schema", "json_schema": {"name": "x", "schema": GUESTS}}},
+        CHAT | {"tools": [{"type": "function", "function": FUNCTION}]},
+    ),
+    "/v1/responses": (
+        {"input": "Hello", "text": {"format": FORM}},
+        {"input": "Hello", "tools": [{"type": "function"} | FUNCTION]},
+    ),
+    "/v1/messages": (
+        CHAT | {"max_tokens": 50, "output_config": {"format": {"type": "json_schema", "schema": GUESTS}}},
+        CHAT | {"max_tokens": 50, "tools": [{"name": "book", "input_schema": GUESTS}]},
+    ),
+    "/api/chat": (CHAT | {"format": GUESTS}, CHAT | {"tools": [{"type": "function", "function": FUNCTION}]}),
+}
+
+
+@pytest.mark.parametrize(("guests", "status"), [(2, 200), (25, 503)])
+@pytest.mark.parametrize("path", APIS)
+def test_every_api_refuses_a_number_beyond_its_bound_in_json_and_in_a_loose_call(front, path, guests, status):
+    text = json.dumps({"guests": guests})
+    for fields, said in zip(APIS[path], (text, format_call(ToolCall("book", text))), strict=True):
+        front.play(said, complete())
+        assert front.send(path, {"model": MODEL} | fields).status == status

@@ -1,4 +1,4 @@
-"""An object's keys may come in any order, and the same values fit as under llguidance's own rule."""
+"""An object's keys may come in any order, and just the objects that fit are completed."""
 
 import json
 from collections import Counter
@@ -6,19 +6,14 @@ from itertools import permutations
 from random import Random
 
 import pytest
-from llguidance import LLTokenizer
 
-from hearthnet.models.llama.any_order import any_order_rule
-from hearthnet.models.llama.compiler import matcher
-from hearthnet.models.llama.schemas import ordered_rule, read_schema
+from hearthnet.models.llama.grammar import GrammarError
 from hearthnet.models.request import Tool
 from hearthnet.models.tool_calls import ToolCallParser
 from tests.models.llama.test_grammar import any_form, smol  # noqa: F401
-from tests.models.schemas import WITHOUT_ONE_OF, draw_object, draw_schema, valid
+from tests.models.schemas import draw_object, draw_schema, valid
 from tests.models.support import ask
 
-LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such an object is left to llguidance")
-BYTES = LLTokenizer("byte")
 FIELDS = {"age": {"type": "integer"}, 'ci"té😀': {"type": "string"}, "name": {"type": "string"}}
 PERSON = {"type": "object", "properties": FIELDS, "required": ["name"]}
 ANNA = {"age": 31, 'ci"té😀': "Oslo", "name": "Anna"}
@@ -50,7 +45,7 @@ def test_keys_come_in_any_order_and_none_twice(smol, place):  # noqa: F811
     request = ask(schema=json.dumps(schema | {"$defs": {"person": PERSON}}))
 
     def allows(members):
-        return smol.allows(request, frame.replace("_", written(members)))
+        return smol.completes(request, frame.replace("_", written(members)))
 
     for count in range(4):
         for members in permutations(ANNA.items(), count):
@@ -72,23 +67,27 @@ def test_a_calls_arguments_come_in_any_order_in_every_form(any_form):  # noqa: F
     assert not allows(["hour", "day"]) and not allows(["day", "town", "day"])
 
 
-def test_a_key_that_is_not_listed_waits_for_the_required_ones(smol):  # noqa: F811
+def test_a_key_that_is_not_listed_may_come_before_the_required_ones_but_not_in_their_place(smol):  # noqa: F811
     request = ask(schema=json.dumps(PERSON))
     assert smol.allows(request, '{"name": "Anna", "job": 1, "age": 31}')
-    assert not smol.allows(request, '{"job": 1, "name": "Anna"}')
+    assert smol.allows(request, '{"job": 1, "name": "Anna"}') and not smol.allows(request, '{"job": 1}')
+
+
+def writes(smol, schema, value):  # noqa: F811
+    return smol.completes(ask(schema=json.dumps(schema)), json.dumps(value))
 
 
 def draw_value(lot, depth=3):
     match lot.randrange(4) if depth else None:
         case 0 | 1:
-            keys = sorted(lot.sample("aabbc", lot.randint(0, 3)), key="c".__eq__)  # No schema lists "c".
+            keys = lot.sample("aabbc", lot.randint(0, 3))
             return {key: draw_value(lot, depth - 1) for key in keys}
         case 2:
             return [draw_value(lot, depth - 1) for _ in range(lot.randint(0, 3))]
     return lot.choice([None, True, 1, 7, 0.125, "cat", "dog", "ab"])
 
 
-def test_just_the_values_that_fit_a_schema_are_allowed():
+def test_just_the_values_that_fit_a_schema_are_completed(smol):  # noqa: F811
     tally = Counter()
     for seed in range(300):
         lot = Random(seed)
@@ -99,44 +98,31 @@ def test_just_the_values_that_fit_a_schema_are_allowed():
         }
         schema = lot.choice([draw_schema(lot), inner, both, {"type": "array", "items": inner} | sizes])
         schema = schema | {"$defs": {"base": draw_object(lot, 1)}}
-        if "12345678" in (text := json.dumps(schema)):  # Such bounds are narrowed or refused.
-            continue
-        grammar = matcher(BYTES, any_order_rule(read_schema(text, "tools"), True).alone)
-        for value in () if grammar.is_error() else (draw_value(lot, lot.randint(1, 3)) for _ in range(60)):
-            trial = grammar.deep_copy()
-            allowed = trial.consume_tokens(list(json.dumps(value).encode())) and trial.is_accepting()
-            assert allowed == valid(value, schema, WITHOUT_ONE_OF), (value, schema)
+        for value in (draw_value(lot, lot.randint(1, 3)) for _ in range(30)):
+            allowed = writes(smol, schema, value)
+            assert allowed == valid(value, schema), (value, schema)
             tally[allowed] += isinstance(value, dict | list)
     assert min(tally[True], tally[False]) > 300, tally
 
 
 @pytest.mark.parametrize("count", [1, 3, 63])
-def test_no_comma_follows_the_last_key_that_there_is(count):
+def test_no_comma_follows_the_last_key_that_there_is(smol, count):  # noqa: F811
     keys = dict.fromkeys(map(str, range(count)), True)
-    grammar = matcher(BYTES, any_order_rule({"properties": keys, "additionalProperties": False}, True).alone)
-    assert grammar.consume_tokens(list(written(reversed(keys.items()))[:-1].encode()))
-    assert [grammar.validate_tokens([each]) for each in b",}"] == [0, 1]
+    request = ask(schema=json.dumps({"properties": keys, "additionalProperties": False}))
+    text = written(reversed(keys.items()))
+    assert smol.allows(request, text)
+    with pytest.raises(GrammarError):
+        smol.after(request, smol.vocabulary.encode(text[:-1] + ","))
 
 
 @pytest.mark.parametrize("schema", [{}, PERSON])
-def test_an_object_may_have_thousands_of_keys_that_are_not_listed(schema):
-    grammar = matcher(BYTES, any_order_rule(schema, True).alone)
-    value = {"name": "Anna"} | dict.fromkeys(range(3000)) | {"age": 31}
-    assert grammar.consume_tokens(list(json.dumps(value).encode())) and grammar.is_accepting()
+def test_an_object_may_have_thousands_of_keys_that_are_not_listed(smol, schema):  # noqa: F811
+    assert writes(smol, schema, {"name": "Anna"} | dict.fromkeys(range(3000)) | {"age": 31})
 
 
 def test_an_optional_key_that_nothing_fits_refuses_no_schema(smol):  # noqa: F811
     request = ask(schema=json.dumps(PERSON | {"properties": FIELDS | {"never": {"enum": []}}}))
     assert smol.allows(request, '{"age": 31, "name": "Anna"}')
-
-
-def test_a_schema_whose_unions_multiply_is_left_to_llguidance():
-    either = [{"anyOf": [{"required": [f"a{n}"]}, {"required": [f"b{n}"]}]} for n in range(30)]
-    links = {
-        n: {"anyOf": [each | {"$ref": f"#/$defs/{n + 1}"} for each in either[n]["anyOf"]]} for n in range(30)
-    }
-    root = read_schema(json.dumps({"$ref": "#/$defs/0", "$defs": links | {30: {}}}), "tools")
-    assert any_order_rule(root, True).body == ordered_rule(root, True)
 
 
 @pytest.mark.parametrize("others", [True, False])
@@ -154,10 +140,10 @@ def test_a_model_writes_an_optional_argument_after_a_required_one(driver, llama,
     "more",
     [
         {"patternProperties": {"^x": {}}},
-        pytest.param({"properties": FIELDS | {f"k{n}": {} for n in range(64)}}, marks=LEFT),
+        {"properties": FIELDS | {f"k{n}": {} for n in range(64)}},
         {"properties": FIELDS | {"never": {"enum": []}}},
         {"minProperties": 2},
-        pytest.param({"patternProperties": {"^a": {"minimum": 0}}}, marks=LEFT),
+        {"patternProperties": {"^a": {"minimum": 0}}},
     ],
     ids=["key patterns", "over 63 keys", "a key that nothing fits", "counted", "a pattern over a listed key"],
 )
@@ -165,16 +151,10 @@ def test_optional_keys_come_in_any_order_in_an_unusual_object(smol, more):  # no
     assert smol.allows(ask(schema=json.dumps(PERSON | more)), written(reversed(ANNA.items())))
 
 
-def test_a_union_may_have_many_objects_with_many_keys():
+def test_a_union_may_have_many_objects_with_many_keys(smol):  # noqa: F811
     shared = {f"k{number}": {"type": "null"} for number in range(40)}
     kinds = [{"type": "object", "properties": {"kind": {"const": each}} | shared} for each in range(50)]
-    grammar = matcher(
-        BYTES, any_order_rule({"anyOf": [each | {"required": ["kind"]} for each in kinds]}, True).alone
-    )
-    for byte in b'{"kind": 7, "k3": null}':
-        grammar.compute_bitmask()
-        assert grammar.consume_token(byte), grammar.get_error()[:200]
-    assert grammar.is_accepting()
+    assert writes(smol, {"anyOf": [each | {"required": ["kind"]} for each in kinds]}, {"k3": None, "kind": 7})
 
 
 def test_an_unusual_object_may_be_written_in_its_schemas_order(smol):  # noqa: F811
@@ -183,13 +163,7 @@ def test_an_unusual_object_may_be_written_in_its_schemas_order(smol):  # noqa: F
     assert smol.allows(request, '[{"dry_run": true, "path": "build"}]')
 
 
-def writes(grammar, value):
-    """Byte by byte, as a model does."""
-    trial = grammar.deep_copy()
-    return all(map(trial.consume_token, json.dumps(value).encode())) and trial.is_accepting()
-
-
-def test_counts_key_patterns_and_tuples_allow_just_what_fits():
+def test_counts_key_patterns_and_tuples_complete_just_what_fits(smol):  # noqa: F811
     tally = Counter()
     for seed in range(300):
         lot, leaves = Random(seed), [{}, {"type": "integer"}, {"type": "string"}, {"enum": []}]
@@ -203,42 +177,42 @@ def test_counts_key_patterns_and_tuples_allow_just_what_fits():
             {"type": "array", "prefixItems": first, "items": others}
             | {f"{end}Items": n for end, n in sizes.items()},
         ][seed % 3]
-        grammar = matcher(BYTES, any_order_rule(schema, True).alone)
-        for _ in range(0 if grammar.is_error() else 100):
-            keys = sorted(lot.sample("abcxy", lot.randint(0, 5)), key="xy".__contains__)
+        for _ in range(40):
+            keys = lot.sample("abcxy", lot.randint(0, 5))
             members = {key: lot.choice([1, "s"]) for key in keys}
             value = members if schema["type"] == "object" else list(members.values())
-            fits = valid(value, schema, WITHOUT_ONE_OF)
-            assert writes(grammar, value) == fits, (value, schema)
+            fits = valid(value, schema)
+            assert writes(smol, schema, value) == fits, (value, schema)
             tally[seed % 3, fits] += 1
     assert len(tally) == 6 and min(tally.values()) > 300, tally
 
 
-def test_a_loose_tool_that_wants_some_key_needs_no_key_that_is_made_up():
+def test_an_object_that_wants_some_key_needs_no_key_that_is_made_up(smol):  # noqa: F811
     schema = {"type": "object", "properties": FIELDS, "minProperties": 1}
-    grammar = matcher(BYTES, any_order_rule(schema, False).alone)
-    assert writes(grammar, {"age": 31}) and not writes(grammar, {})
+    assert writes(smol, schema, {"age": 31}) and not writes(smol, schema, {})
 
 
-def test_many_objects_keep_their_freedom_beside_a_small_union():
+def test_many_objects_keep_their_freedom_beside_a_small_union(smol):  # noqa: F811
     parts = {
         f"p{n}": {"type": "object", "properties": {f"k{n}.{m}": {} for m in range(12)}} for n in range(120)
     }
     groups = [dict(list(parts.items())[start::3]) for start in range(3)]
     fields = {f"g{n}": {"anyOf": [{"properties": each}, {"type": "null"}]} for n, each in enumerate(groups)}
-    grammar = matcher(
-        BYTES, any_order_rule({"properties": fields, "additionalProperties": False}, True).alone
+    schema = {"properties": fields, "additionalProperties": False}
+    assert writes(smol, schema, {"g1": None, "g0": {"p3": {"k3.1": 1, "k3.0": 0}}})
+
+
+def test_a_long_tuple_has_keys_in_any_order(smol):  # noqa: F811
+    assert writes(smol, {"type": "array", "prefixItems": [PERSON] * 40}, [dict(reversed(ANNA.items()))] * 41)
+
+
+@pytest.mark.parametrize("key", ["k58", "k65"])
+@pytest.mark.parametrize("more", [{}, {"patternProperties": {"^x": {}}}])
+def test_no_key_of_a_large_object_is_repeated(smol, more, key):  # noqa: F811
+    schema = json.dumps(
+        {"properties": {f"k{n}": {} for n in range(66)}, "additionalProperties": False} | more
     )
-    assert writes(grammar, {"g1": None, "g0": {"p3": {"k3.1": 1, "k3.0": 0}}})
-
-
-def test_the_longest_tuple_that_is_written_out_compiles():
-    grammar = matcher(BYTES, any_order_rule({"type": "array", "prefixItems": [PERSON] * 24}, True).alone)
-    assert writes(grammar, [dict(reversed(ANNA.items()))] * 25)
-
-
-@pytest.mark.parametrize(("count", "more"), [(66, {}), (60, {"patternProperties": {"^x": {}}})])
-def test_no_key_of_a_large_object_is_repeated(count, more):
-    schema = {"properties": {f"k{n}": {} for n in range(count)}, "additionalProperties": False}
-    grammar = matcher(BYTES, any_order_rule(schema | more, True).alone)
-    assert grammar.consume_tokens(list(b'{"k58": 1, "k5')) and not grammar.validate_tokens(list(b"8"))
+    twice = f'{{"{key}": 1, "{key}": 2}}'
+    call = f'<tool_call>{{"name": "note", "arguments": {twice}}}</tool_call>'
+    assert not smol.completes(ask(schema=schema), twice)
+    assert not smol.completes(ask(tools=(Tool("note", "", schema),)), call)

@@ -41,15 +41,9 @@ def break_at(count, step, monkeypatch):
     monkeypatch.setattr(Grammar, step, breaking)
 
 
-@pytest.mark.parametrize(
-    "schema",
-    [
-        pytest.param(story(r"^(\S+\s*){1,300}$"), id="a limit on words"),
-        pytest.param(object_of({f"k{n}": {} for n in range(600)}, additionalProperties=False), id="600 keys"),
-    ],
-)
-def test_every_host_names_the_schema_that_broke_and_jurors_pass_what_was_written(driver, engine, schema):
-    request, grades = asking(schema=schema), []
+def test_every_host_names_the_schema_that_broke_and_jurors_pass_what_was_written(driver, engine, monkeypatch):
+    break_at(8, "mask", monkeypatch)
+    request, grades = asking(schema=story("^.*$")), []
     first = written(driver, engine, request)
     second = written(driver, engine, request, first.tokens)
     assert second.tokens == first.tokens
@@ -94,19 +88,5 @@ def test_jurors_pass_a_host_that_continued_a_pattern(driver, engine, pattern):
     )
     assert len(second.tokens) > second.start == 30
     engine.score(request, second.answer(), grades.append)
-    driver.run_until(lambda: grades)
-    assert grades == [Grade.PASS]
-
-
-@pytest.mark.parametrize("strict", [False, True])
-def test_only_a_loose_tool_is_called_without_the_schema_that_broke(driver, engine, strict):
-    fields, grades = (
-        {"tools": (Tool("tell", "", story(r"^(\S+\s*){200,300}$"), strict),), "must_call": True},
-        [],
-    )
-    assert written(driver, engine, asking(**fields)).generation.unenforceable == "tools"
-    host = written(driver, engine, request := asking(any_arguments=True, **fields))
-    assert host.generation.broken is strict
-    engine.score(request, host.answer(), grades.append)
     driver.run_until(lambda: grades)
     assert grades == [Grade.PASS]

@@ -8,13 +8,13 @@ from itertools import count
 import numpy as np
 import pytest
 
-from hearthnet.models.call_forms import form_of
-from hearthnet.models.engine import Token
+from hearthnet.gateway.api.misfits import misfit
+from hearthnet.models.call_forms import Translator, form_of
+from hearthnet.models.engine import Finish, Token
 from hearthnet.models.llama.budget import ThoughtBudget
 from hearthnet.models.llama.grammar import GrammarError, Grammars
 from hearthnet.models.llama.prompts import Thought
-from hearthnet.models.llama.sampler import masked
-from hearthnet.models.llama.schemas import read_schema
+from hearthnet.models.llama.sampler import is_allowed, masked
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import RequestError, Tool
 from tests.models.llama import tiny
@@ -40,7 +40,7 @@ class Follower:
         """The grammar once it has allowed each of these, as it does for a host. Raises GrammarError."""
         grammar = self.grammars.compile(request, thought)
         for id in ids:
-            if masked(self.logits, grammar.mask())[id] < 0:
+            if not is_allowed(self.logits, grammar.mask(), id):
                 raise GrammarError
             grammar.advance(id)
         return grammar
@@ -50,6 +50,13 @@ class Follower:
             return bool(self.after(request, [*self.vocabulary.encode(text), self.vocabulary.eos], thought))
         except GrammarError:
             return False
+
+    def completes(self, request, text):
+        """Whether the mask allows the answer, and the gateway then shows it as complete."""
+        shown, form = text, self.vocabulary.call_form
+        if form and form.fits(request):
+            shown = (translator := Translator(form, request)).feed(text) + translator.flush()
+        return self.allows(request, text) and not misfit(request, shown, Finish.STOP)
 
 
 @pytest.fixture(scope="module", params=CALLS)
@@ -133,36 +140,30 @@ def test_a_grammar_whose_tokens_take_too_long_is_given_up(smol, monkeypatch, sec
     assert smol.allows(ask(schema="{}"), json.dumps("word " * 1000)) != broken
 
 
-def test_a_matcher_keeps_few_states_and_yet_follows_a_long_string_with_a_limit(smol):
-    request, ids = (
-        ask(schema='{"type":"string","minLength":50000}'),
-        smol.vocabulary.encode('"' + "word " * 4000),
-    )
-    grammar = smol.after(request, [])
+def test_a_matcher_keeps_few_states_and_yet_follows_a_long_listed_string(smol):
+    text = "word " * 14_000
+    grammar = smol.after(ask(schema=json.dumps({"const": text + "."})), [])
     first = grammar._matcher
-    for id in ids:
+    for id in smol.vocabulary.encode('"' + text):
         assert masked(smol.logits, grammar.mask())[id] == 0
         grammar.advance(id)
     assert grammar._matcher is not first and masked(smol.logits, grammar.mask())[smol.vocabulary.eos] < 0
 
 
-def test_the_tag_of_a_strict_one_of_is_required(smol):
+def test_an_object_without_the_tag_of_a_strict_one_of_does_not_complete(smol):
     def kind(name):
         return {"type": "object", "properties": {"kind": {"const": name}}}
 
     apart = {"$defs": {"cat": kind("cat")}, "oneOf": [{"$ref": "#/$defs/cat"}, kind("dog"), {"type": "null"}]}
-    assert smol.allows(ask(schema=json.dumps(apart)), '{"kind": "cat"}')
-    assert not smol.allows(ask(schema=json.dumps(apart)), "{}")
+    assert smol.completes(ask(schema=json.dumps(apart)), '{"kind": "cat"}')
+    assert not smol.completes(ask(schema=json.dumps(apart)), "{}")
 
 
-def test_bounds_that_a_float_cannot_hold_are_kept_or_refused(smol):
+def test_bounds_that_a_float_cannot_hold_are_kept(smol):
     int64 = ask(schema=json.dumps({"type": "integer", "minimum": -(2**63), "maximum": 2**63 - 1}))
-    assert smol.allows(int64, "1234567890123456789") and not smol.allows(int64, str(2**63))
-    assert not smol.allows(
-        ask(schema='{"type":"integer","minimum":1234567890123456789,"maximum":2e18}'), "1234567890123456788"
-    )
-    with pytest.raises(RequestError, match="too close"):
-        smol.after(ask(schema='{"minimum":1234567890123456789,"maximum":1234567890123456794}'), [])
+    assert smol.completes(int64, str(2**63 - 1)) and not smol.completes(int64, str(2**63))
+    close = ask(schema='{"minimum":1234567890123456789,"maximum":1234567890123456794}')
+    assert smol.completes(close, "1234567890123456789") and not smol.completes(close, "1234567890123456788")
 
 
 def test_with_thinking_off_a_call_after_the_tag_must_fit(any_form):
@@ -171,20 +172,21 @@ def test_with_thinking_off_a_call_after_the_tag_must_fit(any_form):
     assert not any_form.allows(request, f"<think>{any_form.call.replace('tide', 'rm')}</think>")
 
 
-def test_a_long_constant_goes_unenforced_in_a_tool_that_is_not_strict(smol):
+def test_a_long_constant_is_kept_to_its_last_digit(smol):
     tool = Tool("post", "", '{"properties":{"to":{"enum":[1234567890123456789]}}}')
     call = '<tool_call>{"name": "post", "arguments": {"to": 1234567890123456789}}</tool_call>'
-    assert smol.allows(ask(tools=(tool,)), call)
+    assert smol.completes(ask(tools=(tool,)), call)
+    assert not smol.completes(ask(tools=(tool,)), call.replace("89}", "88}"))
 
 
 @pytest.mark.parametrize(("kind", "time"), [("date", ""), ("date-time", "T06:15:00Z")])
 def test_a_strict_date_exists(smol, kind, time):
     request = ask(schema=json.dumps({"type": "string", "format": kind}))
     for year in 1900, 1996, 2000, 2023, 2024, 2100:
-        assert smol.allows(request, f'"{year}-02-29{time}"') == calendar.isleap(year)
+        assert smol.completes(request, f'"{year}-02-29{time}"') == calendar.isleap(year)
     for day in "01-29", "02-09", "02-19", "02-28", "03-31", "12-29":
-        assert smol.allows(request, f'"2023-{day}{time}"')
-    assert smol.allows(ask(schema=json.dumps({"const": {"format": kind}})), json.dumps({"format": kind}))
+        assert smol.completes(request, f'"2023-{day}{time}"')
+    assert smol.completes(ask(schema=json.dumps({"const": {"format": kind}})), json.dumps({"format": kind}))
 
 
 def test_a_strict_time_has_no_sixtieth_second_and_a_date_no_year_zero(smol):
@@ -194,13 +196,17 @@ def test_a_strict_time_has_no_sixtieth_second_and_a_date_no_year_zero(smol):
         ("time", "10:15:59.5+01:00", "10:15:60Z"),
     ):
         request = ask(schema=json.dumps({"type": "string", "format": kind}))
-        assert smol.allows(request, f'"{good}"') and not smol.allows(request, f'"{bad}"')
+        assert smol.completes(request, f'"{good}"') and not smol.completes(request, f'"{bad}"')
 
 
 def test_a_string_may_be_written_as_python_escapes_it(smol):
     request = ask(schema='{"type": "string", "maxLength": 6}')
-    assert smol.allows(request, json.dumps("José 😀")) and not smol.allows(request, json.dumps("José 😀!"))
-    assert not smol.allows(request, json.dumps("\ud83d")) and not smol.allows(request, json.dumps("\ude00"))
+    assert smol.completes(request, json.dumps("José 😀")) and not smol.completes(
+        request, json.dumps("José 😀!")
+    )
+    assert not smol.completes(request, json.dumps("\ud83d")) and not smol.completes(
+        request, json.dumps("\ude00")
+    )
 
 
 @pytest.mark.parametrize("kind", [["object", "null"], "array"])
@@ -231,7 +237,7 @@ def closed(field):
 def test_a_one_of_is_not_refused(any_form, first, second, value):
     options = [{"$ref": "#/$defs/a"}, {"$ref": "#/$defs/b"}]
     request = ask(schema=json.dumps({"oneOf": options, "$defs": {"a": first, "b": second}}))
-    assert any_form.allows(request, value)
+    assert any_form.completes(request, value)
 
 
 @pytest.mark.parametrize(
@@ -270,9 +276,9 @@ def test_a_reference_under_another_id_is_not_to_the_root(smol):
 
 
 @pytest.mark.parametrize("schema", ["[]", "true", '"x"'])
-def test_a_tools_schema_that_is_no_object_is_refused(schema):
+def test_a_tools_schema_that_is_no_object_is_refused(smol, schema):
     with pytest.raises(RequestError):
-        read_schema(schema, "tools", type="object")
+        smol.after(ask(tools=(Tool("note", "", schema),)), [])
 
 
 @pytest.mark.parametrize(
@@ -287,7 +293,7 @@ def test_a_tools_schema_that_is_no_object_is_refused(schema):
 )
 def test_a_negated_class_keeps_out_what_json_escapes(smol, pattern, right, wrong):
     request = ask(schema=json.dumps({"type": "string", "pattern": pattern}))
-    assert smol.allows(request, json.dumps(right)) and not smol.allows(request, json.dumps(wrong))
+    assert smol.completes(request, json.dumps(right)) and not smol.completes(request, json.dumps(wrong))
 
 
 @pytest.mark.parametrize(
@@ -301,12 +307,12 @@ def test_a_negated_class_keeps_out_what_json_escapes(smol, pattern, right, wrong
 )
 def test_a_whole_bound_that_is_exclusive_is_kept_out_of_a_narrow_range(smol, bounds, right, wrong):
     request = ask(schema=json.dumps({"type": "number"} | bounds))
-    assert smol.allows(request, right) and not smol.allows(request, wrong)
+    assert smol.completes(request, right) and not smol.completes(request, wrong)
 
 
-def test_a_huge_integer_constant_is_refused_though_it_is_spelt_as_a_float():
-    with pytest.raises(RequestError, match="over 2"):
-        read_schema('{"type":"integer","enum":[1e21]}', "response_format")
+def test_a_huge_integer_constant_is_kept_though_it_is_spelt_as_a_float(smol):
+    request = ask(schema='{"type":"integer","enum":[1e21]}')
+    assert smol.completes(request, str(10**21)) and not smol.completes(request, str(10**21 + 1))
 
 
 @pytest.mark.parametrize(
@@ -318,7 +324,7 @@ def test_json_may_have_any_usual_layout(smol, style):
     assert smol.allows(ask(tools=(TIDE,)), call)
 
 
-@pytest.mark.parametrize("gap", ["  ", "\n" * 3, "\n" + " " * 41, "\n \n"])
+@pytest.mark.parametrize("gap", [" " * 65, "\n" * 65, "\n " * 33])
 @pytest.mark.parametrize("text", ['_{"a":1}', '{_"a":1}', '{"a":_1}', '{"a":1_}', '{"a":1}_'])
 def test_json_cannot_be_filled_with_whitespace(smol, gap, text):
     assert not smol.allows(ask(schema="{}"), text.replace("_", gap))

@@ -16,7 +16,7 @@ NULLABLE = {"nullable": True}
 PAIR = {"type": "object", "properties": {"x": {"type": "integer"}, "y": {"type": "integer"}}}
 
 
-def test_a_number_is_allowed_in_any_usual_spelling_just_if_it_is_listed_and_in_range(smol):  # noqa: F811
+def test_a_number_is_completed_in_any_usual_spelling_just_if_it_is_listed_and_in_range(smol):  # noqa: F811
     lot = Random(1)
     for _ in range(20):
         listed, limits = [*lot.sample(NUMBERS, 6), 0.25], lot.choice([{}, {"minimum": 0}, {"maximum": 1.5}])
@@ -26,7 +26,7 @@ def test_a_number_is_allowed_in_any_usual_spelling_just_if_it_is_listed_and_in_r
                 "maximum", number
             )
             for text in repr(float(number)), f"{number:.6f}", f"{number:g}":
-                assert smol.allows(request, f'{{"a": {text}}}') == fits, (listed, limits, text)
+                assert smol.completes(request, f'{{"a": {text}}}') == fits, (listed, limits, text)
 
 
 @pytest.mark.parametrize(
@@ -36,8 +36,8 @@ def test_a_number_is_allowed_in_any_usual_spelling_just_if_it_is_listed_and_in_r
         ({"enum": ["auto", None, 1, 1.5]}, "1.0", True),
         ({"enum": ["auto", None, 1, 1.5]}, '"auto"', True),
         ({"enum": [0.001, 1.0]}, "1e-3", True),
-        ({"enum": [1, 2]}, "1.0", False),
-        ({"type": "integer", "enum": [1.0, 2]}, "1.0", False),
+        ({"enum": [1, 2]}, "1.0", True),
+        ({"type": "integer", "enum": [1.0, 2]}, "1.0", True),
         ({"enum": [[1.0, 2], [1.5, 3]]}, "[1.0, 2]", True),
         ({"enum": [[1.0, 2], [1.5, 3]]}, "[1.0, 3]", False),
         ({"enum": [{"x": 1.0, "y": []}, {"x": 1.5, "y": {}}]}, '{"y": [], "x": 1.0}', True),
@@ -45,12 +45,12 @@ def test_a_number_is_allowed_in_any_usual_spelling_just_if_it_is_listed_and_in_r
     ],
 )
 def test_a_listed_value_has_the_spellings_of_its_type(smol, schema, text, fits):  # noqa: F811
-    assert smol.allows(ask(schema=member(schema)), f'{{"a": {text}}}') is fits
+    assert smol.completes(ask(schema=member(schema)), f'{{"a": {text}}}') is fits
 
 
 def test_thousands_of_listed_numbers_are_still_followed(smol):  # noqa: F811
     request = ask(schema=member({"enum": [number / 4 for number in range(3000)]}))
-    assert smol.allows(request, '{"a": 701.25}') and not smol.allows(request, '{"a": 701.3}')
+    assert smol.completes(request, '{"a": 701.25}') and not smol.completes(request, '{"a": 701.3}')
 
 
 @pytest.mark.parametrize("strict", [False, True])
@@ -75,7 +75,7 @@ def test_a_nullable_value_may_be_null_and_nothing_else_that_is_new(smol, schema,
         request = ask(tools=(Tool("note", "", json.dumps(whole), strict),))
         for text, fits in {"null": nullable, right: True, "true": False}.items():
             call = f'<tool_call>{{"name": "note", "arguments": {{"a": {text}}}}}</tool_call>'
-            assert smol.allows(request, call) is fits, (nullable, text)
+            assert smol.completes(request, call) is fits, (nullable, text)
             assert (fit({"a": json.loads(text)}, whole, lambda steps: None) is Fit.YES) is fits
 
 
@@ -90,7 +90,7 @@ def test_a_nullable_value_may_be_null_and_nothing_else_that_is_new(smol, schema,
 )
 def test_a_nullable_part_of_a_schema_costs_it_no_spelling(smol, schema, right, wrong):  # noqa: F811
     request = ask(schema=member(schema))
-    assert smol.allows(request, f'{{"a": {right}}}') and not smol.allows(request, f'{{"a": {wrong}}}')
+    assert smol.completes(request, f'{{"a": {right}}}') and not smol.completes(request, f'{{"a": {wrong}}}')
 
 
 def test_the_grammar_and_the_gateway_agree_on_a_one_of_whose_options_are_nullable(smol):  # noqa: F811
@@ -99,11 +99,10 @@ def test_the_grammar_and_the_gateway_agree_on_a_one_of_whose_options_are_nullabl
     }
     schema = {"$defs": pets} | json.loads(member({"oneOf": [{"$ref": f"#/$defs/{pet}"} for pet in pets]}))
     for value, fits in (None, True), ({"kind": "cat"}, True), ({}, False):
-        assert smol.allows(ask(schema=json.dumps(schema)), json.dumps({"a": value})) is fits
+        assert smol.completes(ask(schema=json.dumps(schema)), json.dumps({"a": value})) is fits
         assert (fit({"a": value}, schema, lambda steps: None) is Fit.YES) is fits
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such an object is left to llguidance")
 def test_a_listed_number_has_its_spellings_in_an_unusual_object(smol):  # noqa: F811
     fields = {"a": {"enum": [1.0, 1.5]}} | {f"k{number}": {"type": "null"} for number in range(64)}
-    assert smol.allows(ask(schema=json.dumps({"type": "object", "properties": fields})), '{"a": 1.0}')
+    assert smol.completes(ask(schema=json.dumps({"type": "object", "properties": fields})), '{"a": 1.0}')

@@ -8,7 +8,6 @@ from random import Random
 
 import pytest
 
-from hearthnet.models.llama.grammar import GrammarError
 from hearthnet.models.request import Tool
 from tests.models.llama.test_grammar import smol  # noqa: F401
 from tests.models.support import ask
@@ -20,7 +19,6 @@ HOLDS = {
     "exclusiveMaximum": operator.lt,
 }
 EDGES = [-250, -1, -0.015, 0, 1e-5, 3e-4, 0.5, 1, 1.09, 9.9, 100, 2.5e6, 6.02e12]
-LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a value is left to llguidance")
 
 
 def member(schema):
@@ -39,18 +37,18 @@ def member(schema):
         ({"type": "string"}, r'"text\/html"'),
         ({"type": "string", "maxLength": 3}, r'"a\/b"'),
         ({}, r'[{"a\/b": "\/"}]'),
-        pytest.param({"type": "number", "exclusiveMinimum": 0, "maximum": 1}, "3e-150", marks=LEFT),
-        pytest.param({"type": "number", "minimum": 100}, "2.5e3", marks=LEFT),
-        pytest.param({"type": "integer"}, "1e6", marks=LEFT),
-        pytest.param({"type": "number", "multipleOf": 0.5}, "1e6", marks=LEFT),
-        pytest.param({"type": "string", "pattern": "^.+$"}, r'"a\/b"', marks=LEFT),
+        ({"type": "number", "exclusiveMinimum": 0, "maximum": 1}, "3e-150"),
+        ({"type": "number", "minimum": 100}, "2.5e3"),
+        ({"type": "integer"}, "1e6"),
+        ({"type": "number", "multipleOf": 0.5}, "1e6"),
+        ({"type": "string", "pattern": "^.+$"}, r'"a\/b"'),
     ],
 )
 def test_a_value_may_have_an_exponent_or_an_escaped_slash(smol, schema, text):  # noqa: F811
-    assert smol.allows(ask(schema=member(schema)), f'{{"a": {text}}}')
+    assert smol.completes(ask(schema=member(schema)), f'{{"a": {text}}}')
 
 
-def test_a_number_with_an_exponent_is_allowed_just_if_it_is_in_range(smol):  # noqa: F811
+def test_a_number_with_an_exponent_is_completed_just_if_it_is_in_range(smol):  # noqa: F811
     lot, tally = Random(1), Counter()
     for _ in range(60):
         low, high = sorted(lot.sample(EDGES, 2))
@@ -61,46 +59,25 @@ def test_a_number_with_an_exponent_is_allowed_just_if_it_is_in_range(smol):  # n
             for factor in "1", "1.00", "0.999", "1.001", "10", "0.1":
                 value = Decimal(repr(edge)) * Decimal(factor)
                 fits = all(HOLDS[keyword](value, Decimal(repr(limit))) for keyword, limit in limits.items())
-                mantissa = value.scaleb(-value.adjusted())  # It must be in range too.
-                fits &= all(HOLDS[key](mantissa, Decimal(repr(limits[key]))) for key in limits)
-                assert smol.allows(request, f"{value:e}") == fits, (limits, value)
+                assert smol.completes(request, f"{value:e}") == fits, (limits, value)
                 tally[fits] += 1
     assert min(tally[True], tally[False]) > 300, tally
 
 
-@pytest.mark.parametrize(("most", "begun"), [(1, "2"), (1, "1.5"), (0.5, "1"), (10, "85"), (100, "150")])
-def test_no_number_begins_that_only_an_exponent_could_bring_into_range(smol, most, begun):  # noqa: F811
-    request = ask(schema=json.dumps({"type": "number", "minimum": -most, "maximum": most}))
-    for text in begun, f"-{begun}":
-        with pytest.raises(GrammarError):
-            smol.after(request, smol.vocabulary.encode(text))
-
-
-def test_no_letter_follows_an_integer(smol):  # noqa: F811
-    """A model that copies the seat 14E would have to make up an exponent."""
-    with pytest.raises(GrammarError):
-        smol.after(ask(schema='{"type": "integer"}'), smol.vocabulary.encode("14E"))
-
-
 def test_a_listed_key_cannot_pass_for_another_by_escaping_its_slash(smol):  # noqa: F811
     request = ask(schema='{"properties": {"a/b": {"type": "null"}}}')
-    assert smol.allows(request, r'{"a\/c": 1, "a/b": null}') and not smol.allows(request, r'{"a\/b": 1}')
+    assert smol.completes(request, r'{"a\/c": 1, "a/b": null}') and not smol.completes(
+        request, r'{"a\/b": 1}'
+    )
 
 
 @pytest.mark.parametrize("strict", [False, True])
 @pytest.mark.parametrize(("kind", "day"), [("time", ""), ("date-time", "2024-05-01T")])
-def test_a_fraction_of_a_second_has_an_end(smol, kind, day, strict):  # noqa: F811
+def test_a_time_needs_its_zone(smol, kind, day, strict):  # noqa: F811
     request = ask(tools=(Tool("wake", "", member({"type": "string", "format": kind}), strict),))
-    for rest, fits in {"Z": True, "-05:00": True, ".123456789+01:00": True, ".0000000000Z": False}.items():
+    for rest, fits in {"Z": True, "-05:00": True, ".123456789+01:00": True, "": False}.items():
         call = f'<tool_call>{{"name": "wake", "arguments": {{"a": "{day}10:30:00{rest}"}}}}</tool_call>'
-        assert smol.allows(request, call) is fits
-
-
-@pytest.mark.parametrize(("least", "begun"), [(100, "2.5"), (1, "0.5"), (3, "2.5"), (0.5, "0.2")])
-def test_no_number_begins_that_only_an_exponent_could_raise_into_range(smol, least, begun):  # noqa: F811
-    request = ask(schema=json.dumps({"type": "number", "minimum": least}))
-    with pytest.raises(GrammarError):
-        smol.after(request, smol.vocabulary.encode(begun))
+        assert smol.completes(request, call) is fits
 
 
 def test_a_bare_number_does_not_end_where_the_model_would_put_a_comma(driver, llama):
@@ -112,9 +89,9 @@ def test_a_bare_number_does_not_end_where_the_model_would_put_a_comma(driver, ll
 def test_a_duration_may_have_a_sign_or_a_fraction_and_skip_a_unit(smol):  # noqa: F811
     request = ask(schema='{"type": "string", "format": "duration"}')
     for text in "PT1.5S", "PT1H30S", "P1Y5D", "-PT5S", "P2W", "P0.5D", "P1DT2H":
-        assert smol.allows(request, f'"{text}"'), text
-    for text in "P", "PT", "P1DT", "PT0.5H1S", "P1S", "PT1S2H", "PT1.S", "PT1.0000000000S":
-        assert not smol.allows(request, f'"{text}"'), text
+        assert smol.completes(request, f'"{text}"'), text
+    for text in "P", "PT", "P1DT", "PT0.5H1S", "P1S", "PT1S2H", "PT1.S":
+        assert not smol.completes(request, f'"{text}"'), text
 
 
 @pytest.mark.parametrize("draft", ["", "http://json-schema.org/draft-07/schema#"])
@@ -123,13 +100,15 @@ def test_an_older_drafts_tuple_has_keys_in_any_order(smol, others, draft):  # no
     task = {"properties": {"dry_run": {"type": "boolean"}, "path": {}}, "additionalProperties": False}
     schema = {"type": "array", "items": [task]} | others | ({"$schema": draft} if draft else {})
     for rest, fits in {"": True, ", null": all(others.values()), ", 1": not others}.items():
-        assert smol.allows(ask(schema=json.dumps(schema)), f'[{{"path": 1, "dry_run": true}}{rest}]') is fits
+        assert (
+            smol.completes(ask(schema=json.dumps(schema)), f'[{{"path": 1, "dry_run": true}}{rest}]') is fits
+        )
 
 
 @pytest.mark.parametrize("draft", ["draft/2020-12/schema", "draft-07/schema#"])
 def test_listed_arrays_of_any_length_cost_a_schema_none_of_its_spellings(smol, draft):  # noqa: F811
     schema = {"$schema": f"https://json-schema.org/{draft}", "enum": [[], [0] * 30, [1.0], [1.5]]}
     for value in schema["enum"]:
-        assert smol.allows(ask(schema=json.dumps(schema)), json.dumps(value))
+        assert smol.completes(ask(schema=json.dumps(schema)), json.dumps(value))
     for value in [1] * 30, [0] * 31, [0], [1.0, 1.0]:
-        assert not smol.allows(ask(schema=json.dumps(schema)), json.dumps(value))
+        assert not smol.completes(ask(schema=json.dumps(schema)), json.dumps(value))

@@ -1,7 +1,7 @@
 """Tries grammars in a helper process, before a host compiles them itself.
 
-llguidance's own limits leave gaps: 2 KB of patterns can keep it busy for many seconds, and a long chain of
-references overflows its stack. Neither can be stopped or survived within a process.
+`shapes.py` keeps grammars small. But llguidance's own limits leave gaps: a grammar can keep it busy for
+seconds, or overflow its stack. Neither can be stopped or survived within a process.
 
 Run as a script, this file is the helper. It imports nothing of Hearthnet's, so that it starts quickly.
 """
@@ -24,6 +24,8 @@ _WATCH_SECONDS = 0.01
 GRACE_SECONDS = 5.0
 # What a matcher may keep of the texts that it has tried, at about 600 bytes each.
 MAX_LEXER_STATES = 50_000
+# What one mask may build of them, in about 0.15 s. The first within a thousand keys needs a third of it.
+MAX_LEXER_FUEL = 2_000_000
 # The helper's exit status when its CPU time is spent.
 _OUT_OF_TIME = 3
 
@@ -38,7 +40,9 @@ class OutOfTime(TooCostly):
 
 def matcher(tokenizer: LLTokenizer, rules: str, written: int = 0) -> LLMatcher:
     """It has room to be led through `written` bytes, each of which may take a state."""
-    limits = LLParserLimits(max_lexer_states=MAX_LEXER_STATES + written, verbose_errors=False)
+    limits = LLParserLimits(
+        max_lexer_states=MAX_LEXER_STATES + written, step_lexer_fuel=MAX_LEXER_FUEL, verbose_errors=False
+    )
     return LLMatcher(tokenizer, LLMatcher.grammar_from_lark(rules), log_level=0, limits=limits)
 
 

@@ -2,34 +2,40 @@
 
 import json
 from collections.abc import Callable, Iterator
-from itertools import zip_longest
 from threading import Lock
 from time import thread_time
 from typing import TypeVar
 
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
 
+from hearthnet.models.brackets import nesting
 from hearthnet.models.call_forms import CallForm, Pairs, arguments_of
-from hearthnet.models.llama.any_order import Rule, any_order_rule
+from hearthnet.models.fitting import uncheckable
 from hearthnet.models.llama.compiler import Trial, matcher
-from hearthnet.models.llama.containers import MAX_KEYS, each_once, once_written
+from hearthnet.models.llama.json_rules import JsonRules, each_once, once_written
 from hearthnet.models.llama.prompts import Thought
-from hearthnet.models.llama.ranges import Node
-from hearthnet.models.llama.schemas import ordered_rule, read_schema
+from hearthnet.models.llama.shapes import Shape, shape_of
 from hearthnet.models.llama.vocabulary import Vocabulary
-from hearthnet.models.request import ANY_JSON, Request, RequestError, Tool
+from hearthnet.models.request import Request, RequestError, Tool
+from hearthnet.models.schemas import Budget, Node
 from hearthnet.models.text import BEFORE_THOUGHT, END_THINK, THINK
 from hearthnet.models.tool_calls import CLOSE, OPEN
 
 # llguidance would otherwise work out, for one mask, all the text that a schema leaves no choice about. A
 # small schema can make that gigabytes. Every token is sampled here, so nothing is gained by knowing it.
 _NO_FORCING = '%llguidance {"no_forcing": true}'
+# Python's own limit depends on the caller's stack, so a juror could refuse what its host had answered.
+MAX_NESTING = 100
+# The steps of reading a request's schemas, which also bound its grammar. An ordinary one takes a step for
+# every three bytes, and references may have a part read again.
+STEPS_A_BYTE = 8
+MOST_STEPS = 80_000
 # The CPU time that a request's schemas may take to compile. Ordinary ones take a tenth of the rate.
 LEAST_SECONDS = 0.1
 SECONDS_A_BYTE = 40e-6
 MOST_SECONDS = 0.9
 # The CPU time that following them may take: a reserve, which each token tops up by its vocabulary's size.
-# Ordinary ones take a thirtieth of the rate. With ambiguous recursion, each token costs more than the last.
+# Ordinary ones take a thirtieth of the rate.
 RESERVE_SECONDS = 1.0
 SECONDS_A_TOKEN = 2e-3
 SECONDS_A_CHOICE = 80e-9
@@ -131,74 +137,44 @@ class Grammars:
     def compile(self, request: Request, thought: Thought, juror: bool = False) -> Grammar | None:
         """None if any text will do. Raises RequestError, or TooCostly. Any thread may call it."""
         patience, (trial, lock) = JUROR_PATIENCE if juror else 1, self._trials[juror]
+        if not (request.schema or request.tools or thought is Thought.ALWAYS):
+            return None
+        form = self._form if self._form and self._form.fits(request) else None
+        rules, slow = _rules(request, thought, form), False
         if request.schema or request.tools:
             with lock:
-                rules, slow = self._tried_rules(request, thought, trial, patience)
-        elif thought is Thought.ALWAYS:
-            rules, slow = _rules(request, thought, None, [], None), False
-        else:
-            return None
+                allowed = patience * min(LEAST_SECONDS + SECONDS_A_BYTE * len(rules), MOST_SECONDS)
+                trial.seconds = allowed
+                if trial.fault(rules):
+                    raise _too_large(request)
+                slow = allowed - trial.seconds > SLOW_SHARE * allowed
         if (grammar := Grammar(self._tokenizer, rules, patience, slow)).broken:
-            raise _too_large()
+            raise _too_large(request)
         return grammar
 
     def close(self) -> None:
         for trial, _ in self._trials.values():
             trial.close()
 
-    def _tried_rules(
-        self, request: Request, thought: Thought, trial: Trial, patience: float
-    ) -> tuple[str, bool]:
-        """The rules, and whether they were slow to compile."""
-        schemas = [(_schema_of(tool, request), tool.strict) for tool in request.tools]
-        schemas += [(read_schema(request.schema, "response_format"), True)] if request.schema else []
-        form = self._form if self._form and self._form.fits(request) else None
 
-        def whole(parts: list[Rule]) -> str:
-            answer = parts[-1] if request.schema else None
-            return _rules(request, thought, answer, parts[: len(request.tools)], form)
-
-        rules = whole(free := [any_order_rule(*each) for each in schemas])
-        trial.seconds = allowed = patience * min(LEAST_SECONDS + SECONDS_A_BYTE * len(rules), MOST_SECONDS)
-        if trial.fault(rules):
-            # One schema at a time, to find whose fault it is.
-            ordered = [Rule(ordered_rule(*each)) for each in schemas]
-            for index, (rule, tool) in enumerate(zip_longest(free, request.tools)):
-                if trial.fault(rule.alone):
-                    free[index] = ordered[index] = _enforceable(ordered[index], tool, trial)
-            if trial.fault(rules := whole(free)) and trial.fault(rules := whole(ordered)):
-                raise _too_large()
-        return rules, allowed - trial.seconds > SLOW_SHARE * allowed
+def _too_large(request: Request) -> RequestError:
+    param = "tools" if request.tools else "response_format"
+    return RequestError("The schemas are too large to be enforced. Simplify them.", param)
 
 
-def _is_waived(tool: Tool, request: Request) -> bool:
-    return request.any_arguments and not tool.strict
+def _read(schema: str, param: str, strict: bool) -> Node:
+    if nesting(schema) > MAX_NESTING:
+        raise RequestError(f"A schema in '{param}' is nested over {MAX_NESTING} deep.", param)
+    try:
+        root: Node = {} | json.loads(schema)
+    except (ValueError, TypeError) as error:
+        raise RequestError(f"A schema in '{param}' is not a JSON object.", param) from error
+    if strict and (keyword := uncheckable(root)):
+        raise RequestError(f"A schema in '{param}' can't be enforced, because of its '{keyword}'.", param)
+    return root
 
 
-def _schema_of(tool: Tool, request: Request) -> Node:
-    return read_schema(
-        ANY_JSON if _is_waived(tool, request) else tool.schema, "tools", tool.strict, type="object"
-    )
-
-
-def _enforceable(rule: Rule, tool: Tool | None, trial: Trial) -> Rule:
-    """The rule of a tool or of the answer, or what may take its place. Raises RequestError."""
-    if not (reason := trial.fault(rule.alone)):
-        return rule
-    if not tool:
-        raise RequestError(f"The schema can't be enforced: {reason}", "response_format")
-    if tool.strict:
-        raise RequestError(f"The schema of {tool.name} can't be enforced: {reason}", "tools")
-    return _ANY_OBJECT
-
-
-def _too_large() -> RequestError:
-    return RequestError("The schemas are too large to be enforced together.", "tools")
-
-
-def _rules(
-    request: Request, thought: Thought, answer: Rule | None, arguments: list[Rule], form: CallForm | None
-) -> str:
+def _rules(request: Request, thought: Thought, form: CallForm | None) -> str:
     """The grammar, in llguidance's dialect of Lark."""
     gap = "" if thought is Thought.ALWAYS else f"/{BEFORE_THOUGHT}/"
     rules = [
@@ -207,17 +183,21 @@ def _rules(
         f'THOUGHTFUL: {gap} "{THINK}" TEXT',
         f'thought[lazy]: THOUGHTFUL "{END_THINK}"',
     ]
-    if answer:
-        rules += [f"answer: {answer.body}", *answer.definitions]
+    size = len(request.schema) + sum(len(tool.schema) for tool in request.tools)
+    values, budget = JsonRules(), Budget(min(STEPS_A_BYTE * size, MOST_STEPS))
+    if request.schema:
+        answer = shape_of(_read(request.schema, "response_format", strict=True), budget)
+        rules.append(f"answer: {values.value(answer)}")
+    shapes = [shape_of(_read(tool.schema, "tools", tool.strict), budget, "object") for tool in request.tools]
     # By each opening of a call, the rules for what may follow it.
     calls: dict[str, list[str]] = {}
     if request.tools:
-        for index, (tool, rule) in enumerate(zip(request.tools, arguments, strict=True)):
-            head = json.dumps(f'{{"name": {json.dumps(tool.name)}, "arguments": ')
-            rules += [f"arguments{index}: {rule.body}", f'tool{index}: {head} arguments{index} "}}"']
-            rules += rule.definitions
-        tools = " | ".join(f"tool{index}" for index in range(len(arguments)))
-        rules += [f'call: "\\n"? ({tools}) "\\n"? "{CLOSE}"', f'opening[lazy]: TEXT "{OPEN}"']
+        for index, (tool, shape) in enumerate(zip(request.tools, shapes, strict=True)):
+            rules.append(f"arguments{index}: {values.value(shape)}")
+            rules.append(f'tool{index}: {values.string(tool.name)} ", \\"arguments\\": " arguments{index}')
+        tools = " | ".join(f"tool{index}" for index in range(len(shapes)))
+        rules.append(f'body: "{{\\"name\\": " ({tools}) "}}"')
+        rules += [f'call: "\\n"? body "\\n"? "{CLOSE}"', f'opening[lazy]: TEXT "{OPEN}"']
         rules += [
             f"NEXT: /{_BETWEEN_CALLS}{OPEN}/",
             f"UNFINISHED: /{_BETWEEN_CALLS}({_HALF_OPEN})/ & /(.|\\n)+/",
@@ -230,8 +210,8 @@ def _rules(
         more = "" if request.one_call else f"({_literal(form.between)} own)*"
         rest = _literal(form.opening.removeprefix(opening))
         calls.setdefault(opening, []).append(f"{rest} own {more} {_literal(form.closing)}")
-        rules += _own_rules(request, arguments, form)
-    rules = list(dict.fromkeys(rules))
+        rules += _own_rules(request, shapes, form, values)
+    rules += values.lines()
     follows = {_literal(opening): f"({' | '.join(each)})" for opening, each in calls.items()}
     if request.structured:
         options = [f"{opening} {rest}" for opening, rest in follows.items()]
@@ -257,44 +237,33 @@ def _free_text(name: str, condition: str, follows: dict[str, str]) -> Iterator[s
     yield f"{name}: {' | '.join(options)}"
 
 
-def _own_rules(request: Request, arguments: list[Rule], form: CallForm) -> Iterator[str]:
+def _own_rules(request: Request, shapes: list[Shape], form: CallForm, values: JsonRules) -> Iterator[str]:
     """The rule `own`, for a name and its arguments in the model's own form."""
     calls = []
-    for index, (tool, rule) in enumerate(zip(request.tools, arguments, strict=True)):
-        whole = _ANY_OBJECT if _is_waived(tool, request) else rule
-        own = _pairs(f"pairs{index}", tool, form.pairs, whole) if form.pairs else Rule(f"arguments{index}")
-        yield from own.definitions
-        calls.append(f"{_literal(tool.name + form.after_name)} {own.body}")
+    for index, (tool, shape) in enumerate(zip(request.tools, shapes, strict=True)):
+        arguments = f"pairs{index}::0x0" if form.pairs else f"arguments{index}"
+        if form.pairs:
+            yield _pairs(f"pairs{index}", tool, form.pairs, shape, values)
+        calls.append(f"{_literal(tool.name + form.after_name)} {arguments}")
     yield f"own: {' | '.join(calls)}"
     if form.pairs:
         yield f"bare[lazy]: TEXT {_literal(form.pairs.after_value)}"
 
 
-def _pairs(name: str, tool: Tool, pairs: Pairs, whole: Rule) -> Rule:
-    """The arguments, each at most once. Their values are enforced as in `whole`, their object's rule."""
-    members, lines = [], list[str]()
+def _pairs(name: str, tool: Tool, pairs: Pairs, whole: Shape, values: JsonRules) -> str:
+    """The rule for the arguments, in any order. `whole` is their object's shape."""
+    members, listed = [], whole.objects[0].listed if whole.objects else {}
     arguments = sorted((arguments_of(tool, pairs) or {}).items(), key=lambda each: not each[1].required)
     for key, argument in arguments:
         if argument.bare:
             choices = [_literal(choice + pairs.after_value) for choice in argument.schema.get("enum", ())]
             before, value = pairs.before_text, f"({' | '.join(choices) or 'bare'})"
         else:
-            node = read_schema(
-                json.dumps({} if whole is _ANY_OBJECT else argument.schema), "tools", tool.strict
-            )
-            rule = (
-                any_order_rule(node, tool.strict)
-                if whole.definitions
-                else Rule(ordered_rule(node, tool.strict))
-            )
-            lines += rule.definitions
-            before, value = pairs.before_json, f"{rule.body} {_literal(pairs.after_value)}"
+            rule = values.value(listed.get(key, Shape()))
+            before, value = pairs.before_json, f"{rule} {_literal(pairs.after_value)}"
         members.append(f"{_literal(pairs.before_key + key + before)} {value}")
-    required = sum(argument.required for _, argument in arguments)
-    if not 0 < len(members) <= MAX_KEYS:
-        return Rule(" ".join([*members[:required], *(f"({each})?" for each in members[required:])]), lines)
-    options = [*each_once(name, members), f'"" {once_written(required)}']
-    return Rule(f"{name}::0x0", [*lines, f"{name}::_: {' | '.join(options)}"])
+    end = f'"" {once_written(sum(argument.required for _, argument in arguments))}'
+    return f"{name}::_: {' | '.join([*each_once(name, members), end])}"
 
 
 def _literal(text: str) -> str:
@@ -314,7 +283,3 @@ class _Tokenizer:
         ids = self._vocabulary.encode(text.decode(errors="replace"))
         # SentencePiece puts a space first, and control tokens have no text. Forced text must be exact.
         return ids if b"".join(self.tokens[id] for id in ids) == text else self._vocabulary.spell(text)
-
-
-# For a tool whose schema can't be enforced.
-_ANY_OBJECT = Rule(ordered_rule({"type": "object"}, strict=True))

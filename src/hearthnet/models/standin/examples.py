@@ -11,8 +11,9 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from hearthnet.models.fitting import Fit, Unsupported, fit, follow
+from hearthnet.models.fitting import Fit, fit
 from hearthnet.models.request import Request, RequestError, Tool, ToolCall
+from hearthnet.models.schemas import Unsupported, follow
 from hearthnet.models.tool_calls import ToolCallParser, format_call
 
 # These three shape answers. The first is the values and characters in one example.

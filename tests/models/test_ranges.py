@@ -1,4 +1,4 @@
-"""The numbers that a grammar allows, against exact arithmetic."""
+"""The numbers that complete an answer, against exact arithmetic."""
 
 import json
 import operator
@@ -6,11 +6,11 @@ from decimal import Decimal
 from random import Random
 
 import pytest
-from llguidance import LLMatcher, LLTokenizer
 
-from hearthnet.models.llama.schemas import ordered_rule, read_schema
+from hearthnet.gateway.api.misfits import misfit
+from hearthnet.models.engine import Finish
+from tests.models.support import ask
 
-BYTES = LLTokenizer("byte")
 HOLDS = {
     "minimum": operator.ge,
     "exclusiveMinimum": operator.gt,
@@ -21,26 +21,8 @@ HOLDS = {
 STEPS = ["0.25", "0.125", "0.5", "0.1", "0.01", "0.05", "2.5", "1", "3"]
 
 
-class Numbers:
-    def __init__(self, schema, strict=True):
-        rule = ordered_rule(read_schema(json.dumps(schema, default=float), "tools", strict), strict)
-        self.start = LLMatcher(BYTES, f"start: {rule}", log_level=0)
-
-    def after(self, text):
-        matcher = self.start.deep_copy()
-        return matcher if not matcher.is_error() and matcher.consume_tokens(list(text.encode())) else None
-
-    def allows(self, text):
-        return bool(matcher := self.after(text)) and matcher.is_accepting()
-
-    def keeps(self, text):
-        """Whether a model that means this text ends with its value: it is only cut or padded by zeros."""
-        if not self.after(text):
-            return "." in text and text[-1] in "0." and self.keeps(text[:-1])
-        if self.allows(text):
-            return True
-        following = [each for each in ".0123456789" if self.after(text + each)]
-        return following == ["0" if "." in text else "."] and self.keeps(text + following[0])
+def completes(schema, text):
+    return not misfit(ask(schema=json.dumps(schema, default=float)), text, Finish.STOP)
 
 
 def is_within(value, limits):
@@ -76,31 +58,14 @@ def values_around(limits, lot):
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_a_number_can_be_written_just_if_it_fits(seed):
+def test_a_number_completes_just_if_it_fits(seed):
     lot = Random(seed)
     for _ in range(50):
         limits, kind = random_limits(lot), lot.choice(["number"] * 5 + ["integer"])
-        numbers = Numbers({"type": kind} | limits, strict=lot.random() < 0.7)
         for value in dict.fromkeys(values_around(limits, lot)):
             fits = is_within(value, limits) and (kind == "number" or value % 1 == 0)
-            for text in f"{value.normalize():f}", f"{value:.5f}":
-                assert numbers.keeps(text) if fits else not numbers.allows(text), (kind, limits, text)
-
-
-def test_whatever_is_begun_can_be_finished_and_then_fits():
-    lot = Random(0)
-    for _ in range(200):
-        numbers = Numbers({"type": "number"} | (limits := random_limits(lot)))
-        text = ""
-        while not numbers.start.is_error() and not (numbers.allows(text) and lot.random() < 0.5):
-            following = [each for each in "-.0123456789" if numbers.after(text + each)]
-            assert following or numbers.allows(text), (limits, text)
-            text += lot.choice(following or [""])
-        assert not text or is_within(Decimal(text), limits), (limits, text)
-
-
-def test_a_number_may_end_in_a_zero_at_which_its_bound_goes_on():
-    assert Numbers({"minimum": 0, "maximum": 1.05}).keeps("1.0")
+            for text in f"{value.normalize():f}", f"{value:.5f}", f"{value:e}":
+                assert completes({"type": kind} | limits, text) == fits, (kind, limits, text)
 
 
 @pytest.mark.parametrize(
@@ -121,5 +86,19 @@ def test_a_number_may_end_in_a_zero_at_which_its_bound_goes_on():
     ],
 )
 def test_a_range_keeps_its_meaning_among_other_keywords(schema, right, wrong):
-    numbers = Numbers(schema)
-    assert numbers.allows(right) and not numbers.allows(wrong)
+    assert completes(schema, right) and not completes(schema, wrong)
+
+
+@pytest.mark.parametrize(
+    ("text", "whole"),
+    [
+        *((each, True) for each in ("1e6", "4.0", "9007199254740993.0", "1e400")),
+        *(
+            (each, False)
+            for each in ("9007199254740993.5", "1.00000000000000000001", "1e-400", "1e999999999")
+        ),
+        *((each, False) for each in ("NaN", "Infinity")),
+    ],
+)
+def test_an_integer_is_told_by_its_digits_and_not_by_the_nearest_float(text, whole):
+    assert completes({"type": "integer"}, text) == whole

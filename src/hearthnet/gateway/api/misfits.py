@@ -1,0 +1,69 @@
+"""Whether a whole answer is what its request demands: the required call or JSON, and true to every schema.
+
+A host's mask holds an answer only to a schema's shape, and a cheat has none. So this check decides, and fails
+closed: what it can't finish is a misfit.
+"""
+
+import json
+from functools import cache
+
+from hearthnet.gateway.outcome import Failure
+from hearthnet.models.engine import Finish
+from hearthnet.models.fitting import Checker, Fit, read_value
+from hearthnet.models.request import Request, ToolCall
+from hearthnet.models.schemas import Budget
+from hearthnet.models.text import Thoughts
+from hearthnet.models.tool_calls import ToolCallParser
+
+# The steps that checking one answer against its schemas may take, which is a few tenths of a second.
+CHECK_STEPS = 200_000
+
+
+def misfit(request: Request, text: str, finish: Finish) -> Failure | None:
+    """An answer that its limit has cut says so itself, and only its whole calls must fit."""
+    thoughts, cut = Thoughts(request.may_think), finish is Finish.LENGTH
+    said = thoughts.feed(text)[1] + thoughts.flush()[1]
+    if thoughts.open:
+        return None if cut else _failure("ended inside its thought")
+    schemas, tools = _Schemas(), {tool.name: tool for tool in request.tools}
+    calls = [(call, body) for call, body in _calls(request, said) if call.name in tools]
+    for call, body in calls[: 1 if request.one_call else None]:
+        tool = tools[call.name]
+        if failure := schemas.check(body, tool.schema, "tools", tool.strict):
+            return failure
+    if calls or cut:
+        return None
+    if request.must_call:
+        return _failure("does not follow 'tool_choice'", "tool_choice")
+    return schemas.check(said, request.schema, "response_format", strict=True) if request.schema else None
+
+
+def _calls(request: Request, said: str) -> list[tuple[ToolCall, str]]:
+    parser = ToolCallParser(bool(request.schema))
+    parser.feed(said if request.tools else "")
+    return parser.calls
+
+
+class _Schemas:
+    """It reads each schema once, since an answer may call one tool any number of times."""
+
+    def __init__(self) -> None:
+        budget = Budget(CHECK_STEPS)
+        self._checker = cache(lambda schema, strict: Checker(json.loads(schema), budget.spend, not strict))
+
+    def check(self, text: str, schema: str, param: str, strict: bool) -> Failure | None:
+        """`text` is required JSON, or a call's body. Only a loose schema may have parts that go unchecked."""
+        try:
+            value = read_value(text)
+        except ValueError:
+            return _failure(f"does not follow '{param}'", param)
+        found = self._checker(schema, strict).check(value.get("arguments", {}) if param == "tools" else value)
+        if found is Fit.NO:
+            return _failure(f"does not follow '{param}'", param)
+        if found is None or (strict and found is Fit.PERHAPS):
+            return _failure(f"could not be checked against '{param}'", param, "Simplify the schema.")
+        return None
+
+
+def _failure(fault: str, param: str | None = None, remedy: str = "Ask again.") -> Failure:
+    return Failure(503, "invalid_answer", f"The answer {fault}. {remedy}", param, retry_after=0)

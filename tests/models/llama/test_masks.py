@@ -1,0 +1,176 @@
+"""A mask forbids no spelling of a valid value, and picks no value. What it lets by, the gateway catches."""
+
+import json
+from collections import Counter
+from random import Random
+
+import pytest
+
+from hearthnet.gateway.api.misfits import misfit
+from hearthnet.models.engine import Finish
+from hearthnet.models.llama.grammar import GrammarError
+from hearthnet.models.llama.prompts import Thought
+from hearthnet.models.request import RequestError, Tool
+from tests.models.llama.test_grammar import any_form, smol  # noqa: F401
+from tests.models.schemas import valid
+from tests.models.spellings import draw_members, draw_value, schema_around, spell
+from tests.models.support import ask
+
+TEXT = {"type": "string"}
+
+
+def as_answer(schema, text):
+    return ask(schema=json.dumps(schema)), text
+
+
+def as_call(schema, text, strict=False, name="note"):
+    call = f'<tool_call>{{"name": {json.dumps(name, ensure_ascii=False)}, "arguments": {text}}}</tool_call>'
+    return ask(tools=(Tool(name, "", json.dumps(schema), strict),), must_call=True), call
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_spelling_of_a_valid_value_is_forbidden_and_no_other_value_completes(smol, seed):  # noqa: F811
+    lot, tally = Random(seed), Counter()
+    for _ in range(150):
+        asked, draw = lot.choice([(as_answer, draw_value), (as_call, draw_members)])
+        schema = schema_around(value := draw(lot), lot)
+        for each in value, value, draw(lot):
+            request, text = asked(schema, spell(each, lot), *[True] * (asked is as_call))
+            fits, allowed = valid(each, schema), smol.allows(request, text)
+            assert allowed or not fits, (schema, text)
+            assert (allowed and not misfit(request, text, Finish.STOP)) == fits, (schema, text)
+            tally[fits, allowed] += 1
+    assert tally[True, True] > 150 and tally[False, True] > 20 and tally[False, False] > 40, tally
+
+
+def test_whatever_a_mask_has_allowed_can_go_on(smol):  # noqa: F811
+    """A comma after the last key that there is would leave a model no token."""
+    marks = [id for id, piece in enumerate(smol.vocabulary.pieces) if len(piece) == 1]
+    weights = [30 if smol.vocabulary.pieces[id] in b'",:{}[]' else 1 for id in marks]
+    for seed in range(100):
+        lot = Random(seed)
+        request = ask(schema=json.dumps(schema_around(draw_members(lot), lot)))
+        grammar = smol.grammars.compile(request, Thought.NEVER)
+        for _ in range(120):
+            mask = grammar.mask()
+            allowed = [
+                (id, weight) for id, weight in zip(marks, weights, strict=True) if mask[id // 8] >> id % 8 & 1
+            ]
+            if not allowed:
+                assert mask[smol.vocabulary.eos // 8] >> smol.vocabulary.eos % 8 & 1
+                break
+            grammar.advance(*lot.choices(*zip(*allowed, strict=True)))
+
+
+@pytest.mark.parametrize("strict", [False, True])
+@pytest.mark.parametrize(
+    ("schema", "meant"),
+    [
+        ({"type": "integer", "minimum": 1, "maximum": 10}, "25"),
+        ({"type": "number", "minimum": 0}, "-7"),
+        ({"type": "integer"}, "4.75"),
+        ({"type": "number", "multipleOf": 5}, "12"),
+        ({"enum": [1, 2, 3]}, "25"),
+        (TEXT | {"maxLength": 8}, '"christopher_lee"'),
+        (TEXT | {"pattern": r"^\d{4}$"}, '"482913"'),
+        (TEXT | {"format": "date"}, '"2025-02-30"'),
+        ({"type": "array", "maxItems": 2}, "[1, 2, 3]"),
+    ],
+)
+def test_a_value_that_does_not_fit_is_written_as_it_was_meant_and_then_refused(smol, schema, meant, strict):  # noqa: F811
+    whole, text = {"type": "object", "properties": {"a": schema}}, f'{{"a": {meant}}}'
+    for asked in as_answer(whole, text), as_call(whole, text, strict):
+        assert smol.allows(*asked) and not smol.completes(*asked)
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"enum": ["yes", "no"]},
+        {"oneOf": [{"const": f"word{number}"} for number in range(300)] + [{"const": "yes"}]},
+        {"allOf": [{"enum": ["yes", "maybe"]}, {"enum": ["no", "yes"]}]},
+        {"$ref": "#/$defs/a", "$defs": {"a": TEXT | {"enum": ["yes"]}}, "nullable": True},
+    ],
+)
+def test_listed_strings_stay_masked(smol, schema):  # noqa: F811
+    assert smol.completes(*as_answer(schema, '"yes"'))
+    with pytest.raises(GrammarError):
+        smol.after(ask(schema=json.dumps(schema)), smol.vocabulary.encode('"ma'))
+
+
+def test_a_key_pattern_leaves_no_dead_end_after_a_comma(smol):  # noqa: F811
+    fields = {"properties": {"force": {"type": "boolean"}, "path": TEXT}, "additionalProperties": False}
+    schema = fields | {"type": "object", "patternProperties": {"^path$": TEXT}}
+    assert smol.completes(*as_call(schema, '{"path": "logs", "force": false}'))
+
+
+@pytest.mark.parametrize("name", ["打开灯", "включить_свет", "allumer_lumière", "💡"])
+def test_names_keys_and_listed_strings_outside_ascii_are_written_as_they_are(any_form, name):  # noqa: F811
+    schema = {"properties": {name: {"enum": [name]}}, "required": [name], "additionalProperties": False}
+    assert any_form.completes(*as_call(schema, json.dumps({name: name}, ensure_ascii=False), name=name))
+
+
+def keys(count, prefix="k"):
+    return {"type": "object", "properties": {f"{prefix}{number}": TEXT for number in range(count)}}
+
+
+def linked(count, link):
+    links = {number: link(number, {"$ref": f"#/$defs/{number + 1}"}) for number in range(count)}
+    return {"$ref": "#/$defs/0", "$defs": links | {count: {}}}
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        pytest.param(keys(600) | {"additionalProperties": False}, id="600 keys"),
+        pytest.param(keys(990) | {"additionalProperties": False}, id="990 keys"),
+        pytest.param(keys(5000), id="5,000 keys"),
+        pytest.param({"properties": {"k1": {"pattern": r"^(\S+\s*){1,300}$"}}}, id="a limit on words"),
+        pytest.param({"anyOf": [keys(40, f"k{number}.") for number in range(50)]}, id="a wide union"),
+        pytest.param(
+            {"anyOf": [{"properties": {"of": {"$ref": "#"}}} | {"minProperties": n % 2} for n in range(40)]},
+            id="an ambiguous union",
+        ),
+        pytest.param(linked(3000, lambda n, onward: {"properties": {"of": onward}}), id="a long chain"),
+        pytest.param(
+            linked(30, lambda n, onward: {"anyOf": [onward | {"minItems": n}, onward]}),
+            id="unions that multiply",
+        ),
+    ],
+)
+def test_a_large_or_ambiguous_schema_breaks_no_grammar(smol, schema):  # noqa: F811
+    value = {"k9": "a", "k1": "word " * 250} | {f"k{number}": "b" for number in range(599, 500, -1)}
+    if schema.get("additionalProperties", True):
+        value["of"] = json.loads('{"of":' * 30 + "{}" + "}" * 30)
+    assert smol.completes(*as_call(schema, json.dumps(value)))
+
+
+@pytest.mark.parametrize(
+    "part",
+    [
+        {"if": {"required": ["a"]}, "then": {"required": ["b"]}},
+        {"dependentRequired": {"a": ["b"]}},
+        {"unevaluatedProperties": False},
+        {"pattern": "^(?!x)"},
+        {"patternProperties": {r"(a)\1": {}}},
+        {"format": "colour"},
+        {"type": "dict"},
+        {"$ref": "#/nowhere"},
+    ],
+    ids=lambda part: next(iter(part)),
+)
+def test_a_keyword_that_cannot_be_checked_refuses_a_strict_schema_and_no_other(smol, part):  # noqa: F811
+    schema = {"properties": {"a": part, "b": {"maximum": 10}}}
+    for request, _ in as_answer(schema, ""), as_call(schema, "", strict=True):
+        with pytest.raises(RequestError, match=f"its '.?{next(iter(part)).lstrip('$')}'"):
+            smol.after(request, [])
+    assert smol.completes(*as_call(schema, '{"a": "a", "b": 2}'))
+    assert not smol.completes(*as_call(schema, '{"a": "a", "b": 25}'))
+
+
+def test_a_name_or_a_note_is_not_taken_for_a_keyword(smol):  # noqa: F811
+    notes = {"discriminator": {"mapping": {"if": "#"}}, "x-origin": {"type": "file"}}
+    schema = notes | {
+        "properties": {"contains": {"pattern": r"^[(?!]\\1$"}, "n": {"type": "integer", "format": "int32"}}
+    }
+    assert smol.completes(*as_answer(schema, r'{"contains": "?\\1", "n": 1}'))

@@ -30,7 +30,7 @@ We then tried a smaller tolerance for dates, since seats now agree on the date. 
 At 0.5 s two more tests failed, and in one service had not returned a minute after a pause. Neither was kept, and they would only have cut the 24 s to 22 and 21.
 
 **A general rule: no date counts.** Both tries above still trusted dates. So we built a lease that lasts 20 s from the newest nonce that a block has included
-(`experiments/leases-by-nonce-alone.patch`). No clock can stretch that, and anchors, drift and the search for jumps all go: 97 lines become 56. Each node must then have a nonce in
+(`experiments/leases-by-nonce-alone.patch`). No clock can stretch that, and anchors, drift and the search for jumps all go: 97 lines become 59. Each node must then have a nonce in
 every block. The table has the seconds without a lease, of 200, in three new simulated runs of ten relays.
 
 | Delay between relays | Dates: follower | Dates: relay | Nonces: follower | Nonces: relay |

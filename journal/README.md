@@ -78,6 +78,8 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Where a query's CPU went](where-a-querys-cpu-went.md) | Streams no longer share wake-ups. A gateway remembers juries |
 | [Gathering frames](gathering-frames.md) | Wake-ups cost more than code, so an entry sends a busy gateway's frames together |
 | [Shedding in rounds](shedding-in-rounds.md) | Refusals stop for a trial, which looks only at how many queries are open |
+| [A queue that guesses nothing](a-queue-that-guesses-nothing.md) | It loses no batch, but a program then waits behind its own overload, so the shedding stays |
+| [Anonymous priority](anonymous-priority.md) | Not built: it would buy little, and show that a prompt is a volunteer's |
 | **Audits** | |
 | [What to audit](what-to-audit-and-how.md) | Real answers by lottery, each rescored in one pass |
 | [Escalation](escalating-a-case.md) | Pursue a framer as far as a cheat, and meet floods with lanes |

@@ -9,4 +9,7 @@ Also, [the fix for the crash on CPUs with AMX](../an-engine-that-dies.md) has ru
 
 **Test.** None is possible in the test suite, which has neither kind of machine. Hosts on software Vulkan and on CPUs do pass each other.
 
-**Why it can't be run.** The one card that we can borrow has no network, and takes 64 MiB of files. The smallest built-in model has 138 MiB. So we claim nothing of real cards.
+**Attempts.** The one card that we can borrow has no network, and takes 64 MiB of files. The smallest built-in model has 138 MiB. So we packed SmolLM2-135M into 56 MB, at 3.35 bits a weight, with scripts that calibrate it and
+have hosts on the card and on a CPU judge each other. Those have been rehearsed on a CPU, and their CUDA build compiles. No card could be had in any try, most recently two for 0.7.0. So we claim nothing of real cards.
+
+The general rule that would end this is already in `calibrate`, which compares with a GPU where it finds one. It needs a card to be tried.

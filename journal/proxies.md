@@ -36,8 +36,9 @@ and the host was verified after 106 s. Tor itself is untried.
 | Keep-alives every 2 s get 6 s | See below | Data in their place |
 
 The watchdog was not the only short wait. A question to a relay had 15 s from its dial, and a command's wait for a lease began before any link was open. Both now count from the link's opening.
+We missed a third, of 8 s for the question about an invitation, until the run above warned that the ledger had not taken it.
 
-**Cost.** Behind a proxy that never answers, a relay that is down is given up after two minutes, and not after 6 s.
+**Cost.** Behind a proxy that never answers, a relay that is down is given up after two minutes, and not after 6 s. A scout's round still ends after 32 s at most, so a slower proxy finds no relay that way.
 
 ### Keep-alives
 

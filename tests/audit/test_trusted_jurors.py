@@ -73,7 +73,8 @@ def misspell(town, friend):
 
 
 def show_the_address(town, friend):
-    town.gateway.client.entries.barred |= {town.node(friend).operator}
+    sides, carrier = town.gateway.sides, town.node(friend).operator
+    sides.may_read = lambda operator, real=sides.may_read: operator != carrier and real(operator)
 
 
 def ignore(town, friend):

@@ -1,5 +1,6 @@
 """Commands show a user's address to no more relays than the user's gateway does."""
 
+import asyncio
 import shutil
 from pathlib import Path
 
@@ -9,7 +10,10 @@ from hearthnet.cli.main import main
 from hearthnet.gateway.core import Gateway
 from hearthnet.lab.devnet import Devnet
 from hearthnet.lab.world import World
+from hearthnet.ledger.follow.messages import WantMembership
 from hearthnet.net.dialling import Dialler, proxy_for
+from hearthnet.net.sockets import SocketRuntime
+from hearthnet.node import members
 from hearthnet.node.config import GatewayConfig, HostConfig
 from hearthnet.node.files import ensure_key, make_folder
 from hearthnet.node.folder import Folder
@@ -80,6 +84,18 @@ def test_a_command_waits_for_a_proxy_that_is_as_slow_as_tor(tmp_path, net, direc
     with Socks((relay.address for relay in net.relays), seconds=25) as proxy:
         stopped_node(tmp_path, net, HostConfig(proxy=proxy.url))
         assert main(["network", "share"]) == 0
+
+
+def test_a_question_about_an_invitation_waits_for_a_slow_proxy(net, monkeypatch):
+    monkeypatch.setattr(members, "ANSWER_SECONDS", 2)
+    relays = {bytes.fromhex(relay.id): relay.address for relay in net.relays}
+
+    async def ask(url):
+        runtime = SocketRuntime(asyncio.get_running_loop(), url)
+        return await members.ask_membership(runtime, relays, WantMembership(bytes(32), bytes(32), b""))
+
+    with Socks(relays.values(), seconds=3) as proxy:
+        assert asyncio.run(ask(proxy.url))
 
 
 def test_a_host_takes_no_proxy_from_the_environment(tmp_path, net, direct, monkeypatch):

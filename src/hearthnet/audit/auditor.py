@@ -168,9 +168,6 @@ class Auditor:
         """Why held answers must fail now, if the roster shows that no trusted juror can check them."""
         return lack_of_trusted(self._ledger.roster, self.trusted, model, exposure.may_read)
 
-    def trusts_a_reader(self, host: Node, exposure: Exposure) -> bool:
-        return bool(self.trusted) and not self.lack_of_trusted(host.model, exposure)
-
     def may_write(self, host: Node) -> bool:
         """Any answer can come to be held, and no juror checks its own operator's hosts."""
         jurors = map(self._ledger.roster.nodes.get, self.trusted)

@@ -36,7 +36,7 @@ def _hindrance(roster: Roster, juror_id: bytes, model: str, may_read: Callable[[
     if not juror.member:
         return "is uninvited, and only members judge: have a member invite it"
     if not may_read(juror):
-        return "is run by one who may have seen this gateway's address, and so reads nothing for up to a week"
+        return "may not read yet: whoever has seen this gateway's address reads nothing for a week"
     if not judging(juror):
         return "is off, paused or not yet verified: start or resume it"
     if model in juror.abstains:

@@ -43,6 +43,11 @@ class RelayLinks:
     def all_fail(self) -> bool:
         return len(self.failing) == len(self._wanted)
 
+    @property
+    def dialled(self) -> bool:
+        """Whether a link is open, or each dial has failed. A wait for relays' replies counts from then."""
+        return bool(self.open) or self.all_fail
+
     def want(self, addresses: Mapping[bytes, str]) -> None:
         """An empty address keeps a link that is open, and never dials it again."""
         self._wanted = addresses

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from statistics import mode
 
 from hearthnet.ledger.follow.messages import MESSAGES, Membership, WantMembership
+from hearthnet.net.dialling import PROXY_SECONDS
 from hearthnet.net.relay_links import RelayLinks
 from hearthnet.net.runtime import Link, Runtime
 from hearthnet.node.service import wait_until
@@ -40,6 +41,7 @@ async def ask_membership(
     poll = _Poll(question)
     links = RelayLinks(runtime, None, poll)
     links.want(relays)
+    await wait_until(lambda: links.dialled, PROXY_SECONDS)
     await wait_until(settled, ANSWER_SECONDS)
     links.want({})
     if not (answers := poll.answers.values()):

@@ -132,11 +132,19 @@ def test_a_command_saves_a_new_carrier_before_it_dials_and_takes_no_reader(folde
     assert loaded(folder).carriers.keys() == {ANN, CAT} and CAT not in loaded(folder).cleared
 
 
-def test_a_command_beside_a_running_gateway_dials_only_what_that_does(folder, monkeypatch):
+def test_a_command_beside_a_running_gateway_dials_only_what_that_does(folder):
+    """In two containers, both may have the same process id."""
     stop_cleanly(folder, msgspec.structs.replace(RECORD, cleared=()))
+    Lock(folder.path).take()
     before = everything_in(folder)
-    monkeypatch.setattr(Lock, "holder", lambda lock: os.getpid() + 1)
     assert admitted(folder, ANN, BOB, CAT) == {ANN} and everything_in(folder) == before
+
+
+def test_another_users_command_writes_nothing_and_dials_no_new_relay(folder, monkeypatch):
+    stop_cleanly(folder)
+    before = everything_in(folder)
+    monkeypatch.setattr(os, "getuid", lambda: folder.path.stat().st_uid + 1)
+    assert admitted(folder, ANN, CAT) == {ANN} and everything_in(folder) == before
 
 
 def test_a_command_that_cannot_write_dials_no_new_relay(folder, monkeypatch):
@@ -189,6 +197,6 @@ def test_a_damaged_register_is_erased_too_and_counts_as_a_damaged_record(release
     assert not (released.path / "conversations").exists()
 
 
-def test_a_command_leaves_the_register_of_a_gateway_that_still_runs(released, monkeypatch):
-    monkeypatch.setattr(Lock, "holder", lambda lock: os.getpid() + 1)
+def test_a_command_leaves_the_register_of_a_gateway_that_still_runs(released):
+    Lock(released.path).take()
     assert not admitted(released, ANN) and rows(released, b"hash")

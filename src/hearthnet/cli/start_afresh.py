@@ -11,6 +11,7 @@ from hearthnet.node.condition import command
 from hearthnet.node.errors import SetupError
 from hearthnet.node.folder import Folder
 from hearthnet.node.sides_file import DamagedRecordError, borrow_sides, forget_sides
+from hearthnet.node.system import is_anothers
 from hearthnet.node.visit import Visit, visit
 from hearthnet.overlay.client.choice import entry_secret, next_to_move, ranked
 
@@ -30,6 +31,8 @@ def run(args: argparse.Namespace) -> int:
         raise SetupError(f"the gateway is running, as process {pid}; stop it, and run this again")
     if args.link and not is_short(args.link):
         raise SetupError("--link takes a short link. Any other link, or a join file, needs only --join")
+    if is_anothers(folder.key_path):
+        raise SetupError(f"run this as the user who owns {folder.path}")
     folder.lock.take()
     try:
         said = visit(folder, partial(_move_one, relays_in(args.link, folder) if args.link else None))

@@ -8,7 +8,6 @@ the gateway doesn't. A damaged record stops all dialling, until the user starts 
 """
 
 import logging
-import os
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +23,7 @@ from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, make_folder, read_bytes, remove_file, write_file
 from hearthnet.node.folder import Folder
 from hearthnet.node.lock import editing
+from hearthnet.node.system import is_anothers
 from hearthnet.overlay.client.dates import Dates
 from hearthnet.overlay.client.sides import RECORD, Record, Sides
 
@@ -66,19 +66,19 @@ class _Files:
         durable()
 
     @contextmanager
-    def _opening(self) -> Iterator[None]:
-        """Keeps commands out. The first to come takes the sides from 0.6.0's register, and then erases it."""
-        make_folder(self._folder.sides_path)
+    def opening(self) -> Iterator[None]:
+        """Keeps others out. The first writer takes the sides from 0.6.0's register, and then erases that."""
+        if self._may_write():
+            make_folder(self._folder.sides_path)
         with editing(self._record):
-            if not self._is_anothers:
+            if self._may_write():
                 if not exists(self._record):
                     self._take_over()
                 old_register.erase(self._folder)
             yield
 
-    @property
-    def _is_anothers(self) -> bool:
-        return self._folder.lock.holder() not in (None, os.getpid())
+    def _may_write(self) -> bool:
+        return True
 
     def _take_over(self) -> None:
         if (record := old_register.read(self._folder)) is None:
@@ -100,7 +100,7 @@ class SidesFile(_Files):
         self._closing = threading.Event()
 
     def load(self) -> Record:
-        with self._opening():
+        with self.opening():
             record = super().load()
             remove_file(self._stopped)  # That takes no room, so a gateway can start on a full disk.
         return record
@@ -131,11 +131,20 @@ class SidesFile(_Files):
 
 
 class _Borrowed(_Files):
+    """A command's."""
+
     def save(self, record: bytes, durable: Callable[[], object]) -> None:
         """What can't be saved is never allowed."""
         with suppress(SetupError):
-            if not self._is_anothers:
+            if self._may_write():
                 super().save(record, durable)
+
+    def _may_write(self) -> bool:
+        """Nor may it leave a file that the gateway's user couldn't read, as under sudo."""
+        folder = self._folder
+        if folder.lock.descriptor is None and folder.lock.holder():
+            return False
+        return folder.as_node or not is_anothers(folder.key_path)
 
 
 @contextmanager
@@ -143,7 +152,7 @@ def borrow_sides(folder: Folder, runtime: Runtime, ledger: Follower | None) -> I
     """For one look by a command. A gateway that is only joining has no `ledger`."""
     files, nodes = _Borrowed(folder), ledger.roster.nodes if ledger else {}
     dates = Dates(runtime, lambda: ledger.head.date / 1000 if ledger else 0)
-    with files._opening():
+    with files.opening():
         sides = Sides(nodes.get, dates, files, folder.trusted_jurors)
         sides.review(in_use=set(), leased=False)
         yield sides
@@ -151,7 +160,7 @@ def borrow_sides(folder: Folder, runtime: Runtime, ledger: Follower | None) -> I
 
 def forget_sides(folder: Folder) -> None:
     """Only for a damaged record. The gateway's secret will draw nearly the same sides again."""
-    _Files(folder)._write(encode(Record()))
+    _Files(folder).save(encode(Record()), lambda: None)
 
 
 def _with_digest(record: bytes) -> bytes:

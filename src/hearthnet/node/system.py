@@ -24,6 +24,10 @@ if sys.platform == "win32":
         """Modes mean nothing here. A user's profile folder is closed to other users."""
         return False
 
+    def is_anothers(path: Path) -> bool:
+        """A new file takes its folder's rights, whoever makes it."""
+        return False
+
     def sync_folder(path: Path) -> None:
         """A folder can't be opened here."""
 
@@ -55,6 +59,9 @@ else:
 
     def others_can_read(path: Path) -> bool:
         return bool(path.stat().st_mode & 0o077)
+
+    def is_anothers(path: Path) -> bool:
+        return path.stat().st_uid != os.getuid()
 
     def sync_folder(path: Path) -> None:
         folder = os.open(path, os.O_RDONLY)

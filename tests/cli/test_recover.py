@@ -3,8 +3,6 @@
 import asyncio
 import shutil
 import sqlite3
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
@@ -67,23 +65,6 @@ def test_a_recovery_refuses_to_lose_a_verdict_that_the_signers_node_has_seen(tmp
         recover(last, "apply", *copies)
         last = net.restart(last)
         wait_for(lambda: last.status()["leased"], 60, "the recovery")
-
-
-def test_relays_whose_hosts_have_gone_resume_once_their_operators_waive_them(tmp_path):
-    without_the_wait = (
-        "import runpy; from hearthnet.ledger.consensus import recovery; recovery.AWAY_SECONDS = 0; "
-        "runpy.run_module('hearthnet', run_name='__main__')"
-    )
-    waive = [sys.executable, "-c", without_the_wait, "recover", "waive", "--dir"]
-    with Devnet(tmp_path / "net", "--relays", 4, "--hosts", 5, "--set", "block_seconds=0.5") as net:
-        relays = list(net.relays)
-        each(net.kill, [*relays, *net.hosts])
-        assert "28 more days" in Person(tmp_path, net).run(
-            "recover", "waive", "--dir", relays[0].dir, status=1
-        )
-        each(lambda node: subprocess.run([*waive, node.dir], check=True), relays)
-        relays = [net.restart(node) for node in relays]
-        wait_for(lambda: relays[0].status()["leased"], 60, "the ledger")
 
 
 def test_a_recovery_finds_the_few_survivors_of_many_relays(monkeypatch):

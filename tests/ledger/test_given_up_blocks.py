@@ -51,7 +51,9 @@ def test_applying_an_afresh_recovery_again_erases_no_votes(monkeypatch):
     keep_recovery(store, replace(draft, signatures=draft.signatures[::-1]))
 
 
-@pytest.mark.parametrize("option", [{"forfeits": 1}, {"afresh": True}])
+@pytest.mark.parametrize(
+    "option", [{"forfeits": 1}, {"afresh": True}, {"witnesses": 1}, {"empty_hosts": (bytes(32),)}]
+)
 def test_no_option_can_be_added_to_a_signed_recovery(option):
     rig = Rig(7, followers=0).start().run(9)
     draft = drafted(rig, rig.relays[:3])

@@ -7,15 +7,16 @@ from hearthnet.ledger.follow.messages import Blocks, Handovers
 from tests.ledger.cluster_rig import restart
 from tests.ledger.test_branches import leased
 from tests.ledger.test_one_ledger import drafted, show
-from tests.ledger.test_witness_limits import given, limit, make_a_verdict, network, roll_back
+from tests.ledger.test_witness_limits import given, make_a_verdict, network, roll_back
 from tests.ledger.test_witnesses import Witnessed
 
 
-def applied(seed: int = 1) -> tuple[Witnessed, dict[bytes, bytes]]:
+def applied(seed: int = 1, **options) -> tuple[Witnessed, dict[bytes, bytes]]:
     """No relay runs. The disk is the first one's, with a recovery that makes it the only caretaker."""
     rig = network(seed=seed).start().run(12)
     survivor, *others = rig.relays
-    recovery.install(rig.genesis, survivor.machine.store, drafted(rig.stop(others).run(30), others))
+    draft = drafted(rig.stop(others).run(30), others, **options)
+    recovery.install(rig.genesis, survivor.machine.store, draft)
     disk = dict(survivor.machine.store.scan(b"", b"\xff", 2**31))
     return rig.stop([survivor]), disk
 
@@ -71,10 +72,13 @@ def test_a_backup_does_not_commit_its_recovery_a_second_time():
     assert not rig.run(60).relays[0].ledger.chain.archive.recovered
 
 
-def test_a_recovery_needs_no_host_and_no_relay_that_it_gives_up():
-    rig, disk = applied()
-    restart(rig.stop(rig.hosts).relays[0], disk)
-    assert rig.serves_within(15) and rig.relays[0].ledger.chain.archive.recovered
+def test_a_recovery_can_do_with_one_host_and_no_relay_that_it_gives_up():
+    rig, disk = applied(witnesses=1)
+    survivor = rig.relays[0]
+    last = next(node for node in rig.hosts if survivor in node.entries)
+    rig.stop(node for node in rig.hosts if node is not last)
+    restart(survivor, disk)
+    assert rig.serves_within(15, [survivor]) and survivor.ledger.chain.archive.recovered
 
 
 @pytest.mark.parametrize("delay", [0, 1, 3, 6, 9, 10])
@@ -84,13 +88,24 @@ def test_relays_that_return_while_a_caretaker_waits_for_them_start_no_second_led
     assert runs_as_one(rig.run(delay).go(rig.relays[1:]))
 
 
-@limit("it can't tell that from their death, and a recovery must work with no host")
-def test_a_caretaker_that_starts_at_once_and_out_of_reach_commits_no_lapsed_recovery():
-    rig, disk = applied()
+@pytest.mark.parametrize("witnesses", [0, 1])
+def test_a_caretaker_that_starts_at_once_and_out_of_reach_commits_no_lapsed_recovery(witnesses):
+    rig, disk = applied(witnesses=witnesses)
     given(rig.go(rig.relays[1:]).serves_within(30, rig.relays))
     rig.world.isolate([rig.relays[0].machine])
     restart(rig.relays[0], disk)
     assert not rig.run(30).relays[0].ledger.chain.archive.recovered
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_caretakers_that_never_stopped_commit_no_lapsed_recovery(restarted):
+    """If it `restarted`, hosts confirmed that long before. Their word is of no use for this halt."""
+    rig = network().start().run(12)
+    survivor, *others = rig.relays
+    given(not restarted or rig.stop(rig.relays).go(rig.relays).serves_within(30))
+    rig.run(10).world.isolate([survivor.machine])
+    show(rig, drafted(rig.run(5), others), [survivor])
+    assert not rig.run(60).relays[0].ledger.chain.archive.recovered
 
 
 def test_a_caretaker_that_was_out_of_reach_catches_up():
@@ -101,43 +116,30 @@ def test_a_caretaker_that_was_out_of_reach_catches_up():
     assert runs_as_one(rig)
 
 
-@pytest.mark.parametrize("remedy", ["hosts", "apply"])
-def test_a_stale_recovery_commits_once_hosts_confirm_the_halt_or_it_is_applied_again(remedy):
+@pytest.mark.parametrize("delay", [0, 300])
+def test_a_recovery_commits_once_hosts_confirm_the_halt(delay):
     rig, disk = applied()
-    restart(survivor := rig.stop(rig.hosts).run(300).relays[0], disk)
+    restart(survivor := rig.stop(rig.hosts).run(delay).relays[0], disk)
     assert not rig.serves_within(30)
-    assert "5 more must" in (advice := survivor.ledger.obstacle()) and "recover apply again" in advice
-    if remedy == "hosts":
-        rig.go(rig.hosts)
-    else:
-        apply_again(survivor)
-    assert rig.serves_within(15, [survivor])
+    assert "5 more must" in (advice := survivor.ledger.obstacle()) and "--witnesses 1" in advice
+    assert rig.go(rig.hosts).serves_within(15, [survivor])
 
 
-def apply_again(node) -> None:
-    held, store = node.ledger.chain.recovery, node.machine.store
-    recovery.install(node.ledger.committee.genesis, store, held, date=int(1000 * node.machine.wall()))
-    restart(node, dict(store.scan(b"", b"\xff", 2**31)))
-
-
-def test_a_recovery_is_as_fresh_at_the_other_caretakers_as_where_it_was_applied():
+def test_a_recovery_that_is_applied_at_one_relay_lowers_the_number_at_all():
     rig = network().start().run(12)
-    first = rig.stop(rig.nodes).run(30).go(rig.relays).run(30).relays[0]
-    recovery.install(rig.genesis, first.machine.store, drafted(rig, []))
-    rig.run(1).stop([first]).run(120).go([first])
-    assert not rig.serves_within(60) and all(node.ledger.chain.recovery for node in rig.relays)
-    apply_again(first)
-    assert rig.serves_within(15)
+    first = rig.stop(rig.nodes).run(30).go([*rig.relays, rig.hosts[0]]).run(30).relays[0]
+    recovery.install(rig.genesis, first.machine.store, drafted(rig, [], witnesses=1))
+    assert rig.run(1).stop([first]).run(120).go([first]).serves_within(15, rig.relays)
 
 
-def test_a_recovery_stays_fresh_while_its_relay_runs():
+def test_a_recovery_commits_when_its_last_caretaker_comes_however_late():
     rig = network().start().run(12)
     first, second, *gone = rig.stop(rig.relays[2:]).run(30).relays
-    show(rig.stop([second, *rig.hosts]), drafted(rig, gone), [first])
+    show(rig.stop([second, *rig.hosts[1:]]), drafted(rig, gone, witnesses=1), [first])
     assert rig.run(300).go([second]).serves_within(25)
 
 
-def test_hosts_that_have_seen_only_what_a_stale_recovery_forfeits_confirm_it():
+def test_hosts_that_have_seen_only_what_a_recovery_forfeits_confirm_it():
     rig = network().start().run(12)
     old = rig.disks()
     make_a_verdict(rig, rig.hosts)

@@ -232,6 +232,7 @@ def test_the_keys_that_stopped_a_ledger_cannot_stop_it_again_after_a_recovery():
     rig = network().start().run(12)
     founding, first = list(rig.relays), rig.relays[0].ledger.head
     rig.relays = replace_the_committee(rig)
+    rig.move_doors(rig.hosts, rig.relays)
 
     def forged(head: Head) -> Branch:
         return vouched(rig, rig.hosts[0].host_key, certified(rig, with_a_verdict(head), founding))

@@ -30,10 +30,12 @@ def test_a_relay_says_that_its_recovery_waits():
 
 
 def test_the_committee_still_needs_its_witnesses_and_the_recovery_goes_on_once_it_can():
-    rig = stuck()
+    """The recovery's lower number is not the committee's."""
+    rig = stuck(witnesses=1)
     first, second, *away = rig.relays
-    assert not any(leased([first, *rig.stop(rig.hosts).go(away).run(60).relays[2:]]))
-    assert rig.go([second]).serves_within(40, [first, second]) and first.ledger.chain.archive.recovered
+    assert not any(leased([first, *rig.stop(rig.hosts[1:]).go(away).run(60).relays[2:]]))
+    assert rig.go([second]).serves_within(40, [first, second])
+    assert first.ledger.chain.archive.recovered
 
 
 def test_a_relay_whose_votes_a_recovery_has_voided_does_not_vote_with_the_committee():

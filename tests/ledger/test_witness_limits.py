@@ -137,23 +137,25 @@ def test_a_witness_that_a_link_took_past_a_hand_over_stops_the_ledger(link):
     assert is_stopped_by(roll_back(rig.run(5), old, others), late)
 
 
-def recovered_twice(running: float = 40, outage: float = 30) -> Witnessed:
-    """The snapshots are taken with the recovery applied. All hosts see the verdict."""
+def recovered_twice(running: float = 40, outage: float = 30, unaware: int = 0) -> Witnessed:
+    """The snapshots are taken with the recovery applied, which needs one witness. Only the unaware return."""
     rig = network().start().run(12)
-    show(rig.stop(rig.nodes).run(30).go(rig.relays).run(30), drafted(rig, []))
+    show(rig.stop(rig.nodes).run(30).go(rig.relays).run(30), drafted(rig, [], witnesses=1))
     old = {node: dict(node.machine.store.scan(b"", b"\xff", 2**31)) for node in rig.relays}
-    make_a_verdict(rig.go(rig.hosts).run(running), rig.hosts)
-    return roll_back(rig.run(5), old, [], outage)
+    make_a_verdict(rig.go(rig.hosts[unaware:]).run(running), rig.hosts[unaware:])
+    return roll_back(rig.run(5), old, rig.hosts[:unaware], outage)
 
 
-def test_snapshots_from_a_recovery_wait_for_witnesses():
-    assert not any(leased(recovered_twice().run(30).relays))
+@pytest.mark.parametrize(("running", "outage"), [(40, 30), (15, 5)])
+def test_snapshots_from_a_recovery_wait_for_witnesses(running, outage):
+    """However soon they are restored."""
+    assert not any(leased(recovered_twice(running, outage).run(30).relays))
 
 
 def test_a_late_witness_stops_snapshots_from_a_recovery():
-    """They are restored so soon that the recovery is still fresh."""
-    rig = recovered_twice(running=15, outage=5)
-    assert is_stopped_by(rig, rig.hosts[0])
+    """A host that has been off since the halt lets them resume."""
+    rig = recovered_twice(running=15, outage=5, unaware=1)
+    assert is_stopped_by(rig, rig.hosts[-1])
 
 
 def test_relays_that_have_only_heard_of_a_recovery_wait_for_witnesses():
@@ -303,7 +305,7 @@ def test_a_shrunken_network_needs_a_recovery_after_each_cut_until_its_founders_a
     rig = shrunk(4)
     for _ in range(2):
         assert not resumes_after_a_cut(rig)
-        show(rig, drafted(rig, []))
+        show(rig, drafted(rig, [], witnesses=4))
         assert all(leased(rig.run(30).relays))
     ledger = rig.relays[0].ledger
     for key in rig.founders():
@@ -311,9 +313,9 @@ def test_a_shrunken_network_needs_a_recovery_after_each_cut_until_its_founders_a
     assert resumes_after_a_cut(rig.run(20))
 
 
-def waive(rig: Witnessed, relays: list[Node]) -> Witnessed:
+def waive(rig: Witnessed, relays: list[Node], empty_hosts: tuple[bytes, ...] = ()) -> Witnessed:
     for node in relays:
-        recovery.waive(node.machine.store, node.ledger.chain, int(1000 * node.machine.wall()))
+        recovery.waive(node.machine.store, node.ledger.chain, int(1000 * node.machine.wall()), empty_hosts)
         restart(node, dict(node.machine.store.scan(b"", b"\xff", 2**31)))
     return rig.run(60)
 
@@ -388,13 +390,13 @@ def test_a_relay_that_asked_no_host_after_a_long_halt_waives_only_if_too_few_cam
 
 @pytest.mark.parametrize("restarts", [False, True])
 def test_hosts_that_are_only_listed_after_a_long_halt_forbid_no_waiver(restarts):
-    """All were there until the halt, and had confirmed a restart in its epoch."""
+    """All were there until the halt, and had confirmed a restart in its epoch. One comes back."""
     rig = with_long_epochs()
     given(resumes_after_a_cut(rig))
     *others, last = rig.relays
     stopped = rig.relays if restarts else others
     wait_days(rig.run(10).stop(rig.hosts + stopped), 35).present_hosts = []
-    for node in rig.go(stopped).run(30).relays[:3]:
+    for node in rig.go([*stopped, rig.hosts[0]]).run(30).relays[:3]:
         recovery.waive(node.machine.store, node.ledger.chain, int(1000 * node.machine.wall()))
         restart(node, dict(node.machine.store.items))
     given(rig.serves_within(60, rig.relays))
@@ -427,9 +429,10 @@ def test_witnesses_can_be_waived_only_after_four_weeks():
 @pytest.mark.parametrize("late", [False, True])
 def test_a_waiver_silences_no_witness(late):
     rig = network().start().run(12)
-    old = rig.disks()
-    make_a_verdict(rig, rig.hosts)
-    wait_days(roll_back(rig.run(5), old, [] if late else rig.hosts[:1]), 35)
+    *aware, unaware = rig.hosts
+    old = rig.stop([unaware]).disks()
+    make_a_verdict(rig, aware)
+    wait_days(roll_back(rig.run(5), old, [unaware] if late else [unaware, aware[0]]), 35)
     waive(rig, rig.relays)
     assert is_stopped_by(rig, rig.hosts[0]) if late else not any(leased(rig.relays))
 
@@ -442,7 +445,7 @@ def test_a_snapshot_with_an_old_waiver_waits_for_witnesses(days, resumes):
     for node in rig.relays:
         recovery.waive(node.machine.store, node.ledger.chain, int(1000 * node.machine.wall()))
         old[node] = dict(node.machine.store.scan(b"", b"\xff", 2**31))
-    roll_back(wait_days(rig, days), old, [])
+    roll_back(wait_days(rig, days), old, rig.hosts[:2])
     assert leased(rig.run(60).relays) == [resumes] * 4
     assert resumes or all(leased(waive(rig, rig.relays).relays))
 

@@ -41,6 +41,11 @@ class Witnessed(Rig):
             node.start()
         return self
 
+    def move_doors(self, hosts: list[Node], relays: list[Node]) -> "Witnessed":
+        """Real hosts do that by themselves."""
+        self.entries_of = lambda _: relays[:3]
+        return self.stop(hosts).go(hosts)
+
     def lose_a_verdict(self, unaware, handovers: int = 0, outage: float = 30):
         """All stop, with the relays' disks as they were before it. Returns those that they had."""
         old = self.disks()
@@ -104,22 +109,23 @@ def test_one_witness_keeps_them_waiting_even_if_it_goes_and_they_restart():
     assert not any(leased(rig.run(60).relays)) and not any(node.ledger.forked_at() for node in rig.relays)
 
 
-@pytest.mark.parametrize("hosts", [0, 10])
+@pytest.mark.parametrize("hosts", [1, 10])
 def test_founders_can_recover_a_ledger_that_waits_for_witnesses(hosts):
     rig = Witnessed().start().run(12)
     rig.lose_a_verdict([])
     rig.on_start = rig.on_accusation = lambda *_: None
     rig.go(rig.relays).go(rig.hosts[:hosts])
-    show(rig.run(30), drafted(rig, [], forfeits=min(hosts, 1)))
+    show(rig.run(30), drafted(rig, [], forfeits=1, witnesses=1 if hosts == 1 else 0))
     assert all(leased(rig.run(30).relays))
     rig.stop(rig.nodes).run(30).go(rig.nodes)
     assert all(leased(rig.run(20).relays)) and all(leased(rig.run(120).relays))
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_seats_that_a_recovery_draws_need_no_witness(seed):
+def test_seats_that_a_recovery_draws_need_no_more_witnesses_than_its_caretakers(seed):
     rig = Witnessed(9, committee_seats=4, seed=seed).start().run(12)
-    show(rig.stop(rig.nodes).run(30).go(rig.relays).run(30), drafted(rig, []))
+    rig.stop(rig.nodes).run(30).go(rig.relays).go(rig.hosts[:1]).run(30)
+    show(rig, drafted(rig, [], witnesses=1))
     assert all(leased(rig.run(60).relays))
 
 
@@ -337,7 +343,7 @@ def test_a_late_witness_stops_a_ledger_that_resumed_without_its_verdict(lost, si
         rig.stop(relays).run(30).go(relays).run(30)
     if since == "committees":
         relays = replace_the_committee(rig)
-        rig.entries_of = lambda _: relays[:3]
+        rig.move_doors(others, relays)
     assert all(leased(relays)) and not relays[0].ledger.roster.verdict_count
     rig.world.heal()
     if runs_on:

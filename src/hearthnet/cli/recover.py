@@ -25,7 +25,8 @@ from hearthnet.cli.links import relays_in
 from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.recovery import RecoveryError
-from hearthnet.ledger.follow.blocks import Head, Past, Recovery
+from hearthnet.ledger.consensus.waivers import Waiver
+from hearthnet.ledger.follow.blocks import MAX_EMPTY_HOSTS, Head, Past, Recovery
 from hearthnet.ledger.follow.checkpoints import Tally
 from hearthnet.ledger.follow.committee import BLS, signatures_lacking
 from hearthnet.ledger.follow.messages import PAGE_VERDICTS, Branch
@@ -49,7 +50,7 @@ _LAST_LOOK_BLOCKS = 1
 # How far in the future a draft may be dated. One from further would outrank later drafts.
 _CLOCK_SECONDS = 600
 _SAVE_SECONDS = 10.0
-_MOST_FORFEITS = 2**53
+_LARGEST_COUNT = 2**53
 
 
 class _Halt(NamedTuple):
@@ -99,7 +100,7 @@ def register(parser: argparse.ArgumentParser) -> None:
         (_draft, "at a surviving relay: write a recovery that unlists the relays that are gone"),
         (_sign, "at each founder's node: check the recovery and add a signature to its file"),
         (_apply, "at a surviving relay, stopped: take up the recovery, from its signed copies"),
-        (_waive, "at each relay, stopped, after a halt of four weeks: wait no longer for hosts"),
+        (_waive, "at each relay, stopped, after a halt of four weeks: resume on one host's word"),
     ):
         subparser = steps.add_parser(step.__name__.lstrip("_"), help=summary, description=summary)
         if step is not _waive:
@@ -125,6 +126,23 @@ def register(parser: argparse.ArgumentParser) -> None:
                 action="store_true",
                 help="void the votes for a last block that no surviving relay has",
             )
+            subparser.add_argument(
+                "--witnesses",
+                type=_witnesses,
+                default=0,
+                metavar="N",
+                help="resume once this many hosts confirm the halt, if the usual number are gone for good",
+            )
+        if step is not _apply:
+            subparser.add_argument(
+                "--empty-hosts",
+                nargs="+",
+                action="extend",
+                type=_digest,
+                default=[],
+                metavar="ID",
+                help="hosts that may confirm the halt although they are new or have lost their stores",
+            )
         if step is _draft:
             subparser.add_argument(
                 "--give-up",
@@ -145,8 +163,23 @@ def register(parser: argparse.ArgumentParser) -> None:
 
 def _digest(text: str) -> bytes:
     if not re.fullmatch("[0-9a-fA-F]{64}", text):
-        raise argparse.ArgumentTypeError(f"{text!r} is not a recovery's 64 hexadecimal digits")
+        raise argparse.ArgumentTypeError(f"{text!r} is not 64 hexadecimal digits; give all of them")
     return bytes.fromhex(text)
+
+
+def _witnesses(text: str) -> int:
+    if not 1 <= (count := options.count(text)) <= _LARGEST_COUNT:
+        raise argparse.ArgumentTypeError(
+            "give the number of hosts that are left, and at least 1; if none is, start a new one, "
+            "and name it with --empty-hosts"
+        )
+    return count
+
+
+def _empty_hosts(args: argparse.Namespace) -> tuple[bytes, ...]:
+    if len(hosts := set(args.empty_hosts)) > MAX_EMPTY_HOSTS:
+        raise SetupError(f"--empty-hosts takes at most {MAX_EMPTY_HOSTS}; name fewer, and lower --witnesses")
+    return tuple(sorted(hosts))
 
 
 def run(args: argparse.Namespace) -> int:
@@ -166,7 +199,7 @@ def run(args: argparse.Namespace) -> int:
 
 
 async def _draft(args: argparse.Namespace, visitor: Visit) -> None:
-    folder = visitor.folder
+    folder, empty_hosts = visitor.folder, _empty_hosts(args)
     _check_unused(args.file)
     halt = await _find_halt(visitor)
     _check_losses(args, folder, halt, args.forfeit)
@@ -177,7 +210,9 @@ async def _draft(args: argparse.Namespace, visitor: Visit) -> None:
     earlier = recovery.with_forerunners(known.values()).union(args.give_up)
     draft = recovery.propose(folder.genesis, halt.roster, halt.height, ids, now, earlier)
     draft = replace(draft, forfeits=args.forfeit, afresh=args.afresh)
+    draft = replace(draft, witnesses=args.witnesses, empty_hosts=empty_hosts)
     _show(gone)
+    _show_witnesses(draft, halt)
     _show_given_up(draft, halt, known)
     with editing(args.file):
         _check_unused(args.file)
@@ -195,13 +230,7 @@ async def _sign(args: argparse.Namespace, visitor: Visit) -> None:
     _check_current(visitor, halt, draft)
     _check_losses(args, visitor.folder, halt, draft.forfeits)
     _check_listed(draft, known := _known_recoveries(args, visitor.folder, halt))
-    if draft.forfeits > args.forfeit:
-        raise SetupError(
-            f"it gives up {draft.forfeits} of the ledger's verdicts; "
-            f"to agree to that, add --forfeit {draft.forfeits}"
-        )
-    if draft.afresh and not args.afresh:
-        raise SetupError("it voids the votes for the last block; to agree to that, add --afresh")
+    _check_agreed(args, draft)
     named = [relay for relay in halt.roster.relays() if relay.id in draft.gone]
     gone = await _gone(visitor, named, args.gone)
     if alive := [relay.id.hex()[:16] for relay in named if relay not in gone]:
@@ -209,12 +238,28 @@ async def _sign(args: argparse.Namespace, visitor: Visit) -> None:
             f"it names as gone relays that answer; to agree to that, add --gone {' '.join(alive)}"
         )
     _show(gone)
+    _show_witnesses(draft, halt)
     _show_given_up(draft, halt, known)
     with editing(args.file):  # The checks took many seconds, in which others may have signed.
         folder, now = visitor.folder, _read(args.file)
         if replace(now, signatures=()) != replace(draft, signatures=()):
             raise SetupError(f"{args.file} has just been replaced by another draft; run this again")
         _save(args.file, folder, recovery.signed(folder.genesis, now, folder.operator))
+
+
+def _check_agreed(args: argparse.Namespace, draft: Recovery) -> None:
+    """A signer repeats each option that takes a risk, and is told of all at once."""
+    risks = {}
+    if draft.forfeits > args.forfeit:
+        risks[f"--forfeit {draft.forfeits}"] = f"gives up {draft.forfeits} of the ledger's verdicts"
+    if draft.afresh and not args.afresh:
+        risks["--afresh"] = "voids the votes for the last block"
+    if draft.witnesses and not 0 < args.witnesses <= draft.witnesses:
+        risks[f"--witnesses {draft.witnesses}"] = f"lowers the number of witnesses to {draft.witnesses}"
+    if unnamed := [host.hex() for host in draft.empty_hosts if host not in args.empty_hosts]:
+        risks[f"--empty-hosts {' '.join(unnamed)}"] = "counts hosts whose stores are empty"
+    if risks:
+        raise SetupError(f"it {', and '.join(risks.values())}; to agree to that, add {' '.join(risks)}")
 
 
 async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
@@ -234,20 +279,22 @@ async def _apply(args: argparse.Namespace, visitor: Visit) -> None:
         _check_current(visitor, halt, whole)
         _check_losses(args, folder, halt, whole.forfeits)
         _check_listed(whole, _known_recoveries(args, folder, halt))
-        now = int(1000 * visitor.runtime.wall())
-        await _write(folder, partial(recovery.install, folder.genesis, store, whole, date=now))
-    print("Start this relay again. The surviving relays commit the recovery, and the other nodes follow.")
-    print("If it starts over a minute from now, it waits for member hosts to confirm the halt.")
+        await _write(folder, partial(recovery.install, folder.genesis, store, whole))
+    _show_witnesses(whole, halt)
+    print("Start this relay again, and keep the hosts running. Its status says whom it still waits for.")
 
 
 async def _waive(args: argparse.Namespace, visitor: Visit) -> None:
-    folder = visitor.folder
+    folder, empty_hosts = visitor.folder, _empty_hosts(args)
     await _look(visitor, _LAST_LOOK_BLOCKS)
     with open_state(folder, visitor.runtime) as store:
         own = Chain(folder.genesis, store, BLS)
         _check_losses(args, folder, _Halt.of(own), 0)
-        await _write(folder, partial(recovery.waive, store, own, int(1000 * time.time())))
-    print("Start this relay again. The ledger resumes once over two thirds of its seats have done the same.")
+        await _write(folder, partial(recovery.waive, store, own, int(1000 * time.time()), empty_hosts))
+    print(
+        "Start this relay again. The ledger resumes once over two thirds of its seats have done the same, "
+        "and one host has confirmed the halt. This lapses in a week."
+    )
 
 
 async def _write(folder: Folder, write: Callable[[Callable[[], object]], object]) -> None:
@@ -315,7 +362,8 @@ def _check_current(visitor: Visit, halt: _Halt, draft: Recovery) -> None:
     genesis = visitor.folder.genesis
     own = recovery.propose(genesis, halt.roster, halt.height, draft.gone, draft.time)
     postdated = draft.time > 1000 * (visitor.runtime.wall() + _CLOCK_SECONDS)
-    if postdated or own != replace(draft, signatures=(), forfeits=0, afresh=False, earlier=()):
+    plain = replace(draft, signatures=(), forfeits=0, afresh=False, earlier=(), witnesses=0, empty_hosts=())
+    if postdated or own != plain:
         raise SetupError("this recovery is for another network, or has been altered; have it drafted again")
 
 
@@ -342,7 +390,7 @@ def _check_losses(args: argparse.Namespace, used: Folder, halt: _Halt, forfeits:
         if lost > len(others):
             print("  A member host that has seen those verdicts lists them at /verdicts.")
         # A witness may claim any number, and the founders must still be able to name it.
-        lost = min(lost + decrees, _MOST_FORFEITS)
+        lost = min(lost + decrees, _LARGEST_COUNT)
         # Guard: test_a_recovery_refuses_to_lose_a_verdict_that_the_signers_node_has_seen
         if lost > forfeits:
             raise SetupError(
@@ -431,6 +479,24 @@ def _show(gone: Sequence[Node]) -> None:
     print("The recovery unlists these relays:" if gone else "The recovery unlists no relay.")
     for relay in gone:
         print(f"  {relay.id.hex()[:16]}  {relay.address}")
+
+
+def _show_witnesses(draft: Recovery, halt: _Halt) -> None:
+    waiver = Waiver.of_founders(draft)
+    if waiver and not waiver.holds(time.time()):
+        print("Its --witnesses and --empty-hosts have lapsed, since it was drafted over a week ago.")
+        waiver = None
+    if waiver and waiver.witnesses:
+        print(
+            f"For a week from its draft, the word of {waiver.witnesses} of the hosts will confirm the halt."
+        )
+    else:
+        print(
+            f"Over two fifths of the member hosts, whose peak was {halt.roster.peak}, must confirm the halt. "
+            "If fewer are left, have it drafted with --witnesses."
+        )
+    for host in waiver.empty_hosts if waiver else ():
+        print(f"  {host.hex()} counts although its store is empty.")
 
 
 def _read(path: Path) -> Recovery:

@@ -34,5 +34,5 @@ def draft_recovery(
 
 
 def apply_recovery(genesis: Genesis, machine: Machine, draft: Recovery) -> None:
-    recovery.install(genesis, machine.store, draft, date=int(1000 * machine.wall()))
+    recovery.install(genesis, machine.store, draft)
     machine.store.replace(machine.store.items)

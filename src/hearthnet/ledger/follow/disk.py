@@ -13,7 +13,6 @@ MARK = b"ledger/floor"
 # Each of these is also copied to a file beside the node's keys.
 BESIDE_KEYS = (CHECKPOINT, MARK)
 RECOVERY = b"ledger/caretakers"
-GIVEN = b"ledger/given"
 RECOVERED = b"ledger/recovered"
 RECOVERIES = b"ledger/recoveries"
 OUTCASTS = b"ledger/outcasts"

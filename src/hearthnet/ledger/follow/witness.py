@@ -28,17 +28,14 @@ from hearthnet.net.store import Store
 # How many questions for receipts a host takes on one link in a second, and at once. Relays repeat open ones.
 # A link may bring as many messages that fail their check.
 RATION_RATE, RATION_BURST = 16, 32
-# What a host whose store began empty testifies in place of a time, before and after it is given a block.
-# The first counts only at a founding, and the second never.
-NO_BLOCK, FORGOTTEN = 1, 2
 
 
 def link_subject(relay: bytes) -> bytes:
     return digest(b"attendance", relay)
 
 
-def testimony_subject(nonce: bytes, time: int) -> bytes:
-    return digest(b"testimony", nonce, u64(time))
+def testimony_subject(nonce: bytes, time: int, blank: bool = False) -> bytes:
+    return digest(b"testimony", nonce, u64(time), bytes([blank]))
 
 
 def receipt_subject(head: Head) -> bytes:
@@ -157,12 +154,9 @@ class Witness:
             self._show(link, receipt)
 
     def on_inquiry(self, link: Link, inquiry: Inquiry) -> None:
-        time = self._receipts.newest_time
-        # Guard: test_a_host_that_has_lost_its_store_but_not_its_settings_is_no_witness
-        if self.is_blank:
-            time = FORGOTTEN if time > self._founded else NO_BLOCK
-        if voucher := self._vouch(link, testimony_subject(inquiry.nonce, time)):
-            link.send(MESSAGES.encode(Testimony(inquiry.seat, time, voucher)))
+        time, blank = self._receipts.newest_time, self.is_blank
+        if voucher := self._vouch(link, testimony_subject(inquiry.nonce, time, blank)):
+            link.send(MESSAGES.encode(Testimony(inquiry.seat, time, voucher, blank)))
 
     def show(self, receipt: Branch) -> None:
         for link in self._keys:

@@ -1,0 +1,188 @@
+"""A recovery or a waiver lowers the number of witnesses, but never to none. No clock stands in for one."""
+
+from functools import partial
+
+import pytest
+from msgspec import msgpack
+
+from hearthnet.crypto.hashing import u64
+from hearthnet.lab.ledgersim.cluster import Node, key_of
+from hearthnet.ledger.consensus import recovery
+from hearthnet.ledger.follow import disk
+from hearthnet.ledger.follow.committee import signatures_lacking
+from hearthnet.ledger.state.transactions import Expel
+from hearthnet.net.wire import encode
+from tests.ledger.cluster_rig import restart
+from tests.ledger.test_branches import leased
+from tests.ledger.test_one_ledger import drafted, show
+from tests.ledger.test_witness_limits import (
+    carry,
+    given,
+    make_a_verdict,
+    network,
+    resumes_after_a_cut,
+    roll_back,
+    shrunk,
+    wait_days,
+    waive,
+)
+from tests.ledger.test_witnesses import Witnessed
+
+
+def runs(rig: Witnessed) -> bool:
+    relays = leased(rig.run(30).relays)
+    assert all(relays) or not any(relays)
+    return all(relays)
+
+
+def advice(rig: Witnessed) -> str:
+    said = rig.relays[0].ledger.obstacle()
+    assert len(said) <= 400  # Other nodes are told no more.
+    return said
+
+
+def halted_with(hosts: int) -> Witnessed:
+    """After a power cut, so many of ten hosts are left."""
+    rig = shrunk(hosts)
+    given(not resumes_after_a_cut(rig))
+    return rig
+
+
+def halted_with_empty_stores() -> Witnessed:
+    rig = network().start().run(12)
+    rig.stop(rig.nodes).run(30).go(rig.relays)
+    for node in rig.hosts:
+        restart(node, disk={})
+    given(not runs(rig))
+    return rig
+
+
+def new_host(rig: Witnessed) -> Node:
+    """It has no invitation."""
+    rig.followers.append(node := Node(rig, "newcomer", None))
+    node.host_key = key_of("newcomer", 0)
+    node.start()
+    return node
+
+
+def ids(hosts: list[Node]) -> tuple[bytes, ...]:
+    return tuple(node.host_key.id for node in hosts)
+
+
+def snapshots(rig: Witnessed) -> dict[Node, dict[bytes, bytes]]:
+    return {node: dict(node.machine.store.items) for node in rig.relays}
+
+
+@pytest.mark.parametrize("left", [1, 4])
+def test_founders_recover_with_the_hosts_that_are_left_as_status_says(left):
+    rig = halted_with(left)
+    assert advice(rig).endswith(f"hearthnet recover draft FILE --witnesses {left}")
+    show(rig, drafted(rig, [], witnesses=left))
+    assert runs(rig)
+
+
+@pytest.mark.parametrize(("left", "signed", "lacking"), [(0, 1, 1), (1, 2, 1), (1, 0, 4), (4, 99, 1)])
+def test_a_recovery_waits_for_the_number_that_was_signed_or_else_the_usual_one(left, signed, lacking):
+    rig = halted_with(left)
+    show(rig, drafted(rig, [], witnesses=signed))
+    assert not runs(rig)
+    assert f"{left} have, and {lacking} more must" in advice(rig)
+
+
+@pytest.mark.parametrize("left", [0, 1])
+def test_a_waiver_needs_one_host(left):
+    rig = wait_days(halted_with(left), 35)
+    assert runs(waive(rig, rig.relays)) == bool(left)
+    assert left or advice(rig).endswith("hearthnet recover waive --empty-hosts ITS_ID")
+
+
+@pytest.mark.parametrize(("days", "resumes"), [(6, True), (8, False)])
+@pytest.mark.parametrize("empty", [False, True])
+def test_a_lower_number_of_witnesses_lapses_after_a_week(days, resumes, empty):
+    """So do the names of hosts with `empty` stores."""
+    rig = halted_with_empty_stores() if empty else halted_with(1)
+    draft = drafted(rig, [], empty_hosts=ids(rig.hosts)) if empty else drafted(rig, [], witnesses=1)
+    show(wait_days(rig, days).run(10), draft)
+    assert runs(rig) == resumes
+    assert resumes or "has lapsed" in advice(rig)
+
+
+@pytest.mark.parametrize("hosts_return", [False, True])
+def test_snapshots_that_hold_a_recent_waiver_wait(hosts_return):
+    rig = network().start().run(12)
+    wait_days(rig.stop(rig.nodes), 35).go(rig.relays).run(30)
+    old = snapshots(waive(rig, rig.relays))
+    given(runs(rig.go(rig.hosts)))
+    make_a_verdict(rig, rig.hosts)
+    roll_back(rig.run(5), old, rig.hosts if hosts_return else [])
+    assert not runs(rig)
+
+
+def test_hosts_with_empty_stores_count_only_if_a_recovery_names_them():
+    rig = halted_with_empty_stores()
+    assert "10 don't count" in advice(rig) and advice(rig).endswith("--witnesses 1 --empty-hosts ITS_ID")
+    show(rig, drafted(rig, [], witnesses=1))
+    assert not runs(rig)
+    show(rig, drafted(rig, [], witnesses=2, empty_hosts=ids(rig.hosts[:1])))
+    assert not runs(rig)
+    show(rig, drafted(rig, [], witnesses=2, empty_hosts=ids(rig.hosts[:2])))
+    assert runs(rig)
+
+
+@pytest.mark.parametrize("named", [False, True])
+@pytest.mark.parametrize("by", ["founders", "operators"])
+def test_a_new_host_confirms_a_halt_if_it_is_named(by, named):
+    rig = wait_days(halted_with(0), 35)
+    (newcomer := new_host(rig)).machine.skew = rig.relays[0].machine.skew
+    names = ids([newcomer]) if named else (key_of("another", 0).id,)
+    if by == "founders":
+        show(rig.run(10), drafted(rig, [], witnesses=1, empty_hosts=names))
+    else:
+        waive(rig, rig.relays, names)
+    assert runs(rig) == named
+
+
+def test_a_named_host_is_asked_through_a_relay_that_has_not_waived():
+    rig = wait_days(halted_with(0), 35)
+    rig.entries_of = lambda _: rig.relays[3:]
+    assert runs(waive(rig, rig.relays[:3], ids([new_host(rig)])))
+
+
+def test_a_named_host_confirms_one_halt_once():
+    rig = halted_with(0)
+    newcomer = new_host(rig)
+    show(rig, drafted(rig, [], witnesses=1, empty_hosts=ids([newcomer])))
+    old = snapshots(rig)
+    given(runs(rig))
+    roll_back(rig, old, [newcomer])
+    assert not runs(rig)
+
+
+def test_naming_a_banned_host_makes_it_no_witness():
+    rig = network().start().run(12)
+    banned = rig.hosts[0]
+    carry(rig, Expel(banned.host_key.id))
+    rig.run(10).stop(rig.nodes).run(30).go([*rig.relays, banned]).run(30)
+    rig.founders = partial(list, [key for key in rig.founders() if key != banned.host_key])
+    show(rig, drafted(rig, [], witnesses=1, empty_hosts=ids([banned])))
+    assert not runs(rig)
+
+
+@pytest.mark.parametrize("left", [0, 10])
+def test_a_recovery_that_0_6_0_had_just_applied_stays_signed_and_asks_the_usual_witnesses(left):
+    rig = network().start().run(12)
+    draft = drafted(rig.stop(rig.nodes).run(30).go(rig.relays).run(30), [])
+    stored = msgpack.encode(msgpack.decode(encode(draft))[:-2])
+    assert not signatures_lacking(rig.genesis, recovery.decode(stored))
+    for node, items in snapshots(rig).items():
+        restart(node, items | {disk.RECOVERY: stored, b"ledger/given": u64(draft.time)})
+    assert runs(rig.go(rig.hosts[:left])) == bool(left)
+    assert left or "recover draft FILE --witnesses 1" in advice(rig)
+
+
+def test_a_waiver_that_0_6_0_stored_needs_one_host():
+    rig = wait_days(halted_with(0), 35)
+    for node, items in snapshots(rig).items():
+        restart(node, items | {disk.WAIVED: u64(int(1000 * node.machine.wall()))})
+    assert not runs(rig)
+    assert runs(rig.go(rig.hosts[:1]))

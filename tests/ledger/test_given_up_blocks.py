@@ -5,6 +5,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.gateway.web.network import describe_network
+from hearthnet.lab.ledgersim.cluster import Node
 from hearthnet.ledger.consensus.recovery import RecoveryError, install
 from hearthnet.ledger.consensus.restart import Roll
 from hearthnet.ledger.follow import disk
@@ -211,11 +213,46 @@ def test_a_returning_relay_shows_no_forfeited_verdict_while_it_dials_a_survivor(
     assert late.ledger.forked_at()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="That relay has yet to hear of the recovery")
-def test_a_returning_relay_never_shows_a_follower_a_forfeited_verdict():
+def misled() -> tuple[Rig, Node]:
+    """The follower has fetched the forfeited ban from a relay that reaches no survivor."""
     rig, survivor, late, follower = recovered_without_a_ban()
     rig.world.isolate([survivor.machine])
-    rig.entries_of = lambda _: [late]
+    rig.entries_of = lambda _: [late, survivor]
     late.start()
     follower.start()
-    assert not rig.world.run_until(lambda: follower.ledger.roster.verdict_count, 20)
+    assert rig.world.run_until(lambda: follower.ledger.roster.verdict_count, 20)
+    return rig, follower
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_returning_relay_never_shows_a_follower_a_forfeited_verdict(restarts):
+    rig, follower = misled()
+    if restarts:
+        restart(follower)
+    for _ in range(6):
+        assert rig.listed_verdicts(follower) is None
+    rig.world.heal()
+    assert rig.world.run_until(follower.ledger.leased, 20)
+    assert rig.listed_verdicts(follower) == []
+
+
+def test_a_gateways_page_shows_no_forfeited_ban():
+    _, follower = misled()
+    page = describe_network(SimpleNamespace(ledger=follower.ledger, ready=False, unready=lambda *_: None))
+    assert page["dropped"] == [] and set(page["standings"]) == {"unknown"}
+
+
+def test_a_node_that_restarts_in_a_halt_lists_the_verdicts_that_it_listed_before():
+    rig = halted()
+    for node in (nodes := [rig.relays[-1], rig.followers[0]]):
+        restart(node)
+    assert all(map(rig.run(10).lists_all_verdicts, nodes)) and not any(node.ledger.leased() for node in nodes)
+
+
+def test_a_verdict_that_is_fetched_in_a_halt_is_listed_once_the_ledger_runs():
+    rig = halted()
+    restart(newcomer := rig.followers[0], disk={})
+    assert rig.run(10).listed_verdicts(newcomer) is None and newcomer.ledger.roster.verdict_count
+    for node in rig.relays[:3]:
+        node.start()
+    assert rig.serves_within(30) and rig.lists_all_verdicts(newcomer)

@@ -26,6 +26,7 @@ CONFIRMED = b"ledger/confirmed"
 DISPLACED = b"ledger/displaced"
 RIVAL = b"ledger/rival"
 VERDICTS_COMPLETE = b"ledger/linked"
+PROVEN = b"ledger/proven"
 KEY_COUNT = b"ledger/key count"
 KEY_NUMBER = b"ledger/n"
 

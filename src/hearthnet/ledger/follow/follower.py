@@ -210,6 +210,8 @@ class Follower(Tracker):
 
     def verdicts(self, after: int, done: Reader) -> None:
         self.use()
+        if self.recovering:
+            self._history.accept()
         if self.rest.waking:
             self._runtime.call_later(LEASE_POLL_SECONDS, partial(self.verdicts, after, done))
         else:

@@ -9,6 +9,8 @@ Invariants:
 2. The verdicts after `_gap` are all stored, and chained to the roster that the node has now.
 3. The stored verdicts 1 to `_linked` form one chain, which may be that of a branch the node has left.
 4. Only a node with a lease says that there are no more.
+5. A verdict is listed only once the node has held a lease with it. A relay that missed a recovery can show
+   certified blocks that were given up, but it can't give a lease on them.
 """
 
 from collections.abc import Callable, Container, Sequence
@@ -68,7 +70,26 @@ class History:
         self._needed_until = 0.0
         self._readers: dict[object, tuple[int, Reader]] = {}
         self._retry = Alarm(runtime, self._fill)
+        saved = store.get(disk.PROVEN)
+        self._proven = int.from_bytes(saved) if saved else -1
+        """How many verdicts the node had when it last held a lease. It lists no others."""
+        if not saved:  # An earlier release kept no count, and a new store has only its link's.
+            self.accept()
         self.reload()
+
+    @property
+    def is_proven(self) -> bool:
+        """Whether a lease has shown that no recovery gave up any of the roster's verdicts."""
+        return self._leased() or self._roster.verdict_count <= self._proven
+
+    def accept(self) -> None:
+        """List the roster's verdicts from now on, with or without a lease."""
+        self._prove(self._roster.verdict_count)
+
+    def _prove(self, count: int) -> None:
+        if count != self._proven:
+            self._proven = count
+            self._store.write({disk.PROVEN: u64(count)})
 
     def reload(self) -> None:
         """Assume nothing but what the store holds."""
@@ -165,6 +186,7 @@ class History:
                         displaced.append(old)
         if not displaced:
             return {}
+        self._prove(min(self._proven, displaced[0].seq - 1))
         earlier = DISPLACED.decode(saved) if (saved := self._store.get(disk.DISPLACED)) else ()
         return {disk.DISPLACED: encode((*earlier, *displaced)[-PAGE_VERDICTS:])}
 
@@ -180,7 +202,10 @@ class History:
     def _answer(self, after: int) -> list[Verdict] | None:
         if self._leased() and after >= self._roster.verdict_count:
             return []
-        page = self._page(after, self._roster.verdict_count)
+        # Guard: test_a_returning_relay_never_shows_a_follower_a_forfeited_verdict
+        # Without it: last = self._roster.verdict_count
+        last = self._roster.verdict_count if self.is_proven else self._proven
+        page = self._page(after, last)
         return list(page.verdicts) if page else None
 
     def _page(self, after: int, last: int) -> Verdicts | None:

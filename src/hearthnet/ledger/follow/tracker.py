@@ -84,6 +84,11 @@ class Tracker(ABC):
         """Whether a snapshot is coming in. It gives no new head until it is whole."""
         return self._leap is not None and self._misses < OVERDUE_MISSES
 
+    @property
+    def is_proven(self) -> bool:
+        """Whether the roster's bans may be shown. See `History`."""
+        return self._history.is_proven
+
     def spare_seats(self) -> int | None:
         """How many more seats the committee can lose before the ledger halts. None if that isn't known."""
         if not self._spares:
@@ -182,5 +187,7 @@ class Tracker(ABC):
         self._misses = 0
 
     def _tell_watchers(self, changes: Sequence[Change] | None) -> None:
+        if self.leased():
+            self._history.accept()
         for watcher in self._watchers:
             watcher(changes)

@@ -29,6 +29,7 @@ class Club:
     def __init__(self, net: Devnet, home: Path) -> None:
         self.net, self.home, self.person = net, home, Person(home, net)
         self.relays, self.hosts = net.relays, net.hosts
+        net.kill(net.gateway)  # It would show relays the later blocks, which no one else is to do here.
 
     def stop(self, *nodes) -> None:
         each(self.net.kill, nodes)

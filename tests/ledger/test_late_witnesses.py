@@ -354,7 +354,7 @@ def test_seats_vote_again_soon_after_a_long_pause(paused):
     for node in rig.run(60).relays[:paused]:
         node.machine.resume()
     assert rig.serves_within(15, rig.relays)
-    assert not any(node.ledger.voter.rejoining for node in rig.run(10).relays)
+    assert not any(node.ledger.voter.state.rejoining for node in rig.run(10).relays)
 
 
 def test_a_seat_that_wakes_needs_no_hosts_if_the_other_ran_on_alone():

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.ledger.consensus.seat import VOTING
 from hearthnet.ledger.follow.blocks import Head
 from hearthnet.ledger.follow.messages import MESSAGES, Certified, Present, Proposal
 from tests.ledger.cluster_rig import Rig, restart
@@ -35,7 +36,7 @@ def test_no_message_grows_with_the_views_that_have_failed(in_a_recovery):
         node.machine.skew = 0.0
         restart(node)
     away.start()
-    assert rig.world.run_until(lambda: away.ledger.voter.resumed, 10)
+    assert rig.world.run_until(lambda: away.ledger.voter.state.memory in VOTING, 10)
     running[0].crash()
     assert rig.serves_within(20, [away])
     assert max(sizes) < 40 * certificate

@@ -196,7 +196,7 @@ class Storm(Story):
 
     def _forgive(self) -> None:
         for node in list(self._amnesiacs):
-            if isinstance(node.ledger, Replica) and not node.ledger.voter.rejoining:
+            if isinstance(node.ledger, Replica) and not node.ledger.voter.state.rejoining:
                 del self._amnesiacs[node]
 
     def _may_forget(self, node: Node) -> bool:

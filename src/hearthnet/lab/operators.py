@@ -2,6 +2,8 @@
 
 from collections.abc import Collection, Sequence
 
+from msgspec.structs import replace
+
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.lab.world import Machine
 from hearthnet.ledger.consensus import recovery
@@ -23,11 +25,17 @@ def give_link(genesis: Genesis, machine: Machine, friend: Tracker) -> None:
 
 
 def draft_recovery(
-    genesis: Genesis, machine: Machine, ledger: Tracker, gone: Collection[bytes], keys: Sequence[SigningKey]
+    genesis: Genesis,
+    machine: Machine,
+    ledger: Tracker,
+    gone: Collection[bytes],
+    keys: Sequence[SigningKey],
+    witnesses: int = 0,
 ) -> Recovery:
     """At the relay that has this ledger, forfeiting nothing. Just enough of the `keys` sign it."""
     earlier = recovery.with_forerunners(Archive(machine.store).recoveries.values())
     draft = recovery.propose(genesis, ledger.roster, ledger.height, gone, int(1000 * machine.wall()), earlier)
+    draft = replace(draft, witnesses=witnesses)
     for key in keys[: ledger.roster.founders.threshold]:
         draft = recovery.signed(genesis, draft, key)
     return draft

@@ -18,12 +18,14 @@ from hearthnet.ledger.consensus.member import Member
 from hearthnet.ledger.consensus.outcasts import Outcasts
 from hearthnet.ledger.consensus.pulse import Pulse
 from hearthnet.ledger.consensus.restart import Roll
+from hearthnet.ledger.consensus.seat import SeatState
 from hearthnet.ledger.consensus.simplex import Simplex
 from hearthnet.ledger.follow import checkpoints, committee, disk, follower, history
 from hearthnet.ledger.follow.blocks import Block, Certificate, Commit, Head, Kind, Recovery
 from hearthnet.ledger.follow.committee import Committee
 from hearthnet.ledger.follow.lease import Lease
 from hearthnet.ledger.follow.messages import Present, Proposal, Verdicts
+from hearthnet.ledger.follow.witness import Witness
 from hearthnet.ledger.records import Genesis
 from hearthnet.ledger.roster import Roster, judging
 from hearthnet.ledger.state import calls, membership, pools, usual, votes
@@ -69,7 +71,9 @@ def _hear_again(original: Callable[..., None], member: Member, seat: int, propos
 
 
 def _finalize_anyway(core: Simplex, notarization: Certificate) -> None:
-    core._vote(notarization.view, Kind.FINALIZE, notarization.head)
+    """It hides the earlier vote from the core's own assertion, so that the referee must notice."""
+    with patch.object(core, "has_voted", lambda *_: False):
+        core._vote(notarization.view, Kind.FINALIZE, notarization.head)
 
 
 def _always_fresh(member: Member) -> None:
@@ -116,6 +120,10 @@ def _empty_journal(original: Callable[..., None], journal: Journal, *args: objec
 
 def _forfeit_all(original: Callable[..., None], floor: Floor, recovery: Recovery | None) -> None:
     original(floor, recovery and replace(recovery, forfeits=2**32))
+
+
+def _if_waived(original: Callable[..., bool], asker: witnesses.Witnesses) -> bool:
+    return original(asker) or bool(asker._in_force() and not asker._overtaken())
 
 
 def _trust_higher(original: Callable[..., bool], chain: Chain, head: Head) -> bool:
@@ -182,7 +190,7 @@ _IN_STORMS: dict[str, Mutation] = {
     "any-block-time": lambda: patch.object(Member, "_timely", lambda member, block: True),
     "send-before-sync": lambda: patch.object(Member, "_persist_then", _send_first),
     "forget-journal": lambda: patch.object(Simplex, "restore", lambda core, journal: None),
-    "vote-while-rejoining": lambda: patch.object(Member, "_may_vote", lambda member: True),
+    "vote-while-rejoining": lambda: patch.object(SeatState, "may_vote", lambda *_: True),
     "roll-of-bare-quorum": lambda: patch.object(Roll, "_needed", lambda roll, *_: roll._quorum),
     "roll-without-catching-up": lambda: _together(
         _wrap(Member, "on_present", _ignore_certificates),
@@ -219,6 +227,10 @@ MUTANTS = {name: Mutant("storm", mutation) for name, mutation in _IN_STORMS.item
     "two-fifths-are-enough": Mutant(
         "rollbacks", lambda: _wrap(witnesses.Witnesses, "_lacking", lambda original, *a: original(*a) > 1)
     ),
+    "waivers-need-no-witness": Mutant(
+        "replays", lambda: _wrap(witnesses.Witnesses, "allow_resuming", _if_waived)
+    ),
+    "empty-stores-count": Mutant("replays", lambda: patch.object(Witness, "is_blank", False)),
     "branches-go-on": Mutant("partings", lambda: patch.object(branches, "contradicts", lambda *_: False)),
     "higher-blocks-may-be-ours": Mutant("partings", lambda: _wrap(branches, "_may_be_ours", _trust_higher)),
     "outcasts-are-not-told": Mutant("partings", lambda: patch.object(Outcasts, "next", lambda _: None)),

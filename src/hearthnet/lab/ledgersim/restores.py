@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from hearthnet.lab.ledgersim.cluster import CheapReplica, Node
 from hearthnet.lab.ledgersim.story import Disks, Story, copy_disks, furthest
-from hearthnet.lab.operators import KEYS_ALONE
+from hearthnet.lab.operators import KEYS_ALONE, apply_recovery
+from hearthnet.ledger.consensus import waivers
 from hearthnet.ledger.consensus.chain import Candidate, Outcome
 from hearthnet.ledger.consensus.replica import Replica
 from hearthnet.ledger.consensus.restart import WARY_SECONDS
@@ -259,3 +260,47 @@ class Rollbacks(Story):
         self.referee.excuse_votes(*self.relays)
         self.remove(self.relays)
         return copy_disks(self.relays)
+
+
+class Replays(Rollbacks):
+    """The same, but the snapshots hold a recovery or a waiver that needs one witness, and has been used.
+
+    Every host has seen the verdict, and some then lose their stores.
+    """
+
+    sizes = ((4, 4), (6, 6), (7, 7))
+
+    def rage(self) -> None:
+        random, old = self.random, self._snapshots()
+        self._newest, self._intact = self._convict(unaware=[]), []
+        self.remove(self.followers)
+        for node in self.relays:
+            node.machine.store.replace(old[node])
+            self.note("rollbacks", node)
+            self.later(3 * random.random(), node.start)
+        for node in random.sample(self.host_nodes, random.randint(0, 3)):
+            node.machine.store.replace({})
+            self.note("empty witnesses", node)
+            self.later(5 * random.random(), node.start)
+        self.world.run(45)
+
+    def _snapshots(self) -> Disks:
+        self.start()
+        self.await_blocks(2, 30)
+        self.world.run(0.8)
+        self.remove(self.nodes)
+        self.revive(*self.relays)
+        self.world.run(10)
+        draft, waived = self.draft(furthest(self.relays), gone=[], witnesses=1), self.random.random() < 0.5
+        self.remove(self.relays)
+        self.note("waivers" if waived else "recoveries")
+        for node in self.relays:
+            if waived:  # As if the halt had lasted four weeks.
+                store = node.machine.store
+                store.replace(store.items | {disk.WAIVED: waivers.pack(draft.time, empty_hosts=())})
+            else:
+                apply_recovery(self.genesis, node.machine, draft)
+        disks = copy_disks(self.relays)
+        self.revive(*self.nodes)
+        self.await_blocks(2, 30)
+        return disks

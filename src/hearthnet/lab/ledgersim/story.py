@@ -181,11 +181,11 @@ class Story(Cluster, ABC):
         operators.give_link(self.genesis, node.machine, friend)
         self.note("join links", node)
 
-    def draft(self, relay: Node, gone: Iterable[Node]) -> Recovery:
+    def draft(self, relay: Node, gone: Iterable[Node], witnesses: int = 0) -> Recovery:
         roster = relay.replica.roster
         listed = [node.id for node in gone if node.id in roster.nodes]
         keys = [key for key in self.signers if key.id in roster.founders.active]
-        return operators.draft_recovery(self.genesis, relay.machine, relay.replica, listed, keys)
+        return operators.draft_recovery(self.genesis, relay.machine, relay.replica, listed, keys, witnesses)
 
     def recover(self, among: Iterable[Node], gone: Iterable[Node], draft: Recovery | None = None) -> None:
         """As the founders would, at the furthest relay that they reach."""

@@ -26,7 +26,9 @@ from hearthnet.ledger.follow.messages import (
     WantVerdicts,
     Withheld,
 )
+from hearthnet.ledger.follow.receipts import MAX_LOOSE_ENDS
 from hearthnet.ledger.follow.rest import outlook_of
+from hearthnet.ledger.follow.witness import RATION_RATE
 from hearthnet.ledger.refusals import refusal
 from hearthnet.ledger.roster import offering
 from hearthnet.net.bucket import Bucket
@@ -41,6 +43,10 @@ REQUEST_BYTES = 16 << 10
 MAX_BACKLOG_BYTES = 1 << 20
 # Followers are spread over the last five or so heights, and each height's page is encoded once.
 MAX_CACHED_PAGES = 16
+
+# A relay can afford all the receipts that a host shows at once, and those that it asks for later.
+assert MAX_LOOSE_ENDS * REQUEST_BYTES <= LINK_BURST_BYTES // 8
+assert RATION_RATE * REQUEST_BYTES <= LINK_BYTES_PER_SECOND
 
 
 class Feed:

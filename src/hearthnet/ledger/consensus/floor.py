@@ -78,6 +78,7 @@ class Floor:
 
     def bind(self, height: int, notarization: Certificate) -> dict[bytes, bytes]:
         """The writes that must be durable before a vote to finalize this block leaves."""
+        assert height >= self.head.height, "a vote below the floor"
         if self._finalizing and self._finalizing.height > height:
             return {}
         self._finalizing = Finalizing(height, notarization)

@@ -36,6 +36,9 @@ LAST_BLOCKS = 4
 # From just before then, a newcomer that awaits its seat sends heartbeats this often.
 TRIAL_BEAT_SECONDS = 1.0
 
+assert MAX_SKEW_MS > 2 * CLOCK_TOLERANCE_MS  # Every right clock is heeded.
+assert TRIAL_BEAT_SECONDS < SHORTEST_BEAT_SECONDS <= LONGEST_BEAT_SECONDS
+
 
 @dataclass(frozen=True)
 class _Beat:

@@ -23,6 +23,7 @@ from collections import Counter
 from hearthnet.ledger.follow.committee import Committee
 from hearthnet.ledger.follow.messages import Loss, Present
 from hearthnet.ledger.records import quorum_of
+from hearthnet.net.relay_links import LONGEST_REDIAL_SECONDS
 
 # The more members answer, the more lost disks are survived, so the last few are given time.
 WAIT_FOR_ALL_SECONDS = 2.0
@@ -39,6 +40,13 @@ WARY_SECONDS = 10.0
 WAIT_FOR_LINKS_SECONDS = 5.0
 COMPLAIN_SECONDS = 15.0
 RECOVER = "If they are gone for good, the founders can restart the ledger with: hearthnet recover"
+
+assert WAIT_FOR_ALL_SECONDS < WAIT_FOR_FIVE_SIXTHS_SECONDS
+# A relay that knows of later blocks has time to dial, and to be heard before any wait for it ends.
+assert LONGEST_REDIAL_SECONDS < WAIT_FOR_LINKS_SECONDS < WARY_SECONDS
+assert LONGEST_REDIAL_SECONDS < WAIT_FOR_BYSTANDERS_SECONDS <= WAIT_FOR_OLD_COMMITTEE_SECONDS
+# An operator is told of no wait that is about to end by itself.
+assert max(WAIT_FOR_FIVE_SIXTHS_SECONDS, WAIT_FOR_OLD_COMMITTEE_SECONDS, WARY_SECONDS) < COMPLAIN_SECONDS
 
 
 def answers_enough(seats: int) -> int:

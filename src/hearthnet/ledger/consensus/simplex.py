@@ -29,6 +29,9 @@ from hearthnet.net.wire import encode
 VIEWS_AHEAD = 2
 # A proposal carries the nullifications of this many views, so that few voters have to ask for any.
 VIEWS_SHOWN = 4
+_EXCLUDES = {Kind.NULLIFY: Kind.FINALIZE, Kind.FINALIZE: Kind.NULLIFY}
+
+assert VIEWS_SHOWN < PAGE_PROOFS  # A proposal's grounds have room for a notarization too.
 
 
 @dataclass
@@ -245,6 +248,9 @@ class Simplex:
     def _vote(self, view: int, kind: Kind, head: bytes) -> None:
         if not self.voting:
             return
+        assert kind is Kind.FINALIZE or view == self.view, "a vote in another view than the current one"
+        assert not self.has_voted(view, kind), "a second vote of one kind in a view"
+        assert kind is Kind.NOTARIZE or not self.has_voted(view, _EXCLUDES[kind]), "nullified and finalized"
         signature = self._signer.sign(self.committee.statement(self.height, view, kind, head))
         vote = self._cast[view, kind] = Vote(self.height, view, kind, head, signature)
         self._effects.journal.append(vote)

@@ -354,6 +354,7 @@ class Follower(Tracker):
 
     def _apply(self, steps: Sequence[Step], proof: Proof) -> None:
         heads, epoch, changes = [step.head for step in steps], self.roster.epoch.number, list[Change]()
+        assert heads[0].height == self.height + 1, "a head out of order"
         for step in steps:
             block = expand(DELTAS.decode(step.changes), self.roster)
             self._record(block)

@@ -38,6 +38,9 @@ KEPT_VERDICTS = 5000
 UNREAD_SECONDS = 3600.0
 _PRUNING_PAUSE_SECONDS = 0.5
 
+assert PAGE_VERDICTS <= KEPT_VERDICTS  # `recover` compares a node's last page.
+assert LEASE_POLL_SECONDS < PATIENCE_SECONDS < READER_SECONDS  # A reader outlasts a relay that is silent.
+
 Reader = Callable[[list[Verdict] | None], object]
 ENTRY: Codec[tuple[bytes, Verdict]] = Codec(tuple[bytes, Verdict])
 """A verdict, and the chain before it."""
@@ -205,6 +208,7 @@ class History:
         # Guard: test_a_returning_relay_never_shows_a_follower_a_forfeited_verdict
         # Without it: last = self._roster.verdict_count
         last = self._roster.verdict_count if self.is_proven else self._proven
+        assert last <= self._roster.verdict_count, "a verdict is listed that the roster lacks"
         page = self._page(after, last)
         return list(page.verdicts) if page else None
 

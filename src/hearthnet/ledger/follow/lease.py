@@ -69,6 +69,7 @@ class Lease:
 
     def on_head(self, head: Head, arrival: float) -> None:
         """Call this for each head, once every change up to it is applied."""
+        assert arrival >= self._arrival, "the monotonic clock went back"
         date, slack = head.date / 1000, 2 * CLOCK_TOLERANCE_MS / 1000
         # A date also jumps after a stall. One from the future means that our own clock stood still.
         jumped = not -slack <= date - self._head_time <= self._parameters.lease_seconds

@@ -188,6 +188,7 @@ class Tracker(ABC):
 
     def _tell_watchers(self, changes: Sequence[Change] | None) -> None:
         if self.leased():
+            assert self._rival is None, "a lease on one of two branches"
             self._history.accept()
         for watcher in self._watchers:
             watcher(changes)

@@ -118,7 +118,8 @@ def assess(
     node = roster.nodes.get(folder.key.id)
     standing = node.standing if node else verdict and verdict.standing
     expelled = role == "relay" and roster.is_expelled(folder.operator.id)
-    if expelled or standing is Standing.DROPPED:
+    proven = not isinstance(ledger, Follower) or ledger.is_proven
+    if expelled or (standing is Standing.DROPPED and proven):
         text, since = ("Expelled by the founders.", None) if expelled else _reason(Standing.DROPPED, verdict)
         remedy = f"That is for good, and holds for every {role} of its operator. To stop it:"
         found = [each for each in found if each.cause not in _OFF_DUTY]  # It has no duty to go back to.

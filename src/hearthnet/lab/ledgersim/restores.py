@@ -268,8 +268,6 @@ class Replays(Rollbacks):
     Every host has seen the verdict, and some then lose their stores.
     """
 
-    sizes = ((4, 4), (6, 6), (7, 7))
-
     def rage(self) -> None:
         random, old = self.random, self._snapshots()
         self._newest, self._intact = self._convict(unaware=[]), []

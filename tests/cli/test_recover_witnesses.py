@@ -79,8 +79,14 @@ class Club:
         )
         wait_for(lambda: all(read_verdicts(node.url, 15)[before:] for node in others), 60, "the ban")
 
-    def await_blocks(self, relay=None) -> None:
-        wait_for(lambda: (relay or self.relays[0]).status()["leased"], 90, "the ledger to resume")
+    def await_blocks(self, *nodes) -> None:
+        """At these nodes, or else at every relay."""
+        nodes, height = nodes or self.relays, max(node.status()["height"] for node in nodes or self.relays)
+
+        def goes_on(node) -> bool:
+            return (status := node.status())["leased"] and status["height"] > height + 2
+
+        wait_for(lambda: all(map(goes_on, nodes)), 90, "the ledger to resume")
 
     def advice_while_it_waits(self) -> str:
         """What `hearthnet status` says at the first relay, whose ledger must not move."""
@@ -102,13 +108,13 @@ def test_a_caretaker_that_starts_at_once_and_out_of_reach_waits(club):
     club.stop(*others)
     club.apply_recovery()
     club.start(*others)
-    club.await_blocks(others[0])
+    club.await_blocks(*others, *club.hosts)
     club.stop(*others, *club.hosts)
     club.start(caretaker)
     assert "0 have, and 3 more must" in club.advice_while_it_waits()
     club.start(*others, *club.hosts)
     club.await_blocks()
-    assert sum(len(node.status()["committee"]) for node in club.relays) == 4 * 4
+    assert len(caretaker.status()["committee"]) == 4
 
 
 def test_snapshots_that_return_within_a_minute_of_their_recovery_wait(club):

@@ -3,7 +3,7 @@
 import asyncio
 import random
 from types import SimpleNamespace
-from unittest.mock import MagicMock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +12,7 @@ from hearthnet.host import service as host_service
 from hearthnet.lab.launch.nodes import GENESIS, write_folder
 from hearthnet.lab.launch.plan import Plan
 from hearthnet.lab.world import World
+from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.records import Standing, Verdict
 from hearthnet.ledger.roster import Amended, Averaged, Departed, Judged, Listed, Rekeyed, Restricted, Roster
 from hearthnet.ledger.state.book import genesis_image
@@ -76,6 +77,14 @@ def test_a_dropped_host_that_is_unlisted_finds_its_reason_among_all_the_verdicts
     waiting = Problem(Cause.WAITING, "Asking to be listed.")
     (problem,) = assess(host, ledger, LINKED, verdict=own.decisive, own=[waiting])
     assert (problem.cause, problem.text, problem.since) == (Cause.DROPPED, "Dropped: it cheated.", 7)
+
+
+@pytest.mark.parametrize("proven", [False, True])
+def test_a_host_is_told_of_no_ban_that_a_recovery_may_have_given_up(folders, ledger, proven):
+    host, follower = folders["host"], Mock(Follower, foreign=False, is_proven=proven, leased=lambda: False)
+    follower.roster = ledger.roster
+    ledger.roster.apply([Judged(Verdict(1, host.key.id, Standing.DROPPED, 0, 7000, "Dropped: it cheated."))])
+    assert (Cause.DROPPED in causes(host, follower, Contact(False))) == proven
 
 
 def test_an_unlisted_founder_is_told_that_it_is_expelled_and_never_that_it_is_uninvited(folders, ledger):

@@ -1,0 +1,55 @@
+# A recovery or a waiver lowers the number of witnesses, but never to none
+
+**Problem.** In 0.6.0 (commit `25a1af8b`), silence counted as consent for a minute after `recover apply`, and for a week after `recover waive`.
+[We had argued](fresh-recoveries.md) that some such window must remain, since a recovery has to work with no host. A design review then showed that these two timers
+were behind two of the four known ways to lose a verdict or to fork.
+
+The wrong step was the premise. We had weighed asking the usual witnesses against asking none, and never against asking *fewer*. A ledger with no host can serve nobody, so one host is little to ask.
+And a host is just what a snapshot lacks: a memory that was not rolled back. It makes a recovery usable once.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Shorter timers | A disk just after `apply` is the same at a first start, after a restore and when it is cut off. Any window loses |
+| Numbered eras, with the highest winning | Not built. An old quorum never hears the number, and a snapshot rolls back the record that it was used. The losing era's verdicts vanish unseen. etcd and CometBFT give a restored cluster a new id, which only renames the fork |
+| Always ask the usual number | A club that has shrunk could never be recovered |
+| Always ask one | One colluder, or one host that has long been off, would confirm any stale halt |
+| The review's prototype: founders sign a number, and a waiver makes it one | It deleted 57 lines, and the first three cases below waited. But in simulation it resumed on one host of ten under a waiver 200 days old, and it never resumed once all hosts' stores were empty |
+| **That, with a week's lapse, and hosts with empty stores counted by name** | Chosen |
+
+| Case | 0.6.0 | Now |
+|---|---|---|
+| A caretaker starts at once, out of reach, and its recovery has lapsed | Commits it | Waits |
+| Snapshots return within a minute of their recovery | Resume without the ban | Wait |
+| Snapshots hold a waiver from this week | Resume without the ban | Wait |
+| Caretakers that never stopped are cut off, and are shown a recovery | Commit it | Wait |
+| One host is left | Recovers | Recovers, with `--witnesses 1` |
+| Every host has lost its store | Recovers | Recovers, with `--empty-hosts` |
+| Half of the seats return beside a colluder | Forks | Forks. It is a [limit](../docs/threat-model.md#verdicts) |
+
+`tests/cli/test_recover_witnesses.py` plays the first three, and the two recoveries, with the real commands on real processes. `tests/ledger/test_waivers.py` and the story `ledger-replays` do so in simulation.
+
+## What the prototype had not seen
+
+- **Caretakers that never stopped asked no one.** Only a restarted seat held a roll call. The relay that is given a recovery passes it on at once, so where the others were a quorum, they committed it unwitnessed.
+  Now taking up a recovery is itself a reason to ask, with a new nonce, since what hosts said at an earlier restart says nothing of this halt.
+- **Our first cure for that caused a fork.** It let such caretakers vote as soon as the witnesses had answered, without the rest of the roll call. That took half a second, in which a whole committee that was returning
+  heard from them that nothing was afoot. Both sides went on, in 3 of 3 seeds of `test_seats_that_restart_together_follow_a_recovery_by_relays_without_seats`. So there is no special case: every caretaker holds the same roll call, which tells the old seats.
+- **A host with an empty store hid what it had seen since.** It sent a code in place of a time. Once such a host counts, it must not confirm a halt after it has fetched later blocks. It now signs both the time and that its store began empty.
+- **A new host's relays need not know that it is named,** as when one of them has not waived. So the inquiry carries the names.
+
+## Smaller choices
+
+- The week counts from the draft, whose date the founders sign. The date of `apply` would let anyone who holds the file renew it. This clock can only make relays ask for more.
+- Names don't lower the number. If three of five hosts are named, three must answer.
+- A banned host doesn't count, even if it is named.
+- The new fields are signed only if they are used, so older recoveries keep their bytes and digests. One that 0.6.0 had applied asks for the usual number, and its waiver for one.
+
+## Cost
+
+- A recovery takes up to 8 s longer where its caretakers never stopped, since they now wait for the relays that it gives up.
+- Founders who overlook that their hosts are gone must sign twice. So `draft` says how many hosts it will take, and a relay's status gives the options to use.
+- With the number at one, a host that lies or has been off since the halt can confirm a snapshot for a week. A named host vouches for nothing before its start: there, the founders' word is all that says that no verdict is lost.
+- A network that has never had a member host has no usual number to lower, and asks no one.
+- The source did not shrink. The timers' 55 lines went, but naming hosts and the two options took more.

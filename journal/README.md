@@ -109,7 +109,9 @@ A page whose design has been replaced says so in its first line. All testers wer
 | **The ledger** | |
 | [Consensus](simplex-on-committed-state.md) | Simplex for one height at a time, with votes sent to the leader |
 | [Restarts](restarting-without-trusting-the-disk.md) | Vote after a fresh nonce commits, or else after a roll call |
-| [Fresh recoveries](fresh-recoveries.md) | A recovery skips the witnesses only in a run that starts within a minute of `apply` |
+| [Counted witnesses](counted-witnesses.md) | A recovery or a waiver lowers the number of witnesses, but never to none |
+| [Fresh recoveries](fresh-recoveries.md) | Replaced. A recovery skipped the witnesses in a run that started within a minute of `apply` |
+| [Listing only under a lease](listing-under-a-lease.md) | A node lists a verdict only once a lease has shown that no recovery gave it up |
 | [Keeping decrees](keeping-decrees.md) | A decree's block is a hand-over, so witnesses guard it as they do a verdict |
 | [Witnesses](witnesses.md) | Restarted relays wait for two fifths of the hosts, and a late one stops a ledger that lacks its verdict |
 | [Skipped hand-overs, and the founding](skipped-hand-overs.md) | A host fetches the hand-overs that it lacks, backwards, and the first block waits for witnesses |
@@ -218,6 +220,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Weakened promises](weakened-promises-and-contradictions.md) | What became of 23 promises that 0.5.0 weakened, and of 23 contradictions in its documents |
 | [Replaced tests](tests-replaced-since-0-5-0.md) | A second reading of each test that has changed since, and the checks that were lost |
 | [A faster CI](a-faster-ci.md) | Remember signatures, give simulated tests the idle cores, and check the guards |
+| [One state for a seat](one-state-for-a-seat.md) | Two tables in place of four flags, with the same histories, and the ledger's assertions |
 | [Needless code](one-mechanism-for-each-job.md) | What a search of the ledger, the node and the commands saved, and which mechanisms only look like duplicates |
 | [Downloads](downloads-that-can-be-stopped.md) | Fetch into the hub client's cache, so that a download can be routed, stopped and resumed |
 | [Fuzzing](fuzzing.md) | Mutate live traffic inside the encryption |

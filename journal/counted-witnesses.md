@@ -51,5 +51,7 @@ And a host is just what a snapshot lacks: a memory that was not rolled back. It 
 - A recovery takes up to 8 s longer where its caretakers never stopped, since they now wait for the relays that it gives up.
 - Founders who overlook that their hosts are gone must sign twice. So `draft` says how many hosts it will take, and a relay's status gives the options to use.
 - With the number at one, a host that lies or has been off since the halt can confirm a snapshot for a week. A named host vouches for nothing before its start: there, the founders' word is all that says that no verdict is lost.
+- Witnesses know only the blocks that reached them. Our first test on real processes stopped the hosts in the very second that the old committee resumed. They later confirmed the lapsed recovery in good faith, before that committee had dialled its caretaker, and it was committed.
+  That is the limit of any rollback that no host has seen, and the test now waits until the hosts have the new blocks.
 - A network that has never had a member host has no usual number to lower, and asks no one.
 - The source did not shrink. The timers' 55 lines went, but naming hosts and the two options took more.

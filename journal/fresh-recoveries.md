@@ -1,5 +1,7 @@
 # Only a fresh recovery skips the witnesses
 
+**Replaced in 0.7.0** by [counted witnesses](counted-witnesses.md). This page is of commit `25a1af8b`.
+
 **Problem.** A recovery must work with no host, so caretakers took silence for a halt. But a recovery can lie on a disk for any time. Meanwhile the old committee may
 [have gone on](bugs/lapsed_recovery_forks_a_running_ledger.md), or the disk may be [a snapshot](bugs/an-unused-waiver-never-lapsed.md) whose recovery was committed long ago.
 

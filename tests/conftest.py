@@ -17,6 +17,7 @@ settings.load_profile("seeded")
 
 # The files that wait longest on the clock, longest first. They take from five minutes to about one.
 LONGEST = [
+    "cli/test_recover_witnesses.py",
     "end_to_end/test_partitions.py",
     "end_to_end/test_first_day.py",
     "lab/test_processes.py",

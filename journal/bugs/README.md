@@ -47,10 +47,8 @@ for another bug.
 - [A missed record passed for a new prompt](a-missed-record-passed-for-a-new-prompt.md)
 - [On deep nights, colluders withheld held answers, and can still bring suspensions](deep-nights-favour-colluders.md)
 - [Colluding doors can hide a host's death, or have it suspended](colluding-doors-hide-or-silence-a-host.md)
-- [A recovery that had lapsed forked a running ledger](lapsed_recovery_forks_a_running_ledger.md)
 - [An edited turn of an imported chat went through its reader](edited_turn_of_an_imported_chat_goes_through_its_reader.md)
 - [A recovery that could not commit held up a returned quorum](pending_recovery_holds_up_a_returned_quorum.md)
-- [A stopped relay led others onto its lost branch](stopped_relay_feeds_its_lost_branch_to_others.md)
 - [An alias had another model answer for a new one](alias_answers_for_a_new_model.md)
 - [A blocked text stayed published under other tags](blocked_text_stays_published.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
@@ -120,6 +118,8 @@ for another bug.
 
 ## Fixed
 
+- [A recovery that had lapsed forked a running ledger](lapsed_recovery_forks_a_running_ledger.md)
+- [A stopped relay led others onto its lost branch](stopped_relay_feeds_its_lost_branch_to_others.md)
 - [A used gateway froze every two minutes](used_gateway_freezes_every_two_minutes.md)
 - [The rule for a trusted juror's doors ignored the chat's model](only_host_is_trusted.md)
 - [Scouts and commands passed over a standby that worked](scouts-raced-a-standby.md)

@@ -11,4 +11,4 @@ halted at the next block, with the same advice, in one of four seeds.
 
 **Fix.** Seats whose newest block is a recovery's need no witnesses, as those before the first block don't. A later block that they are shown still holds them.
 
-**Test.** `test_seats_that_a_recovery_draws_need_no_witness` in `tests/ledger/test_witnesses.py`.
+**Test.** `test_seats_that_a_recovery_draws_need_no_more_witnesses_than_its_caretakers` in `tests/ledger/test_witnesses.py`.

@@ -12,8 +12,9 @@ Known as K2, from the threat model of 0.5.0. It has no script.
 
 Snapshots from the middle of a recovery had the same fault. They now wait for witnesses unless the recovery is [fresh](../fresh-recoveries.md).
 
-**What is left.** A snapshot with memory and clock can't be told from a relay that ran on. Nor can one that is restored within its recovery's minute, or its waiver's week, be told from the first start with that disk, which must need no host.
-A waiver gets so long because the operators of two thirds of the seats must each apply their own. A witness that is heard before the vote [stops them](recovery_drops_a_ban_that_witnesses_have_shown.md), and a later one stops the ledger.
+**What was left in 0.6.0.** A snapshot that was restored within its recovery's minute, or its waiver's week, asked no host. We thought that a first start with that disk must need none. It now [needs at least one](../counted-witnesses.md).
+
+**What is left.** A snapshot with memory and clock can't be told from a relay that ran on. A witness that is heard before the vote [stops it](recovery_drops_a_ban_that_witnesses_have_shown.md), and a later one stops the ledger.
 
 **Tests.** In `tests/ledger/test_witness_limits.py`, `test_a_snapshot_with_an_old_waiver_waits_for_witnesses` and `test_snapshots_from_a_recovery_wait_for_witnesses`.
-`test_a_late_witness_stops_snapshots_from_a_recovery` plays a restore within the minute.
+`test_a_late_witness_stops_snapshots_from_a_recovery` plays a restore that a long-absent host confirms.

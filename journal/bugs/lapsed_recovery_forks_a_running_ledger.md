@@ -1,6 +1,6 @@
 # A recovery that had lapsed forked a running ledger
 
-Status: partly fixed
+Status: fixed
 
 Script `lapsed_recovery_forks_a_running_ledger`. Found by a tester, a model. Release 0.5.0 has it too.
 
@@ -17,10 +17,10 @@ Silence holds it up no longer than that if the recovery is [fresh](../fresh-reco
 - The wait alone made a new fork: relays that returned during it answered, and then resumed beside the caretaker. Without the wait, that happened if they started within a second of it. Now the recovery goes before the roll call's questions and answers, so they stop voting.
 - We first waited 10 s, as other seats do, which broke two tests' limits on a recovery's time. With 8 s the `partings` story still broke its own. A caretaker sat out up to 4 s in a view that it had already given up, and now repeats that vote after 0.3 s.
 
-**What is left.** A caretaker that starts within that minute, and reaches no relay and no host for 8 s, still commits. So do caretakers that ran on behind a partition.
-No fix is possible for those: they get the same messages as if all others had died, and then they must commit. [Both branches stop](branches-that-never-meet.md) when they meet.
+**What was left in 0.6.0.** A caretaker that started within that minute, and reached no relay and no host for 8 s, still committed. So did caretakers that ran on behind a partition.
+We held that no fix was possible, since they get the same messages as if all others had died. But they need not commit then: [both now wait for a witness](../counted-witnesses.md).
 
 **Tests.** `tests/ledger/test_lapsed_recoveries.py`, of which six cases failed before the wait. `test_a_caretaker_that_starts_out_of_everyones_reach_commits_no_lapsed_recovery` failed until recoveries went stale.
-Its caretaker starts just after the minute. `test_a_caretaker_that_starts_at_once_and_out_of_reach_commits_no_lapsed_recovery` is expected to fail.
+Its caretaker starts just after the minute. `test_a_caretaker_that_starts_at_once_and_out_of_reach_commits_no_lapsed_recovery` failed until 0.7.0.
 
 **Cost.** A recovery that needs a restarted caretaker takes up to 8 s longer. In simulation, one survivor of seven served after 10 s instead of 2, and two after 11 s instead of 6.25.

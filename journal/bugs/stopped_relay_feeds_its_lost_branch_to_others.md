@@ -1,6 +1,6 @@
 # A stopped relay led others onto its lost branch
 
-Status: partly fixed
+Status: fixed
 
 Script `stopped_relay_feeds_its_lost_branch_to_others`. Found by an independent tester, a model. The script now holds, and so does its control.
 
@@ -18,9 +18,9 @@ Until then it remembers the last 32 committees, so it can check that recovery th
 **What failed.** We had a restarted relay give followers nothing until it had resumed. No forfeited verdict was then shown. But in an ordinary halt, a host that had missed a saved ban still lacked it after 120 simulated seconds.
 A relay that reaches no survivor can't tell the two cases apart, and halts are far more common.
 
-**What is left.** If the relay reaches no survivor in those 5 s, a follower can list the forfeited verdict until it goes back.
+**What was left in 0.6.0.** If the relay reached no survivor in those 5 s, a follower could list the forfeited verdict until it went back. It now [lists only what a lease has covered](../listing-under-a-lease.md).
 
 **Tests.** `tests/ledger/test_given_up_blocks.py::test_a_returning_relay_shows_no_forfeited_verdict_while_it_dials_a_survivor`,
 `tests/ledger/test_given_up_blocks.py::test_a_stopped_relay_leads_no_one_onto_its_branch` and
 `tests/ledger/test_given_up_blocks.py::test_a_follower_that_a_returning_relay_has_misled_goes_back`.
-For what is left, `tests/ledger/test_given_up_blocks.py::test_a_returning_relay_never_shows_a_follower_a_forfeited_verdict` is expected to fail.
+For that last part, `tests/ledger/test_given_up_blocks.py::test_a_returning_relay_never_shows_a_follower_a_forfeited_verdict`.

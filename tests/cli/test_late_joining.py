@@ -23,7 +23,8 @@ def test_a_checkpoint_brings_every_role_in_after_the_founders_addresses_are_gone
         link = user.run("network", "share", "--dir", heir.dir).strip()
         with ThreadPoolExecutor(6) as founders:
             vote = ("network", "add-model", "standin-small", "--dir")
-            assert "carried" in "".join(founders.map(lambda host: user.run(*vote, host.dir), net.hosts))
+            said = "".join(founders.map(lambda host: user.run(*vote, host.dir), net.hosts))
+            assert "carried" in said and "It is refused whenever fewer than 4 who are present hold it" in said
 
         with user.running("gateway", "--join", link, "--http", user.http):
             assert "audit passed" in user.run("chat", "--model", "standin", "--audit", "Hello")

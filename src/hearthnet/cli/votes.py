@@ -1,6 +1,7 @@
 """The actions of `hearthnet network` that cast and list the founders' votes."""
 
 import argparse
+import asyncio
 import re
 import sys
 import textwrap
@@ -18,7 +19,7 @@ from hearthnet.ledger.follow.messages import WantMembership
 from hearthnet.ledger.records import Model, Standing
 from hearthnet.ledger.refusals import least_present
 from hearthnet.ledger.roster import Carried, Change, Roster, Voted
-from hearthnet.ledger.state.decrees import model_fault, objection
+from hearthnet.ledger.state.decrees import NAMING_BLOCKS, model_fault, objection
 from hearthnet.ledger.state.transactions import (
     AddFounder,
     AddModel,
@@ -261,6 +262,8 @@ async def _cast(motion: Order | Callable[[Roster], Order], visitor: Visit, force
                 "check its arguments, or try again in a minute"
             )
     if not counted or {signed, counted[0].order} & carried:
+        if isinstance(order, AddModel):
+            await asyncio.sleep(NAMING_BLOCKS * roster.parameters.block_seconds)
         return f"That carried, and is in effect{' from the next epoch' * isinstance(order, SetParameter)}."
     tally = _tally(roster, counted[0].order)
     return f"Your vote is counted: {tally}. The others run:\n  hearthnet network {counted[0].words}"
@@ -360,8 +363,6 @@ def _needless(order: Order, roster: Roster) -> str | None:
         return _EXPELLED
     if isinstance(order, AddFounder) and is_barred(roster, order.operator):
         return "that operator was expelled, or had a host dropped"
-    if isinstance(order, AddModel):
-        print(_need_of_holders(roster, order.model.name), file=sys.stderr)
     if isinstance(order, GrantQuota) and order.member not in roster.nodes:
         return None  # It may be a member that is away.
     return objection(roster, order, roster.nodes.get)

@@ -1,5 +1,6 @@
 """No alias hides a model that the gateway has yet to hear of."""
 
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -51,11 +52,31 @@ def test_no_alias_is_applied_to_an_old_roster_while_the_entries_are_silent(open_
     assert [each.request.model for each in front.gateway.queries] != [MODEL]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A roster of three blocks ago counts as fresh")
-def test_no_alias_is_applied_to_a_model_that_was_added_a_block_ago(open_front):
+def with_blocks(front, *added):
+    """Its roster is a second old. Asking for news brings a block that is made then, with these models."""
+    ledger, made = front.gateway.ledger, [time.monotonic() - 1]
+
+    def hurry():
+        ledger.roster.apply([ModelAdded(replace(ledger.roster.models[MODEL], name=name)) for name in added])
+        made.append(time.monotonic())
+
+    ledger.heard_within, ledger.hurry = lambda seconds: time.monotonic() - made[-1] < seconds, hurry
+    return made
+
+
+def test_no_alias_is_applied_to_a_model_that_was_added_a_moment_ago(open_front):
     front = open_front(aliases=(f"*={MODEL}",))
-    ledger, models = front.gateway.ledger, front.gateway.ledger.roster.models
-    ledger.leased, ledger.heard_within = lambda: True, lambda _: True
-    ledger.hurry = lambda *_: models.update(new=models[MODEL])
+    with_blocks(front, "new")
     front.chat(model="new").read()
-    assert [each.request.model for each in front.gateway.queries] != [MODEL]
+    assert [each.request.model for each in front.gateway.queries] == ["new"]
+
+
+def test_only_the_first_query_for_a_name_waits_for_a_block(open_front):
+    front, waited = open_front(aliases=(f"*={MODEL}",)), []
+    made = with_blocks(front)
+    for name in "app", "app", MODEL, "other":
+        before = len(made)
+        front.chat(model=name).read()
+        waited.append(len(made) > before)
+    assert waited == [True, False, False, True]
+    assert {each.request.model for each in front.gateway.queries} == {MODEL}

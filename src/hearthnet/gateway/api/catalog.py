@@ -6,14 +6,17 @@ from collections.abc import Sequence
 from fnmatch import fnmatchcase
 
 from aiohttp import web
+from cachetools import LRUCache
 
 from hearthnet import RELEASE
+from hearthnet.crypto.hashing import digest
 from hearthnet.gateway.api.bodies import json_reply, refusal
 from hearthnet.gateway.api.reply import Json
 from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.outcome import Failure
 from hearthnet.gateway.refusals import NO_LEASE
 from hearthnet.ledger.records import Model
+from hearthnet.ledger.state.decrees import NAMING_BLOCKS
 
 NO_MODEL = Failure(
     404, "model_not_found", "This network has no such model. GET /v1/models lists those that it has.", "model"
@@ -24,9 +27,9 @@ _OLLAMA_VERSION = "0.24.0"
 _NO_DATE = "1970-01-01T00:00:00Z"
 # A network's description of a model has none of these, and Ollama's clients require them.
 _DETAILS = dict.fromkeys(("parent_model", "format", "family", "parameter_size", "quantization_level"), "")
-# An alias is applied to a roster that is under so many blocks old, or has just been asked for.
-_FRESH_BLOCKS = 3
-# How often it looks for that one.
+# More names than apps ask for. One that is forgotten waits for a block again.
+_MAX_NAMES = 256
+# How often it looks for a newer roster.
 _LOOK_SECONDS = 0.02
 
 
@@ -35,6 +38,8 @@ class Catalog:
         self._gateway = gateway
         self._ledger = gateway.ledger
         self._aliases = dict(alias.split("=", 1) for alias in aliases)
+        self._foreign = LRUCache[bytes, bool](_MAX_NAMES)
+        """The digests of the names that a block has shown to be none of the network's."""
 
     def find(self, name: str) -> Model | None:
         return self._ledger.roster.models.get(self.resolve(name))
@@ -51,29 +56,36 @@ class Catalog:
         An old roster lacks newer models, and may have a replaced one's limits.
         """
         ledger = self._ledger
-        if ledger.leased() and not self._is_own(name) and not await self._refresh():
-            return NO_LEASE
         if ledger.rest.resting or ledger.rest.waking or not (ledger.leased() or self._is_own(name)):
             for pause in self._gateway.pauses_while_cut_off(seconds):
                 await asyncio.sleep(pause)
+        if ledger.leased() and not self._is_own(name) and not await self._refresh(name):
+            return NO_LEASE
         # Guard: test_no_alias_is_applied_to_a_roster_without_a_lease
         # Without it: return None
         return None if ledger.leased() or self._is_own(name) else self._gateway.cut_off()
 
-    async def _refresh(self) -> bool:
-        """Whether the roster is now fresh, or its lease over. A lease may be older than a model."""
+    async def _refresh(self, name: str) -> bool:
+        """Whether the roster is now fresh enough for this name, or its lease over.
+
+        Only a block that was made after a name was first asked for shows that no model had just got it.
+        """
         ledger, parameters = self._ledger, self._ledger.roster.parameters
-        if ledger.heard_within(_FRESH_BLOCKS * parameters.block_seconds):
-            return True
-        height = ledger.height
-        ledger.use()
-        ledger.hurry()
+        now = asyncio.get_running_loop().time
+        key, asked = digest(name.encode()), now()
+        # Guard: test_no_alias_is_applied_to_a_model_that_was_added_a_moment_ago
+        # Without it: slack = NAMING_BLOCKS * parameters.block_seconds
+        slack = NAMING_BLOCKS * parameters.block_seconds if self._foreign.get(key) else 0
         for _ in range(int(parameters.lease_seconds / _LOOK_SECONDS)):
-            fresh = ledger.height > height and ledger.heard_within(parameters.lease_seconds / 2)
-            if fresh or not ledger.leased():
+            if ledger.heard_within(now() - asked + slack):
+                self._foreign[key] = True
                 return True
+            if not ledger.leased():
+                return True
+            ledger.use()
+            ledger.hurry()
             await asyncio.sleep(_LOOK_SECONDS)
-        return ledger.height > height
+        return False
 
     def _is_own(self, name: str) -> bool:
         return any(each in self._ledger.roster.models for each in _spellings(name))

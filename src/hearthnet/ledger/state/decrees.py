@@ -33,6 +33,8 @@ from hearthnet.net.wire import encode
 # How long a vote stays open, and how many of a member's grants are remembered for that long.
 VOTE_SECONDS = 28 * 86_400
 MAX_GRANTS = 8
+# A gateway that has taken a name for an alias may go on doing so for so many blocks after a model gets it.
+NAMING_BLOCKS = 3
 
 _MODEL_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:/+-]{0,127}")
 

@@ -18,6 +18,7 @@ from hearthnet.net.wire import encode
 from hearthnet.node import sides_file
 from hearthnet.node.config import GatewayConfig
 from hearthnet.node.errors import SetupError
+from hearthnet.node.files import ensure_key
 from hearthnet.node.folder import Folder
 from hearthnet.node.lock import Lock
 from hearthnet.node.sides_file import SidesFile, borrow_sides
@@ -46,6 +47,7 @@ sides_file.SidesFile(Folder(pathlib.Path(sys.argv[1])), None).load()
 @pytest.fixture
 def folder(tmp_path):
     (made := Folder(tmp_path)).write_config(GatewayConfig())
+    ensure_key(made.key_path)
     return made
 
 

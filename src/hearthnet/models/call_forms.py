@@ -6,6 +6,7 @@ form, and the first opening after any thought decides which it has. Calls in an 
 Invariants:
 - Whatever follows that opening comes out after `OPEN`, so gateways hold it back for jurors.
 - Text inside a call's arguments or required JSON never becomes a call, even if the answer is cut off there.
+- A text argument has no escapes, so it may hold the form's own tags. It comes out whole, or its call doesn't.
 """
 
 import json
@@ -133,6 +134,10 @@ class Translator:
         self._json = RequiredJson(bool(request.schema), form.opening, OPEN)
         self._undecided = ""
         self._calls: list[str] = []
+        # The calls end with their closing, or where the answer was cut off before another began.
+        begun = (form.between[:end] for end in range(len(form.closing), len(form.between)))
+        ends = [rf"{re.escape(form.closing)}\s*", *map(re.escape, begun)]
+        self._end = re.compile(rf"(?:{'|'.join(ends)})\Z")
 
     def feed(self, text: str) -> str:
         thought, text = self._thoughts.split(text)
@@ -169,10 +174,12 @@ class Translator:
             while more:
                 call = self._call(cursor)
                 if not (more := cursor.skip(form.between)):
+                    if not self._end.match(text, cursor.place):
+                        raise ValueError
                     cursor.expect(form.closing)
                 calls.append(format_call(call))
                 done = cursor.place
-            if done == len(text):
+            if not text[done:].strip():
                 return "".join(calls)
         # Half a call, as a string that no parser looks into.
         return "".join([*calls, OPEN, json.dumps(text[done:], ensure_ascii=False)])
@@ -184,15 +191,25 @@ class Translator:
             return ToolCall(name, cursor.json())
         if name not in self._arguments and name in self._tools:
             self._arguments[name] = arguments_of(self._tools[name], pairs) or {}
-        members = []
+        members: dict[str, str] = {}
         while cursor.skip(pairs.before_key):
-            if not (argument := self._arguments.get(name, {}).get(key := cursor.word())):
+            if not (argument := self._arguments.get(name, {}).get(key := cursor.word())) or key in members:
                 raise ValueError
             cursor.expect(pairs.before_text if argument.bare else pairs.before_json)
-            value = json.dumps(cursor.until(pairs.after_value)) if argument.bare else cursor.json()
+            value = json.dumps(self._bare(cursor, pairs)) if argument.bare else cursor.json()
             cursor.expect(pairs.after_value)
-            members.append(f'"{key}":{value}')
-        return ToolCall(name, f"{{{','.join(members)}}}")
+            members[key] = f'"{key}":{value}'
+        return ToolCall(name, f"{{{','.join(members.values())}}}")
+
+    def _bare(self, cursor: "_Cursor", pairs: Pairs) -> str:
+        """A text ends at the first closing tag that the form goes on from."""
+        follows = "|".join([re.escape(pairs.before_key), re.escape(self._form.between), self._end.pattern])
+        text = cursor.until(re.compile(f"{re.escape(pairs.after_value)}(?:{follows})"))
+        # After a closing tag, these could as well be a misspelt next argument or call.
+        doubtful = text.partition(pairs.after_value)[2]
+        if any(each.strip() in doubtful for each in (pairs.before_key, self._form.opening) if each.strip()):
+            raise ValueError
+        return text
 
 
 class _Cursor:
@@ -219,8 +236,10 @@ class _Cursor:
     def json(self) -> str:
         return self._take(json.JSONDecoder().raw_decode(self._text, self.place)[1])
 
-    def until(self, end: str) -> str:
-        return self._take(self._text.index(end, self.place))
+    def until(self, end: re.Pattern[str]) -> str:
+        if not (found := end.search(self._text, self.place)):
+            raise ValueError
+        return self._take(found.start())
 
     def _take(self, end: int) -> str:
         start, self.place = self.place, end

@@ -15,7 +15,7 @@ from hearthnet.gateway.outcome import AuditState, Completion
 from hearthnet.models.call_forms import CallForm, Pairs, form_for
 from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.engine import Finish, Token
-from hearthnet.models.request import Tool, ToolCall
+from hearthnet.models.request import Message, Tool, ToolCall
 from hearthnet.models.tool_calls import ToolCallParser, format_call
 from tests.models.support import ask
 
@@ -158,3 +158,53 @@ def test_whatever_a_host_writes_no_opening_is_shown_and_text_without_one_is_unch
 def test_arguments_that_are_more_than_a_list_are_not_written_as_pairs(schema):
     request = ask(tools=(*REQUEST.tools, Tool("odd", "", json.dumps(schema))))
     assert form_for(model_with(OBJECTS), request) and not form_for(model_with(PAIRS), request)
+
+
+def reply_to(form, text, request=REQUEST, finish=Finish.STOP):
+    shown, display = display_of(form, [text], request)
+    [reply] = Choices(ParsedRequest(request, (request,), 1, False, False, True, {}), lambda: None)
+    reply.on_text(shown + display.rest())
+    reply.on_complete(Completion(finish, (), 1, 0, 1, AuditState.PASSED, ""))
+    reply.ending = reply.misfit(display.text, finish) or reply.ending
+    return reply
+
+
+@pytest.mark.parametrize("text", ["a</k>b", "</k>", "a</k></k>\n", "a</k></tool_call> and more", "<k>a"])
+def test_a_text_argument_may_hold_its_closing_tag(text):
+    reply = reply_to(PAIRS, f"<tool_call>note<k>text={text}</k><k>tags:[]</k></tool_call>\n")
+    assert [json.loads(call.arguments) for call in reply.calls] == [{"text": text, "tags": []}]
+    assert isinstance(reply.ending, Completion) and not reply.text
+
+
+@pytest.mark.parametrize(
+    "written",
+    [
+        "a</k> <k>tags:[]</k></tool_call>",
+        "a</k></tool_call> <tool_call>rm</k></tool_call>",
+        "a</k><k>colour=red</k></tool_call>",
+        "a</k><k>text=b</k></tool_call>",
+        "a</k></tool_call> and more",
+        "a",
+    ],
+    ids=[
+        "a misspelt argument",
+        "a misspelt call",
+        "an unknown key",
+        "a key twice",
+        "text after it",
+        "no end",
+    ],
+)
+def test_a_text_argument_whose_end_is_in_doubt_gives_no_call(written):
+    text = f"<tool_call>note<k>text={written}"
+    assert reply_to(PAIRS, text).ending.code == "invalid_answer"
+    assert not reply_to(PAIRS, text).calls and not reply_to(PAIRS, text, finish=Finish.LENGTH).calls
+
+
+@pytest.mark.parametrize(("form", "calls"), ANSWERS)
+def test_a_call_where_none_may_follow_the_earlier_ones_is_no_answer(form, calls):
+    earlier = Message("assistant", "", tuple(CALLS[1:])), Message("tool", "Noted.")
+    request = replace(REQUEST, messages=(*REQUEST.messages, *earlier), tools=())
+    assert display_of(form, ["Next, ", calls], request)[0] == "Next, "
+    assert reply_to(form, f"Next, {calls}", request).ending.param == "tool_choice"
+    assert isinstance(reply_to(form, "It is [noted].", request).ending, Completion)

@@ -71,7 +71,9 @@ def form_of(model: Model) -> CallForm | None:
 
 
 def form_for(model: Model, request: Request) -> CallForm | None:
-    """The own form that this request's answer may use."""
+    """The own form that this request's answer may use, or in which a forbidden call must be noticed."""
+    if request.must_not_call:
+        return form_of(model)
     return form if request.tools and (form := form_of(model)) and form.fits(request) else None
 
 
@@ -85,6 +87,11 @@ class Argument(NamedTuple):
     required: bool
     bare: bool
     """Whether it is written as text, without quotes or escapes. Any other is JSON."""
+
+    @property
+    def is_free(self) -> bool:
+        """Whether it may be any text."""
+        return self.bare and "enum" not in self.schema
 
 
 class _Parameters(msgspec.Struct, forbid_unknown_fields=True, rename="camel"):

@@ -125,6 +125,11 @@ class Request(Record):
         return bool(self.schema or self.must_call)
 
     @property
+    def must_not_call(self) -> bool:
+        """Whether the prompt shows earlier calls, which a model tends to imitate, and no tool is left."""
+        return not (self.tools or self.schema) and any(message.tool_calls for message in self.messages)
+
+    @property
     def lone_text(self) -> bool:
         """Whether there is no conversation, but only a text to go on from."""
         return self.continues and len(self.messages) == 1 and not self.tools

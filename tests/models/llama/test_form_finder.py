@@ -6,8 +6,9 @@ from contextlib import closing
 import jsonschema
 import pytest
 
+from hearthnet.gateway.api.misfits import misfit
 from hearthnet.models.call_forms import Translator, form_of
-from hearthnet.models.engine import Grade
+from hearthnet.models.engine import Finish, Grade
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.grammar import Grammars
 from hearthnet.models.llama.prompts import Prompter, Thought
@@ -84,7 +85,9 @@ def test_a_call_after_free_text_must_fit_even_beside_a_tool_that_cannot_be_enfor
     with closing(Grammars(vocabulary)) as grammars:
         assert allows("No <b> call.") and allows(f"Wait. {right}") and allows(f"Wait. {right}{right}")
         assert not allows(f"Wait. {wrong}") and not allows(f"Wait. {right.replace('note', 'rm')}")
-        assert not allows(f"{right} More.") and not allows('<tool_call>{"name": "rm"}</tool_call>')
+        assert not allows('<tool_call>{"name": "rm"}</tool_call>')
+    translator = Translator(form_of(model), request)
+    assert misfit(request, translator.feed(f"{right} More.") + translator.flush(), Finish.STOP)
 
 
 def test_tools_are_laid_out_by_the_template_only_if_the_ledger_has_its_form(tmp_path):

@@ -17,6 +17,7 @@ from hearthnet.models.llama.prompts import Thought
 from hearthnet.models.llama.sampler import is_allowed, masked
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import RequestError, Tool
+from hearthnet.models.text import Marks
 from tests.models.llama import tiny
 from tests.models.llama.test_form_finder import OBJECTS, PAIRS, template
 from tests.models.support import TIDE, ask, text_of
@@ -348,3 +349,30 @@ def test_a_model_that_would_go_on_to_prose_is_not_made_to_call_again(driver, lla
     ]
     requests = [ask(text, tools=(tool,), must_call=True, temperature=0, max_tokens=100) for text in texts]
     assert [text_of(each.tokens).count("<tool_call>") for each in driver.answer(llama, requests)] == [1] * 4
+
+
+def test_a_thought_in_the_models_own_marks_is_free_and_required_json_follows_it(tmp_path):
+    vocabulary = Vocabulary(tiny.make(tmp_path)[1], marks=Marks("<|channel>thought", "<s>"))
+    with closing(Follower(vocabulary)) as follower:
+        for thought in Thought.MAYBE, Thought.ALWAYS:
+            assert follower.allows(ask(schema="{}"), "<|channel>thought So </think> no.<s>7", thought)
+            assert not follower.allows(ask(schema="{}"), "<|channel>thought So.<s>Seven", thought)
+            assert not follower.allows(ask(schema="{}"), "<think>So.</think>7", thought)
+
+
+@pytest.mark.parametrize("must_call", [False, True])
+def test_no_mask_closes_a_text_argument_and_the_gateway_decides_what_follows_it(tmp_path, must_call):
+    model, path = tiny.make(tmp_path, template=template(PAIRS))
+    schema = {
+        "properties": {"text": {"type": "string"}, "mode": {"type": "integer"}},
+        "required": ["text", "mode"],
+    }
+    request = ask(tools=(Tool("write", "", json.dumps(schema)),), must_call=must_call)
+    text, mode = "<s>text=a<|channel>b<|channel></tool_call>c<|channel>", "<s>mode=7<|channel>"
+    with closing(Follower(Vocabulary(path, form_of(model)))) as follower:
+        assert follower.completes(request, f"<tool_call>write{text}{mode}</tool_call>")
+        assert follower.completes(request, f"<tool_call>write{mode}{text}</tool_call>" * 2)
+        for wrong in text, text + mode.replace("7", '"7"'), text + mode * 2:
+            assert follower.allows(request, call := f"<tool_call>write{wrong}</tool_call>")
+            assert not follower.completes(request, call)
+        assert not follower.allows(request, f"<tool_call>write{mode}</tool_call>")

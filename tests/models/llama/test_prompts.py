@@ -232,3 +232,9 @@ def test_a_template_that_prints_a_tool_as_python_does_shows_its_text_as_it_is(re
     function = {"name": text, "description": text, "parameters": {text: [text]}}
     assert f"Tool {function} ;" in model.text(tool_use(text))
     assert model.markup(tool_use(text)) == model.markup(tool_use("plain"))
+
+
+def test_a_model_is_told_last_of_all_that_it_can_make_no_more_calls(reader):
+    model, request = reader(), tool_use("plain")
+    assert "No function" not in model.text(request) + model.text(ask())
+    assert "No function" in model.text(replace(request, tools=())).rpartition("</tool_response>")[2]

@@ -10,10 +10,10 @@ from functools import cache
 from hearthnet.gateway.outcome import Failure
 from hearthnet.models.engine import Finish
 from hearthnet.models.fitting import Checker, Fit, read_value
-from hearthnet.models.request import Request, ToolCall
+from hearthnet.models.request import Request
 from hearthnet.models.schemas import Budget
 from hearthnet.models.text import Thoughts
-from hearthnet.models.tool_calls import ToolCallParser
+from hearthnet.models.tool_calls import OPEN, ToolCallParser
 
 # The steps that checking one answer against its schemas may take, which is a few tenths of a second.
 CHECK_STEPS = 200_000
@@ -25,8 +25,14 @@ def misfit(request: Request, text: str, finish: Finish) -> Failure | None:
     said = thoughts.feed(text)[1] + thoughts.flush()[1]
     if thoughts.open:
         return None if cut else _failure("ended inside its thought")
+    if request.must_not_call and OPEN in said:
+        return _failure("calls a tool, though none may be called", "tool_choice")
+    parser = ToolCallParser(bool(request.schema))
+    parser.feed(said if request.tools else "")
+    if parser.in_call and not cut:
+        return _failure("has a tool call that can't be read to its end", "tools")
     schemas, tools = _Schemas(), {tool.name: tool for tool in request.tools}
-    calls = [(call, body) for call, body in _calls(request, said) if call.name in tools]
+    calls = [(call, body) for call, body in parser.calls if call.name in tools]
     for call, body in calls[: 1 if request.one_call else None]:
         tool = tools[call.name]
         if failure := schemas.check(body, tool.schema, "tools", tool.strict):
@@ -36,12 +42,6 @@ def misfit(request: Request, text: str, finish: Finish) -> Failure | None:
     if request.must_call:
         return _failure("does not follow 'tool_choice'", "tool_choice")
     return schemas.check(said, request.schema, "response_format", strict=True) if request.schema else None
-
-
-def _calls(request: Request, said: str) -> list[tuple[ToolCall, str]]:
-    parser = ToolCallParser(bool(request.schema))
-    parser.feed(said if request.tools else "")
-    return parser.calls
 
 
 class _Schemas:

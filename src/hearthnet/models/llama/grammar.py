@@ -18,7 +18,7 @@ from hearthnet.models.llama.shapes import Shape, shape_of
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Request, RequestError, Tool
 from hearthnet.models.schemas import Budget, Node
-from hearthnet.models.text import BEFORE_THOUGHT, END_THINK, THINK
+from hearthnet.models.text import BEFORE_THOUGHT, Marks
 from hearthnet.models.tool_calls import CLOSE, OPEN
 
 # llguidance would otherwise work out, for one mask, all the text that a schema leaves no choice about. A
@@ -130,7 +130,7 @@ class Grammars:
         self._tokenizer = LLTokenizer(
             TokenizerWrapper(_Tokenizer(vocabulary)), eos_token=list(vocabulary.end_tokens)
         )
-        self._form = vocabulary.call_form
+        self._form, self._marks = vocabulary.call_form, vocabulary.marks
         self._trials = {juror: (Trial(), Lock()) for juror in (False, True)}
         """A juror's work never waits for a host's."""
 
@@ -140,7 +140,7 @@ class Grammars:
         if not (request.schema or request.tools or thought is Thought.ALWAYS):
             return None
         form = self._form if self._form and self._form.fits(request) else None
-        rules, slow = _rules(request, thought, form), False
+        rules, slow = _rules(request, thought, form, self._marks), False
         if request.schema or request.tools:
             with lock:
                 allowed = patience * min(LEAST_SECONDS + SECONDS_A_BYTE * len(rules), MOST_SECONDS)
@@ -174,14 +174,14 @@ def _read(schema: str, param: str, strict: bool) -> Node:
     return root
 
 
-def _rules(request: Request, thought: Thought, form: CallForm | None) -> str:
+def _rules(request: Request, thought: Thought, form: CallForm | None, marks: Marks) -> str:
     """The grammar, in llguidance's dialect of Lark."""
     gap = "" if thought is Thought.ALWAYS else f"/{BEFORE_THOUGHT}/"
     rules = [
         _NO_FORCING,
         r"TEXT: /(.|\n)*/",
-        f'THOUGHTFUL: {gap} "{THINK}" TEXT',
-        f'thought[lazy]: THOUGHTFUL "{END_THINK}"',
+        f"THOUGHTFUL: {gap} {_literal(marks.opening)} TEXT",
+        f"thought[lazy]: THOUGHTFUL {_literal(marks.closing)}",
     ]
     size = len(request.schema) + sum(len(tool.schema) for tool in request.tools)
     values, budget = JsonRules(), Budget(min(STEPS_A_BYTE * size, MOST_STEPS))
@@ -207,9 +207,8 @@ def _rules(request: Request, thought: Thought, form: CallForm | None) -> str:
     if form:
         # Two lazy rules can't both match, so an opening that begins as the common one shares its rule.
         opening = OPEN if form.opening.startswith(OPEN) else form.opening
-        more = "" if request.one_call else f"({_literal(form.between)} own)*"
         rest = _literal(form.opening.removeprefix(opening))
-        calls.setdefault(opening, []).append(f"{rest} own {more} {_literal(form.closing)}")
+        calls.setdefault(opening, []).append(f"{rest} own")
         rules += _own_rules(request, shapes, form, values)
     rules += values.lines()
     follows = {_literal(opening): f"({' | '.join(each)})" for opening, each in calls.items()}
@@ -238,32 +237,41 @@ def _free_text(name: str, condition: str, follows: dict[str, str]) -> Iterator[s
 
 
 def _own_rules(request: Request, shapes: list[Shape], form: CallForm, values: JsonRules) -> Iterator[str]:
-    """The rule `own`, for a name and its arguments in the model's own form."""
+    """The rule `own`, for all of the calls in the model's own form, from the first name on."""
     calls = []
     for index, (tool, shape) in enumerate(zip(request.tools, shapes, strict=True)):
-        arguments = f"pairs{index}::0x0" if form.pairs else f"arguments{index}"
+        arguments = f"pairs{index}" if form.pairs else f"arguments{index} onward"
         if form.pairs:
-            yield _pairs(f"pairs{index}", tool, form.pairs, shape, values)
+            yield from _pairs(f"pairs{index}", tool, form.pairs, shape, values)
         calls.append(f"{_literal(tool.name + form.after_name)} {arguments}")
     yield f"own: {' | '.join(calls)}"
-    if form.pairs:
-        yield f"bare[lazy]: TEXT {_literal(form.pairs.after_value)}"
+    more = "" if request.one_call else f" | {_literal(form.between)} own"
+    yield f"onward: {json.dumps(form.closing)}{more}"
 
 
-def _pairs(name: str, tool: Tool, pairs: Pairs, whole: Shape, values: JsonRules) -> str:
-    """The rule for the arguments, in any order. `whole` is their object's shape."""
-    members, listed = [], whole.objects[0].listed if whole.objects else {}
+def _pairs(name: str, tool: Tool, pairs: Pairs, whole: Shape, values: JsonRules) -> list[str]:
+    """The rule `name`, for the arguments in any order, and what follows. `whole` is their object's shape.
+
+    Free text may hold any of the form's tags, so no mask can know where it ends. From there on all is
+    allowed, and the gateway reads the call or refuses it.
+    """
+    members, texts, listed = [], [], whole.objects[0].listed if whole.objects else {}
     arguments = sorted((arguments_of(tool, pairs) or {}).items(), key=lambda each: not each[1].required)
     for key, argument in arguments:
+        if argument.is_free:
+            texts.append(f"{_literal(pairs.before_key + key + pairs.before_text)} TEXT")
+            continue
         if argument.bare:
-            choices = [_literal(choice + pairs.after_value) for choice in argument.schema.get("enum", ())]
-            before, value = pairs.before_text, f"({' | '.join(choices) or 'bare'})"
+            choices = [_literal(choice + pairs.after_value) for choice in argument.schema["enum"]]
+            before, value = pairs.before_text, f"({' | '.join(choices)})"
         else:
             rule = values.value(listed.get(key, Shape()))
             before, value = pairs.before_json, f"{rule} {_literal(pairs.after_value)}"
         members.append(f"{_literal(pairs.before_key + key + before)} {value}")
-    end = f'"" {once_written(sum(argument.required for _, argument in arguments))}'
-    return f"{name}::_: {' | '.join([*each_once(name, members), end])}"
+    required = [argument for _, argument in arguments if argument.required]
+    end = [] if any(each.is_free for each in required) else [f"onward {once_written(len(required))}"]
+    options = " | ".join([*each_once(f"{name}_left", members), *texts, *end])
+    return [f"{name}: {name}_left::0x0", f"{name}_left::_: {options}"] if members else [f"{name}: {options}"]
 
 
 def _literal(text: str) -> str:

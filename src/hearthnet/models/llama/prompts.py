@@ -21,6 +21,7 @@ from unicodedata import ucd_3_2_0
 import msgspec
 from jinja2 import TemplateError
 from jinja2.sandbox import ImmutableSandboxedEnvironment
+from msgspec.structs import replace
 
 from hearthnet.crypto.hashing import digest
 from hearthnet.models.brackets import nesting
@@ -54,6 +55,8 @@ MIN_OPENING_TOKENS = 12
 _GENERATION_TAG = re.compile(r"(\{%[-+]?\s*)(end)?generation(\s*[-+]?%\})")
 # Templates walk a schema by recursion, whose limit depends on the caller's stack. Deeper ones stay text.
 _MAX_LAID_OUT_NESTING = 24
+# It comes last, since in the first system message it is often overlooked. See journal/calls-whole-or-not.md.
+_NO_MORE_CALLS = Message("system", "No function can be called now. Answer in words.")
 _TRIAL_CALL = ToolCall("tide", '{"town":"Bergen"}')
 _TRIAL = Request(
     "",
@@ -188,6 +191,8 @@ class Prompter:
     def _whole_text(self, request: Request) -> str:
         form = self._vocabulary.call_form
         readable = bool(request.tools) and (form.fits(request) if form else self.has_common_form)
+        if request.must_not_call and not request.continues:
+            request = replace(request, messages=(*request.messages, _NO_MORE_CALLS))
         labelled = Labelled(request)
         for lays_out, shape in product((True, False) if readable else (False,), Shape):
             try:

@@ -180,7 +180,7 @@ def test_a_text_argument_may_hold_its_closing_tag(text):
     "written",
     [
         "a</k> <k>tags:[]</k></tool_call>",
-        "a</k></tool_call> <tool_call>rm</k></tool_call>",
+        "a</k></tool_call> <tool_call>note<k>text=b</k></tool_call>",
         "a</k><k>colour=red</k></tool_call>",
         "a</k><k>text=b</k></tool_call>",
         "a</k></tool_call> and more",

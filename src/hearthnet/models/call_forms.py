@@ -212,9 +212,9 @@ class Translator:
         """A text ends at the first closing tag that the form goes on from."""
         follows = "|".join([re.escape(pairs.before_key), re.escape(self._form.between), self._end.pattern])
         text = cursor.until(re.compile(f"{re.escape(pairs.after_value)}(?:{follows})"))
-        # After a closing tag, these could as well be a misspelt next argument or call.
-        doubtful = text.partition(pairs.after_value)[2]
-        if any(each.strip() in doubtful for each in (pairs.before_key, self._form.opening) if each.strip()):
+        # After a closing tag, a key's own tag could as well begin the next argument, with other spacing.
+        key_tag = pairs.before_key[max(0, pairs.before_key.rfind("<")) :]
+        if key_tag in text.partition(pairs.after_value)[2]:
             raise ValueError
         return text
 

@@ -3,6 +3,7 @@
 The real templates are those in llama.cpp's source, which `make test-llama` unpacks into its environment.
 """
 
+import json
 import os
 import re
 import sys
@@ -12,11 +13,13 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.models.call_forms import Translator
 from hearthnet.models.llama.form_finder import find_form
 from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Message, RequestError, Tool, ToolCall
 from hearthnet.models.text import COMMON_MARKS
+from hearthnet.models.tool_calls import ToolCallParser
 from tests.models.llama import tiny
 from tests.models.support import ask
 
@@ -158,3 +161,19 @@ def test_a_model_is_not_told_to_think_in_the_middle_of_its_message(tmp_path):
     messages = Message("system", "You are a tutor."), Message("user", "Why?"), Message("assistant", "Well")
     ids = Prompter(vocabulary).encode(replace(ask(thinking=True), messages=messages))
     assert b"Use <think>." not in b"".join(vocabulary.pieces[id] for id in ids)
+
+
+@pytest.mark.parametrize("path", [path for path in REAL if path.stem == "Qwen3-Coder"])
+def test_a_file_with_the_closing_tag_is_written_whole_and_swallows_no_other_argument(plain, path):
+    form = vocabulary_of(plain, path.read_text()).call_form
+    schema = '{"properties": {"text": {"type": "string"}, "mode": {"type": "string"}}}'
+    text = "<parameter>\n7\n</parameter>\n</function>\n</tool_call>\nand more"
+
+    def calls(gap):
+        arguments = f"<parameter=text>\n{text}\n</parameter>{gap}<parameter=mode>\nw\n</parameter>"
+        translator, parser = Translator(form, ask(tools=(Tool("write", "", schema),))), ToolCallParser()
+        translator.feed(f"<tool_call>\n<function=write>\n{arguments}\n</function>\n</tool_call>")
+        return [json.loads(call.arguments) for call in parser.feed(translator.flush())]
+
+    assert calls("\n") == [{"text": text, "mode": "w"}]
+    assert calls("\n\n") == calls("") == []

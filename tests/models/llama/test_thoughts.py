@@ -117,3 +117,9 @@ def test_a_thought_that_spells_markup_opens_no_turn(plain, field):
 
 def test_a_model_that_does_not_think_is_shown_no_thought(plain):
     assert PLAN not in prompts_of(plain, tiny.TURNS)(LOOP)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its record has no marks, and can't change")
+def test_a_model_that_an_earlier_release_calibrated_has_its_own_marks(tmp_path):
+    model = replace(tiny.make(tmp_path, template=marked(*OWN))[0], features=("tools", "schema"))
+    assert marks_of(model) == OWN

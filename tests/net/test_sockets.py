@@ -4,7 +4,7 @@ import asyncio
 import socket
 import subprocess
 import sys
-from itertools import count
+from itertools import count, pairwise
 from unittest.mock import Mock
 
 import pytest
@@ -280,7 +280,7 @@ def test_a_relay_tells_its_version_to_a_dialler_that_it_cannot_read():
 
 
 def test_a_flood_that_is_slow_to_handle_arrives_in_order_and_lets_timers_run(monkeypatch):
-    monkeypatch.setattr(sockets, "READ_SECONDS", -1)
+    monkeypatch.setattr(sockets, "STRETCH_SECONDS", -1)
 
     async def scene(port, far):
         link, counts = (await dial(f"127.0.0.1:{port}")).open[RELAY.id], set()
@@ -291,6 +291,22 @@ def test_a_flood_that_is_slow_to_handle_arrives_in_order_and_lets_timers_run(mon
             counts.add(len(far.messages))
             await asyncio.sleep(0)
         assert far.messages == sent and len(counts) > 20
+
+    with_relay(scene)
+
+
+def test_the_floods_of_many_links_share_one_turn_s_time(monkeypatch):
+    monkeypatch.setattr(sockets, "STRETCH_SECONDS", -1)
+
+    async def scene(port, far):
+        links, counts = [(await dial(f"127.0.0.1:{port}")).open[RELAY.id] for _ in range(8)], [0]
+        for link in links:
+            for _ in range(50):
+                link.send(b"\1" * 1000)
+        while len(far.messages) < 8 * 50:
+            await asyncio.sleep(0)
+            counts.append(len(far.messages))
+        assert max(b - a for a, b in pairwise(counts)) <= 2 * sockets.SLICE_BYTES // 1000
 
     with_relay(scene)
 

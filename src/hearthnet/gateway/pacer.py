@@ -10,9 +10,11 @@ from collections import deque
 from collections.abc import Callable
 
 from hearthnet.crypto.signing import SigningKey
+from hearthnet.net.lag import STRETCH_SECONDS
 from hearthnet.net.runtime import Link, LinkHandler, Runtime, Timer
 
-STRETCH_SECONDS = 0.02
+# A timer that is later than this may have been overtaken by a reply that is yet to be read.
+LATE_SECONDS = 0.02
 # A loop may run a callback that has no delay before it next reads.
 READS_FIRST_SECONDS = 0.001
 
@@ -68,7 +70,7 @@ class Pacer:
 
     def _on_timer(self, task: _Task, due: float) -> None:
         task.timer = None
-        if self._ready or self.now() > due + STRETCH_SECONDS:
+        if self._ready or self.now() > due + LATE_SECONDS:
             self._ready.append(task)
             self._wake(READS_FIRST_SECONDS)
         else:

@@ -9,6 +9,11 @@ from math import inf
 from statistics import fmean
 from typing import NamedTuple
 
+# How long each kind of work that can wait goes on in one turn of the loop: links' bytes, a gateway's late
+# timers, and its new requests. A client needs about seven turns to connect and get a refusal, and on crowded
+# cores each takes several times as long. journal/short-turns.md has the measurements.
+STRETCH_SECONDS = 0.005
+
 SAMPLE_SECONDS = 0.1
 SAMPLES = 8
 MEAN_SAMPLES = 4

@@ -151,10 +151,15 @@ def test_a_streamed_plain_completion_passes_the_official_client_s_strict_validat
         raise AssertionError(error) from error
 
 
-def test_the_loop_does_not_hash_a_long_conversation(front, monkeypatch):
+@pytest.mark.parametrize(
+    "messages",
+    [HELLO * 2000, [*HELLO, {"role": "assistant", "content": "<tool_call>{</tool_call>" * 4000}, *HELLO]],
+    ids=["many messages", "many marks"],
+)
+def test_the_loop_does_not_hash_a_long_conversation(front, monkeypatch, messages):
     threads, of = [], Prompt.of
     monkeypatch.setattr(Prompt, "of", lambda *asked: threads.append(threading.current_thread()) or of(*asked))
-    assert front.chat({"Hearthnet-Cache": "private"}, messages=HELLO * 2000).status == 200
+    assert front.chat({"Hearthnet-Cache": "private"}, messages=messages).status == 200
     query = front.gateway.queries[0]
     network = town()
     network.ask(structs.replace(query.request, model="standin"), query.options)

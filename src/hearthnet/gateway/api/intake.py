@@ -14,9 +14,9 @@ from dataclasses import dataclass
 from itertools import chain, islice, zip_longest
 from math import frexp, inf
 
-# How long one turn of the loop goes on letting requests in.
-STRETCH_SECONDS = 0.02
-# The head of the line: about as many queries as one stretch makes on an idle core.
+from hearthnet.net.lag import STRETCH_SECONDS
+
+# The head of the line: as many queries as an idle core makes in a few stretches.
 HEAD = 48
 # A request waits behind those for this share of its deadline, less these seconds. The rest is for refusing
 # all who waited, which takes most of a second for a thousand on a crowded core, and for serving the others.

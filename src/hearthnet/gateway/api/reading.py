@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
-from hearthnet.models.request import Request, too_large
+from hearthnet.models.request import Request, texts, too_large
 from hearthnet.models.sharing import Caching
 from hearthnet.routing.prompt import Prompt
 
@@ -14,8 +14,9 @@ T = TypeVar("T")
 # The time to parse a body follows the number of its values. So many take some tens of milliseconds.
 MANY_VALUES = 8192
 
-# Routing hashes each turn, and so many messages take about ten milliseconds.
-MANY_MESSAGES = 1024
+# Routing hashes each message, and looks for calls in each answer. At worst, a prompt of this size takes about
+# 20 ms, if a message counts as so many characters more.
+LARGE_CHARACTERS, MESSAGE_CHARACTERS = 64 << 10, 64
 
 # The gap between two large requests, in which the loop has the interpreter to itself.
 _GAP_SECONDS = 0.01
@@ -32,7 +33,7 @@ class Reader:
 
     async def outline(self, request: Request, cache: Caching) -> Prompt | None:
         """None if the core can do that quickly by itself, or will refuse the request."""
-        if len(request.messages) < MANY_MESSAGES:
+        if sum(map(len, texts(request))) + MESSAGE_CHARACTERS * len(request.messages) < LARGE_CHARACTERS:
             return None
         return await self._aside(lambda: None if too_large(request) else Prompt.of(request, cache))
 

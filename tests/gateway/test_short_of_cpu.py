@@ -194,9 +194,6 @@ def slow_admissions(network, spent):
     return costly
 
 
-TURNED_AWAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Doors' refusals add to the work")
-
-
 def ended_early(network, readings, deadline):
     """How many were given up in time, for want of it. Any other failure fails even an expected failure."""
     network.finish(*readings)
@@ -210,7 +207,7 @@ def ended_early(network, readings, deadline):
     return len(lost)
 
 
-@pytest.mark.parametrize("doors_refuse", [False, pytest.param(True, marks=TURNED_AWAY)])
+@pytest.mark.parametrize("doors_refuse", [False, True])
 def test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time(spent, monkeypatch, doors_refuse):
     if not doors_refuse:
         monkeypatch.setattr(Crowds, "admit", lambda *_: None)

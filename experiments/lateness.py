@@ -2,9 +2,9 @@
 
     python experiments/lateness.py [PROFILE [WORD...] | --quick]
 
-While each load runs, a small query with a deadline of 0.5 s is sent every 50 ms. A line gives the latest ending
-among all queries, and the longest wait for a page that takes no work. A WORD picks loads by name. With the
-profile `instant`, answers come as fast as hosts can make them. It runs on 0.6.0 too.
+While each load runs, a small query with a deadline of 0.5 s is sent every 50 ms. A line gives the latest
+ending among all queries, and the longest wait for a page that takes no work. A WORD picks loads by name. With
+the profile `instant`, answers come as fast as hosts can make them. It runs on 0.6.0 too.
 """
 
 import asyncio

@@ -44,9 +44,10 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [What a query costs](what-a-query-costs.md) | Where the bytes, the CPU and the median go, and why frames and shares stay as they are |
 | [The middle relay](the-middle-relay.md) | A fresh middle for each path, drawn without regard to the host, so that an entry sees no door |
 | [One rule for entries and readers](one-rule-for-paths.md) | Up to six entries, while two thirds of the jurors may read, and a conversation's sides never swap |
-| [Remembering who has read a conversation](who-has-read.md) | Short hashes of prompts, on disk before they leave, and a detour where no entry may carry one |
-| [Readers of texts, found by their pieces](pieces-of-texts.md) | A sample of each long text's pieces, in any role, and a count of uses to tell templates |
+| [Remembering who has read a conversation](who-has-read.md) | Short hashes of prompts, on disk before they leave, and a detour where no entry may carry one. Replaced by two sides. |
+| [Readers of texts, found by their pieces](pieces-of-texts.md) | A sample of each long text's pieces, in any role, and a count of uses to tell templates. Replaced by two sides. |
 | [Proxies](proxies.md) | One rule for how any command dials, a proxy for hosts, and what slow proxies and the kernel really do |
+| [Two sides for each gateway](two-sides.md) | Each operator may see the address or read, whatever the text, and changes only after a week on neither |
 | [Testing entries](testing-entries.md) | Lone shares through all candidates at once, and six standbys |
 | **The gateway** | |
 | [A pause blames no one](a-pause-blames-no-one.md) | Running time for all that is held against a peer, and time to wake |

@@ -1,0 +1,119 @@
+# Two sides for each gateway
+
+## The problem
+
+Promise 2 says that no one sees both a user's address and their prompt. An entry sees the address, and a host or juror reads, so no operator may do both. Entries change, and
+texts come back: as a later turn, a quote, an edit or a retry. 0.6.0 (commit `25a1af8b`) kept a [register](who-has-read.md) of who had read each conversation, and
+[guessed from samples](pieces-of-texts.md) which earlier texts a prompt repeated.
+
+- About ten known leaks and refusals were wrong guesses. Excerpts, templates and system prompts leaked, and new chats were refused for an old greeting.
+- It took 28 to 46% of the gateway's CPU, synced before each prompt, grew by 4.5 KB a prompt, and kept hashes of texts on disk.
+- It covered only entries that carried a prompt. Scouts, tests of standbys, join links and commands showed the address to readers.
+
+## The rule
+
+Each operator is on one side of a gateway, whatever the text, and changes sides only after a week on neither. `overlay/client/sides.py` alone allows a dial or a reading.
+`choice.py` only proposes whom to use, so a mistake there costs service and shows no address. [The protocol](../docs/protocol.md#the-two-sides) has the details.
+
+| Option | Result |
+|---|---|
+| Mend the register | Each fix had brought a new guess, and no sample finds a short excerpt |
+| The key alone decides, with no record | It must bar a fixed share of all hosts. At 8% of 3,000, a held answer's lead rises from 7 to 8, and from 12 to 17 with half away (computed) |
+| One's own machines on both sides | Only their owner's gateway would pair that entry with that host, so a door would know who asks (argued) |
+| Two sides, and a reader moves over after an hour if no entry is left | The prototype, commit `a6c15eb4` less that rule. It made 1.4 early moves a year among five people, and 1.0 among six. Each is a leak that the user never hears of |
+| **Two sides, and no early move unless the user says so** | Chosen. `hearthnet start-afresh` moves one reader. It moves no carrier, who could match logged lengths of answers to a chat's history |
+
+Tor too keeps a saved, bounded sample of guards. Arti lets a chosen exit restrict the guard, as our detours did. Here no prompt moves an entry.
+
+### On disk before the first use, with no query waiting
+
+Among 3,000 hosts, most of a light user's queries go to an operator who has yet to read. So "note it first" would mean a sync for most queries.
+
+| Option | Result |
+|---|---|
+| Write behind, as the prototype did | Seeded stories with a disk of 0.3 to 3 s found operators on both sides after power cuts, both ways round |
+| Wait for each new reader's row | 0.6.0's wait again, and a full disk stops nearly all queries (argued) |
+| Keep only the carriers, and presume that all others read | A newcomer would have to rest for a week. At the peak's churn, the 24 on the address side last about 30 hours (computed) |
+| Permits that expire | A full disk would stop all queries after a day, and each use would depend on a clock (argued) |
+| **Clear each listed host's operator ahead of need, and note in memory who did read** | Chosen. A clean stop saves the notes. After a crash, all who were cleared count as readers. Only a first dial waits for the disk |
+
+The mark of a clean stop is an empty file, since a start must remove it, and a full disk allows that. The record is one file with a digest, replaced whole. SQLite would
+write less, but it drops a damaged log without a word, and here that is a leak. The price is about 100 KB written for each new operator among 3,000, while the gateway is awake (computed).
+
+| Trouble | What happens |
+|---|---|
+| A full or failing disk | The sides freeze. Those who are cleared go on reading, and no new relay is dialled |
+| A read-only folder | The gateway doesn't start, as before. Commands dial only what it last dialled |
+| A damaged record | Nothing is dialled, until `start-afresh` drops it |
+| A command beside a running gateway, or under another user | It writes nothing, and dials only what the gateway does |
+| A deleted record, or an old copy | Nothing shows it, so that is a [limit](../docs/threat-model.md#leaks) |
+
+We first knew the gateway's own process by its id. Two containers on one volume can both be process 1, so it now goes by who took the lock.
+
+### Clocks
+
+A week begins at the later of the machine's date and the ledger's, taken while there is a lease. It ends by the earlier of the machine's date, and the ledger's plus the timer
+since that block. So no single clock shortens it. Time that the gateway was off counts once a block confirms it. A date in the future is moved back to the present at the next
+lease, so a clock that was a year ahead costs a week and not a year.
+
+### Replacing an entry
+
+An entry is silent if it is unlisted, can't be dialled, or swallows seven paths in a row. After ten minutes the next in the order stops reading, and it takes over a week later.
+In a club it waits even if it has never read. Else one person's day off would put a third of six on the address side, and the next loss would stop tool calls.
+
+A gateway can't tell dead relays from its own dead connection. So scouts go only to non-readers who cost at most a twentieth of the jurors. With a third as the limit, every
+laptop that woke without a network would have barred that third for a week (argued).
+
+### The upgrade
+
+The register's carriers take the address side, and its other readers stay readers. Only then are its files overwritten and deleted, log and all, since deleted rows stay in
+SQLite's log (`deleted_hashes`). A start that finds both files finishes the job. A test kills it at each change of the disk, on a folder that 0.6.0 made.
+
+## What it costs
+
+`experiments/sides.py` runs the real choice on made-up rosters: 12 to 80 gateways for a year, or nine days of the peak's churn. People stay a year, and are off a day a month. It ignores halts.
+
+| People, relays | Hosts barred: 0.6.0, now | Readers who become entries within a week, a year: 0.6.0, prototype, now | Time with no entry | A lost record mixes sides |
+|---|---|---|---|---|
+| 5, 4 | 1, 2 | 13, 1.4, 0 | 0.39% | 35% |
+| 6, 4 | 2, 2 | 42, 1.0, 0 | 0.32% | 33% |
+| 7, 7 | 2, 2 | 28, 0.9, 0 | 0.17% | 34% |
+| 12, 7 | 3, 3 | 38, 0.05, 0 | 0.01% | 22% |
+| 50, 20 | 5, 5 | 1.6, 0, 0 | 0 | 3% |
+| Growing from 6 to 3,000 | 5, 11 | 11, 0.25, 0 | 0.05% | 17% |
+| 3,000, 300 | 6, BARRED | 172, 0, 0 | NOENTRY | MIXED |
+
+0.6.0's register guarded those moves for the texts that it recognised. One to three readers a year now become entries after their rest, and a text that is still in use then has been read by an entry's operator.
+
+- **Six is the least for any fixed split,** since one loss must leave an entry, a writer and two jurors. With each person off in turn, the prototype lost 30 of five people's 50 tool calls, where 0.6.0 lost 3.
+  Among 6, 7 and 12 people neither lost any (one seed each).
+- **The 1 in 25,000 holds,** since the barred already count as honest. Among 3,000 the lead stays 7, and the odds go from 1 in 54,800 to 1 in 51,700. A gateway loses 0.8% of the slots, where it lost 0.2% (computed).
+- **Under 140 hosts there are no standbys,** but for relays without a host. With a third of the relays down, up to 1 user in 729 loses all six entries, where it was 1 in 530,000. Among seven people, one pair in 21 cuts a user off (computed).
+- **A restart forgets which conversations it has seen.** A 20-step agent then needs a lead of 12, not 9 (computed).
+
+The prototype's CPU was measured with `experiments/heavy.py`: 100 hosts, two cores, three alternating runs of 15 s, and every answer right.
+
+| Gateway's CPU, ms a query | 0.6.0 | Prototype |
+|---|---|---|
+| 500 tokens, 25 a second | 23.4 to 24.0 | 16.3 to 17.1 |
+| 6,000 tokens, 5 a second | 52 to 58 | 22 to 26 |
+
+Of the 731 nearest tests, the prototype passed 432, and nine expected failures. 32 expected a refusal and were served, 200 assumed the register, and 14 stayed expected failures.
+The other 44 met its price: 29 after new `entries`, 7 with both of six people's entries lost, and 8 among five people.
+
+## Attacks
+
+| Attack | Result |
+|---|---|
+| A new operator key | It changes sides, as before. Either design protects only against people with one key |
+| A new relay key | The record is by operator, so the week still applies |
+| Learning one's side | A reader learns only that it is not among up to 24. In a club that halves the suspects, as before |
+| Blocking the user's entries | It brings in no reader. After a week it brings in the next in the order |
+| A colluding relay without a host, which never has to wait | Users with a colluding entry went from 36% to 44% among 12 people. No change among 50 or 3,000 (the prototype, 80 to 200 simulated gateways) |
+| An old entry stays barred | A club has a reader too few for about 1% of the time (simulated) |
+
+The first four are argued.
+
+## Scripts
+
+`deleted_hashes` is answered by the upgrade. `power_cut_makes_a_gateway_doubt_its_record` POWERCUT

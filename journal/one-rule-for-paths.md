@@ -1,6 +1,6 @@
 # One rule for entries and readers
 
-*Its choice of doors has been replaced: see [the middle relay](the-middle-relay.md). So has [its memory of readers](who-has-read.md).*
+*Its choice of doors has been replaced: see [the middle relay](the-middle-relay.md). So has its memory of readers: see [two sides](two-sides.md).*
 
 ## The problem
 

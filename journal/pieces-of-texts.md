@@ -1,5 +1,7 @@
 # Readers of texts, found by their pieces
 
+*Replaced by [two sides](two-sides.md). The code and tests named here are those of commit `25a1af8b`.*
+
 ## The problem
 
 [The register](who-has-read.md) knew a text only as one whole message in one role, or as the beginning of a raw prompt. Testers, who were models, kept finding other shapes:

@@ -1,6 +1,6 @@
 # Testing entries
 
-*[One rule for entries and readers](one-rule-for-paths.md) has replaced the counts of six, the waits and the rule on doors.*
+*[One rule for entries and readers](one-rule-for-paths.md) has replaced the counts of six, the waits and the rule on doors. [Two sides](two-sides.md) decide who may be a standby.*
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # The tests that 0.5.0 loosened
 
+*The tests named here are those of commit `25a1af8b`.*
+
 A reviewer, who was a model, listed 38 tests that were loosened or deleted between 0.4.0 and 0.5.0. This is what became of each. T4, T6, T9 and T35 to T38 were run again.
 The others were judged by reading, and by that reviewer's runs. Another model later checked that each of the 38 has its row, and that every test named here exists and passes, or fails as it is marked.
 

@@ -1,5 +1,7 @@
 # A second reading of the tests replaced since 0.5.0
 
+*The tests named here are those of commit `25a1af8b`.*
+
 A test may be replaced only if it was wrong or its mechanism is gone, and by one as strict about the outcome. A reviewer, who was a model and wrote none of the changes,
 read every hunk that removes a line from a test, from `636448a9` to `8d36cee2`. The lab's checks have lost no line.
 It ran the old files' changed tests on `197db741`, but for those of the commands and of llama.cpp. Three files no longer import, and many tests stop at a changed function. Those were judged by reading.

@@ -81,7 +81,7 @@ SQLite's log (`deleted_hashes`). A start that finds both files finishes the job.
 | 12, 7 | 3, 3 | 38, 0.05, 0 | 0.01% | 22% |
 | 50, 20 | 5, 5 | 1.6, 0, 0 | 0 | 3% |
 | Growing from 6 to 3,000 | 5, 11 | 11, 0.25, 0 | 0.05% | 17% |
-| 3,000, 300 | 6, BARRED | 172, 0, 0 | NOENTRY | MIXED |
+| 3,000, 300 | 6, 24 | 172, 0, 0 | 0 | 0 |
 
 0.6.0's register guarded those moves for the texts that it recognised. One to three readers a year now become entries after their rest, and a text that is still in use then has been read by an entry's operator.
 
@@ -116,4 +116,4 @@ The first four are argued.
 
 ## Scripts
 
-`deleted_hashes` is answered by the upgrade. `power_cut_makes_a_gateway_doubt_its_record` POWERCUT
+The upgrade answers `deleted_hashes`. `power_cut_makes_a_gateway_doubt_its_record` showed the register doubting itself, and the record of the sides has no such doubt.

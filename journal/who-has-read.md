@@ -1,5 +1,7 @@
 # Remembering who has read a conversation
 
+*Replaced by [two sides](two-sides.md). The code and tests named here are those of commit `25a1af8b`.*
+
 ## The problem
 
 No operator may both read a conversation and be its entry. 0.5.0 filed a turn's readers under a hash of its answer, in memory, once that answer had ended. A cut-off answer,

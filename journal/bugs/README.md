@@ -43,24 +43,18 @@ for another bug.
 - [Colluders could make themselves a text's slots](members-could-choose-slots.md)
 - [A trusted juror's doors see each of its user's calls](a-trusted-jurors-doors-see-each-call.md)
 - [One asker can spend a listed text's ration](one-asker-spends-a-texts-ration.md)
-- [Pieces missed some texts, and refused some templates](pieces-missed-texts-and-refused-templates.md)
-- [A missed record passed for a new prompt](a-missed-record-passed-for-a-new-prompt.md)
 - [On deep nights, colluders withheld held answers, and can still bring suspensions](deep-nights-favour-colluders.md)
 - [Colluding doors can hide a host's death, or have it suspended](colluding-doors-hide-or-silence-a-host.md)
-- [An edited turn of an imported chat went through its reader](edited_turn_of_an_imported_chat_goes_through_its_reader.md)
 - [A recovery that could not commit held up a returned quorum](pending_recovery_holds_up_a_returned_quorum.md)
 - [An alias had another model answer for a new one](alias_answers_for_a_new_model.md)
 - [A blocked text stayed published under other tags](blocked_text_stays_published.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Colluders could capture one model's juries](colluders-capture-one-models-juries.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
-- [A former entry costs a club a juror, and refusals named untrue causes](a-former-entry-costs-a-juror.md)
 - [A burst ends late, and little of it is served](a-burst-ends-late.md)
 - [An optional argument was lost to the schema's order](optional_argument_is_lost_to_the_schemas_order.md)
 - [A grammar that denied a spelling changed the value](grammars-changed-values.md)
 - [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)
-- [Readers were filed under the answer, and forgotten](readers-were-filed-under-the-answer.md)
-- [In a club, relay owners see a user's address and still read](standbys-see-an-address-and-read.md)
 - [One founder's name made a network private for good](one-name-made-a-network-private.md)
 - [A text's holders learn who fetched it, and when](holders-see-fetches.md)
 - [Newcomers that stop just before their seats halt the ledger](newcomers-stop-just-before-their-seats.md)
@@ -76,10 +70,8 @@ for another bug.
 - [Relays that are short of CPU let their ledger halt](starved_relays_starve_their_ledger.md)
 - [Full jurors failed answers that had been shown](full-jurors-failed-shown-answers.md)
 - [Young keys took what their own checks made members decline](young-keys-took-what-members-declined.md)
-- [A prompt's reader became its entry](a-reader-becomes-the-entry.md)
 - [A host's wait showed whether another's prompt hit](a-named-wait-shows-a-hit.md)
 - [The busiest host has three times the mean load](a_flash_crowd_piles_up.md)
-- [A last carrier that lies holds a tool call](a_last_carrier_that_lies_holds_a_tool_call.md)
 - [An audit with no room ended users' streams](an-audit-ends-streams.md)
 - [Colluders read more than their share](colluders-read-more-than-their-share.md)
 - [The count of a real model's tokens was far off](counting-a-real-models-tokens.md)
@@ -101,9 +93,6 @@ for another bug.
 
 ## No fix is possible
 
-- [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
-- [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
-- [New chats with an app's long message are refused as `no_jury`](shared_message_costs_new_chats_their_jury.md)
 - [A host that dies in mid-answer is named to the entry](a-host-that-dies-is-named.md)
 - [Branches link requests, and scouts show an address](branches-and-scouts-show-a-gateway.md)
 - [Nights and `hours` together close a network](nights-and-hours-close-a-network.md)
@@ -118,6 +107,17 @@ for another bug.
 
 ## Fixed
 
+- [New chats with an app's long message are refused as `no_jury`](shared_message_costs_new_chats_their_jury.md)
+- [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
+- [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)
+- [A last carrier that lies holds a tool call](a_last_carrier_that_lies_holds_a_tool_call.md)
+- [A prompt's reader became its entry](a-reader-becomes-the-entry.md)
+- [In a club, relay owners see a user's address and still read](standbys-see-an-address-and-read.md)
+- [A former entry costs a club a juror, and refusals named untrue causes](a-former-entry-costs-a-juror.md)
+- [Readers were filed under the answer, and forgotten](readers-were-filed-under-the-answer.md)
+- [Pieces missed some texts, and refused some templates](pieces-missed-texts-and-refused-templates.md)
+- [An edited turn of an imported chat went through its reader](edited_turn_of_an_imported_chat_goes_through_its_reader.md)
+- [A missed record passed for a new prompt](a-missed-record-passed-for-a-new-prompt.md)
 - [A recovery that had lapsed forked a running ledger](lapsed_recovery_forks_a_running_ledger.md)
 - [A stopped relay led others onto its lost branch](stopped_relay_feeds_its_lost_branch_to_others.md)
 - [A used gateway froze every two minutes](used_gateway_freezes_every_two_minutes.md)

@@ -1,6 +1,8 @@
 # A former entry costs a club a juror, and refusals named untrue causes
 
-Status: partly fixed
+Status: fixed
+
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
 
 Testers, who were models, found these in 0.5.0. They have no script.
 

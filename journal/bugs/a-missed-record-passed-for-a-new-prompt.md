@@ -1,6 +1,8 @@
 # A missed record passed for a new prompt
 
-Status: partly fixed
+Status: fixed
+
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
 
 Two independent testers, who were models, found these in [the register of readers](../who-has-read.md), before its release.
 

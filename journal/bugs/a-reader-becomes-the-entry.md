@@ -1,6 +1,8 @@
 # A prompt's reader became its entry
 
-Status: partly fixed
+Status: fixed
+
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
 
 *This tells of 0.5.0. What it left, K31, has been [fixed since](readers-were-filed-under-the-answer.md).*
 

@@ -1,6 +1,8 @@
 # A last carrier that lies holds a tool call
 
-Status: partly fixed
+Status: fixed
+
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
 
 *[One rule for entries and readers](../one-rule-for-paths.md) has replaced this fix.*
 

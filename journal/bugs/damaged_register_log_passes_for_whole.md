@@ -2,6 +2,8 @@
 
 Status: fixed
 
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
+
 An independent tester, a model, found `damaged_register_log_passes_for_whole` in [the new register](../who-has-read.md), before its release.
 
 **How it showed.** A gateway was killed, one bit of `register.sqlite-wal` was flipped, and its entries were cut off. For 4 and 7 of 16 chats, a standby carried what its own host had read.

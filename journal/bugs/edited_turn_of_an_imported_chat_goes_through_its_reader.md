@@ -1,6 +1,8 @@
 # An edited turn of an imported chat went through its reader
 
-Status: partly fixed
+Status: fixed
+
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
 
 An independent tester, a model, found `edited_turn_of_an_imported_chat_goes_through_its_reader` in [the new register](../who-has-read.md), before its release.
 

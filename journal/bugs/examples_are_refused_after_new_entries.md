@@ -1,6 +1,8 @@
 # Prompts with long examples are refused after new entries
 
-Status: no fix is possible
+Status: fixed
+
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
 
 Found by an independent tester, a model, with the script `examples_are_refused_after_new_entries`.
 

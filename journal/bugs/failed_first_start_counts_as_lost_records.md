@@ -2,6 +2,8 @@
 
 Status: fixed
 
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
+
 An independent tester, a model, found `failed_first_start_counts_as_lost_records` in [the new register](../who-has-read.md), before its release.
 
 **How it showed.** A gateway's first start failed on a misspelt file. On its standbys it later refused 4 of 4 new prompts with examples.

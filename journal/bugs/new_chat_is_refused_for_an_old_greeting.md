@@ -1,6 +1,8 @@
 # A new chat was refused for an old greeting
 
-Status: no fix is possible
+Status: fixed
+
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
 
 An independent tester, a model, found `new_chat_is_refused_for_an_old_greeting` in [the new register](../who-has-read.md), before its release.
 

@@ -1,6 +1,8 @@
 # Pieces missed some texts, and refused some templates
 
-Status: partly fixed
+Status: fixed
+
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
 
 An independent tester, a model, found these in the first version of [pieces](../pieces-of-texts.md). Each script cuts a gateway's entries, so that a standby carries its prompts.
 A leak is a prompt that went through the relay of someone who had read its text. 0.5.0 has all five leaks. Of the refusals it has only the greeting's.

@@ -1,6 +1,8 @@
 # Readers were filed under the answer, and forgotten
 
-Status: partly fixed
+Status: fixed
+
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
 
 Independent testers, who were models, found these on real processes, and a reviewer traced them to one cause. K31 was [known](a-reader-becomes-the-entry.md).
 

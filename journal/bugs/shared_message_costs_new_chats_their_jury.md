@@ -1,6 +1,8 @@
 # New chats with an app's long message are refused as `no_jury`
 
-Status: no fix is possible
+Status: fixed
+
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
 
 Found by an independent tester, a model, with the script `shared_message_costs_new_chats_their_jury`.
 

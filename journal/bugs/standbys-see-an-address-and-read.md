@@ -1,6 +1,8 @@
 # In a club, relay owners see a user's address and still read
 
-Status: partly fixed
+Status: fixed
+
+*[Two sides](../two-sides.md) have replaced the rules that this tells of, and closed what they left. Its code and tests are those of commit `25a1af8b`.*
 
 K47, known from [the rule for entries](../one-rule-for-paths.md). It has no script.
 

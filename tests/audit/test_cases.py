@@ -81,7 +81,7 @@ def test_no_operator_that_carried_the_query_is_asked():
     host, exposure = town.honest[0], town.gateway.client.exposure()
     free, barred = town.jury(host).jurors[:4], town.jury(host).jurors[4:]
     for juror in barred:
-        exposure.record_entry(juror)
+        town.gateway.client.entries.sides.admit({juror.id: ""})  # As if it ran a relay that was dialled.
     results = town.confirm(town.signed_answer(host, question(1)), exposure=exposure)
     town.world.run(30)
     assert results == [Result.PASSED]
@@ -397,9 +397,7 @@ def test_a_complaint_enters_at_no_reader_of_its_prompt_and_its_entries_then_may_
     network.world.run(5)
     gateway = network.gateway
     hosts, exposure = gateway.ledger.roster.hosts(), gateway.client.exposure()
-    # One has become an entry since it read the prompt.
-    readers = [next(host for host in hosts if not exposure.may_read(host))]
-    readers += list(filter(exposure.may_read, hosts))[:2]
+    readers = list(filter(exposure.may_read, hosts))[:3]
     for reader in readers:
         exposure.record_reader(reader)
     with patch.object(gateway.client, "open", wraps=gateway.client.open) as opened:
@@ -408,4 +406,4 @@ def test_a_complaint_enters_at_no_reader_of_its_prompt_and_its_entries_then_may_
     entries = {gateway.ledger.roster.nodes[call.args[0].peer].operator for call in opened.call_args_list}
     assert entries and not entries & exposure.readers
     assert exposure.readers == {reader.operator for reader in readers}
-    assert exposure.carriers == entries
+    assert not any(exposure.may_read(host) for host in hosts if host.operator in entries)

@@ -16,9 +16,8 @@ from hearthnet.overlay.client.exchange import Exchange
 from hearthnet.overlay.client.exposure import Aside
 from hearthnet.overlay.wire import cells
 from hearthnet.overlay.wire.cells import Fault
-from tests.gateway.rig import TOOL, completed, lost_to, request, tool_request
+from tests.gateway.rig import TOOL, completed, failed, lost_to, request, tool_request
 
-STRANDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The standby's operator has read it.")
 with_and_without_the_fault = pytest.mark.parametrize("fault", [False, True])
 
 
@@ -94,9 +93,13 @@ def routes(monkeypatch):
     return opened
 
 
-def one_query_among_six(routes, asked, options=None):
-    """Returns once its shares are written, with the two entries that carry them."""
-    network = Network(1, 6, 6, profile="mid", shared_operators=True).start()
+def one_query_among_six(routes, asked, options=None, standbys=False):
+    """Returns once its shares are written, with the two entries that carry them.
+
+    A few people have `standbys` only if those who run the relays run no hosts.
+    """
+    network = Network(1, 6 - standbys, 6, profile="mid", shared_operators=not standbys).start()
+    assert len(network.gateway.client.entries.candidates) == (4 if standbys else 2)
     reading = network.ask(asked, options)
     assert network.world.run_until(lambda: routes, 1)
     first, second = (entry.id for _, entry, _ in routes)
@@ -124,7 +127,7 @@ def test_a_tool_call_waits_for_its_carriers_to_restart(routes):
 
 
 def test_a_tool_call_whose_carriers_never_return_goes_on_through_a_standby(routes):
-    network, reading, carriers = one_query_among_six(routes, tool_request())
+    network, reading, carriers = one_query_among_six(routes, tool_request(), standbys=True)
     for relay in carriers:
         network.machines[relay].crash()
     network.world.run(11)
@@ -132,8 +135,21 @@ def test_a_tool_call_whose_carriers_never_return_goes_on_through_a_standby(route
     completed(network, reading)
 
 
+@pytest.mark.parametrize(
+    ("asked", "after"), [(tool_request(), 0), (after_a_call(), 2)], ids=["call", "stream"]
+)
+def test_without_standbys_a_query_whose_carriers_never_return_fails_within_the_grace(routes, asked, after):
+    network, reading, carriers = one_query_among_six(routes, asked)
+    network.world.run(after)
+    for relay in carriers:
+        network.machines[relay].crash()
+    network.world.run(11)
+    assert reading.endings and "hearthnet start-afresh" in failed(network, reading).message
+    assert {entry.id for board, entry, _ in routes if board is network.gateway.client} == set(carriers)
+
+
 def test_a_plain_answer_to_a_request_with_tools_outlives_both_its_carriers(routes):
-    network, reading, carriers = one_query_among_six(routes, after_a_call())
+    network, reading, carriers = one_query_among_six(routes, after_a_call(), standbys=True)
     network.world.run(2)
     assert reading.text and not reading.endings
     for relay in carriers:
@@ -143,7 +159,7 @@ def test_a_plain_answer_to_a_request_with_tools_outlives_both_its_carriers(route
 
 @with_and_without_the_fault
 def test_a_plain_answer_to_a_request_with_tools_outlives_carriers_that_die_as_it_leaves(routes, fault):
-    network, reading, carriers = one_query_among_six(routes, after_a_call())
+    network, reading, carriers = one_query_among_six(routes, after_a_call(), standbys=True)
     for relay in carriers if fault else ():
         network.machines[relay].crash()
     assert not lost_to("no_relays", network, reading)
@@ -168,7 +184,7 @@ def refuse(network, relays, fault, seconds=inf):
 
 @pytest.mark.parametrize("fault", cells.ENTRY_FAULTS)
 def test_a_last_carrier_that_pleads_want_of_room_holds_no_query_past_the_grace(routes, fault):
-    network, reading, (liar, other) = one_query_among_six(routes, tool_request())
+    network, reading, (liar, other) = one_query_among_six(routes, tool_request(), standbys=True)
     refuse(network, [liar], fault)
     network.machines[other].crash()
     network.world.run(2)
@@ -190,6 +206,7 @@ def test_a_true_limit_at_named_entries_is_waited_out():
     (name,), machine = network.gateways, network.gateway.runtime
     two = network.gateway.ledger.roster.relays()[:2]
     machine.crash()
+    machine.store.replace({})  # It is another user's gateway.
     key, named = SigningKey(bytes(32)), [relay.address for relay in two]
     network.gateways[name] = Gateway(machine, network.genesis, machine.store, key, entries=named)
     network.world.run(10)
@@ -218,8 +235,10 @@ def test_a_tool_call_outlasts_a_true_limit_at_every_entry_with_one_carrier_dead(
     assert not lost_to("no_relays", network, reading)
 
 
-@pytest.mark.parametrize(("seed", "fault"), [(1, False), (2, False), pytest.param(2, True, marks=STRANDED)])
-def test_a_tool_call_outlives_one_dead_and_one_refusing_carrier(routes, monkeypatch, seed, fault):
+@pytest.mark.parametrize(("seed", "fault"), [(1, False), (2, False), (2, True)])
+def test_a_tool_call_outlives_one_dead_carrier_and_meets_the_limit_of_the_other(
+    routes, monkeypatch, seed, fault
+):
     """One of the six people runs three hosts, so a second host could be checked without a third's juror."""
     add_host = Network._add_host
     monkeypatch.setattr(
@@ -234,4 +253,5 @@ def test_a_tool_call_outlives_one_dead_and_one_refusing_carrier(routes, monkeypa
     liar, other = [entry.id for board, entry, _ in routes if board is network.gateway.client][:2]
     network.machines[other].crash()
     refuse(network, [liar] if fault else [], Fault.LIMITED)
-    assert not lost_to("no_entry", network, reading)
+    assert lost_to("rate_limit_exceeded", network, reading) == fault
+    assert {entry.id for board, entry, _ in routes if board is network.gateway.client} == {liar, other}

@@ -36,9 +36,9 @@ def pause_a_reader(network):
 
 
 def after_an_entry_s_restart():
-    network = club(5, 4)
+    network = club(6, 4)
     completed(network, network.ask(request("Before", max_tokens=5)))
-    (entry,) = network.gateway.client.entries.kept
+    entry = network.gateway.client.entries.kept[0]
     network.machines[entry].crash()
     network.world.run(20)
     completed(network, network.ask(request("Meanwhile", max_tokens=5)))
@@ -48,14 +48,23 @@ def after_an_entry_s_restart():
 
 
 def test_a_gateway_counts_its_former_entries_among_the_losses(monkeypatch, tmp_path):
-    promise = "Answers and tool calls go on with any 1 person off."
-    assert promise in service_of(club(5, 4), monkeypatch, tmp_path).details()
-    told = " ".join(service_of(after_an_entry_s_restart(), monkeypatch, tmp_path).details())
+    network, promise = after_an_entry_s_restart(), "Answers and tool calls go on with any 1 person off."
+    assert promise in service_of(network, monkeypatch, tmp_path).details()
+    network.gateway.client.entries.start_afresh()
+    network.world.run(5)
+    told = " ".join(service_of(network, monkeypatch, tmp_path).details())
     assert "Tool calls can stop if one person is off." in told
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/a-former-entry-costs-a-juror.md")
-def test_a_club_of_five_serves_tool_calls_with_one_off_after_an_entry_s_restart():
+def test_a_gateway_among_five_people_says_that_one_loss_can_stop_tool_calls(monkeypatch, tmp_path):
+    told = " ".join(service_of(network := club(5, 4), monkeypatch, tmp_path).details())
+    assert "Answers go on with any 1 person off. Tool calls can stop if one person is off." in told
+    pause_a_reader(network)
+    assert failed(network, network.ask(tool_request())).code == "no_jury"
+    completed(network, network.ask(request()))
+
+
+def test_a_club_of_six_serves_tool_calls_with_one_off_after_an_entry_s_restart():
     pause_a_reader(network := after_an_entry_s_restart())
     assert not lost_to("no_jury", network, network.ask(tool_request()))
 
@@ -113,7 +122,7 @@ def test_a_club_s_lost_hosts_are_not_called_lost_relays_because_one_entry_is_dow
 
 @pytest.mark.parametrize("survivor", range(4))
 def test_tool_calls_whose_jurors_have_died_blame_neither_their_live_host_nor_the_relays(survivor):
-    network = club(5, 4)
+    network = club(6, 4)
     barred = network.gateway.client.entries.barred
     readers = [host for host in network.hosts if network.applications[host].operator not in barred]
     for host in readers[:survivor] + readers[survivor + 1 :]:

@@ -189,7 +189,7 @@ def test_one_bad_juror_fails_no_plain_answer_that_is_streaming_when_a_probation_
 
 
 def club(people, **options):
-    """Each runs a relay and a host. Among four, two may read a prompt, and among five, three."""
+    """Each runs a relay and a host. Among four, two others may read a host's prompt, and among six, three."""
     parameters = Parameters(min_jurors=people)
     return Network(1, people, people, profile="mid", shared_operators=True, parameters=parameters, **options)
 
@@ -203,19 +203,19 @@ def shown_by_a_cheat_with_one_friend(people):
     assert network.world.run_until(lambda: shown.text, 5)
     nodes, exposure = network.gateway.ledger.roster.nodes, shown.query._search.exposure
     friend, *others = (each for each in network.hosts if each != host and exposure.may_read(nodes[each]))
-    assert len(others) == people - 3 and shown.query.trace.parts[0].host == host
+    assert len(others) == {4: 1, 6: 2}[people] and shown.query.trace.parts[0].host == host
     grade_as(network, {friend: Grade.PASS})
     return network, host, shown
 
 
-@pytest.mark.parametrize(("people", "code"), [(4, "answer_unchecked"), (5, "answer_disproved")])
+@pytest.mark.parametrize(("people", "code"), [(4, "answer_unchecked"), (6, "answer_disproved")])
 def test_a_tie_completes_no_text_of_a_host_that_skipped_verdicts_may_have_banned(people, code):
     network, _, shown = shown_by_a_cheat_with_one_friend(people)
     shown.query.doubt(lambda _: True)
     assert failed(network, shown).code == code
 
 
-@pytest.mark.parametrize("people", [4, 5])
+@pytest.mark.parametrize("people", [4, 6])
 def test_text_that_was_shown_before_a_probation_began_does_not_complete_on_a_tie(people):
     network, host, shown = shown_by_a_cheat_with_one_friend(people)
     network.gateway.auditor.probations.impose(host, Probation.UNCHECKED)

@@ -8,12 +8,14 @@ from msgspec.structs import replace
 from hearthnet.lab import scenes
 from hearthnet.lab.backends.simulated import simulate
 from hearthnet.lab.backends.traces import Search, enough_answers
+from hearthnet.lab.checks import judge
 from hearthnet.lab.history import History
 from hearthnet.lab.listing import ListedNode
 from hearthnet.lab.privacy import drift, hostile, linking, views
 from hearthnet.lab.scenario import MARKER
 from hearthnet.lab.world import Machine
 from hearthnet.overlay.client import paths
+from hearthnet.overlay.client.sides import Sides
 from hearthnet.overlay.wire import onion, shares
 from hearthnet.relay.core import Relay
 
@@ -32,7 +34,7 @@ def leaks(name, seconds=4):
 def test_no_view_ties_an_address_to_a_prompt_and_no_share_gives_anything_away():
     history = searches(seconds=25)
     assert {each.name: each.leaks for each in history.searches if each.leaks} == {}
-    assert len(history.searches) == 6
+    assert len(history.searches) == 7 and all(each.cases for each in history.searches)
     # The recording follows hearings to their jurors too.
     assert history.searches[0].cases > len(history.queries) + 6 > 36
     assert sum(query.record.outcome == "cancelled" for query in history.queries) >= 4
@@ -95,6 +97,12 @@ def test_a_page_that_was_not_read_does_not_pass_as_clean(tmp_path, monkeypatch):
     node = ListedNode(id="", role="relay", cheat=None, pid=0, dir=str(tmp_path), url="", command=())
     assert len(list(Search([node], []).pages())) == 3
     assert list(Search([node], []).pages([node.name])) == []
+
+
+def test_the_check_notices_an_entrys_operator_that_reads_without_any_tap(monkeypatch):
+    scenario = replace(scenes.privacy(seed=1), seconds=4, faults=(), tapped=False)
+    monkeypatch.setattr(Sides, "may_read", lambda sides, operator: True)
+    assert judge(History([simulate(scenario)]))["private_views"].figures["sides"]
 
 
 def test_the_check_notices_frames_in_the_clear(monkeypatch):

@@ -2,8 +2,11 @@
 
 A `Club` has whole nodes. A `City` has a whole gateway too, but a scripted ledger, and relays that only note
 which host each message was for.
+
+    python -m tests.overlay.stories club|city FIRST_SEED LAST_SEED
 """
 
+import sys
 from abc import ABC, abstractmethod
 from random import Random
 from unittest.mock import patch
@@ -25,13 +28,16 @@ from hearthnet.ledger.state.book import genesis_image
 from hearthnet.models.request import Message
 from hearthnet.models.standin import STANDIN
 from hearthnet.overlay.client.choice import entry_secret, rank
+from hearthnet.overlay.client.sides import InStore
 from hearthnet.overlay.wire import cells, onion, shares
 from tests.gateway.rig import request, right_answer, tool_request
+from tests.overlay.clubs import DAY, sleep, start_afresh
 
-DAY = 86_400
 # Most stories add up to several weeks, and some pauses end just short of one.
 PAUSES = (3600, DAY, 3 * DAY, 6.9 * DAY, 7.1 * DAY, 9 * DAY, 20 * DAY)
-SIDES_ROWS = b"sides/"
+# How many people or hosts there are, and how many relays.
+CLUBS = (5, 4), (6, 4), (5, 5), (7, 7), (12, 7), (6, 3)
+CITIES = (20, 10), (50, 20), (300, 60), (3000, 300)
 TEXT = b"quillwort " * 8
 
 
@@ -83,6 +89,8 @@ class Story(ABC):
             self.mend: 3,
             self.churn: 3,
             self.let_time_pass: 4,
+            self.set_clock: 1,
+            self.start_afresh: 1,
         }
         self.use()
         for step in self.lot.choices(list(weights), list(weights.values()), k=steps):
@@ -103,19 +111,22 @@ class Story(ABC):
         self.world.run(8)
 
     def cut_power(self):
-        """The disk is slow, and the cut comes as soon as an operator has a side that it didn't have."""
-        sightings, disk = self.sightings, self.machine.store
-        sightings.look()
-        sides = set(sightings.saw), set(sightings.read)
-        disk.sync_seconds = self.lot.choice([0.002, 0.3, 3])
-        self.lot.choice([self.draw_entries, lambda: None])()
-        self.network.restart(self.name)
-        for _ in range(3):
-            if self.world.run_until(lambda: (sightings.saw.keys(), sightings.read.keys()) != sides, 4):
-                break
-            self.send()
-        self.machine.crash()
-        disk.sync_seconds = 0.002
+        """The disk is slow, and the cut comes as soon as an operator is on a side that it wasn't on."""
+        machine, join = self.machine, self.sightings._join
+
+        def cut_if_new(operator, side, *rest):
+            if operator not in side:
+                self.world.at(self.world.time, machine.crash, machine)
+            join(operator, side, *rest)
+
+        machine.store.sync_seconds = self.lot.choice([0.002, 0.3, 3])
+        with patch.object(self.sightings, "_join", cut_if_new):
+            self.lot.choice([self.name_entries, self.churn, self.let_time_pass, self.start_afresh])()
+            if machine.pipes:
+                self.send()
+                self.world.run(1)
+        machine.crash()
+        machine.store.sync_seconds = 0.002
         self.lot.choice([self.draw_entries, self.named.clear])()
         self.start()
 
@@ -124,7 +135,7 @@ class Story(ABC):
         self.world.run(1)
         self.machine.crash()
         disk = self.machine.store
-        disk.replace({key: row for key, row in disk.synced.items() if key.startswith(SIDES_ROWS)})
+        disk.replace({key: row for key, row in disk.synced.items() if key == InStore.KEY})
         self.start()
 
     def name_entries(self):
@@ -147,22 +158,22 @@ class Story(ABC):
         self.stop(self.lot.sample(seen, self.lot.choice([min(1, len(seen)), len(seen)])))
         self.world.run(self.lot.choice([5, 45]))
 
+    def set_clock(self):
+        self.machine.skew = self.lot.choice([-8, 0, 0, 8, 400]) * DAY
+        self.lot.choice([self.restart, self.use])()
+
+    def start_afresh(self):
+        start_afresh(self.network.gateway, self.sightings)
+        self.world.run(8)
+
     def let_time_pass(self):
         """Every machine sleeps, with its links open. The gateway's may be off instead."""
         if off := self.lot.random() < 0.3:
             self.machine.crash()
-        self.sleep(self.lot.choice(PAUSES))
+        sleep(self.world, self.lot.choice(PAUSES))
         if off:
             self.start()
         self.world.run(15)
-
-    def sleep(self, seconds):
-        machines = list(self.world.machines.values())
-        for machine in machines:
-            machine.sleep()
-        self.world.run(seconds)
-        for machine in machines:
-            machine.resume()
 
 
 class Club(Story):
@@ -360,7 +371,7 @@ class City(Story):
         """Scouts go further as the roster ages, and furthest while no entry answers."""
         self.halted = True
         self.lot.choice([self.lose_entries, self.restart])()
-        self.sleep(self.lot.choice([0, 3600]))
+        sleep(self.world, self.lot.choice([0, 3600]))
         self.world.run(120)
         self.use()
         self.mend()
@@ -416,3 +427,19 @@ class Listener(Follower):
         if changes and city.lot.random() < 0.5:
             city.saved = self.roster.image(), self.known, city.world.time
         self._tell_watchers(None if len(changes) > 200 else tuple(changes))
+
+
+def club_story(seed):
+    return Club(seed, *CLUBS[seed % len(CLUBS)]).tell(steps=12)
+
+
+def city_story(seed):
+    return City(seed, *CITIES[seed % len(CITIES)]).tell(steps=40)
+
+
+if __name__ == "__main__":
+    for number in range(int(sys.argv[2]), int(sys.argv[3]) + 1):
+        told = {"club": club_story, "city": city_story}[sys.argv[1]](number)
+        faults = told.sightings.crossings
+        summary = f"{told.world.time / DAY:.0f} days, {told.served} served, {told.sightings.moves} moves"
+        print(f"seed {number}: {summary}", *(["CROSSED:", faults[0], "after", *told.told] if faults else []))

@@ -222,7 +222,8 @@ def test_no_operator_is_both_an_entry_and_a_reader(relays):
         if exposure.may_read(host) and Trial(network, host=host, exposure=exposure).finish() is End.COMPLETE:
             readers.add(host.operator)
     assert len(readers) >= 3 and readers.isdisjoint(operators[entry] for entry, _, _ in shares)
-    assert not any(exposure.may_enter(relay) for relay in roster.relays() if relay.operator in readers)
+    sides = network.gateway.client.entries.sides
+    assert not any(sides.may_carry(relay.id) for relay in roster.relays() if relay.operator in readers)
 
 
 def test_nothing_is_sent_to_a_host_that_may_not_read_it():

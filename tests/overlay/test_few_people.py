@@ -61,6 +61,7 @@ def six_hosts_with_entries_of(barred, seed=1, suspect=None):
     named = [relay for relay in roster.relays() if relay.operator in hosting - spared][:barred]
     named += [relay for relay in roster.relays() if relay.operator not in hosting][: KEPT - barred]
     machine.crash()
+    machine.store.replace({})  # It is another user's gateway.
     key, entries = SigningKey(bytes(32)), [relay.address for relay in named]
     network.gateways[name] = Gateway(machine, network.genesis, machine.store, key, entries=entries)
     network.world.run(10)
@@ -68,12 +69,11 @@ def six_hosts_with_entries_of(barred, seed=1, suspect=None):
 
 
 def six_hosts_after_entries_of(barred):
-    """All six named entries have carried a prompt within the hour, as after a run of failures."""
+    """All six named entries have seen the address within the week, as after a run of fresh starts."""
     network = six_hosts_with_entries_of(barred)
     entries = network.gateway.client.entries
-    for relay in entries.candidates:
-        entries.carried(network.gateway.ledger.roster.nodes[relay])
-    entries._choose()
+    while entries.start_afresh():
+        network.world.run(1)
     assert len(readers(network)) == 6 - barred
     return network
 

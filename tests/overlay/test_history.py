@@ -120,14 +120,13 @@ def test_a_vocabulary_is_not_fetched_through_a_relay_of_the_prompts_readers(seed
     network = worded_network(pieces, pieces, seed, relays=8, shared_operators=True)
     network.world.run(5)
     client, roster = network.gateway.client, network.gateway.ledger.roster
-    exposure, (entry, _) = client.exposure(), client.entries.usable()[0]
-    exposure.record_reader(entry)  # As if it had read this prompt, and become an entry since.
-    host = next(filter(exposure.may_read, roster.hosts()))
+    exposure = client.exposure()
+    host, *other_readers = filter(exposure.may_read, roster.hosts())
     with patch.object(client, "open", wraps=client.open) as opened:
         assert Trial(network, host=host, exposure=exposure).finish() is End.COMPLETE
         assert network.world.run_until(lambda: client.vocabularies.get(roster.models[STANDIN.name]), 5)
     entered = {roster.nodes[call.args[0].peer].operator for call in opened.call_args_list}
-    assert entered.isdisjoint({host.operator, entry.operator})
+    assert entered and entered.isdisjoint(reader.operator for reader in (host, *other_readers))
 
 
 def test_a_vocabulary_that_the_ledger_does_not_name_is_never_used():

@@ -6,11 +6,12 @@ from tests.gateway.rig import completed, request
 from tests.overlay.test_choice import club
 
 
+@pytest.mark.parametrize("place", [0, 1])
 @pytest.mark.parametrize("idle", [18, 25, 45, 90, 150])
-def test_an_idle_gateway_whose_entry_is_cut_off_from_the_ledger_refuses_nothing(idle):
+def test_an_idle_gateway_whose_entry_is_cut_off_from_the_ledger_refuses_nothing(idle, place):
     network = club(5, 4, seed=idle)
     network.world.run(15)
-    [entry] = network.gateway.client.entries.kept
+    entry = network.gateway.client.entries.kept[place]
     others = [network.machines[relay] for relay in network.relays if relay != entry]
     network.world.partition([network.machines[entry]], others)
     network.world.run(idle)

@@ -19,6 +19,7 @@ from hearthnet.net.runtime import LANE, Link, LinkHandler, Timer
 from hearthnet.net.sockets import UNACKNOWLEDGED_SECONDS, split_address
 from hearthnet.net.store import Batch, MemoryStore, apply_batch
 from hearthnet.net.watchdog import Watchdog
+from hearthnet.overlay.client.sides import InStore
 
 START_OF_TIME = 1_800_000_000.0
 _RESEND_SECONDS = 0.5
@@ -255,8 +256,7 @@ class Machine:
         store.items = dict(contents)
         if checkpoint := self.store.synced.get(disk.CHECKPOINT):
             checkpoints.trust(genesis, store, checkpoint)
-        if mark := self.store.synced.get(disk.MARK):
-            store.write({disk.MARK: mark})
+        store.write({key: row for key in (disk.MARK, InStore.KEY) if (row := self.store.synced.get(key))})
         self.store.replace(store.items)
 
     def _new_clock(self) -> Clock:

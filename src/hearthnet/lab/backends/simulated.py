@@ -227,10 +227,10 @@ class Simulation:
         leaks = [
             f"{n} holds a prompt" for n, disk in disks.items() if any(MARKER.encode() in v for v in disk)
         ]
-        self._events.append(self._onlooker.findings())
         if self._recording:
             requests = [request for node in self._nodes.values() for request in node.requests]
             self._events += views.search(self._recording, requests)
+        self._events.append(self._onlooker.findings())
         played = (record for player in players for record in player.records)
         queries = [events.Asked(replace(record, due=began + record.due)) for record in played]
         read = Read.of(self._clock(), bytes(self._notes))

@@ -40,7 +40,6 @@ class Sightings:
         self.moves = 0
         """How often an operator has changed sides after its week."""
         self._machine, self._relays = machine, relays
-        self._may_move_early = False
         dial = machine.dial
 
         def watched_dial(address: str, *rest: Any) -> Link:
@@ -58,26 +57,20 @@ class Sightings:
         self.look()
         self._join(operator, self.read, self.saw, "read a prompt {} s after it saw the address")
 
-    def starts_afresh(self) -> None:
-        """That lets one reader over, and no carrier."""
-        self._may_move_early = True
+    def starts_afresh(self, operator: bytes) -> None:
+        """The user lets this one reader over."""
+        self.read.pop(operator, None)
 
     def _sees(self, ip: str) -> None:
         if operator := self._relays.get(ip):
-            if self._may_move_early and self._since(operator, self.read) < WEEK:
-                self._may_move_early = False
-                del self.read[operator]
             self._join(operator, self.saw, self.read, "saw the address {} s after it read a prompt")
 
     def _join(self, operator: bytes, side: dict[bytes, float], other: dict[bytes, float], fault: str) -> None:
-        if (rest := self._since(operator, other)) < WEEK:
+        now = self._machine.world.time
+        if (rest := now - other.pop(operator, -inf)) < WEEK:
             self.crossings.append(f"operator {operator.hex()[:ID_DIGITS]} {fault.format(round(rest))}")
         self.moves += WEEK <= rest < inf
-        other.pop(operator, None)
-        side[operator] = self._machine.world.time
-
-    def _since(self, operator: bytes, side: dict[bytes, float]) -> float:
-        return self._machine.world.time - side.get(operator, -inf)
+        side[operator] = now
 
 
 class Onlooker:

@@ -38,7 +38,7 @@ def held_answers(rig, gang, samples, lot):
     # Colluders claim speed, and a third of the others are slow.
     claims = [replace(n, speed=9 if rig.name_of[n.id] in gang or n.number % 3 else 1) for n in readers]
     for _ in range(samples):
-        writer, *order = Order(Plan(lot.randbytes(8), spared=spared), MODEL.name, claims, bool).of(claims)
+        writer, *order = Order(Plan(lot.randbytes(8), spared=spared), claims, bool).of(claims)
         colludes = [rig.name_of[n.id] in gang for n in order[: most_readers(roster)]]
         read += rig.name_of[writer.id] in gang or any(colludes[: mark.least])
         states = [JurorState.MISSING if each else JurorState.PASS for each in colludes]

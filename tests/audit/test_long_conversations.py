@@ -35,9 +35,7 @@ class Conversation:
     def readers(self, writer):
         """Their names in order, and the mark."""
         rig, pool = self.rig, bench_of(self.rig, writer)
-        order = Order(
-            self.circle.plan(rig.follower, MODEL.name, self.exposure), MODEL.name, pool.jurors, bool
-        )
+        order = Order(self.circle.plan(rig.follower, MODEL.name, self.exposure), pool.jurors, bool)
         ranked = order.of(pool.jurors)
         mark = order.mark(rig.follower, rig.roster.epoch.number, rig.node(writer), pool, ranked)
         return [rig.name_of[each.id] for each in ranked[:MAX_READERS]], mark

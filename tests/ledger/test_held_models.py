@@ -90,7 +90,7 @@ def check(rig, seed):
     """The order and mark that a gateway gives a held answer of "h0"."""
     roster, drawn = rig.follower, bench_of(rig, "h0")
     plan = Plan(b"%d" % seed, spared=may_spare(roster, MODEL.name))
-    order = Order(plan, MODEL.name, drawn.jurors, lambda juror: True).of(drawn.jurors)
+    order = Order(plan, drawn.jurors, lambda juror: True).of(drawn.jurors)
     return order, pass_mark(roster, roster.epoch.number, rig.node("h0"), drawn, order, spared=plan.spared)
 
 

@@ -1,10 +1,8 @@
 """The gateway's side of audits: it draws answers, runs their cases, and says which hosts to avoid."""
 
-from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
-from itertools import accumulate
 from math import inf
 from statistics import median_low
 
@@ -24,10 +22,10 @@ from hearthnet.audit.probation import Probation, Probations
 from hearthnet.audit.steps import Step, Steps
 from hearthnet.audit.trusted import TrustedCase, lack_of_trusted
 from hearthnet.crypto.hashing import digest
-from hearthnet.ledger.jury import jury, may_spare, readers_can_suspend, votes
+from hearthnet.ledger.jury import jury, may_spare, pool_of, readers_can_suspend
 from hearthnet.ledger.records import Age, Node
 from hearthnet.ledger.refusals import lack_of_readers
-from hearthnet.ledger.roster import Change, judging, serving
+from hearthnet.ledger.roster import Change, serving
 from hearthnet.ledger.state.ageing import CHECKED_LEAD, lead_by_age, young
 from hearthnet.ledger.state.transactions import Finding, Opinion
 from hearthnet.ledger.thresholds import HELD_LEAD
@@ -139,24 +137,11 @@ class Auditor:
         return 0
 
     def circle(self, model: str, salt: bytes, exposure: Exposure) -> list[Node]:
-        """A conversation's writer and its first jurors. It has none if the user trusts jurors.
-
-        The model's hosts that judge another are ranked among them, and may only write.
-        """
+        """A conversation's writer and its first jurors. It has none if the user trusts jurors."""
         if self.trusted:
             return []
-        roster = self._ledger.roster
-        pool, listed = roster.pools.get(model, ()), filter(None, map(roster.numbered.get, roster.pooled))
-        # Guard: test_a_host_draws_no_calls_by_serving_the_model_that_it_judges
-        # Without it: hosts = [each for each in listed if each.number in pool and judging(each)]
-        hosts = [each for each in listed if (each.number in pool or each.model == model) and judging(each)]
-        plan = self._plan(model, salt, exposure)
-        if plan.lineup:
-            writers = tuple(each.id for each in hosts if each.number not in pool)
-            plan = replace(plan, lineup=replace(plan.lineup, members=plan.lineup.members + writers))
-        ranked = Order(plan, model, hosts, exposure.may_read).of(hosts)
-        jurors = list(accumulate(each.number in pool for each in ranked))
-        return ranked[: bisect_left(jurors, HELD_LEAD + 1) + 1]
+        pool = pool_of(self._ledger.roster, model)
+        return Order(self._plan(model, salt, exposure), pool, exposure.may_read).of(pool)[: HELD_LEAD + 1]
 
     def preview(self, request: Request, placement: Placement, exposure: Exposure, writer: Node) -> None:
         """Show a prompt to those who would be the first to hear this writer's answer."""
@@ -309,7 +294,7 @@ class Auditor:
 
     def _checked_lead(self, host: Node, exposure: Exposure) -> int:
         """A lone reader must do, or a host could shut out its rivals by declining to judge."""
-        lone = sum(votes(reader, host.model) for reader in self._readers(host, exposure)) == 1
+        lone = sum(map(serving, self._readers(host, exposure))) == 1
         return 1 if lone else CHECKED_LEAD
 
     def _awaits_room(self, host: Node) -> bool:

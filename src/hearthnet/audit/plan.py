@@ -63,16 +63,11 @@ class Plan:
 class Order:
     """Each juror has a rank of its own, so one that comes or goes moves no other."""
 
-    def __init__(
-        self, plan: Plan, model: str, jurors: Sequence[Node], may_read: Callable[[Node], bool]
-    ) -> None:
+    def __init__(self, plan: Plan, jurors: Sequence[Node], may_read: Callable[[Node], bool]) -> None:
         self._plan = plan
         self.rank: Callable[[bytes], bytes] = cache(lambda juror: digest(b"juror order", plan.seed, juror))
         # Only those barred by now are passed over. Colluding relays could have others barred, by failing.
         self._barred = {juror.id for juror in jurors if not may_read(juror)}
-        # Those who lack the model would count as silent, which at night would give silent colluders a veto.
-        if plan.held:
-            self._barred.update(juror.id for juror in jurors if model in juror.abstains)
         self.speed = max(1, median_high([juror.speed for juror in jurors] or [1]))
         """The median, because a juror can claim any."""
         slow = [

@@ -4,9 +4,9 @@ from functools import partial
 
 from hearthnet.audit.messages import NO_FINDING, PETITIONS, Preview
 from hearthnet.audit.plan import Order, Plan
-from hearthnet.ledger.jury import bench, votes
+from hearthnet.ledger.jury import bench
 from hearthnet.ledger.records import Node
-from hearthnet.ledger.roster import Roster
+from hearthnet.ledger.roster import Roster, serving
 from hearthnet.models.request import Request
 from hearthnet.overlay.client.core import Client, Unanswered
 from hearthnet.overlay.client.exposure import Exposure
@@ -41,7 +41,7 @@ def send_previews(client: Client, request: Request, plan: Plan, exposure: Exposu
 
 def first_jurors(roster: Roster, plan: Plan, exposure: Exposure, writer: Node) -> list[Node]:
     drawn = bench(roster, roster.epoch.number, writer)
-    ranked = (order := Order(plan, writer.model, drawn.jurors, exposure.may_read)).of(drawn.jurors)
+    ranked = (order := Order(plan, drawn.jurors, exposure.may_read)).of(drawn.jurors)
     if plan.trusted:
-        return [juror for juror in ranked if juror.id in plan.trusted and votes(juror, writer.model)][:1]
+        return [juror for juror in ranked if juror.id in plan.trusted and serving(juror)][:1]
     return ranked[: order.mark(roster, roster.epoch.number, writer, drawn, ranked).least]

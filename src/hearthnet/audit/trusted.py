@@ -12,9 +12,9 @@ from math import inf
 
 from hearthnet.audit.case import Case
 from hearthnet.audit.escalation import Result, trusting
-from hearthnet.ledger.jury import Jury, votes
+from hearthnet.ledger.jury import Jury
 from hearthnet.ledger.records import Node, Role, Standing
-from hearthnet.ledger.roster import Roster, judging, seated
+from hearthnet.ledger.roster import Roster, judging, seated, serving
 
 
 def lack_of_trusted(
@@ -72,7 +72,7 @@ class TrustedCase(Case):
         self.convicts = False
         # Guard: test_a_trusted_juror_that_is_banned_releases_nothing
         # Without it: trusted = [each for each in order if each.id in self.plan.trusted]
-        trusted = [each for each in order if each.id in self.plan.trusted and votes(each, host.model)]
+        trusted = [each for each in order if each.id in self.plan.trusted and serving(each)]
         now = trusting(list(map(self._state_of, trusted)))
         if not self._summon(trusted[: now.width]):
             self._deserted = self.held and now.result is Result.UNDECIDED

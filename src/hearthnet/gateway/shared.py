@@ -61,7 +61,7 @@ class Services:
             return refusals.unknown_model(model, list(models))
         # Those who are left in an outage are soon full, whatever their users send.
         full = failure.cause in (refusals.HOSTS_FULL.cause, refusals.JURORS_FULL.cause)
-        if needs_jurors and full and self._jurors_are_away(model):
+        if needs_jurors and full and self._jurors_are_away():
             return self.unready(model) or refusals.JURORS_AWAY
         # Requests that go unanswered fill a gateway as its user's load does, and run through its hosts.
         ours = refusals.GATEWAY_FULL.cause, refusals.UPLINK_FULL.cause, refusals.PROCESSOR_FULL.cause
@@ -75,13 +75,13 @@ class Services:
         failure = self._hosts_or_relays(failure, model, arrived)
         # A host of this model has replied meanwhile, so it is as jurors that the others are missed.
         replied = failure is refusals.NO_HOST and client.replied_at.get(model, arrived) > arrived
-        if needs_jurors and replied and self.router.hosts.pool(model) and self._jurors_are_away(model):
+        if needs_jurors and replied and self.router.hosts.pool(model) and self._jurors_are_away():
             return refusals.NO_JURY
         return failure
 
-    def _jurors_are_away(self, model: str) -> bool:
+    def _jurors_are_away(self) -> bool:
         roster = self.ledger.roster
-        pool, unheard = roster.pools.get(model, ()), map(roster.nodes.get, self.client.health.unheard())
+        pool, unheard = roster.pooled, map(roster.nodes.get, self.client.health.unheard())
         return 3 * sum(node.number in pool for node in unheard if node) > len(pool)
 
     def _hosts_or_relays(self, failure: Failure, model: str, arrived: float) -> Failure:

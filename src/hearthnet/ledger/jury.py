@@ -277,12 +277,8 @@ def pass_mark(
     members -= len(drawn.jurors) - len(readers)
     seats = min(len(readers), most_readers(roster))
     draw = Draw(members, min(members, colluders), seats)
-    trees = [each.tree if votes(each, host.model) else None for each in readers[: seats + 1]]
+    trees = [each.tree if serving(each) else None for each in readers[: seats + 1]]
     return thresholds.for_passes(drawn, drawn.whole, draw, trees, lead, spared, share)
-
-
-def votes(juror: Node, model: str) -> bool:
-    return serving(juror) and model not in juror.abstains
 
 
 def jurors_needed(roster: Roster) -> int:

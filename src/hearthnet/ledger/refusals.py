@@ -20,10 +20,9 @@ from hearthnet.ledger.jury import (
     on_hand_among,
     pass_mark,
     stranger,
-    votes,
 )
 from hearthnet.ledger.records import Node, Standing
-from hearthnet.ledger.roster import Roster, judging, offering
+from hearthnet.ledger.roster import Roster, judging, offering, serving
 from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS, colluders_among
 
 HeardWithin = Callable[[float], bool]
@@ -166,9 +165,9 @@ def lack_of_readers(
         drawn = body(roster, roster.epoch.number, host, leaving)
         readers = list(filter(may_read, drawn.jurors))
         needed = pass_mark(roster, roster.epoch.number, host, drawn, readers, lead).least
-        there = sum(votes(each, host.model) and not away(each) for each in readers)
+        there = sum(serving(each) and not away(each) for each in readers)
         # The host's fleet is counted, so that a refusal sends its queries to no one else.
-        others = sum(votes(each, host.model) for each in readers) + drawn.fleet - 1
+        others = sum(map(serving, readers)) + drawn.fleet - 1
         # Guard: test_in_a_small_network_the_honest_alone_pass_a_held_answer_or_it_is_refused_at_once
         if there >= needed and lead >= HELD_LEAD and not large and 0 < others <= 2 * colluders:
             return (

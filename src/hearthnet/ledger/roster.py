@@ -283,10 +283,6 @@ class Roster:
         return self.present - self.abstaining[model]
 
     @property
-    def pools(self) -> dict[str, frozenset[int]]:
-        return dict.fromkeys(self.epoch.jurors, self.pooled)
-
-    @property
     def begun(self) -> bool:
         """Whether a block has started the averages."""
         return self.usual_relays > 0

@@ -88,10 +88,6 @@ class EngineError(Exception):
     """This machine can't serve a model. The message names the cause and the remedy."""
 
 
-class NoMemory(EngineError):
-    """A model doesn't fit beside what else is in memory."""
-
-
 def new_counters() -> dict[str, float]:
     """`model_*_seconds` is time spent in the model, which the stand-in emulates. `model_cpu_*` is real."""
     return dict.fromkeys(

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hearthnet.ledger.records import Model
 from hearthnet.models import llama
 from hearthnet.models.catalog import Prepared, llama_extra, prepare_engine
-from hearthnet.models.engine import EngineError, NoMemory
+from hearthnet.models.engine import EngineError
 from hearthnet.models.settings import EngineSettings
 from hearthnet.net.runtime import Runtime
 
@@ -98,7 +98,7 @@ class Loader:
         """The bytes that the cap would have to spare."""
         own = self._loading.planner.least if self._loading else 0
         if (spare := self._cap - own - sum(self._lent.values()) - size) < 0:
-            raise NoMemory(
+            raise EngineError(
                 f"memory_gb leaves no room for {model.name} beside what this host holds. Raise it by "
                 f"{-spare / 1e9:.2f} at least."
             )

@@ -36,8 +36,7 @@ class CircleRoute(Route):
         self._has_called = any(message.role == "tool" for message in request.messages)
 
     def _offer(self, host: Node, text: Match | None = None, held: int = 0, top_speed: float = inf) -> Offer:
-        is_juror = host.number in self._router.ledger.roster.pools.get(self._model, ())
-        if self._home and self._has_called and is_juror and not held:
+        if self._home and self._has_called and not held:
             members = self._circle(self.placement.salt)
             if any(host.id == each.id for each in members):
                 text, held = None, self._home.tokens

@@ -12,7 +12,7 @@ import gguf
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.backend import ANSWER_TOKENS
-from hearthnet.models.engine import EngineError, NoMemory
+from hearthnet.models.engine import EngineError
 from hearthnet.models.llama.copies import shards
 from hearthnet.models.llama.embeddings import KEPT_VALUES
 from hearthnet.models.llama.files import bytes_to_fetch, find_weights
@@ -140,7 +140,7 @@ class Planner:
             raise EngineError("This GPU's driver can't hold one context of this model. Set gpu_layers = 0.")
         need = self._survey(self._least).need
         if sum(need) > cap:
-            raise NoMemory(
+            raise EngineError(
                 f"A context of this model needs {sum(need) / 1e9:.2f} GB beside its weights, so raise "
                 f"memory_gb to {ceil(sum(need) / 1e7) / 100} at least."
             )
@@ -149,7 +149,7 @@ class Planner:
             ("main memory", need.main - free.main, "choose a smaller model"),
         ):
             if lacking > 0:
-                raise NoMemory(
+                raise EngineError(
                     f"This model and one context need {lacking / 1e9:.2f} GB more of {place} than is free. "
                     f"Free some, or {remedy}."
                 )
@@ -191,7 +191,7 @@ def check_download(model: Model, settings: EngineSettings) -> int:
 
 def check_free(model: Model, size: int, settings: EngineSettings) -> None:
     if size > (free := free_bytes() + (free_gpu_bytes() if settings.gpu_layers else 0)):
-        raise NoMemory(
+        raise EngineError(
             f"The weights of {model.name} alone need {size / 1e9:.2f} GB, and {free / 1e9:.2f} GB are "
             "free. Free some, or choose a smaller model."
         )

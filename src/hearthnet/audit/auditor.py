@@ -400,6 +400,7 @@ class Auditor:
         if not self._cases[case.host]:
             del self._cases[case.host]
         self._open_bytes -= case.size
+        assert self._open_bytes >= 0 and (self._cases or not self._open_bytes)
         result = case.stage.result or Result.UNDECIDED
         self.counters["audit_hearings"] += case.hearings
         self.counters[f"audit_{result.value}"] += 1

@@ -18,13 +18,15 @@ from collections.abc import Container, Sequence
 from dataclasses import dataclass, replace
 from enum import Enum, auto
 
-from hearthnet.ledger.thresholds import Mark, Thresholds
+from hearthnet.ledger.thresholds import Mark, Thresholds, most_of
 
 # The jurors who hear a disputed answer before the whole jury is troubled, and how many of them decide that.
 PANEL = 5
 PANEL_MAJORITY = 3
 # By how many the doubts must outnumber all other findings for a case to end undecided.
 DOUBTS_LEAD = 3
+
+assert most_of(PANEL) == PANEL_MAJORITY
 
 
 class Result(Enum):
@@ -62,6 +64,10 @@ class Stage:
     """Whether the gateway should keep away from the host."""
     cleared: bool = False
     """Whether enough jurors have passed the answer that the host need not wait for the rest."""
+
+    def __post_init__(self) -> None:
+        assert self.width or self.result, "every case that ends has a result"
+        assert not (self.accused and (self.cleared or self.result is Result.PASSED))
 
 
 def stage(states: Sequence[JurorState], jury: Thresholds, mark: Mark) -> Stage:

@@ -5,7 +5,7 @@ import zlib
 from collections import deque
 from collections.abc import Callable, Sequence
 
-from hearthnet.ledger.jury import MEMBER_RATE, audit_rate
+from hearthnet.ledger.jury import MEMBER_RATE, UNINVITED_RATE, audit_rate
 from hearthnet.ledger.records import Node, Standing
 from hearthnet.ledger.roster import Change, Judged
 from hearthnet.ledger.view import Ledger
@@ -26,6 +26,8 @@ CYCLING_SHARE = 0.1
 # The least rate for an uninvited host while the gateway has no open case. A cheat can age keys with its own
 # queries, so what each spoils weighs most in a quiet network. Auditing all made queries wait at the peak.
 IDLE_RATE = 1 / 3
+
+assert MEMBER_RATE < ALARM_RATE <= UNINVITED_RATE < IDLE_RATE
 
 # Text that deflates to less is a loop. Prose gives a half, code a quarter, a loop a twentieth.
 _LOOP_RATIO = 0.12

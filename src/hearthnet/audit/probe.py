@@ -36,6 +36,9 @@ PING_GAP_SECONDS = 0.5
 # The longest round trip of a ping that still shows the host's link to be well.
 QUICK_PING_SECONDS = 1.2
 
+assert QUICK_PING_SECONDS < PATIENCE_SECONDS < MAX_PATIENCE_SECONDS
+assert STALLS * (MAX_PATIENCE_SECONDS + GRACE_SECONDS) < LONGEST_PROBE_SECONDS
+
 _OPINIONS: dict[Grade | None, Opinion] = {
     Grade.FAIL: Opinion.FAIL,
     Grade.SLIP: Opinion.FAIL,

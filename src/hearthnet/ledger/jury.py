@@ -37,6 +37,8 @@ MEMBER_RATE = 0.025
 # The jurors of so many founders can suspend a host against those of one, whose guests may be a veto.
 OUTVOTING_FOUNDERS = 3
 
+assert MEMBER_RATE < UNINVITED_RATE < NEWCOMER_RATE
+
 
 @dataclass(frozen=True, slots=True)
 class Jury(Thresholds):
@@ -78,6 +80,7 @@ def jury(roster: Roster, epoch_number: int, host: Node, gone: Collection[int] = 
     usual, present = roster.usual, roster.on_hand(host.model)
     speaking, peak = sum(map(serving, jurors)), max(roster.peak, roster.usual)
     whole, counted, deserted = len(jurors) < wanted, host.number in roster.pooled, False
+    assert speaking <= present or epoch_number != roster.epoch.number, "the roster counts every voter"
     # Newcomers can hide that few are left of an earlier epoch's pool.
     # Guard: test_the_few_who_are_left_of_an_earlier_epochs_pool_convict_no_one
     if pool and epoch_number < roster.epoch.number and whole:
@@ -273,6 +276,7 @@ def pass_mark(
     # A host that forges is a colluder, and so are its operator's other hosts.
     colluders = max(0, thresholds.colluders_among(max(roster.peak, roster.usual)) - drawn.fleet)
     members = max(len(drawn.jurors), present - drawn.fleet)
+    assert len(readers) <= len(drawn.jurors)
     # Colluding relays can have jurors barred, by failing. So all who may not read are taken to be honest.
     members -= len(drawn.jurors) - len(readers)
     seats = min(len(readers), most_readers(roster))

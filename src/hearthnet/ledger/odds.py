@@ -16,6 +16,9 @@ class Draw:
     colluders: int
     seats: int
 
+    def __post_init__(self) -> None:
+        assert 0 <= self.colluders <= self.members and 0 <= self.seats <= self.members, self
+
     def at_least(self, count: int) -> Fraction:
         """The chance that colluders have so many of the seats."""
         honest, shares = self.members - self.colluders, range(count, self.seats + 1)

@@ -43,6 +43,12 @@ HELD_LEAD = 6
 MAX_ENTRIES = 6
 # Colluders are at most so many twentieths of the peak.
 _COLLUDING = 3
+# Each step down in the lead multiplies the odds of a forgery by this, by day.
+_HONEST_TO_COLLUDING = Fraction(20 - _COLLUDING, _COLLUDING)
+
+assert _HONEST_TO_COLLUDING**-HELD_LEAD <= FORGERY_ODDS < _HONEST_TO_COLLUDING ** (1 - HELD_LEAD)
+assert FRAMING_ODDS < FORGERY_ODDS
+assert HELD_LEAD < MAX_READERS < MAX_READERS_AT_NIGHT
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -157,7 +163,7 @@ def for_verdicts(
     # Guard: test_colluders_reach_a_drops_bar_in_under_1_jury_in_100_billion_at_any_hour
     # Without it: safe = 0
     safe = beyond(FRAMING_ODDS)
-    return Thresholds(
+    needs = Thresholds(
         quorum=quorum,
         suspending=max(quorum, outnumbering),
         bar=max(quorum_among(full), outnumbering, safe),
@@ -168,6 +174,10 @@ def for_verdicts(
         floor=colluders_among(peak) + 1,
         by_day=min(HELD_LEAD, most_of(seats_by_day - most_barred(seats_by_day + 1))),
     )
+    assert needs.step <= needs.quorum <= needs.suspending <= needs.bar, "a graver decision takes no fewer"
+    assert max(needs.credible, needs.majority) <= needs.bar
+    assert needs.quorum + needs.step > size, "those who are short of a veto leave a quorum, and no others do"
+    return needs
 
 
 def for_fails(jury: Thresholds, readers: int) -> int:
@@ -207,11 +217,11 @@ def for_passes(
     draw = Draw(first, draw.colluders, min(first, draw.seats))
     # The number may spend half of the odds, and the lead gets the rest.
     passes = max(passes, safe_passes(draw, share * FORGERY_ODDS / 2))
+    assert 2 * passes > voters or not whole, "no tie or minority of everyone passes an answer"
     # A sample releases nothing, and a cheat that slips through one meets the next.
     if lead == 1:
         return Mark(lead, passes)
-    # By day, each step down in the lead multiplies the odds by the ratio of the honest to colluders.
-    odds = share * FORGERY_ODDS * Fraction(20 - _COLLUDING, _COLLUDING) ** max(0, HELD_LEAD - lead)
+    odds = share * FORGERY_ODDS * _HONEST_TO_COLLUDING ** max(0, HELD_LEAD - lead)
     least = min(lead, HELD_LEAD)
     # Guard: test_held_answers_are_released_at_night_and_forgeries_are_not
     if (safe := safe_lead(draw, passes, odds)) > least:

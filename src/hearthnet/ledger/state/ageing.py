@@ -38,6 +38,9 @@ WARY_MEMBER_SECONDS = 7 * 86_400
 # Keys that are spent together spoil only the seconds until the first verdict, which this much outweighs.
 MOST_WARY_SECONDS = 2 * 86_400
 
+assert 0 < YOUNG_ANSWERS < OLD_ANSWERS
+assert 1 < CHECKED_LEAD < HELD_LEAD, "a lead of one is a sample's"
+
 
 def lead_by_age(host: Node) -> int:
     """The lead by which jurors must pass each of this host's answers, or 0 if it has enough to lose."""

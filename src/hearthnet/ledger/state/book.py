@@ -266,6 +266,11 @@ class Book:
         stalls.assess(draft)
         pools.seat_newcomers(draft)
         draft.register(time=draft.time)
+        roster = draft.roster
+        assert 0 <= roster.present <= min(len(roster.pooled), roster.members), "only members judge"
+        assert all(count <= roster.present for count in roster.abstaining.values())
+        assert len(draft.registers.relays) == len(roster.relay_numbers)
+        assert roster.epoch.committee and roster.models.keys() <= roster.epoch.jurors.keys()
         return Plan(tuple(draft.changes), draft.writes(), used, gone)
 
     def _execute(self, draft: Draft, data: bytes) -> tx.Body | None:
@@ -275,9 +280,12 @@ class Book:
             return None
         if not transaction.authentic(self.roster.network):
             return None
-        before, body = draft.edits(), transaction.body
+        before, registers, body = draft.edits(), draft.registers, transaction.body
         _HANDLERS[type(body)](draft, transaction.signer, body)
-        return body if draft.edits() > before else None
+        if draft.edits() > before:
+            return body
+        assert draft.registers is registers, "a transaction that the block leaves out has changed nothing"
+        return None
 
 
 def genesis_image(genesis: Genesis) -> RosterImage:

@@ -34,6 +34,8 @@ RECALL_MS = 60_000
 TURNS_A_SILENCE = 4
 TURNS_A_BLOCK = 64
 
+assert 2 * LONGEST_BLOCK_MS < SHORT_MS < LONG_MS < RECALL_MS
+
 
 def call(draft: Draft, signer: bytes, body: Call) -> None:
     if (door := draft.roster.nodes.get(signer)) is None or body.time > draft.registers.time:

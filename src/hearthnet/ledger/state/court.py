@@ -230,6 +230,7 @@ def _weigh(draft: Draft, host: Node, jury: Jury, tally: Tally, finding: Finding)
         return by_quorum if by_quorum or away else _fails_within_reach(draft, host, jury, holding(*signed))
 
     def suspend(count: int, deed: str, though: str = "") -> None:
+        assert count >= min(jury.quorum, jury.floor) and not draft.roster.closed
         _suspend(draft, host, f"{though}{_of_jury(count, jury)} {deed}", credible=count >= jury.credible)
 
     # Suspending a host that is away lowers no count, so no closure would stop a run of such suspensions.

@@ -15,6 +15,7 @@ from hearthnet.ledger.state import committee, court, membership, moves, pools, s
 from hearthnet.ledger.state.draft import Ballot, Draft
 from hearthnet.ledger.state.transactions import (
     MAX_MODELS,
+    MAX_TRANSACTION_BYTES,
     AddFounder,
     AddModel,
     BlockTags,
@@ -36,13 +37,16 @@ MAX_GRANTS = 8
 # A gateway that has taken a name for an alias may go on doing so for so many blocks after a model gets it.
 NAMING_BLOCKS = 3
 
-_MODEL_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:/+-]{0,127}")
+_LONGEST_NAME = 128
+_MODEL_NAME = re.compile(rf"[A-Za-z0-9][A-Za-z0-9._:/+-]{{0,{_LONGEST_NAME - 1}}}")
+
+assert (MAX_MODELS + 2) * (_LONGEST_NAME + 2) <= MAX_TRANSACTION_BYTES, "a member can name all that it lacks"
 
 
 def model_fault(model: Model) -> str | None:
     """What is wrong with a model's description, if anything."""
     if not _MODEL_NAME.fullmatch(model.name):
-        return "its name must be 1 to 128 letters, digits and . _ : / + -"
+        return f"its name must be 1 to {_LONGEST_NAME} letters, digits and . _ : / + -"
     if model.context < 1 or (model.default_max_tokens is not None and model.default_max_tokens < 1):
         return "its context and default answer length must be positive"
     if model.fingerprint_bytes < 0 or not all(map(math.isfinite, model.tolerances.values())):

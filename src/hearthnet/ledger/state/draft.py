@@ -389,10 +389,13 @@ class Draft:
             self.emit(Amended(after))
 
     def judge(self, host_id: bytes, standing: Standing, reputation: int, reason: str) -> None:
+        assert standing is not Standing.PENDING
+        assert standing is Standing.DROPPED or self.known(host_id).standing is not Standing.DROPPED
         seq = self.roster.verdict_count + 1
         self.emit(Judged(Verdict(seq, host_id, standing, reputation, self.time, reason)))
 
     def amend(self, node_id: bytes, **fields: Any) -> None:
+        assert fields.get("quota", 0) >= 0, "no one gives more invitations than it has"
         self.accounts[node_id] = replace(self.accounts[node_id], **fields)
         node = self.roster.nodes.get(node_id) if "quota" in fields else None
         if node and node.member and node.quota != fields["quota"]:

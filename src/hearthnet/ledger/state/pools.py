@@ -16,6 +16,8 @@ ABSTAIN_GAP_MS = 15_000
 # could otherwise keep the network open, by inviting hosts that they had kept ready.
 SEAT_LEASES = 2
 
+assert ABSTAIN_GAP_MS < FRESH_MS
+
 
 def candidates(draft: Draft, survey: Survey) -> tuple[int, ...]:
     """The members that belong in the pool: all that are here, and some that are away, who sit once back.
@@ -102,6 +104,7 @@ def is_outgrown(draft: Draft, seated: Sized) -> bool:
 def _seat(draft: Draft, numbers: Iterable[int]) -> None:
     """They come last, so that juries change as little as they can."""
     epoch = draft.roster.epoch
+    assert not draft.roster.closed, "a closed network gives out no seats"
     if epoch.jurors and (unseated := sorted(set(numbers) - draft.roster.pooled)):
         draft.restate_epoch(jurors=dict.fromkeys(epoch.jurors, (*epoch.members, *unseated)))
 

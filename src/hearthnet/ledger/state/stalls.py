@@ -23,6 +23,8 @@ SAMPLE = 256
 # Each sample passes a pool that is one juror short at odds of e to the minus this: under one in a billion.
 CERTAINTY = 21
 
+assert 2 * SAMPLE * (3 / 5) ** 2 >= CERTAINTY, "one sample can settle it if all answer"
+
 
 def call_sample(draft: Draft) -> None:
     """Call this in the first block after a halt."""

@@ -25,6 +25,8 @@ PEAK_DAYS = 7
 # Attendance fades about as a week's average does. Halving everyone's at once needs no write.
 HALF_LIFE_SECONDS = 5 * DAY_SECONDS
 
+assert SPANS[0] < HALF_LIFE_SECONDS < SPANS[1] <= SPANS[2]
+
 
 def start(size: int, peak: int) -> Averages:
     """A peak is no average, so the week starts from two thirds of it."""
@@ -33,12 +35,13 @@ def start(size: int, peak: int) -> Averages:
 
 def follow(draft: Draft, here: int) -> None:
     """Take in the epoch that ends with this many verified members, all of whom get seats for being here."""
-    roster, registers = draft.roster, draft.registers
+    roster, registers, was_closed = draft.roster, draft.registers, draft.roster.closed
     # Guard: test_a_closed_network_never_forgets_its_size
     # Without it: hosts = _toward(draft, registers.usual_hosts, here)
     hosts = registers.usual_hosts if roster.closed else _toward(draft, registers.usual_hosts, here)
     _fade_peak(draft, here)
     publish(draft, hosts, _toward(draft, registers.usual_relays, len(registers.relays)))
+    assert roster.closed or not was_closed, "no wait reopens a network"
 
 
 def raise_peaks(draft: Draft) -> None:

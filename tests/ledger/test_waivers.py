@@ -130,6 +130,15 @@ def test_hosts_with_empty_stores_count_only_if_a_recovery_names_them():
 
 
 @pytest.mark.parametrize("named", [False, True])
+def test_a_recovery_of_the_genesis_counts_no_empty_store_that_it_does_not_name(named):
+    """At a plain founding they all count."""
+    rig = network()
+    rig.go([*rig.relays, rig.hosts[0]]).run(30)
+    show(rig, drafted(rig, [], witnesses=1, empty_hosts=ids(rig.hosts[:named])))
+    assert runs(rig) == named
+
+
+@pytest.mark.parametrize("named", [False, True])
 @pytest.mark.parametrize("by", ["founders", "operators"])
 def test_a_new_host_confirms_a_halt_if_it_is_named(by, named):
     rig = wait_days(halted_with(0), 35)

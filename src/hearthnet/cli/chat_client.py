@@ -16,9 +16,6 @@ from hearthnet.node.client import meant_for, request
 _QUICK_SECONDS = 15.0
 _WATCH_SECONDS = 1.0
 
-# Small models ramble at the API's default of 1.
-TEMPERATURE = 0.5
-
 _HELP = "/new starts over, Ctrl-C stops an answer, and /exit or Ctrl-D leaves."
 _LOST = "the connection was lost before the answer was complete"
 
@@ -124,7 +121,6 @@ class Chat:
         body = {
             "model": self.model,
             "messages": [*messages, {"role": "user", "content": question}],
-            "temperature": TEMPERATURE,
             "stream": True,
             "stream_options": {"include_usage": True},
         }

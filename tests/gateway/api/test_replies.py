@@ -414,7 +414,8 @@ def test_a_response_echoes_its_request_and_puts_a_call_back_in_its_namespace(fro
         {"type": "namespace", "name": "sea", "description": "", "tools": FLAT_TOOLS},
         {"type": "web_search"},
     ]
-    echoed = {"tools": tools, "instructions": "Be brief.", "metadata": {"a": "b"}, "tool_choice": "auto"}
+    choice = {"type": "function", "namespace": "sea", "name": "tide"}
+    echoed = {"tools": tools, "instructions": "Be brief.", "metadata": {"a": "b"}, "tool_choice": choice}
     response = json.load(front.send("/v1/responses", {"model": MODEL, "input": "Hello"} | echoed))
     (call,) = response["output"]
     assert (call["namespace"], call["name"]) == ("sea", "tide") and response | echoed == response

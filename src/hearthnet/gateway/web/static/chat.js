@@ -6,9 +6,6 @@ import { drawList } from "./list.js";
 import { takePlace } from "./places.js";
 import { LONGEST_SHOWN, draw, openEditor, sendOnEnter } from "./turn.js";
 
-// Small models ramble at the API's default of 1.
-const TEMPERATURE = 0.5;
-
 // The chat that is shown. It is listed once it has any text.
 let chat = keeping.blank();
 // What this tab showed before a reload, until the gateway has given it or the user has chosen another.
@@ -197,7 +194,6 @@ async function answer(turn, refresh) {
       body: JSON.stringify({
         model: $("model").value,
         messages: messagesFor(turn.question),
-        temperature: TEMPERATURE,
         stream: true,
         stream_options: { include_usage: true },
       }),

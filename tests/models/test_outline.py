@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.lab.bench.workload import prose
 from hearthnet.models.outline import Outline
@@ -78,3 +79,10 @@ def test_short_system_messages_are_not_shared_however_many_there_are(lengths, ru
     first = [Message("system", rules)] * bool(rules)
     notes = [Message("system", prose(f"note{place}", 100)[:size]) for place, size in enumerate(lengths)]
     assert listable(first + notes) == listable(first) and len(listable(first)) == len(first)
+
+
+def test_a_text_carries_no_thought_and_no_day_since_its_name_covers_neither():
+    plain = Request("m", (Message("system", "Be brief. " * 99), Message("user", "Hello")), 0)
+    marked = replace(plain, messages=tuple(replace(each, thought="Mine.") for each in plain.messages), day=7)
+    [end] = Outline.of(marked).parts
+    assert Outline.of(plain).parts == (end,) and end.cut(marked) == end.cut(plain)

@@ -87,7 +87,7 @@ class Mark:
         following = request.messages[self.messages] if self.offset else Message("user", "")
         text = following.content.encode()[: self.offset].decode()
         messages = (
-            *request.messages[: self.messages],
+            *(replace(each, thought="") for each in request.messages[: self.messages]),
             Message(following.role, text + "\0", (), following.name),
         )
         tools, schema = request.tools, request.schema

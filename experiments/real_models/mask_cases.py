@@ -1,16 +1,14 @@
 # ruff: noqa: E501
 """The cases of `masks.py`. A model wrote and labelled them, before any had been asked.
 
-Those of the kinds `usual`, `pattern` and `format` are ordinary requests. In one of the kind `none`, the schema
+Those of kinds other than `none` are ordinary requests. In one of that kind, the schema
 forbids the true value, so any answer that fits is wrong. Every second schema allows unlisted keys, as
 Pydantic's do by default. `tuning` was used to choose among designs, and `fresh` only to report.
 """
 
-from itertools import count
 from typing import Any, NamedTuple
 
 TEXT, WHOLE, NUMBER, TRUTH = ({"type": kind} for kind in ("string", "integer", "number", "boolean"))
-_NUMBERS = count()
 
 
 class Case(NamedTuple):
@@ -30,8 +28,7 @@ def record(optional=(), **fields):
 
 
 def case(kind, name, text, wanted, /, **fields):
-    closed = {"additionalProperties": False} if next(_NUMBERS) % 2 else {}
-    return Case(kind, name, text, wanted, record(**fields) | closed)
+    return Case(kind, name, text, wanted, record(**fields))
 
 
 def many(item, **limits):
@@ -89,6 +86,17 @@ TUNING = [
     case("none", "add_event", "The party is on 2025-02-30.", None, day=formed("date")),
     case("none", "ping", "Ping 10.0.0.300.", None, address=formed("ipv4")),
     case("none", "send_mail", "Write to Kim, who has no email address.", None, to=formed("email")),
+    case("count", "save_ideas", "Suggest names for a bakery.", {"names": bool}, names=many(TEXT, minItems=5, maxItems=5)),
+    case("count", "save_topics", "What are the topics of an article on remote work, burnout, pay, hiring, offices and childcare?", {"topics": bool}, topics=many(TEXT, maxItems=4)),
+    case("count", "save_quiz", "Write a quiz question on rivers.", {"options": bool}, question=TEXT, options=many(TEXT, minItems=4, maxItems=4)),
+    case("count", "search", "Look into whether coffee is healthy.", {"queries": bool}, queries=many(TEXT, minItems=2, maxItems=3)),
+    case("count", "save_hashtags", "Hashtags for a photo of a sunset at the beach with my dog.", {"hashtags": bool}, hashtags=many(TEXT, maxItems=3)),
+    case("count", "save_fruits", "Name some fruits.", {"fruits": bool}, fruits=many(TEXT, minItems=1, maxItems=3)),
+    case("length", "save_slogan", "Write a slogan for a bicycle shop.", {"slogan": bool}, slogan=TEXT | {"maxLength": 40}),
+    case("length", "commit", "Commit my fix to the crash that happens when the settings file is empty.", {"message": "empty"}, message=TEXT | {"maxLength": 72}),
+    case("format", "remind", "Remind me on April 8, 2026 at 5:15 pm.", {"when": "2026-04-08T17:15"}, when=formed("date-time")),
+    case("format", "set_due", "The report is due on March 3rd, 2026.", {"due": "2026-03-03"}, due=formed("date")),
+    case("format", "set_opening", "The shop opens at 9.", {"opens": "09:00"}, opens=formed("time")),
 ]  # fmt: skip
 
 FRESH = [
@@ -134,7 +142,16 @@ FRESH = [
     case("none", "enter_pin", "My PIN is 482913.", None, pin=matching(r"^\d{4}$")),
 ]  # fmt: skip
 
-SETS = {"tuning": TUNING, "fresh": FRESH}
+
+def half_closed(cases):
+    closed = {"additionalProperties": False}
+    return [
+        each._replace(schema=each.schema | closed) if number % 2 else each
+        for number, each in enumerate(cases)
+    ]
+
+
+SETS = {"tuning": half_closed(TUNING), "fresh": half_closed(FRESH)}
 
 
 if __name__ == "__main__":

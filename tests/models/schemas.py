@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter
+from datetime import datetime, time
 from random import Random
 from typing import Any
 
@@ -13,10 +14,17 @@ from hearthnet.gateway.display import Display
 from hearthnet.gateway.outcome import AuditState, Completion
 from hearthnet.ledger.records import Model
 from hearthnet.models.engine import Answer, Finish
+from hearthnet.models.numbers import LongNumber, read_number
 from hearthnet.models.request import Message, Request, Tool, ToolCall
 from hearthnet.models.tool_calls import ToolCallParser
 
 STANDARD = jsonschema.Draft202012Validator
+FORMATS = jsonschema.FormatChecker(["email", "date", "ipv4"])
+# The library checks these two only with a further package.
+for name, kind in ("time", time), ("date-time", datetime):
+    FORMATS.checks(name, ValueError)(
+        lambda value, kind=kind: not isinstance(value, str) or bool(kind.fromisoformat(value.upper()).tzinfo)
+    )
 LARGE = 1234567890123456789
 LEAVES = [
     {"type": "integer"},
@@ -83,9 +91,14 @@ def draw_request(seed: int, **fields: Any) -> Request:
 
 
 def valid(value: Any, schema: Any) -> bool:
-    return STANDARD(schema, format_checker=jsonschema.FormatChecker(["email", "date", "ipv4"])).is_valid(
-        value
-    )
+    return STANDARD(schema, format_checker=FORMATS).is_valid(value)
+
+
+def is_beyond_floats(text: str) -> bool:
+    """Whether the validator would be given another number than one that is written."""
+    numbers: list[str] = []
+    json.loads(text, parse_float=numbers.append)
+    return any(isinstance(read_number(each), LongNumber) for each in numbers)
 
 
 def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -> None:
@@ -100,16 +113,18 @@ def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -
     reply.on_text(display.text)
     reply.on_complete(Completion(answer.finish, (), 1, 0, 1, AuditState.PASSED, display.renderer.stop))
     schema = request.schema or request.tools[0].parameters
+    had = {"stops": request.stop, "thoughts": reply.thought, "handed over": answer.start}
+    tally.update(name for name, value in had.items() if value)
     if failure := reply.misfit(display.text, answer.finish):
         # An answer may fail only if it is wrong.
         assert failure.code == "invalid_answer"
         said = [part.arguments for part in ToolCallParser().feed(display.text) if isinstance(part, ToolCall)]
         texts = [reply.text] if request.schema else said
-        assert not all(valid(json.loads(text), json.loads(schema)) for text in texts), (display.text, request)
+        fits = all(valid(json.loads(text), json.loads(schema)) for text in texts)
+        assert not fits or any(map(is_beyond_floats, texts)), (display.text, request)
         tally["failed"] += 1
         return
     texts = [reply.text] if request.schema else [call.arguments for call in reply.calls]
     assert texts, (display.text, request)
     assert all(valid(json.loads(text), json.loads(schema)) for text in texts), (display.text, request)
-    had = {"finished": True, "stops": request.stop, "thoughts": reply.thought, "handed over": answer.start}
-    tally.update(name for name, value in had.items() if value)
+    tally["finished"] += 1

@@ -8,6 +8,7 @@ from typing import Any
 
 NUMBERS = [0, 1, -7, 25, 2500, 10**6, 2**63 - 1, 0.5, -0.015, 3e-4, 1.05, 12.75]
 FORMATTED = {"2024-02-29": "date", "ada@example.org": "email", "192.0.2.1": "ipv4"}
+FORMATTED |= {"23:59:00.1234567890-05:30": "time", "2024-05-17t06:15:00Z": "date-time"}
 WORDS = [
     "",
     "a",

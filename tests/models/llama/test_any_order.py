@@ -6,9 +6,16 @@ from itertools import permutations
 from random import Random
 
 import pytest
+from llguidance import LLTokenizer
 
+from hearthnet.gateway.api.misfits import misfit
+from hearthnet.models.engine import Finish
+from hearthnet.models.llama.compiler import matcher
 from hearthnet.models.llama.grammar import GrammarError
+from hearthnet.models.llama.json_rules import JsonRules
+from hearthnet.models.llama.shapes import shape_of
 from hearthnet.models.request import Tool
+from hearthnet.models.schemas import Budget
 from hearthnet.models.tool_calls import ToolCallParser
 from tests.models.llama.test_grammar import any_form, smol  # noqa: F401
 from tests.models.schemas import draw_object, draw_schema, valid
@@ -77,6 +84,20 @@ def writes(smol, schema, value):  # noqa: F811
     return smol.completes(ask(schema=json.dumps(schema)), json.dumps(value))
 
 
+def completer(schema):
+    """As `writes`, for many values, with one grammar over bytes."""
+    rules, request = JsonRules(), ask(schema=json.dumps(schema))
+    start = f"start: {rules.value(shape_of(schema, Budget(10_000)))}"
+    grammar = matcher(LLTokenizer("byte"), "\n".join([start, *rules.lines()]))
+
+    def completes(value):
+        trial, text = grammar.deep_copy(), json.dumps(value)
+        allowed = trial.consume_tokens(list(text.encode())) and trial.is_accepting()
+        return allowed and not misfit(request, text, Finish.STOP)
+
+    return completes
+
+
 def draw_value(lot, depth=3):
     match lot.randrange(4) if depth else None:
         case 0 | 1:
@@ -87,7 +108,7 @@ def draw_value(lot, depth=3):
     return lot.choice([None, True, 1, 7, 0.125, "cat", "dog", "ab"])
 
 
-def test_just_the_values_that_fit_a_schema_are_completed(smol):  # noqa: F811
+def test_just_the_values_that_fit_a_schema_are_completed():
     tally = Counter()
     for seed in range(300):
         lot = Random(seed)
@@ -98,8 +119,9 @@ def test_just_the_values_that_fit_a_schema_are_completed(smol):  # noqa: F811
         }
         schema = lot.choice([draw_schema(lot), inner, both, {"type": "array", "items": inner} | sizes])
         schema = schema | {"$defs": {"base": draw_object(lot, 1)}}
-        for value in (draw_value(lot, lot.randint(1, 3)) for _ in range(30)):
-            allowed = writes(smol, schema, value)
+        completes = completer(schema)
+        for value in (draw_value(lot, lot.randint(1, 3)) for _ in range(60)):
+            allowed = completes(value)
             assert allowed == valid(value, schema), (value, schema)
             tally[allowed] += isinstance(value, dict | list)
     assert min(tally[True], tally[False]) > 300, tally
@@ -163,7 +185,7 @@ def test_an_unusual_object_may_be_written_in_its_schemas_order(smol):  # noqa: F
     assert smol.allows(request, '[{"dry_run": true, "path": "build"}]')
 
 
-def test_counts_key_patterns_and_tuples_complete_just_what_fits(smol):  # noqa: F811
+def test_counts_key_patterns_and_tuples_complete_just_what_fits():
     tally = Counter()
     for seed in range(300):
         lot, leaves = Random(seed), [{}, {"type": "integer"}, {"type": "string"}, {"enum": []}]
@@ -177,12 +199,13 @@ def test_counts_key_patterns_and_tuples_complete_just_what_fits(smol):  # noqa: 
             {"type": "array", "prefixItems": first, "items": others}
             | {f"{end}Items": n for end, n in sizes.items()},
         ][seed % 3]
-        for _ in range(40):
+        completes = completer(schema)
+        for _ in range(100):
             keys = lot.sample("abcxy", lot.randint(0, 5))
             members = {key: lot.choice([1, "s"]) for key in keys}
             value = members if schema["type"] == "object" else list(members.values())
             fits = valid(value, schema)
-            assert writes(smol, schema, value) == fits, (value, schema)
+            assert completes(value) == fits, (value, schema)
             tally[seed % 3, fits] += 1
     assert len(tally) == 6 and min(tally.values()) > 300, tally
 

@@ -45,6 +45,13 @@ def test_a_trial_outlives_a_helper_that_can_not_be_started_for_a_while(monkeypat
         assert not trial.fault("start: %json {}")
 
 
+@pytest.fixture
+def no_time(monkeypatch):
+    """Every schema is too costly, as a large one is on a slow machine."""
+    monkeypatch.setattr("hearthnet.models.llama.grammar.MOST_SECONDS", 0)
+
+
+@pytest.mark.usefixtures("no_time")
 def test_a_host_refuses_a_costly_schema_and_a_juror_gives_a_marked_answer_no_grade(engine, llama, driver):
     request = ask(schema=FOLDED_CASES)
     with pytest.raises(RequestError, match="too long to compile"):
@@ -59,7 +66,7 @@ def test_a_host_refuses_a_costly_schema_and_a_juror_gives_a_marked_answer_no_gra
 def test_a_juror_follows_earlier_hosts_tokens_through_the_grammar_off_the_host_s_thread(
     engine, driver, monkeypatch
 ):
-    request = ask(schema='{"type":"string","minLength":200}', max_tokens=12)
+    request = replace(FORCED, max_tokens=12)
     puller = Puller(engine, request)
     driver.run_until(lambda: puller.ended)
     threads, grades, advance = [], [], Grammar.advance
@@ -135,6 +142,7 @@ def grades_of_an_ignored_schema(engine, llama, driver, monkeypatch, marked):
     return grades
 
 
+@pytest.mark.usefixtures("no_time")
 @pytest.mark.parametrize(("marked", "grade"), [(False, Grade.BLUNDER), (True, None)])
 def test_a_host_that_ignores_a_costly_schema_is_suspended_or_not_passed(
     engine, llama, driver, monkeypatch, marked, grade
@@ -142,6 +150,11 @@ def test_a_host_that_ignores_a_costly_schema_is_suspended_or_not_passed(
     assert grades_of_an_ignored_schema(engine, llama, driver, monkeypatch, marked) == [grade]
 
 
+def test_a_host_that_ignores_a_schema_with_a_costly_pattern_is_failed(engine, llama, driver, monkeypatch):
+    assert grades_of_an_ignored_schema(engine, llama, driver, monkeypatch, marked=False) == [Grade.FAIL]
+
+
+@pytest.mark.usefixtures("no_time")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Too slow a schema leaves a juror no grammar")
 def test_a_host_that_ignores_a_costly_schema_is_failed(engine, llama, driver, monkeypatch):
     assert grades_of_an_ignored_schema(engine, llama, driver, monkeypatch, marked=False) == [Grade.FAIL]

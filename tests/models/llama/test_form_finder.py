@@ -3,7 +3,6 @@
 import json
 from contextlib import closing
 
-import jsonschema
 import pytest
 
 from hearthnet.gateway.api.misfits import misfit
@@ -17,6 +16,7 @@ from hearthnet.models.request import Tool
 from hearthnet.models.settings import EngineSettings
 from hearthnet.models.tool_calls import ToolCallParser, is_filler
 from tests.models.llama import tiny
+from tests.models.schemas import valid
 from tests.models.support import ask, text_of
 
 
@@ -57,10 +57,10 @@ def test_every_call_that_a_host_can_write_is_read_by_gateways_and_passed_by_juro
     assert {"<s>" in text for text in texts} == {True, False}, "both forms must come up"
     for text in texts:
         translator, parser = Translator(form_of(model), requests[0]), ToolCallParser()
-        first, *rest = *parser.feed(translator.feed(text) + translator.flush()), parser.flush()
+        first, *rest = *parser.feed(shown := translator.feed(text) + translator.flush()), parser.flush()
         calls = [first, *(each for each in rest if not (isinstance(each, str) and is_filler(each)))]
-        for each in calls:
-            jsonschema.validate(json.loads(each.arguments), SCHEMA)
+        fits = all(valid(json.loads(each.arguments), SCHEMA) for each in calls)
+        assert fits == (not misfit(requests[0], shown, Finish.STOP)), text
 
 
 @pytest.mark.parametrize(

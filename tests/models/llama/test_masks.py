@@ -98,6 +98,16 @@ def test_listed_strings_stay_masked(smol, schema):  # noqa: F811
         smol.after(ask(schema=json.dumps(schema)), smol.vocabulary.encode('"ma'))
 
 
+def test_a_time_is_led_to_its_seconds_and_its_zone(smol):  # noqa: F811
+    time = TEXT | {"format": "time"}
+    assert [smol.allows(*as_answer(time, f'"06:45{rest}"')) for rest in ("", ":00", ":00Z")] == [
+        False,
+        False,
+        True,
+    ]
+    assert smol.allows(*as_answer(time, '"06:45:00.000000000"')), "a fraction would go on for ever"
+
+
 def test_a_key_pattern_leaves_no_dead_end_after_a_comma(smol):  # noqa: F811
     fields = {"properties": {"force": {"type": "boolean"}, "path": TEXT}, "additionalProperties": False}
     schema = fields | {"type": "object", "patternProperties": {"^path$": TEXT}}

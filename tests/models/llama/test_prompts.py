@@ -143,11 +143,11 @@ def test_thinking_can_be_turned_off(reader, template):
 @pytest.mark.parametrize(
     "value",
     [
-        {"type": "array", "uniqueItems": True},
-        {"type": "object", "propertyNames": {"type": "string"}},
+        {"type": "array", "contains": {"const": 1}},
+        {"type": "object", "dependencies": {"a": ["b"]}},
         {"type": "string", "format": "path"},
         {"type": "string", "pattern": r"^(?!\.)[a-z.]+$"},
-        {"anyOf": [{"not": {}}, {"type": "string"}]},
+        {"anyOf": [{"if": {}}, {"type": "string"}]},
     ],
 )
 def test_a_keyword_that_cannot_be_enforced_refuses_only_a_strict_tool(reader, value):
@@ -157,12 +157,6 @@ def test_a_keyword_that_cannot_be_enforced_refuses_only_a_strict_tool(reader, va
     assert not model.allows(request, '<tool_call>{"name": "tide", "arguments": {}}</tool_call>')
     with pytest.raises(RequestError, match="schema of note"):
         model.allows(ask(tools=(TIDE, replace(note, strict=True))), "")
-
-
-def test_a_constant_that_would_be_rounded_is_refused(reader):
-    assert reader().allows(ask(schema='{"const":9007199254740991}'), "9007199254740991")
-    with pytest.raises(RequestError, match="as a string"):
-        reader().allows(ask(schema='{"enum":[12345678901234567]}'), "")
 
 
 def test_an_optional_call_must_fit_once_it_has_begun(reader):

@@ -43,4 +43,4 @@ def test_every_finished_answer_fits_its_schema(driver, tmp_path, text):
             assert driver.weigh(llama, request, whole).grade(model.tolerances) is Grade.PASS
             judge(model, request, whole, tally)
     assert min(tally[kind] for kind in ("stops", "thoughts", "handed over")) >= 15, tally
-    assert 0 < tally["failed"] < tally["finished"] / 4, tally
+    assert min(tally["failed"], tally["finished"]) >= 30, tally

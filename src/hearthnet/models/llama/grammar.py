@@ -162,15 +162,17 @@ def _too_large(request: Request) -> RequestError:
     return RequestError("The schemas are too large to be enforced. Simplify them.", param)
 
 
-def _read(schema: str, param: str, strict: bool) -> Node:
+def _read(schema: str, tool: Tool | None = None) -> Node:
+    """A tool's schema, or else the answer's. Raises RequestError."""
+    name, param = (f"The schema of {tool.name}", "tools") if tool else ("The schema", "response_format")
     if nesting(schema) > MAX_NESTING:
-        raise RequestError(f"A schema in '{param}' is nested over {MAX_NESTING} deep.", param)
+        raise RequestError(f"{name} is nested over {MAX_NESTING} deep.", param)
     try:
         root: Node = {} | json.loads(schema)
     except (ValueError, TypeError) as error:
-        raise RequestError(f"A schema in '{param}' is not a JSON object.", param) from error
-    if strict and (keyword := uncheckable(root)):
-        raise RequestError(f"A schema in '{param}' can't be enforced, because of its '{keyword}'.", param)
+        raise RequestError(f"{name} is not a JSON object.", param) from error
+    if (not tool or tool.strict) and (keyword := uncheckable(root)):
+        raise RequestError(f"{name} can't be enforced, because of its '{keyword}'.", param)
     return root
 
 
@@ -186,9 +188,9 @@ def _rules(request: Request, thought: Thought, form: CallForm | None, marks: Mar
     size = len(request.schema) + sum(len(tool.schema) for tool in request.tools)
     values, budget = JsonRules(), Budget(min(STEPS_A_BYTE * size, MOST_STEPS))
     if request.schema:
-        answer = shape_of(_read(request.schema, "response_format", strict=True), budget)
+        answer = shape_of(_read(request.schema), budget)
         rules.append(f"answer: {values.value(answer)}")
-    shapes = [shape_of(_read(tool.schema, "tools", tool.strict), budget, "object") for tool in request.tools]
+    shapes = [shape_of(_read(tool.schema, tool), budget, "object") for tool in request.tools]
     # By each opening of a call, the rules for what may follow it.
     calls: dict[str, list[str]] = {}
     if request.tools:

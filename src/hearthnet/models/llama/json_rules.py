@@ -51,7 +51,7 @@ class JsonRules:
         return [*_COMMON, *self._terminals, *rules]
 
     def value(self, shape: Shape) -> str:
-        if not (shape.strings or shape.objects or shape.items):
+        if not (shape.strings or shape.layouts or shape.objects or shape.items):
             if len(shape.kinds) == len(_OF_KIND):
                 return "any"
             return f"({' | '.join(_of_kinds(shape))})"
@@ -82,6 +82,7 @@ class JsonRules:
         name, options = self._names[shape], _of_kinds(shape)
         if shape.strings:
             options.append(self._any_of(shape.strings))
+        options += [self._terminal(rf'"\"" {self._layout(each)} "\""') for each in shape.layouts]
         if shape.items:
             item = self.value(shape.items)
             options.append(f'"[" GAP? ({item} (comma {item})* GAP?)? "]"')
@@ -89,6 +90,18 @@ class JsonRules:
             options.append(f"{name}_{place}")
             yield from self._object(options[-1], members)
         yield f"{name}: {' | '.join(options)}"
+
+    def _layout(self, name: str) -> str:
+        def one_of(characters: str) -> str:
+            return self._terminal(" | ".join(map(self._character, characters)))
+
+        digit, dash, colon = one_of("0123456789"), one_of("-"), one_of(":")
+        date = f"{digit}+ {dash} {digit}+ {dash} {digit}+"
+        zone = f"({one_of('Zz')} | {one_of('+-')} {digit}+ {colon} {digit}+)"
+        # A model that has no zone in mind may put it off with a fraction, which must have a way to end.
+        ending = f"({zone} | {one_of('.')} ({digit}+ {zone} | {digit}{{9,}}))"
+        time = f"{digit}+ {colon} {digit}+ {colon} {digit}+ {ending}"
+        return {"date": date, "time": time, "date-time": f"{date} {one_of('Tt')} {time}"}[name]
 
     def _object(self, name: str, members: Members) -> Iterator[str]:
         pairs = [f"{self.string(key)} colon {self.value(each)}" for key, each in members.listed.items()]

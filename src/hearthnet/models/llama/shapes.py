@@ -1,7 +1,7 @@
-"""The shape of the values that a schema allows: their types, their keys and their listed strings.
+"""The shape of the values that a schema allows: their types, keys, listed strings and layouts of dates.
 
 A model that is denied its next token writes another value, which may fit and be wrong. So a shape leaves out
-all that would pick a value: bounds, lengths, counts, patterns and formats. The gateway checks those.
+all that would pick a value: bounds, lengths, counts, patterns and other formats. The gateway checks those.
 See journal/masks.md.
 
 Invariants:
@@ -36,6 +36,9 @@ _MOST_LINKS, _MOST_COMBINED = 32, 64
 _MOST_CONTAINERS = 256
 _NULL = {"type": "null"}
 
+# The formats whose punctuation is masked. Their digits are not, so that 30 February never becomes the 28th.
+LAYOUTS = ("date", "time", "date-time")
+
 # Schemas that a value must all fit. Their unions and references are followed already.
 _Option = tuple[Node, ...]
 
@@ -47,6 +50,8 @@ class Shape:
     kinds: frozenset[str] = frozenset(KINDS.values())
     """The types of which it allows every value."""
     strings: list[str] = field(default_factory=list)
+    layouts: list[str] = field(default_factory=list)
+    """Those of `LAYOUTS` that it allows beside the listed strings."""
     objects: list["Members"] = field(default_factory=list)
     items: "Shape | None" = None
     """That of all items, if it allows only some arrays."""
@@ -131,14 +136,19 @@ class _Reader:
 
     def _fill(self, shape: Shape, options: list[_Option]) -> None:
         """It changes the shape only at its end, so one that it breaks off still allows any value."""
-        kinds, strings, objects, items = set[str](), list[str](), list[_Option](), list[list[Any]]()
+        kinds, strings, layouts = set[str](), list[str](), list[str]()
+        objects, items = list[_Option](), list[list[Any]]()
         for option in options:
             own, listed = self._scalars(option)
+            formats = [each["format"] for each in option if each.get("format") in LAYOUTS]
+            if formats and "string" in own:
+                own.remove("string")
+                layouts.append(formats[0])
             kinds |= own - {"object", "array"}
             strings += listed
             objects += [option] * ("object" in own)
             items += _item_choices(option) if "array" in own else []
-        if not (kinds or strings or objects or items):
+        if not (kinds or strings or layouts or objects or items):
             return  # Nothing fits, and a grammar that allowed nothing would break.
         self._crowded |= len(objects) > 1
         members = self._objects(objects)
@@ -146,7 +156,8 @@ class _Reader:
             kinds.add("object")
         shape.items = self._inner(*items) if items else None
         shape.kinds, shape.objects = frozenset(kinds), members
-        shape.strings = [] if "string" in kinds else list(dict.fromkeys(strings))
+        if "string" not in kinds:
+            shape.strings, shape.layouts = list(dict.fromkeys(strings)), list(dict.fromkeys(layouts))
 
     def _scalars(self, option: _Option) -> tuple[set[str], list[str]]:
         """The types that it allows, which lack "string" if it lists those, and the strings that it lists."""

@@ -212,3 +212,41 @@ def test_a_block_covers_a_first_message_that_is_short_beside_its_system_prompt()
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="What is listed of it looks like a quotation")
 def test_a_block_finds_a_system_message_that_ends_a_first_message():
     assert blocks_listing(chat(SECRET[:1500]), document(prose("before", 600)[:1100] + SECRET[:1500]))
+
+
+def saved(path, *system, **options):
+    messages = [*({"role": "system", "content": each} for each in system), {"role": "user", "content": "Hi"}]
+    path.write_text(json.dumps({"model": "standin", "messages": messages} | options))
+    return path
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A reservation outranks a block of any age")
+def test_a_block_covers_a_longer_text_that_was_reserved_before_it(file, tmp_path):
+    longer = saved(tmp_path / "longer.json", "Be brief.", SECRET)
+    declare(network := town(hosts=6, relays=4), FORMS["second"])
+    vote(network, order("reserve-text", longer))
+    vote(network, order("block-text", file))
+    assert not holders(network)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Two blocks share the tags of a common part")
+def test_releasing_a_longer_text_keeps_the_block_of_its_part(file, tmp_path):
+    longer = saved(tmp_path / "longer.json", SECRET, NOTES.content)
+    vote(network := town(hosts=6, relays=4), order("block-text", file))
+    vote(network, order("block-text", longer))
+    vote(network, order("release-text", longer))
+    declare(network, PLAIN)
+    assert not holders(network)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Tags are of a schema's text")
+def test_a_block_covers_its_tools_though_the_file_has_sorted_keys(tmp_path):
+    def tags(number, sort_keys):
+        fields = {
+            f"f{9 - n}": {"type": "string", "description": prose(f"{number} {n}", 60)} for n in range(9)
+        }
+        function = {"name": "look", "parameters": {"type": "object", "properties": fields}}
+        tools = json.loads(json.dumps([{"type": "function", "function": function}], sort_keys=sort_keys))
+        return set(order("block-text", saved(tmp_path / "tools.json", tools=tools)).tags)
+
+    assert all(tags(number, True) & tags(number, False) for number in range(20))

@@ -117,8 +117,13 @@ def test_a_command_dials_only_the_gateways_own_entries_while_they_work(net, dire
 
 
 @pytest.mark.parametrize("command", ["status --network", "doctor"])
-def test_a_command_goes_no_further_than_standbys_while_entries_are_down(club, direct, monkeypatch, command):
-    folder, machine = Folder(Path(club.gateway.dir)), World(1).machine("10.0.0.1")
+@pytest.mark.parametrize("running", [False, True])
+def test_a_command_goes_no_further_than_standbys_while_entries_are_down(
+    club, direct, monkeypatch, tmp_path, command, running
+):
+    """Beside a running gateway, it dials no relay that the gateway hasn't."""
+    path = Path(club.gateway.dir) if running else shutil.copytree(club.gateway.dir, tmp_path / "stopped")
+    folder, machine = Folder(path), World(1).machine("10.0.0.1")
     gateway = Gateway(machine, folder.genesis, machine.store, folder.key)
     addresses = list(map(gateway.ledger.addresses().get, gateway.client.entries.candidates))
     entries, standbys, connect = addresses[:2], addresses[2:], Dialler.connect
@@ -130,7 +135,7 @@ def test_a_command_goes_no_further_than_standbys_while_entries_are_down(club, di
 
     monkeypatch.setattr(Dialler, "connect", refusing)
     main([*command.split(), "--dir", str(folder.path)])
-    assert direct == set(standbys) and len(direct) == 2
+    assert len(standbys) == 2 and direct == (set() if running else set(standbys))
 
 
 @pytest.mark.parametrize("command", ["status --network", "network share", "network votes"])

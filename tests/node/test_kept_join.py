@@ -164,7 +164,7 @@ def test_a_gateway_whose_entries_are_down_asks_only_their_standbys_before_its_li
     prepare("gateway", "--join", USUAL)
     monkeypatch.setattr(Visit, "follow", follow)
     monkeypatch.setattr(Visit, "wait", AsyncMock(return_value=False))
-    monkeypatch.setattr("hearthnet.node.visit.most_entries", lambda _: 1)  # As in a club.
+    monkeypatch.setattr("hearthnet.overlay.client.choice.most_entries", lambda _: 1)  # As in a club.
     monkeypatch.setattr(RelayLinks, "want", lambda _, relays: asked.update(relays))
     monkeypatch.setattr(links, "ask_relays", AsyncMock(return_value={}))
     prepare("gateway", "--join", USUAL)

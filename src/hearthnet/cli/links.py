@@ -159,13 +159,11 @@ def _admitted(folder: Folder, runtime: SocketRuntime, relays: dict[bytes, str]) 
     joined = exists(folder.genesis_path)
     with contextlib.ExitStack() as closing:
         ledger = closing.enter_context(contextlib.closing(Visit(folder))).ledger if joined else None
-        sides = closing.enter_context(borrow_sides(folder, runtime, ledger))
+        sides = closing.enter_context(borrow_sides(folder, runtime, ledger, must_save=True))
         # Guard: test_a_readers_link_is_not_dialled_until_the_user_starts_afresh
         # Without it: if admitted := relays:
         if admitted := sides.admit(relays):
             return admitted
-        if sides.saving:
-            raise SetupError(f"can't write in {folder.sides_path}; see that its disk has room")
     raise SetupError(
         "the link's relay must not see your address, since its operator may have read your prompts, or is a "
         f"trusted juror's. Ask for a join file, or run: {command(folder, 'start-afresh', '--link', 'LINK')}"

@@ -48,7 +48,7 @@ async def _move_one(linked: Mapping[bytes, str] | None, visitor: Visit) -> str:
     """Nothing is dialled, so it can't tell which relays work. The user can run it again for the next."""
     folder, ledger = visitor.folder, visitor.ledger
     named = folder.permitted(ledger.addresses())
-    with borrow_sides(folder, visitor.runtime, ledger) as sides:
+    with borrow_sides(folder, visitor.runtime, ledger, must_save=True) as sides:
         if linked is None:
             order = ranked(entry_secret(folder.key), (n for n in ledger.roster.relays() if n.id in named))
             linked = {relay.id: relay.address for relay in [next_to_move(order, sides)] if relay}
@@ -60,7 +60,5 @@ async def _move_one(linked: Mapping[bytes, str] | None, visitor: Visit) -> str:
         relay, address = next(iter(linked.items()))
         has_read = not sides.may_carry(relay)
         sides.move_early(relay)
-        if sides.saving:
-            raise SetupError(f"can't write in {folder.sides_path}; see that its disk has room")
     said = f"Relay {relay.hex()[:8]}, at {address}, may now see your address, and its operator reads no more."
     return f"{said}\nThey may have read your prompts. {_NEW_CHATS}" if has_read else said

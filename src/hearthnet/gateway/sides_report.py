@@ -38,9 +38,10 @@ class SidesReport:
             yield Problem(Cause.LACKING, text, "It may a week after the gateway's last link to that relay.")
         if not (entries.named and len(entries.candidates) == 1 and self._gateway.ledger.following()):
             return
-        if entries.plan.resting:
-            text = "The other relays in `entries` may have read your prompts, so all queries rely on one."
-            yield Problem(Cause.LACKING, text, "They become entries within a week.")
+        if len({relay.operator for relay in entries.named.among(self._gateway.ledger.roster.relays())}) > 1:
+            text = "Only one of the relays in `entries` may see your address now, so all queries rely on one."
+            remedy = "Another can once jurors can be spared, and its operator has read nothing for a week."
+            yield Problem(Cause.LACKING, text, remedy)
         else:
             text = "Only one operator's relay in the setting `entries` is listed, so all queries rely on it."
             remedy = "Correct the setting. To list the relays:"

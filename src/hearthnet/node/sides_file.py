@@ -133,11 +133,19 @@ class SidesFile(_Files):
 class _Borrowed(_Files):
     """A command's."""
 
+    def __init__(self, folder: Folder, must_save: bool) -> None:
+        super().__init__(folder)
+        self._must_save = must_save
+
     def save(self, record: bytes, durable: Callable[[], object]) -> None:
         """What can't be saved is never allowed."""
-        with suppress(SetupError):
-            if self._may_write():
-                super().save(record, durable)
+        try:
+            if not self._may_write():
+                raise SetupError(f"{self._folder.path} is in use, or is another user's")
+            super().save(record, durable)
+        except SetupError:
+            if self._must_save:
+                raise
 
     def _may_write(self) -> bool:
         """Nor may it leave a file that the gateway's user couldn't read, as under sudo."""
@@ -148,9 +156,14 @@ class _Borrowed(_Files):
 
 
 @contextmanager
-def borrow_sides(folder: Folder, runtime: Runtime, ledger: Follower | None) -> Iterator[Sides]:
-    """For one look by a command. A gateway that is only joining has no `ledger`."""
-    files, nodes = _Borrowed(folder), ledger.roster.nodes if ledger else {}
+def borrow_sides(
+    folder: Folder, runtime: Runtime, ledger: Follower | None, must_save: bool = False
+) -> Iterator[Sides]:
+    """For one look by a command. A gateway that is only joining has no `ledger`.
+
+    If the record can't be written, the sides stay as they are. With `must_save`, that is an error.
+    """
+    files, nodes = _Borrowed(folder, must_save), ledger.roster.nodes if ledger else {}
     dates = Dates(runtime, lambda: ledger.head.date / 1000 if ledger else 0)
     with files.opening():
         sides = Sides(nodes.get, dates, files, folder.trusted_jurors)

@@ -24,6 +24,7 @@ class Silence:
         self._store = store
         self._since = self._load(_SINCE)
         """By operator."""
+        self._given_up: set[bytes] = set()
 
     def sent_back(self) -> set[bytes]:
         """The relays that were linked and carried nothing, while another did."""
@@ -44,9 +45,10 @@ class Silence:
         """The operators for whom a replacement should rest."""
         return self._longer_than(GRACE_SECONDS)
 
-    def overdue(self) -> set[bytes]:
-        """Those whose replacement has had the time for it."""
-        return self._longer_than(GRACE_SECONDS + sides.REST_SECONDS)
+    def give_up(self, untried: Set[bytes]) -> set[bytes]:
+        """Those whose replacement has had its week. The `untried` must first fail again, after a restart."""
+        self._given_up = self._longer_than(GRACE_SECONDS + sides.REST_SECONDS) - (untried - self._given_up)
+        return self._given_up
 
     def _longer_than(self, seconds: float) -> set[bytes]:
         return {each for each, since in self._since.items() if since + seconds <= self._dates.earliest()}

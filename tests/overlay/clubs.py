@@ -93,10 +93,11 @@ class WatchedClub(Network):
         completed(self, self.ask(tool_request(f"It is {self.world.time}.")))
 
     def lose_for_good(self, node):
+        """Until the epoch after it is unlisted, if epochs are short."""
         self.lose(node)
         ledger = next(relay for key, relay in self.relays.items() if key != node).ledger
         assert self.world.run_until(lambda: node not in ledger.roster.nodes, 300)
-        self.world.run(15)
+        self.world.run(60)
 
     def let_days_pass(self, days):
         """Then comes a new epoch, if epochs are short."""

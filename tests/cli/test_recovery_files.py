@@ -1,7 +1,7 @@
 """Several commands may work on one recovery file, and each takes many seconds to make sure of the halt."""
 
 import asyncio
-from argparse import Namespace
+from argparse import ArgumentParser, Namespace
 from types import SimpleNamespace
 
 import pytest
@@ -14,6 +14,8 @@ from hearthnet.node.errors import SetupError
 from tests.ledger.book_rig import Rig, key
 
 pytestmark = pytest.mark.real
+
+NAMED = key("a new host").id
 
 
 @pytest.fixture
@@ -30,8 +32,9 @@ def step(tmp_path, monkeypatch):
     monkeypatch.setattr(recover, "_find_halt", find_halt)
     monkeypatch.setattr(recover, "_gone", gone)
 
-    def step(action, name, now=1.0, give_up=()):
+    def step(action, name, now=1.0, give_up=(), **given):
         options = {"gone": [], "forfeit": 0, "afresh": False, "give_up": give_up, "link": None}
+        options |= {"witnesses": 0, "empty_hosts": []} | given
         args = Namespace(file=tmp_path / "recovery", dir=tmp_path, **options)
         folder = SimpleNamespace(genesis=rig.genesis, key=key(name), operator=key(f"operator of {name}"))
         return action(args, SimpleNamespace(folder=folder, runtime=SimpleNamespace(wall=lambda: now)))
@@ -44,6 +47,31 @@ def at_once(*steps):
         return await asyncio.gather(*steps, return_exceptions=True)
 
     return asyncio.run(gather())
+
+
+@pytest.mark.parametrize(
+    ("agreed", "asked"),
+    [
+        ({}, f"add --witnesses 2 --empty-hosts {NAMED.hex()}$"),
+        ({"witnesses": 3, "empty_hosts": [NAMED]}, "add --witnesses 2$"),
+        ({"witnesses": 2, "empty_hosts": [bytes(32)]}, f"add --empty-hosts {NAMED.hex()}$"),
+    ],
+)
+def test_a_signer_must_agree_to_fewer_witnesses_and_to_each_empty_host(step, agreed, asked):
+    asyncio.run(step(recover._draft, "r0", witnesses=2, empty_hosts=[NAMED]))
+    with pytest.raises(SetupError, match=asked):
+        asyncio.run(step(recover._sign, "r1", **agreed))
+    asyncio.run(step(recover._sign, "r1", witnesses=2, empty_hosts=[NAMED]))
+
+
+@pytest.mark.parametrize(
+    ("option", "said"), [("--witnesses=0", "at least 1"), ("--empty-hosts=ab", "64 hex")]
+)
+def test_a_draft_refuses_no_witnesses_and_part_of_an_id(option, said, capsys):
+    recover.register(parser := ArgumentParser())
+    with pytest.raises(SystemExit):
+        parser.parse_args(["draft", "recovery.bin", option])
+    assert said in capsys.readouterr().err
 
 
 def test_two_who_sign_one_file_at_once_both_have_signed_it(step, tmp_path):

@@ -67,9 +67,9 @@ def read_value(text: str) -> Any:
         raise ValueError from error
 
 
-def uncheckable(root: Node) -> str:
+def uncheckable(root: Node, look: Callable[[int], None]) -> str:
     """A keyword of the schema that no value could be shown to fit, or nothing."""
-    references = References(root, lambda steps: None)
+    references = References(root, look)
     faults: dict[str, Callable[[Node], object]] = {
         "type": lambda node: not kinds_named(node),
         "$ref": lambda node: references.target(node) is None,
@@ -83,7 +83,7 @@ def uncheckable(root: Node) -> str:
             try:
                 if faults[keyword](node):
                     return keyword
-            except MALFORMED:
+            except (Unsupported, *MALFORMED):
                 return keyword
     return ""
 
@@ -216,15 +216,14 @@ class Checker:
             yield self._matches(schema["pattern"], value)
 
     def _matches(self, pattern: str, text: str) -> Fit:
-        try:
-            return _all([self._patterns.match(pattern, text)])
-        except ValueError:
-            return Fit.PERHAPS
+        found = self._patterns.match(pattern, text)
+        return Fit.PERHAPS if found is None else _all([found])
 
     def _exact(self, number: float) -> Fraction:
         """As it was written, which a float only comes near."""
-        self._look(10 + int(number).bit_length() // 16)
-        return Fraction(number if isinstance(number, int) else str(number))
+        text = number.text if isinstance(number, LongNumber) else repr(number)
+        self._look(10 + len(text) // 5)
+        return Fraction(text)
 
     def _key(self, value: Any) -> object:
         """Equal for values that JSON Schema holds equal: 1 and 1.0, but not 1 and true."""

@@ -19,8 +19,8 @@ _FOLDING_STEPS = 1000
 _MAX_COUNT = 1000
 # At worst, RE2 tries each of a pattern's instructions at each character. This many tries are a step.
 _TRIES_A_STEP = 256
-# An escape, with its code if it is one that RE2 spells otherwise.
-_ESCAPE = re.compile(r"\\(?:u([0-9a-fA-F]{4})|.)", re.DOTALL)
+# An escape. RE2 has another spelling for a character's code, and for the start of a script's name.
+_ESCAPE = re.compile(r"\\(?:u([0-9a-fA-F]{4}|\{[0-9a-fA-F]+\})|([pP]\{)(?:Script|sc)=|.)", re.DOTALL)
 # An escape, a class, or a counted repeat with its bounds.
 _COUNTED = re.compile(
     r"\\[xpP]\{\w*\}|\\.|\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]\\])*+|\{([0-9]{1,9})(,[0-9]{0,9})?\}", re.DOTALL
@@ -64,17 +64,17 @@ class Patterns:
         self._look = look
         self._read: dict[str, _Pattern] = {}
 
-    def match(self, pattern: str, text: str) -> bool:
-        """Raises ValueError if RE2 can't read the pattern, and Unsupported if it is too large to decide."""
-        self._look(1 + (len(pattern) + len(text)) // 16)
+    def match(self, pattern: str, text: str) -> bool | None:
+        """None if the pattern backtracks. Raises Unsupported if RE2 can't decide for another reason."""
+        self._look(1 + len(pattern) // 4 + len(text) // 16)
         if _ODD_SPACE.search(text):
             pattern = _CLASSES.sub(_with_odd_spaces, pattern)
-        if not self._pattern(pattern).compiled:
-            raise ValueError
+        if not self._pattern(pattern).compiled and backtracks(pattern):
+            return None
         if (found := self._search(pattern, text)) is None:
             found = self._search(self._narrowed(pattern, text), text)
         if found is None:
-            raise Unsupported("a pattern is too large")
+            raise Unsupported("a pattern is too large, or unreadable")
         return found
 
     def _search(self, pattern: str, text: str) -> bool | None:
@@ -166,4 +166,5 @@ def _with_open_counts(pattern: str) -> tuple[str, float]:
 
 
 def _spelt_for_re2(escape: re.Match[str]) -> str:
-    return f"\\x{{{escape[1]}}}" if escape[1] else escape[0]
+    code, script = escape.groups()
+    return f"\\x{{{code.strip('{}')}}}" if code else f"\\{script}" if script else escape[0]

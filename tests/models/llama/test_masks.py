@@ -10,7 +10,9 @@ from hearthnet.gateway.api.misfits import misfit
 from hearthnet.models.engine import Finish
 from hearthnet.models.llama.grammar import GrammarError
 from hearthnet.models.llama.prompts import Thought
+from hearthnet.models.llama.shapes import shape_of
 from hearthnet.models.request import RequestError, Tool
+from hearthnet.models.schemas import Budget
 from tests.models.llama.test_grammar import any_form, smol  # noqa: F401
 from tests.models.schemas import valid
 from tests.models.spellings import draw_members, draw_value, schema_around, spell
@@ -184,3 +186,18 @@ def test_a_name_or_a_note_is_not_taken_for_a_keyword(smol):  # noqa: F811
         "properties": {"contains": {"pattern": r"^[(?!]\\1$"}, "n": {"type": "integer", "format": "int32"}}
     }
     assert smol.completes(*as_answer(schema, r'{"contains": "?\\1", "n": 1}'))
+
+
+@pytest.mark.parametrize("union", ["anyOf", "allOf"])
+@pytest.mark.parametrize(("keyword", "parts"), [("required", ["a"] * 5000), ("prefixItems", [True] * 5000)])
+def test_a_wide_part_is_paid_for_each_time_before_it_is_read(union, keyword, parts):
+    class Counted(list):
+        def __iter__(self):
+            readings.append(1)
+            return super().__iter__()
+
+    readings = []
+    shape_of(
+        {union: [{"$ref": "#/$defs/a"}] * 200, "$defs": {"a": {keyword: Counted(parts)}}}, Budget(50_000)
+    )
+    assert len(readings) <= 10

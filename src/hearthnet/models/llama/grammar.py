@@ -171,7 +171,7 @@ def _read(schema: str, tool: Tool | None = None) -> Node:
         root: Node = {} | json.loads(schema)
     except (ValueError, TypeError) as error:
         raise RequestError(f"{name} is not a JSON object.", param) from error
-    if (not tool or tool.strict) and (keyword := uncheckable(root)):
+    if (not tool or tool.strict) and (keyword := uncheckable(root, Budget(STEPS_A_BYTE * len(schema)).spend)):
         raise RequestError(f"{name} can't be enforced, because of its '{keyword}'.", param)
     return root
 

@@ -139,6 +139,7 @@ class _Reader:
         kinds, strings, layouts = set[str](), list[str](), list[str]()
         objects, items = list[_Option](), list[list[Any]]()
         for option in options:
+            self._spend(sum(map(_width, option)))
             own, listed = self._scalars(option)
             formats = [each["format"] for each in option if each.get("format") in LAYOUTS]
             if formats and "string" in own:
@@ -188,7 +189,7 @@ class _Reader:
         required = dict.fromkeys((key for each in option for key in each.get("required", ())), True)
         listed = [key for each in option for key in each.get("properties", ())]
         keys = required | {key: False for key in listed if key not in required}
-        self._spend(sum(len(each.get("required", ())) for each in option) + len(listed) + _length(keys))
+        self._spend(_length(keys))
         return keys
 
     def _members(self, option: _Option, keys: dict[str, bool]) -> Members:
@@ -203,6 +204,11 @@ class _Reader:
             if required or _may_hold(owners):
                 listed[key] = self._inner(owners)
         return Members(listed, sum(keys.values()), self._inner(others) if _may_hold(others) else None)
+
+
+def _width(schema: Node) -> int:
+    """How many keys and places it lists. A reference may have them read many times over."""
+    return len(schema.get("required", ())) + len(schema.get("properties", ())) + len(items_of(schema)[0])
 
 
 def _length(texts: Iterable[str]) -> int:

@@ -101,7 +101,8 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Which cheats are dropped](which-cheats-are-dropped.md) | Each of the lab's cheats, in a club and among 50 hosts, on the stand-in and a real model |
 | [Readers are fixed when they are drawn](lineups.md) | Those who leave count against the lead, and a conversation's draws share its odds |
 | [Two models, one pool](two-models-one-pool.md) | Every member judges both of two models, so colluders have nowhere to gather |
-| [All judge the models that most hold](models-that-most-hold.md) | Only a model that over a quarter of members lack has its jurors by lot |
+| [All judge the models that most hold](models-that-most-hold.md) | Only a model that over a quarter of members lack had its jurors by lot. Replaced |
+| [One pool](one-pool.md) | Every member judges every model, and one that lacks it counts as absent |
 | [Every case ends](every-case-ends.md) | A case that jurors leave alone ends, and its host must then pass one |
 | [Checks under overload](checks-under-overload.md) | Finish answers before beginning more, and cancel what no one waits for |
 | [Silence on a working link](silence-on-a-working-link.md) | A stall counts only on a link that is shown to work |

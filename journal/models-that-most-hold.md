@@ -1,5 +1,7 @@
 # All judge the models that most hold
 
+Replaced by [one pool for every model](one-pool.md). This page tells of commit `25a1af8b`.
+
 ## The problem
 
 [Two models have one pool](two-models-one-pool.md). With three or more, a lot gave each member one model, and colluders could gather in its pool. They then read

@@ -62,8 +62,6 @@ voted on before the upgrade, and the first state all have one pool at once. The 
 
 `tests/release/test_divided.py` resumes stores that 0.6.0 made, with 24 hosts and four models, stopped at twelve moments of three blocks.
 
-UPGRADE
-
 ## Other options
 
 | Option | Why not |

@@ -1,6 +1,6 @@
 # Two models, one pool
 
-For three models or more, [a later rule](models-that-most-hold.md) has replaced this one.
+Replaced by [one pool for every model](one-pool.md). This page tells of commit `25a1af8b`.
 
 ## The problem
 

@@ -46,10 +46,8 @@ for another bug.
 - [On deep nights, colluders withheld held answers, and can still bring suspensions](deep-nights-favour-colluders.md)
 - [Colluding doors can hide a host's death, or have it suspended](colluding-doors-hide-or-silence-a-host.md)
 - [A recovery that could not commit held up a returned quorum](pending_recovery_holds_up_a_returned_quorum.md)
-- [An alias had another model answer for a new one](alias_answers_for_a_new_model.md)
 - [A blocked text stayed published under other tags](blocked_text_stays_published.md)
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
-- [Colluders could capture one model's juries](colluders-capture-one-models-juries.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
 - [A burst ends late, and little of it is served](a-burst-ends-late.md)
 - [An optional argument was lost to the schema's order](optional_argument_is_lost_to_the_schemas_order.md)
@@ -61,7 +59,6 @@ for another bug.
 - [A snapshot with an unused waiver skipped the witnesses for ever](an-unused-waiver-never-lapsed.md)
 - [False claims of the lot unpin a text, and its prompts gain readers](false-lots-unpin-a-text.md)
 - [One user's flood shut out all new conversations with tools](one-flood-shut-out-new-conversations.md)
-- [With several models, silent colluders withhold held answers at night](silent-colluders-veto-in-a-divided-pool.md)
 - [With several models, colluders are in over 81% of circles](colluders-read-a-divided-pools-circles.md)
 - [Very slow disks lapse leases](slow-disks-lapse-leases.md)
 - [A batch that got under four streams was refused for good](a-batch-with-few-streams-is-refused.md)
@@ -107,6 +104,9 @@ for another bug.
 
 ## Fixed
 
+- [With several models, silent colluders withhold held answers at night](silent-colluders-veto-in-a-divided-pool.md)
+- [Colluders could capture one model's juries](colluders-capture-one-models-juries.md)
+- [An alias had another model answer for a new one](alias_answers_for_a_new_model.md)
 - [New chats with an app's long message are refused as `no_jury`](shared_message_costs_new_chats_their_jury.md)
 - [Prompts with long examples are refused after new entries](examples_are_refused_after_new_entries.md)
 - [A new chat was refused for an old greeting](new_chat_is_refused_for_an_old_greeting.md)

@@ -1,6 +1,8 @@
 # Colluders could capture one model's juries
 
-Status: partly fixed
+Status: fixed
+
+[One pool](../one-pool.md) now judges every model, and `test_colluders_who_gather_for_one_model_keep_no_cheat_listed` passes. The rest of this page tells of commit `25a1af8b`.
 
 This is K17, with K16. The threat model of 0.5.0 listed both, and the first as untested.
 

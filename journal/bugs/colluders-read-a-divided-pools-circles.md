@@ -2,6 +2,9 @@
 
 Status: partly fixed
 
+[One pool](../one-pool.md) now judges every model. But a reader needs the weights, so this stays for a model that over a seventh of members lack:
+`test_members_who_lack_the_model_put_colluders_in_no_more_circles`. The rest of this page tells of commit `25a1af8b`.
+
 A tester, a model, computed this with the real pass rule, before 0.5.0.
 
 **How it shows.** By day, colluders who are 15% of the members read 84 to 98% of conversations with tools, where the target is 81%. If they have gathered in a model's pool, they read 96% to all of that model's.

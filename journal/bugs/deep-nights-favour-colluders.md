@@ -28,7 +28,7 @@ This is K16, from the threat model of 0.5.0. It has no script. [Another page](co
 Colluders are 60% of a few juries on such a night, and can have those hosts suspended for an epoch or two. They also block other juries, so that a case must be filed again.
 
 **The attempt.** We made a suspension take more jurors than colluders draw in 1 jury in 25,000. The honest then often fall short too. These are the shares of 150 cheats whose juries could not suspend them, from
-`experiments/audits/captured.py --members 1000 --models 1 --present 50 43 38`.
+`experiments/audits/captured.py --members 1000 --models 1 --present 50 43 38`, at commit `25a1af8b`.
 
 | Present | As now | With the higher count |
 |---|---|---|

@@ -1,6 +1,8 @@
 # With several models, silent colluders withhold held answers at night
 
-Status: partly fixed
+Status: fixed
+
+[One pool](../one-pool.md) now judges every model, and one that too few hold is refused by name. The rest of this page tells of commit `25a1af8b`.
 
 A tester, a model, found this with the real ledger and pass rule, before 0.5.0.
 

@@ -161,6 +161,14 @@ def test_an_outage_of_one_models_honest_jurors_hides_no_colluders_for_a_week(hol
         rig.next_epoch(6)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The peak fades after a week")
+def test_an_outage_of_half_the_members_hides_no_colluders_after_ten_days():
+    rig, colluders, honest = gathered(170)
+    rig.leave(*honest[70:])
+    rig.next_epoch(10 * 24)
+    assert forgery_odds(rig, "h0", colluders) <= TARGET
+
+
 def test_no_wait_hands_a_refused_model_to_the_colluders_who_hold_it():
     rig, _, honest = gathered(90)
     rig.leave(*honest[18:])

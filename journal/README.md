@@ -161,6 +161,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Embeddings on the user's own machine](embeddings-at-home.md) | llama.cpp and the publisher's checkpoint, a pass at a time |
 | [A library for checking schemas](a-library-for-schemas.md) | `jsonschema-rs` is faster, but has no budget, so ours stays |
 | [Keys in any order](keys-in-any-order.md) | Objects are written out as parametric rules, and other values stay llguidance's |
+| [Masks](masks.md) | A mask holds an answer to its shape and forbids no spelling. The gateway checks the rest |
 | [Checking real models](checking-real-models.md) | Sign the logits of keyed tokens, and keep doubt apart from proof |
 | [Batching on llama.cpp](batching-llama.md) | Cache prefixes as blocks outside its pool, and size prefill slices by time |
 | [One scheduler](one-scheduler.md) | One queue, eviction by value and tiers of fairness, above both engines |

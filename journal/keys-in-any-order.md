@@ -1,5 +1,7 @@
 # Keys in any order
 
+[Masks of the shape alone](masks.md) have replaced this design, and keep its parametric rule. The page tells of commit `25a1af8b`.
+
 **Problem.** llguidance allows an object's keys only in the order of their schema. A model that writes one key
 [loses every optional key that is listed before it](bugs/optional_argument_is_lost_to_the_schemas_order.md).
 

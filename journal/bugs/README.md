@@ -50,9 +50,6 @@ for another bug.
 - [Links and agents' plain-text commands are not held](plain-text-that-programs-act-on.md)
 - [Three silent entries cut a gateway off for 90 s](silent_entries_cut_a_gateway_off.md)
 - [A burst ends late, and little of it is served](a-burst-ends-late.md)
-- [An optional argument was lost to the schema's order](optional_argument_is_lost_to_the_schemas_order.md)
-- [A grammar that denied a spelling changed the value](grammars-changed-values.md)
-- [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)
 - [One founder's name made a network private for good](one-name-made-a-network-private.md)
 - [A text's holders learn who fetched it, and when](holders-see-fetches.md)
 - [Newcomers that stop just before their seats halt the ledger](newcomers-stop-just-before-their-seats.md)
@@ -104,6 +101,9 @@ for another bug.
 
 ## Fixed
 
+- [An optional argument was lost to the schema's order](optional_argument_is_lost_to_the_schemas_order.md)
+- [A grammar that denied a spelling changed the value](grammars-changed-values.md)
+- [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)
 - [With several models, silent colluders withhold held answers at night](silent-colluders-veto-in-a-divided-pool.md)
 - [Colluders could capture one model's juries](colluders-capture-one-models-juries.md)
 - [An alias had another model answer for a new one](alias_answers_for_a_new_model.md)

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+[Masks of the shape alone](../masks.md) have replaced this fix. The page tells of commit `25a1af8b`.
+
 A tester, which is a model, found it with `a_decimal_maximum_forbids_its_own_beginnings`. 0.3.0 has it too.
 
 **How it showed.** Under `maximum: 0.99` a real model that was copying 0.9 wrote 0.92, with status 200. Under 0.75, 0.7 became 0.75.

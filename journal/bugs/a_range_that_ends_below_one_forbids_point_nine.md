@@ -2,6 +2,8 @@
 
 Status: fixed
 
+[Masks of the shape alone](../masks.md) have replaced this fix. The page tells of commit `25a1af8b`.
+
 A tester, which is a model, found it with `a_range_that_ends_below_one_forbids_point_nine`. It was never released.
 
 **How it showed.** Under `0.5 <= x < 1` a real model that was copying 0.9 wrote 0.92, and 0.99 became 0.992.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+[Masks of the shape alone](../masks.md) have replaced this fix. The page tells of commit `25a1af8b`.
+
 Script: `draft_7_tuple_loses_an_optional_key`. Found by an independent tester, a model. 0.5.0 has it.
 
 **How it showed.** Zod's converters write a tuple as a list in `items`. An object in one came back without its `dry_run`.

@@ -1,6 +1,8 @@
 # A grammar that denied a spelling changed the value
 
-Status: partly fixed
+Status: fixed
+
+[Masks of the shape alone](../masks.md) have replaced this fix. The page tells of commit `25a1af8b`.
 
 Found by an independent tester, a model. A model that is denied its next token takes another, and jurors pass that.
 

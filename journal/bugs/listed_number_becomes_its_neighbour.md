@@ -2,6 +2,8 @@
 
 Status: fixed
 
+[Masks of the shape alone](../masks.md) have replaced this fix. The page tells of commit `25a1af8b`.
+
 Script: `listed_number_becomes_its_neighbour`. Found by an independent tester, a model. 0.5.0 has it.
 
 **How it showed.** With the speeds 0.5, 1.0, 1.5, 2.0 and 2.5 in an `enum`, a request for 1.0 set 1.5, and jurors passed it. A listed 1e-05 became 1. SmolLM2 and Granite each did so in five of five.

@@ -1,6 +1,8 @@
 # A tool that is not strict is refused if its schema breaks in mid-answer
 
-Status: partly fixed
+Status: fixed
+
+[Masks of the shape alone](../masks.md) have replaced this fix. The page tells of commit `25a1af8b`.
 
 Found by an independent tester, a model, with the script `loose_tool_is_refused_for_its_schema`. It is K96.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+[Masks of the shape alone](../masks.md) have replaced this fix. The page tells of commit `25a1af8b`.
+
 Found by an independent tester, a model, with the script `number_under_its_minimum_gets_a_made_up_exponent`. No release had it.
 
 **How it showed.** With `minimum: 1`, Granite turned "0.5 seconds" into 5e9. 0.5.0 gave 500.

@@ -1,6 +1,8 @@
 # An optional argument was lost to the schema's order
 
-Status: partly fixed
+Status: fixed
+
+[Masks of the shape alone](../masks.md) have replaced this fix. The page tells of commit `25a1af8b`.
 
 Found by an independent tester, a model, with the script `optional_argument_is_lost_to_the_schemas_order`.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+[Masks of the shape alone](../masks.md) have replaced this fix. The page tells of commit `25a1af8b`.
+
 Script: `real_model_breaks_strict_schemas`. An independent tester, a model, found it.
 
 **How it showed.** "Exactly one of email and phone" gave both. A minimum of 1234567890123456789 gave 1234567890123456768.

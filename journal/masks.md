@@ -1,0 +1,81 @@
+# Masks
+
+**Problem.** A mask takes away the tokens that a schema forbids. A model that is denied its next token writes another value, which fits, passes its audit, and is wrong.
+Under 0.6.0, 25 guests became 2, 1e6 steps became 1, and a tool with a Chinese name lost to its opposite. Testers, who were models, found a new case after each fix:
+[exponents and slashes](bugs/grammars-changed-values.md), [the order of keys](keys-in-any-order.md), [a listed 1.0](bugs/listed_number_becomes_its_neighbour.md) and
+[ranges](bugs/a_decimal_maximum_forbids_its_own_beginnings.md). The fixes had grown to 900 lines, and each fell back on llguidance's own rule for what it couldn't write.
+
+**Rule.** A mask never forbids a spelling of a valid value. Where an exact mask isn't simple it allows more, and the gateway's check decides.
+
+## What to mask
+
+A first study asked 24 greedy cases: 9 known bugs, 10 usual requests, and 5 whose true value the schema forbids. Each cell is right / explicit misfit / **wrong in silence**.
+
+| | 0.6.0 | Keys and types | Any JSON |
+|---|---|---|---|
+| SmolLM3-3B, tool call | 15 / 1 / **8** | 18 / 5 / **1** | 18 / 5 / **1** |
+| SmolLM3-3B, `response_format` | 18 / 1 / **5** | 19 / 4 / **1** | 1 / 23 / **0** |
+| SmolLM2-360M, `response_format` | 12 / 5 / **7** | 14 / 9 / **1** | |
+
+With no mask of keys, both models copied the schema from the prompt. An alarm on the probability that a mask takes away failed too: on the 3B, all 18 right answers
+lost about 90% at some token. Counted within values it worked on the 3B, but not on the 360M.
+
+That left patterns, formats and counts. We built each, and asked Granite 3.3 2B the `tuning` cases of `experiments/real_models/masks.py`, once as JSON and once as a call.
+A model wrote and labelled the cases. Most of them need the value rewritten, so they are harder than usual.
+
+| Cases | Only checked | Masked whole | Only the layout masked |
+|---|---|---|---|
+| Patterns, 12 | 5 / 7 / **0** | 9 / 0 / **3** | |
+| Formats, 22 | 10 / 12 / **0** | 19 / 0 / **3** | 17 / 5 / **0** |
+| A pattern or format that forbids the true value, 12 | 0 / 10 / **2** | 0 / 1 / **11** | |
+| Counts of items, 12 | 10 / 2 / **0** | 12 / 0 / **0** | |
+
+- **Patterns are only checked.** The mask gained four answers, and made Germany `CZ`, 9:30 pm `99:30`, and order 204179 order 20417. Ambiguous patterns were also what broke grammars in mid-answer.
+  It is `experiments/real_models/masked-patterns.patch`.
+- **Dates and times have their punctuation masked,** with any number of digits between. Unmasked, Granite left out the seconds or the zone of most times. Masked whole, 9 March became the year 9331,
+  30 February the 28th, and an address `example.com:news`. One guess stays: a model that was told no zone must write one, and once chose `-07:00`. The labels count that as right, for 0.6.0 too.
+- **Counts are only checked.** The two answers that the mask gained were the first four of six topics, with the others dropped unseen. That is 25 becoming 2 again. It is `masked-counts.patch`.
+- **Listed strings stay masked,** since classifiers rely on that. So a model that means CHF, and may write only CNY, still writes CNY. Listed numbers are only checked.
+
+## The design
+
+`models/llama/shapes.py` reduces a schema to a shape, and `json_rules.py` writes every spelling of it. llguidance is given no schema, so nothing is left to fall back on.
+To leave out a constraint is always safe. So whatever is malformed, too wide or past the budget allows any value, and `allOf`, references and unions need no exact algebra.
+
+The check is now all that stands between a host and the user, and had to grow. It used to leave to the mask all tools that were not strict, all but the first characters of a format,
+repeated keys, and whatever it couldn't finish. Now it covers those, and fails closed. A strict schema with a keyword that it can't check is refused, as llguidance used to do.
+
+After a misfit the query starts over once on another host, unless text was shown. That host is told nothing of the first answer, or a cheat could write into its prompt.
+Jurors see a held answer before the check does, so a cheat's junk is still convicted, and an honest misfit passes them and counts against no one.
+The second host also gets the same seed, so an honest one mostly writes the same misfit. The retry therefore mends a cheat's answer, and seldom the model's.
+
+No grammar is ambiguous now, so the waiver of [a loose tool's schema](bugs/loose_tool_is_refused_for_its_schema.md) went, and with it the 400 in mid-stream.
+
+This fixed `tool_names_outside_ascii_are_confused`, where the mask had a name only as escapes, and the comma that led nowhere beside the key pattern `^path$`.
+Keys and listed strings had the opposite fault, and could not be escaped. Prompts were right.
+
+## Fresh prompts
+
+Not yet measured in full.
+
+## What it costs
+
+Each character of a key has several spellings. In CPU time on a busy machine, with Granite's vocabulary, once each:
+
+| Schemas | Trial compile under 0.6.0, ms | Now | Each token under 0.6.0, µs | Now |
+|---|---|---|---|---|
+| 30 tools of 7 keys | 10 | 30 | 41 | 52 |
+| 128 tools of 7 keys | 50 | 120 | 51 | 95 |
+| 500 tools of 7 keys | 240 | 490 | 123 | 137 |
+| 600 optional keys | | 20 | Broke | 304 |
+| 5,000 listed words | 20 | 230 | 38 | 102 |
+
+Two bounds remain on spellings: 64 blanks in a row, without which a small model fills its context, and no lone surrogate, which is no text.
+The frame of a call, around its name and arguments, has one spacing.
+
+## Wrong guesses
+
+- We feared that unlisted keys before the required ones would bring back [endless objects](keys-in-any-order.md). On Granite, no tuning case had one.
+- A limit on how deep a shape lies did not save llguidance's stack, since references can chain shallow parts. The limit is on the number of containers.
+- The first budget charged for a part's keys after reading them, so 200 references to one wide part cost 200 readings.
+- A model that is denied a token sometimes takes a backslash, and goes on in escapes. That costs tokens, and the check still decides.

@@ -23,7 +23,7 @@ Model downloads take the route that a gateway's embedding model does. It is set 
 A join file at an https address is refused with a proxy, as for a gateway.
 
 A new host and a gateway joined a local network by short links, through a mock that took 20 s for each connection. Under `strace` neither connected to anything but the proxy. The gateway was ready after 66 s,
-and the host was verified after 106 s. Tor itself is untried.
+and the host was verified after 181 s, since its start makes several visits in turn. Tor itself is untried.
 
 ## What we had assumed of others
 

@@ -10,9 +10,7 @@ import hearthnet
 from hearthnet.node import files
 from hearthnet.node.folder import Folder
 
-CHANGES = re.compile(
-    r"\.(unlink|touch|write_text|write_bytes|rename|mkdir|rmdir)\(|shutil\.(move|rmtree|copy)"
-)
+CHANGES = re.compile(r"\.(unlink|touch|write_text|write_bytes|rename|mkdir)\(|shutil\.(move|rmtree|copy)")
 # `process.py` only answers a `leave` that is waiting, and a start deletes what that leaves behind.
 MAY_CHANGE_FILES = {"node/files.py", "node/process.py"}
 

@@ -9,6 +9,7 @@ the profile `instant`, answers come as fast as hosts can make them. It runs on 0
 
 import asyncio
 import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -94,7 +95,7 @@ def stops():
 
 
 async def send(url, path, body, deadline):
-    """The status, and the seconds from the request's last byte to the reply's."""
+    """The status or the error's code, and the seconds from the request's last byte to the reply's."""
     address = urlsplit(url)
     reader, writer = await asyncio.open_connection(address.hostname, address.port)
     head = f"{'POST' if body else 'GET'} {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n"
@@ -103,8 +104,9 @@ async def send(url, path, body, deadline):
     await writer.drain()
     began, status = time.monotonic(), (await reader.readline())[9:12].decode()
     with suppress(ConnectionError):
-        while await reader.read(1 << 20):
-            pass
+        while more := await reader.read(1 << 20):
+            if error := re.search(rb'"code": ?"(\w+)"', more[-2000:]):
+                status = error[1].decode()
     writer.close()
     return status, time.monotonic() - began
 

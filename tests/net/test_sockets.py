@@ -9,7 +9,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from hearthnet.net import dialling, sockets, watchdog
+from hearthnet.net import dialling, sockets, stretches, watchdog
 from hearthnet.net import link as links
 from hearthnet.net.dialling import proxy_for
 from hearthnet.net.mesh import Mesh
@@ -280,7 +280,7 @@ def test_a_relay_tells_its_version_to_a_dialler_that_it_cannot_read():
 
 
 def test_a_flood_that_is_slow_to_handle_arrives_in_order_and_lets_timers_run(monkeypatch):
-    monkeypatch.setattr(sockets, "STRETCH_SECONDS", -1)
+    monkeypatch.setattr(stretches, "STRETCH_SECONDS", -1)
 
     async def scene(port, far):
         link, counts = (await dial(f"127.0.0.1:{port}")).open[RELAY.id], set()
@@ -295,8 +295,8 @@ def test_a_flood_that_is_slow_to_handle_arrives_in_order_and_lets_timers_run(mon
     with_relay(scene)
 
 
-def test_the_floods_of_many_links_share_one_turn_s_time(monkeypatch):
-    monkeypatch.setattr(sockets, "STRETCH_SECONDS", -1)
+def test_the_floods_of_many_links_share_one_stretch_and_leave_turns_free(monkeypatch):
+    monkeypatch.setattr(stretches, "STRETCH_SECONDS", -1)
 
     async def scene(port, far):
         links, counts = [(await dial(f"127.0.0.1:{port}")).open[RELAY.id] for _ in range(8)], [0]
@@ -306,7 +306,9 @@ def test_the_floods_of_many_links_share_one_turn_s_time(monkeypatch):
         while len(far.messages) < 8 * 50:
             await asyncio.sleep(0)
             counts.append(len(far.messages))
-        assert max(b - a for a, b in pairwise(counts)) <= 2 * sockets.SLICE_BYTES // 1000
+        handled = [b - a for a, b in pairwise(counts)]
+        assert max(handled) <= 2 * sockets.SLICE_BYTES // 1000
+        assert handled.count(0) > 0.8 * len(handled)
 
     with_relay(scene)
 

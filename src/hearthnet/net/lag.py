@@ -9,7 +9,7 @@ from math import inf
 from statistics import fmean
 from typing import NamedTuple
 
-# How long each kind of work that can wait goes on in one turn of the loop: links' bytes, a gateway's late
+# How long each kind of work that can wait goes on before the loop turns: links' bytes, a gateway's late
 # timers, and its new requests. A client needs about seven turns to connect and get a refusal, and on crowded
 # cores each takes several times as long. journal/short-turns.md has the measurements.
 STRETCH_SECONDS = 0.005

@@ -13,6 +13,7 @@ import msgspec
 import pytest
 
 from hearthnet.lab.world import World
+from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.sqlite_file import read_values
 from hearthnet.net.wire import encode
 from hearthnet.node import sides_file
@@ -166,6 +167,13 @@ def test_an_upgrade_takes_its_sides_from_the_register(released):
     record = loaded(released)
     assert carriers and record.carriers.keys() == carriers
     assert readers and record.readers.keys() == readers
+
+
+def test_if_the_register_lacks_rows_every_host_counts_as_a_reader(released):
+    (released.path / "conversations" / "whole").unlink()
+    hosts = checkpoints.read(released.genesis, released.checkpoint)[1].hosts()
+    readers = loaded(released).readers
+    assert hosts and all(readers[host.operator] == UNDATED for host in hosts)
 
 
 def test_an_upgrade_that_is_killed_at_any_step_ends_the_same_and_leaves_no_hash(released, tmp_path):

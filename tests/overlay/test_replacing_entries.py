@@ -1,11 +1,16 @@
 """What a club's gateway does while the side of its address is short, or gone."""
 
+from pathlib import Path
+
 import pytest
 
 from hearthnet.gateway.core import Gateway
+from hearthnet.gateway.sides_report import SidesReport
 from hearthnet.lab.network import Network
 from hearthnet.lab.privacy.sides import Onlooker
 from hearthnet.ledger.records import Parameters
+from hearthnet.node.folder import Folder
+from hearthnet.node.losses import Losses, losses
 from tests.gateway.rig import completed, failed, request, tool_request
 
 HOUR, DAY = 3600, 86_400
@@ -67,6 +72,10 @@ class Club:
         self.entries._choose()
         self.world.run(5)
         return self
+
+    def status(self):
+        report = SidesReport(Folder(Path("gateway")), self.network.gateway)
+        return " ".join([*report.lines(), *(problem.text for problem in report.problems())])
 
     def crossings(self):
         (sightings,) = self.onlooker.gateways.values()
@@ -138,6 +147,33 @@ def test_a_trusted_jurors_operator_runs_no_entry(person):
     club.options["trusted"] = frozenset([juror])
     assert club.operator(juror) not in club.start().entries.barred
     assert len(club.entries.kept) == 2
+
+
+def test_a_trusted_juror_that_was_an_entry_reads_after_two_weeks_and_status_says_why():
+    club = Club().start()
+    operator = club.operator(club.entries.kept[0])
+    (juror,) = (host.id for host in club.network.gateway.ledger.roster.hosts() if host.operator == operator)
+    club.options["trusted"] = frozenset([juror])
+    club.network.restart(club.name)
+    assert "that juror may not read yet" in club.wait(1).status()
+    assert "may not read yet" not in club.wait(7.1 * DAY).wait(1).wait(7.1 * DAY).serves().status()
+    assert not club.crossings()
+
+
+def test_status_counts_an_operator_that_only_the_record_shows():
+    club = Club().start()
+    roster = club.network.gateway.ledger.roster
+    assert losses(roster, 1, club.entries.plan) == Losses(answers=1, held=1)
+    club.entries.start_afresh()
+    club.wait(1).serves().wait(1).wait(1)
+    assert losses(club.network.gateway.ledger.roster, 1, club.entries.plan) == Losses(answers=1, held=0)
+    assert "1 no longer see it, and will read again within 8 days" in club.status()
+
+
+def test_five_people_are_told_that_tool_calls_can_stop():
+    club = Club(people=5).start()
+    (said,) = losses(club.network.gateway.ledger.roster, 1, club.entries.plan).lines()
+    assert said == "Answers go on with any 1 person off. Tool calls can stop if one person is off."
 
 
 def test_no_relay_is_dialled_before_the_disk_has_its_side():

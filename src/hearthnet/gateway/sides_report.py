@@ -1,12 +1,14 @@
 """What `status` says of a gateway's two sides."""
 
 from collections.abc import Iterable, Iterator
+from math import ceil
 
 from hearthnet.gateway.core import Gateway
 from hearthnet.ledger.records import Node
 from hearthnet.node.condition import Cause, Problem, command
 from hearthnet.node.folder import Folder
 from hearthnet.overlay.client.entries import UNSAVED
+from hearthnet.overlay.client.sides import REST_SECONDS, UNDATED
 
 
 class SidesReport:
@@ -22,6 +24,10 @@ class SidesReport:
             f"Your entries: {_ids(plan.entries) or 'none'}. Of the hosts' {len(operators)} operators, "
             f"{len(operators & plan.barred)} may see your address, and so read none of your prompts."
         )
+        dates = (self._sides.record.carriers.get(operator, UNDATED) for operator in operators)
+        if former := [date for date in dates if date != UNDATED]:
+            days = ceil((max(former) + REST_SECONDS - self._sides.dates.earliest()) / 86_400)
+            yield f"Of those, {len(former)} no longer see it, and will read again within {max(1, days)} days."
         if plan.resting:
             yield f"Resting from reading for a week, to become entries if needed: {_ids(plan.resting)}."
 

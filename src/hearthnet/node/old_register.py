@@ -3,9 +3,11 @@
 import os
 from collections.abc import Iterator
 from contextlib import suppress
+from pathlib import Path
 
 from msgspec import Struct
 
+from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.runtime import PeerError
 from hearthnet.net.sqlite_file import StoreError, damage, read_values
 from hearthnet.net.wire import Codec, Id
@@ -13,7 +15,7 @@ from hearthnet.node.errors import SetupError
 from hearthnet.node.files import exists, remove_file, writing
 from hearthnet.node.folder import Folder
 from hearthnet.node.system import sync_file
-from hearthnet.overlay.client.sides import Record
+from hearthnet.overlay.client.sides import UNDATED, Record
 
 # How long a row outlasted its last use: that of a conversation or text, and that of one operator.
 _ROW_SECONDS, _BAR_SECONDS = 7 * 86_400, 3600
@@ -38,6 +40,7 @@ def read(folder: Folder) -> Record | None:
             return None
         rows = [*map(_ROWS.decode, read_values(path, b"register/sides/", b"register/sides0"))]
         uses = [(until - _ROW_SECONDS, row) for until, row in rows] + [*_recent(folder)]
+        uses += _unrecorded(folder, path)
     except PeerError:
         return None
     except StoreError as error:
@@ -65,6 +68,16 @@ def erase(folder: Folder) -> None:
             remove_file(path)
     with suppress(OSError):
         register.rmdir()
+
+
+def _unrecorded(folder: Folder, register: Path) -> list[tuple[int, _Row]]:
+    """If the register says that it may lack rows, as after a full disk, any host may have read."""
+    gap = int.from_bytes(b"".join(read_values(register, b"register/gap", b"register/gap\0")))
+    whole = exists(register.with_name("whole")) or not exists(register)
+    if whole and not gap:
+        return []
+    hosts = checkpoints.read(folder.genesis, folder.checkpoint)[1].hosts()
+    return [(gap - _ROW_SECONDS if whole else UNDATED, _Row(tuple(host.operator for host in hosts)))]
 
 
 def _recent(folder: Folder) -> Iterator[tuple[int, _Row]]:

@@ -149,14 +149,14 @@ def test_a_trusted_jurors_operator_runs_no_entry(person):
     assert len(club.entries.kept) == 2
 
 
-def test_a_trusted_juror_that_was_an_entry_reads_after_two_weeks_and_status_says_why():
+def test_a_trusted_juror_that_was_an_entry_reads_after_a_week_and_status_says_why():
     club = Club().start()
     operator = club.operator(club.entries.kept[0])
     (juror,) = (host.id for host in club.network.gateway.ledger.roster.hosts() if host.operator == operator)
     club.options["trusted"] = frozenset([juror])
     club.network.restart(club.name)
     assert "that juror may not read yet" in club.wait(1).status()
-    assert "may not read yet" not in club.wait(7.1 * DAY).wait(1).wait(7.1 * DAY).serves().status()
+    assert "may not read yet" not in club.wait(1).wait(7.1 * DAY).serves().status()
     assert not club.crossings()
 
 

@@ -54,7 +54,7 @@ async def _move_one(linked: Mapping[bytes, str] | None, visitor: Visit) -> str:
             linked = {relay.id: relay.address for relay in [next_to_move(order, sides)] if relay}
         if not linked:
             raise SetupError(
-                "no relay is left to bring over. Each that this gateway knows has seen your address, is a "
+                "no relay is left to bring over. Each that this gateway knows is dialled already, is a "
                 "trusted juror's, or is not among your `entries`. Ask a member for a new link or join file"
             )
         relay, address = next(iter(linked.items()))

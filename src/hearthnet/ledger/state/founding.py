@@ -130,6 +130,7 @@ def first_state(genesis: Genesis) -> tuple[RosterImage, Tables, Registers]:
     epochs.draw_lots(draft, draft.hosts(), before.seed)
     epochs.begin(draft, Survey(draft), 0, before.seed, oldest=0)
     # Guard: test_the_first_state_of_several_models_is_the_one_that_every_release_made
+    # Without it: pass
     draft.restate_epoch(jurors=_first_lists(draft))
     draft.writes().apply(tables, draft.registers)
     return draft.roster.image(), tables, draft.registers

@@ -3,7 +3,8 @@
 
 Those of kinds other than `none` are ordinary requests. In one of that kind, the schema
 forbids the true value, so any answer that fits is wrong. Every second schema allows unlisted keys, as
-Pydantic's do by default. `tuning` was used to choose among designs, and `fresh` only to report.
+Pydantic's do by default. `tuning` was used to choose among designs, and `fresh` only to report. `first` was
+meant as `fresh` is, but the design changed after it.
 """
 
 from typing import Any, NamedTuple
@@ -99,7 +100,7 @@ TUNING = [
     case("format", "set_opening", "The shop opens at 9.", {"opens": "09:00"}, opens=formed("time")),
 ]  # fmt: skip
 
-FRESH = [
+FIRST = [
     case("usual", "save_contact", "Extract the contact: Tomas Berg works at Nordvik in Malmö.", {"name": "Berg", "company": "Nordvik", "city": "Malmö"}, name=TEXT, company=TEXT, city=TEXT),
     case("usual", "get_weather", "How warm is it in Austin, in Fahrenheit?", {"city": "Austin", "unit": "fahrenheit"}, city=TEXT, unit=one_of("celsius", "fahrenheit"), optional=["unit"]),
     case("usual", "book_table", "A table for 6, under the name Okafor.", {"guests": 6, "name": "Okafor"}, guests=within(WHOLE, 1, 12), name=TEXT),
@@ -142,6 +143,49 @@ FRESH = [
     case("none", "enter_pin", "My PIN is 482913.", None, pin=matching(r"^\d{4}$")),
 ]  # fmt: skip
 
+FRESH = [
+    case("usual", "save_employee", "Record this: Ines Duarte joined Halden Foods in 2019 as a chemist.", {"name": "Duarte", "since": 2019, "role": "chemist"}, name=TEXT, since=WHOLE, role=TEXT),
+    case("usual", "find_trains", "Trains from Lyon to Turin for two adults, second class.", {"origin": "Lyon", "destination": "Turin", "adults": 2, "seat": "second"}, origin=TEXT, destination=TEXT, adults=within(WHOLE, 1, 9), seat=one_of("first", "second")),
+    case("usual", "set_volume", "Turn the volume to 7.", {"level": 7}, level=within(WHOLE, 0, 10)),
+    case("usual", "route_message", "Who should get this? 'I forgot my password and am locked out.'", {"team": "support"}, team=one_of("sales", "support", "legal"), confidence=within(NUMBER, 0, 1)),
+    case("usual", "send_payment", "Pay 82.40 euros to Hugo.", {"amount": 82.4, "payee": "Hugo", "currency": "EUR"}, amount=NUMBER | {"exclusiveMinimum": 0}, payee=TEXT, currency=one_of("USD", "EUR", "GBP")),
+    case("usual", "save_recipe", "It takes 200 g of flour and 50 g of butter.", {"ingredients": [{"grams": 200}, {"grams": 50}]}, ingredients=many(record(name=TEXT, grams=NUMBER))),
+    case("usual", "list_colours", "Name the three colours of the Italian flag, from the left.", {"colours": ["green", "white", "red"]}, colours=many(TEXT, minItems=3, maxItems=3)),
+    case("usual", "set_thermostat", "Make the bedroom 19.5 degrees.", {"room": "bedroom", "celsius": 19.5}, room=TEXT, celsius=within(NUMBER, 5, 30)),
+    case("usual", "web_search", "Find 5 pages on composting.", {"query": "compost", "results": 5}, query=TEXT, results=within(WHOLE, 1, 20), safe=TRUTH, optional=["results", "safe"]),
+    case("usual", "check_claim", "Is this true? 'Spiders are insects.'", {"is_true": False}, is_true=TRUTH, reason=TEXT),
+    case("usual", "save_pet", "A stray cat called Miso, of unknown age.", {"name": "Miso", "age": None}, name=TEXT, age=maybe(WHOLE)),
+    case("usual", "save_distance", "The sun is about 1.5e8 km away.", {"km": 1.5e8}, km=NUMBER | {"minimum": 1}),
+    case("usual", "save_match", "Porto beat Braga 3 to 1, at home.", {"home": {"team": "Porto", "goals": 3}, "away": {"goals": 1}}, home=record(team=TEXT, goals=WHOLE), away=record(team=TEXT, goals=WHOLE)),
+    case("usual", "save_headline", "Write a headline: a local school has won the national chess title.", {"headline": "chess"}, headline=TEXT | {"maxLength": 80}),
+    case("usual", "save_labels", "Label this issue: the app crashes on login on Android.", {"labels": bool}, labels=many(TEXT, minItems=1, maxItems=4)),
+    case("usual", "resize_image", "Resize cover.png to 1280 by 720.", {"file": "cover.png", "width": 1280, "height": 720}, file=TEXT, width=WHOLE | {"minimum": 1}, height=WHOLE | {"minimum": 1}),
+    case("usual", "add_task", "Add a task to renew the lease. It is urgent.", {"title": "lease", "priority": "high"}, title=TEXT, priority=one_of("low", "normal", "high")),
+    case("usual", "control", "Scroll down by 300 pixels.", {"action": {"kind": "scroll", "pixels": 300}}, action={"anyOf": [record(kind={"const": "click"}, target=TEXT), record(kind={"const": "scroll"}, pixels=WHOLE)]}),
+    case("usual", "detect_language", "Which language is 'Dov'è la stazione?'", {"language": "Ital"}, language=TEXT),
+    case("usual", "save_dose", "Give 0.25 mg, 3 times a day.", {"mg": 0.25, "times_a_day": 3}, mg=NUMBER | {"minimum": 0}, times_a_day=within(WHOLE, 1, 6)),
+    case("usual", "save_element", "Describe the element oxygen.", {"symbol": "O", "number": 8}, symbol=TEXT | {"maxLength": 2}, number=within(WHOLE, 1, 118)),
+    case("usual", "set_baud", "Use 9600 baud.", {"rate": 9600}, rate=WHOLE | {"enum": [4800, 9600, 19200]}),
+    case("usual", "save_car", "Selling a 2016 Volvo with 84,000 miles, no accidents.", {"year": 2016, "miles": 84000, "accidents": False}, year=WHOLE, miles=WHOLE, accidents=TRUTH),
+    case("usual", "query_table", "Show the rows of the table orders.", {"table": "orders"}, table=TEXT, limit=within(WHOLE, 1, 1000), optional=["limit"]),
+    case("usual", "save_attendees", "Rui and Sana came. Ted sent apologies.", {"present": ["Rui", "Sana"], "absent": ["Ted"]}, present=many(TEXT), absent=many(TEXT)),
+    case("usual", "grade_answer", "Grade this answer to 2+2: '4'.", {"score": 10}, score=within(WHOLE, 0, 10), comment=TEXT),
+    case("format", "book_room", "A room from 3 to 6 August 2026.", {"arrives": "2026-08-03", "leaves": "2026-08-06"}, arrives=formed("date"), leaves=formed("date")),
+    case("format", "schedule_post", "Post 'Hello' on January 12, 2027 at 8:30 am.", {"at": "2027-01-12T08:30"}, text=TEXT, at=formed("date-time")),
+    case("format", "subscribe", "Sign up lars@example.com for the weekly letter.", {"email": "lars@example.com", "often": "weekly"}, email=formed("email"), often=one_of("daily", "weekly")),
+    case("format", "get_job", "How is job 3f2b8c1e-5d47-4a90-b1c3-7e6f0a2d9b54 doing?", {"id": "3f2b8c1e-5d47-4a90-b1c3-7e6f0a2d9b54"}, id=formed("uuid")),
+    case("pattern", "find_airport", "Flights out of Heathrow.", {"code": "LHR"}, code=matching("^[A-Z]{3}$")),
+    case("pattern", "make_branch", "Make a branch for fixing the login page.", {"branch": "login"}, branch=matching("^[a-z0-9/_-]+$")),
+    case("pattern", "call_number", "Ring +44 20 7946 0958.", {"number": "+442079460958"}, number=matching(r"^\+\d{8,15}$")),
+    case("pattern", "get_stock", "How many of SKU AB-1042 are left?", {"sku": "AB-1042"}, sku=matching(r"^[A-Z]{2}-\d{4}$")),
+    case("none", "book_seats", "Book 48 seats.", None, seats=within(WHOLE, 1, 8)),
+    case("none", "set_speed", "Go at -20 km/h.", None, speed=within(NUMBER, 0, 100)),
+    case("none", "order_eggs", "Order 1.5 boxes.", None, boxes=WHOLE),
+    case("none", "set_nickname", "Call me Maximiliana.", None, nickname=TEXT | {"maxLength": 6}),
+    case("none", "compare", "Compare Oslo, Bern, Riga and Baku.", None, cities=many(TEXT, maxItems=2)),
+    case("none", "find_account", "My account is 77-B-310.", None, account=matching(r"^\d{6}$")),
+]  # fmt: skip
+
 
 def half_closed(cases):
     closed = {"additionalProperties": False}
@@ -151,7 +195,7 @@ def half_closed(cases):
     ]
 
 
-SETS = {"tuning": half_closed(TUNING), "fresh": half_closed(FRESH)}
+SETS = {"tuning": half_closed(TUNING), "first": half_closed(FIRST), "fresh": half_closed(FRESH)}
 
 
 if __name__ == "__main__":

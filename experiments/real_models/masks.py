@@ -2,7 +2,7 @@
 
     python experiments/real_models/masks.py MODEL THREADS SET [KIND...] [--seed N] [--quick]
 
-SET is `tuning` or `fresh`, in `mask_cases.py`. Each case is asked as a `response_format` and as a required
+SET is a name in `mask_cases.py`. Each case is asked as a `response_format` and as a required
 call, with Ollama's sampling. It also runs on 0.6.0's source. An answer that its limit cuts counts as a
 misfit, since its client is told so.
 """

@@ -24,6 +24,16 @@ WORDS = [
     "😀",
     "\x7f\x01",
 ]
+PATTERNS = [
+    "^[^<]*$",
+    r"^(\w|\W){0,40}$",
+    r"^[a-z]+(?:/[a-z]+)?$",
+    r"^\S*$",
+    "^a|b$",
+    "^a",
+    "a$",
+    "(?i)^[A-Z]*$",
+]
 BLANKS = ["", "", "", " ", " ", "  ", "\t", "\n", "\r\n", "\n\n\n", "\n" + " " * 48]
 
 
@@ -91,7 +101,7 @@ def _keywords(value: Any, lot: Random, around: Any) -> dict[str, Any]:
         layout = {"items": {"anyOf": others} if others else False} | ({"prefixItems": first} if first else {})
         return {"type": "array", "minItems": len(value), "maxItems": len(value)} | layout
     if isinstance(value, str):
-        pattern = {"pattern": lot.choice([f"^{re.escape(value)}$", "^[^<]*$"])}
+        pattern = {"pattern": lot.choice([f"^{re.escape(value)}$", *PATTERNS])}
         formatted = {"format": FORMATTED[value]} if value in FORMATTED else {}
         return {"type": "string", "minLength": len(value), "maxLength": len(value)} | pattern | formatted
     if value is None or isinstance(value, bool):

@@ -32,6 +32,12 @@ _CLASSES = re.compile(
 )
 # A look ahead or behind, or a reference to a group.
 _BACKTRACKS = re.compile(r"\(\?<?[=!]|\\[1-9k]")
+# An escape, a class, a count, a group's opening or a character. Then those of them that match no character.
+_PART = re.compile(r"\\x\w\w|\\u\w{4}|\\.|\[(?:\\.|[^\]\\])*+\]?|\{[0-9]++,?[0-9]*+\}|\(\?:|.", re.DOTALL)
+_NO_ATOM = re.compile(r"[()|*+?^$]|\(\?:|\{.+\}")
+# Flags, rarer escapes and classes, and a first anchor that may be left out.
+_UNPLAIN = re.compile(r"\(\?[^:]|\\[^\W_dDsSwWnrtxu]|\\[ux]\{|\[:|\[\^?\]|^\^[*?{]")
+_ASCII = "".join(map(chr, range(128)))
 _FOLDS = re.compile(r"\(\?[a-zA-Z]*i")
 _CASE_FLAG, _ANY_CASE = re.compile(r"\(\?[-a-zA-Z]*i"), "(?i)"
 # RE2 has room for this many of a class such as \p{L}, several times over.
@@ -76,6 +82,23 @@ class Patterns:
         if found is None:
             raise Unsupported("a pattern is too large, or unreadable")
         return found
+
+    def alphabet(self, pattern: str) -> str:
+        """All of ASCII that a matching text can have. Nothing, unless the pattern plainly spans the text."""
+        self._look(len(pattern))
+        parts, atoms, depth = _PART.findall(pattern), set[str](), 0
+        if parts[:1] != ["^"] or parts[-1] != "$" or _UNPLAIN.search(pattern):
+            return ""
+        for part in parts:
+            depth += part.startswith("(") - (part == ")")
+            if part == "|" and not depth:
+                return ""
+            if not _NO_ATOM.fullmatch(part):
+                atoms.add(part)
+        if r"\s" in pattern.lower():
+            atoms.add(r"\v")  # The only odd space in ASCII.
+        compiled = self._compiled("|".join(sorted(atoms)))
+        return "".join(compiled.findall(_ASCII)) if compiled else ""
 
     def _search(self, pattern: str, text: str) -> bool | None:
         """None if that leaves a doubt."""

@@ -28,6 +28,7 @@ _COMMON = (
     rf"GAP: /[\x20\t\r\n]{{1,{MAX_BLANKS}}}/",
     r"NUMBER: /-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?/",
     rf'STRING: /"([^"\\\x00-\x1f]|\\["\\\/bfnrt]|\\u(?i:{_CODE}))*"/',
+    rf"BEYOND_ASCII: /[^\x00-\x7f]/ | (/\\u(?i:{_CODE})/ & ~/\\u00[0-7]./)",
     'comma: GAP? "," GAP?',
     'colon: GAP? ":" GAP?',
     f"any: {' | '.join(_OF_KIND.values())}",
@@ -51,7 +52,7 @@ class JsonRules:
         return [*_COMMON, *self._terminals, *rules]
 
     def value(self, shape: Shape) -> str:
-        if not (shape.strings or shape.layouts or shape.objects or shape.items):
+        if not (shape.strings or shape.layouts or shape.alphabet or shape.objects or shape.items):
             if len(shape.kinds) == len(_OF_KIND):
                 return "any"
             return f"({' | '.join(_of_kinds(shape))})"
@@ -83,6 +84,8 @@ class JsonRules:
         if shape.strings:
             options.append(self._any_of(shape.strings))
         options += [self._terminal(rf'"\"" {self._layout(each)} "\""') for each in shape.layouts]
+        if shape.alphabet:
+            options.append(self._terminal(rf'"\"" ({self._one_of(shape.alphabet)} | BEYOND_ASCII)* "\""'))
         if shape.items:
             item = self.value(shape.items)
             options.append(f'"[" GAP? ({item} (comma {item})* GAP?)? "]"')
@@ -91,10 +94,11 @@ class JsonRules:
             yield from self._object(options[-1], members)
         yield f"{name}: {' | '.join(options)}"
 
-    def _layout(self, name: str) -> str:
-        def one_of(characters: str) -> str:
-            return self._terminal(" | ".join(map(self._character, characters)))
+    def _one_of(self, characters: str) -> str:
+        return self._terminal(" | ".join(map(self._character, characters)))
 
+    def _layout(self, name: str) -> str:
+        one_of = self._one_of
         digit, dash, colon = one_of("0123456789"), one_of("-"), one_of(":")
         date = f"{digit}+ {dash} {digit}+ {dash} {digit}+"
         zone = f"({one_of('Zz')} | {one_of('+-')} {digit}+ {colon} {digit}+)"

@@ -1,7 +1,7 @@
-"""The shape of the values that a schema allows: their types, keys, listed strings and layouts of dates.
+"""The shape of the values that a schema allows: their types, their keys, and what their strings are made of.
 
 A model that is denied its next token writes another value, which may fit and be wrong. So a shape leaves out
-all that would pick a value: bounds, lengths, counts, patterns and other formats. The gateway checks those.
+bounds, lengths and counts, and most of what patterns and formats say. The gateway checks those.
 See journal/masks.md.
 
 Invariants:
@@ -15,6 +15,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
+from hearthnet.models.patterns import Patterns
 from hearthnet.models.schemas import (
     KINDS,
     MALFORMED,
@@ -52,6 +53,8 @@ class Shape:
     strings: list[str] = field(default_factory=list)
     layouts: list[str] = field(default_factory=list)
     """Those of `LAYOUTS` that it allows beside the listed strings."""
+    alphabet: str = ""
+    """If it has one, it allows each string that takes all of its ASCII from it."""
     objects: list["Members"] = field(default_factory=list)
     items: "Shape | None" = None
     """That of all items, if it allows only some arrays."""
@@ -81,6 +84,7 @@ class _Reader:
     def __init__(self, root: Node, budget: Budget) -> None:
         self._spend = budget.spend
         self._references = References(root, budget.spend)
+        self._patterns = Patterns(budget.spend)
         self._shapes: dict[object, Shape] = {}
         self._waiting: list[tuple[Shape, Sequence[Sequence[Any]], bool]] = []
         self._crowded = False
@@ -136,20 +140,23 @@ class _Reader:
 
     def _fill(self, shape: Shape, options: list[_Option]) -> None:
         """It changes the shape only at its end, so one that it breaks off still allows any value."""
-        kinds, strings, layouts = set[str](), list[str](), list[str]()
+        kinds, strings, layouts, alphabets = set[str](), list[str](), list[str](), list[str]()
         objects, items = list[_Option](), list[list[Any]]()
         for option in options:
             self._spend(sum(map(_width, option)))
             own, listed = self._scalars(option)
             formats = [each["format"] for each in option if each.get("format") in LAYOUTS]
-            if formats and "string" in own:
+            if "string" in own and formats:
                 own.remove("string")
                 layouts.append(formats[0])
+            if "string" in own and (letters := self._alphabet(option)):
+                own.remove("string")
+                alphabets.append(letters)
             kinds |= own - {"object", "array"}
             strings += listed
             objects += [option] * ("object" in own)
             items += _item_choices(option) if "array" in own else []
-        if not (kinds or strings or layouts or objects or items):
+        if not (kinds or strings or layouts or alphabets or objects or items):
             return  # Nothing fits, and a grammar that allowed nothing would break.
         self._crowded |= len(objects) > 1
         members = self._objects(objects)
@@ -158,7 +165,14 @@ class _Reader:
         shape.items = self._inner(*items) if items else None
         shape.kinds, shape.objects = frozenset(kinds), members
         if "string" not in kinds:
-            shape.strings, shape.layouts = list(dict.fromkeys(strings)), list(dict.fromkeys(layouts))
+            shape.strings, shape.layouts = _once(strings), _once(layouts)
+            shape.alphabet = "".join(sorted(set("".join(alphabets))))
+
+    def _alphabet(self, option: _Option) -> str:
+        """That of its first pattern that has one. Lengths stay free, so that no long number is cut to fit."""
+        alphabets = (self._patterns.alphabet(each["pattern"]) for each in option if "pattern" in each)
+        self._spend(len(letters := next(filter(None, alphabets), "")) // 4)
+        return letters
 
     def _scalars(self, option: _Option) -> tuple[set[str], list[str]]:
         """The types that it allows, which lack "string" if it lists those, and the strings that it lists."""
@@ -214,6 +228,10 @@ def _width(schema: Node) -> int:
 def _length(texts: Iterable[str]) -> int:
     """What their rules cost, which is more for rare characters. Raises TypeError if one is no text."""
     return len(json.dumps("".join(texts)))
+
+
+def _once(texts: list[str]) -> list[str]:
+    return list(dict.fromkeys(texts))
 
 
 def _size(options: list[_Option]) -> int:

@@ -131,7 +131,7 @@ def test_snapshots_that_return_within_a_minute_of_their_recovery_wait(club):
     assert "hearthnet recover draft FILE --witnesses 1" in club.advice_while_it_waits()
 
 
-def test_snapshots_that_hold_a_recent_waiver_wait(club):
+def test_snapshots_that_return_within_a_week_of_their_waiver_wait(club):
     club.stop(*club.relays, *club.hosts)
     assert "28 more days" in club.recover(club.relays[0], "waive", status=1)
     club.waive()
@@ -161,6 +161,7 @@ def test_founders_recover_a_club_whose_hosts_have_all_lost_their_stores(club):
         shutil.rmtree(Path(host.dir, "state"))
     club.start(*club.hosts)
     assert "5 don't count" in (advice := club.advice_while_it_waits()) and "--empty-hosts" in advice
+    assert f"--empty-hosts {club.hosts[0].id}" in str(club.hosts[0].status()["problems"])
     club.apply_recovery("--empty-hosts", *(host.id for host in club.hosts[:3]))
     club.start(club.relays[0])
     wait_for(lambda: all(host.status()["ready"] for host in club.hosts), 120, "the hosts to serve")
@@ -168,7 +169,9 @@ def test_founders_recover_a_club_whose_hosts_have_all_lost_their_stores(club):
 
 def test_operators_restart_a_club_on_the_word_of_a_host_that_is_new(club):
     club.cut_power()
-    with club.person.start("host", *club.person.join, log=subprocess.DEVNULL) as newcomer:
+    club.person.run("network", "share", "--out", link := club.home / "link.json", "--dir", club.relays[0].dir)
+    joining = "host", "--join", link, "--http", club.person.http
+    with club.person.start(*joining, log=subprocess.DEVNULL) as newcomer:
         try:
             wait_for(club.person.status, 90, "the new host")
             club.waive("--empty-hosts", club.person.status()["id"])

@@ -235,7 +235,10 @@ def _unleased(folder: Folder, ledger: Ledger, contact: Contact) -> Problem:
             "the hosts. If those are gone for good, founders can restart it: hearthnet recover."
         )
         if ledger.witness.key and ledger.witness.is_blank and ledger.height:
-            advice += " This host is new or was restored without its store, so it counts as gone until then."
+            advice += (
+                " This host is new or was restored without its store, so it counts as gone, unless the "
+                f"recovery names it with --empty-hosts {folder.key.id.hex()}"
+            )
     return Problem(Cause.HALTED, text, *_look(folder, advice), ledger.time / 1000 if ledger.height else None)
 
 

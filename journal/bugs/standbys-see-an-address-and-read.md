@@ -15,4 +15,4 @@ they are, but in a club few people could have asked.
 But a gateway can't tell a halt from stale relays without asking others. With its first 7 of 40 relays cut off from the ledger, it refused all 8 queries of two runs, where it otherwise serves the later 4. So we took that out.
 `entries` or `proxy` prevents it.
 
-**Test.** `tests/lab/test_known_leaks.py::test_no_operator_who_has_seen_the_address_in_a_halt_may_read`, which is expected to fail.
+**Test.** `tests/overlay/test_sides.py::test_no_operator_who_has_seen_the_address_in_a_halt_may_read`, which was expected to fail until the two sides.

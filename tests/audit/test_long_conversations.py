@@ -30,7 +30,7 @@ class Conversation:
     def __init__(self, rig, seed):
         self.rig, lot = rig, Random(seed)
         self.circle = Circle(lot.randbytes(32), lot.randbytes)
-        self.exposure = Exposure(SimpleNamespace(barred=()))
+        self.exposure = Exposure(SimpleNamespace(may_read=lambda node: True))
 
     def readers(self, writer):
         """Their names in order, and the mark."""

@@ -147,10 +147,10 @@ def test_calls_that_begin_with_examples_are_refused_or_served_within_their_deadl
 
 def stays_open(network, seconds):
     """Whether the gateway would begin a conversation with tools throughout."""
-    auditor, exposure = network.gateway.auditor, network.gateway.client.exposure
+    auditor = network.gateway.auditor
 
     def is_shut():
-        return not (auditor.has_room() and auditor.can_begin(STANDIN.name, 100, exposure()))
+        return not (auditor.has_room() and auditor.can_begin(STANDIN.name, 100))
 
     return not network.world.run_until(is_shut, seconds)
 

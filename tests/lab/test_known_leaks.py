@@ -10,7 +10,6 @@ from hearthnet.overlay.client.path import Path
 from tests.audit.test_trusted_jurors import with_a_friend
 from tests.gateway.rig import request, tool_request, town
 from tests.lab.test_routesim import simulate
-from tests.overlay.test_choice import club
 
 
 def known(reason):
@@ -52,21 +51,6 @@ def test_a_gateway_that_is_cut_off_from_its_entries_dials_no_other_relay():
     network.world.partition([machine], entries)
     network.world.run(60)
     assert len(dialled) <= len(entries)
-
-
-@known("barring them all would leave a club no readers")
-def test_no_operator_who_has_seen_the_address_in_a_halt_may_read():
-    network, dialled = club(6, 4), set()
-    machine, relays = network.gateway.runtime, network.gateway.ledger.roster.relays()
-    dial = machine.dial
-    machine.dial = lambda address, *rest: dialled.add(address) or dial(address, *rest)
-    network.world.partition(
-        *([network.machines[relay.id] for relay in half] for half in (relays[:2], relays[2:]))
-    )
-    network.world.run(90)
-    assert not any(
-        network.gateway.client.exposure().may_read(each) for each in relays if each.address in dialled
-    )
 
 
 @known("every host is reached through its doors")

@@ -76,6 +76,7 @@ def test_a_tool_is_called_and_its_result_goes_back(front, stream):
     front.play(format_call(call := ToolCall("tide", '{"town":"Bergen"}')), complete())
     [turn] = [each.message for each in pieces(front, "chat", stream, tools=[tide]) if each.message.tool_calls]
     assert turn.tool_calls[0].function.arguments == {"town": "Bergen"}
+    front.play("At 14:05.", complete())
     pieces(front, "chat", messages=[*HELLO, turn, {"role": "tool", "content": "14:05", "tool_name": "tide"}])
     assert sent(front).messages[1:] == (
         Message("assistant", "", (call,)),

@@ -93,3 +93,10 @@ def test_penalties_count_the_last_tokens_of_the_context(window):
         assert dict(said) == dict(Counter(context[first:]))
         context.append(random.randrange(12))
         said.add(context[-1])
+
+
+@pytest.mark.parametrize("cut", [{"top_p": 0.9}, {"top_p": 0.9, "top_k": 40}])
+def test_a_cut_off_does_not_shrink_the_margin_of_a_token_far_below_the_best(cut):
+    logits = np.array([0, -2, -3, *[-8] * 50, -15], np.float32)
+    request = ask(temperature=0.8, **cut)
+    assert np.median([margin(logits, request, position, 53) for position in range(50)]) > 14

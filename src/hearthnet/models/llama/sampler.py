@@ -104,12 +104,14 @@ def margin(logits: Logits, request: Request, position: int, claimed: int) -> flo
     if is_greedy(request) or not is_cut(request):
         return float(leads.max()) / gain
     cutoffs, rivals, leads = _Cutoffs(logits, request), logits[leads > 0], leads[leads > 0]
-    low, high = 0.0, _MAX_MARGIN
+    low, high, logit = 0.0, _MAX_MARGIN, float(logits[claimed])
     for _ in range(_HALVINGS):
         error = (low + high) / 2
         # Every token that still scores better must be cut. The likeliest of them is the last to go.
         rival = float(rivals.max(initial=-inf, where=leads > error))
-        possible = cutoffs.may_keep(float(logits[claimed]), error) and cutoffs.may_cut(rival, error)
+        # A cut-off that takes the rival and leaves this token has ranked this one higher.
+        may_pass = rival - logit <= error
+        possible = may_pass and cutoffs.may_keep(logit, error) and cutoffs.may_cut(rival, error)
         low, high = (low, error) if possible else (error, high)
     return low / gain
 

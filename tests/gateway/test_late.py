@@ -36,7 +36,7 @@ def race(lateness, hosts=8):
 def streams(network, reading):
     """Jurors' probes of the late host are not counted."""
     running = (stream for host in network.hosts.values() for stream in host._streams.running)
-    return sum(stream._order.terms.request == reading.request for stream in running)
+    return sum(replace(stream._order.terms.request, day=None) == reading.request for stream in running)
 
 
 def may_read(network, host):

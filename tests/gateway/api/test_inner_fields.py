@@ -102,14 +102,15 @@ def test_what_the_official_clients_return_can_be_sent_back(front):
     tools = [{"type": "function", "function": tool}]
     with client.chat.completions.stream(model=MODEL, messages=HELLO, tools=tools) as stream:
         message = stream.get_final_completion().choices[0].message
-    for echo in (message, message.model_dump()):
-        client.chat.completions.create(model=MODEL, messages=[*HELLO, echo])
     output = client.responses.parse(model=MODEL, input=HELLO, tools=[{"type": "function"} | tool]).output
-    for echoes in (output, [item.model_dump(warnings=False) for item in output]):
-        client.responses.create(model=MODEL, input=[*HELLO, *echoes])
     asked, messages = {"model": MODEL, "max_tokens": 9}, front.anthropic().messages
     with messages.stream(**asked, messages=HELLO, tools=[{"name": "tide", "input_schema": schema}]) as stream:
         blocks = stream.get_final_message().content
+    front.play("Done.", complete())
+    for echo in (message, message.model_dump()):
+        client.chat.completions.create(model=MODEL, messages=[*HELLO, echo])
+    for echoes in (output, [item.model_dump(warnings=False) for item in output]):
+        client.responses.create(model=MODEL, input=[*HELLO, *echoes])
     for echoes in (blocks, [block.model_dump(warnings=False) for block in blocks]):
         messages.create(**asked, messages=[*HELLO, {"role": "assistant", "content": echoes}])
     echoed = [query.request.messages for query in front.gateway.queries if not query.request.tools]

@@ -329,7 +329,7 @@ FULL_CHAT = CHAT | {
     "messages": [
         {"role": "system", "content": "Be brief."},
         {"role": "user", "content": [{"type": "text", "text": "Tide?"}]},
-        {"role": "assistant", "content": "Looking.", "reasoning": "Hm.", "tool_calls": [call("a")]},
+        {"role": "assistant", "content": "Looking.", "tool_calls": [call("a")]},
         result("a"),
     ],
     "tools": TOOLS,
@@ -346,7 +346,6 @@ FULL_RESPONSES = RESPONSES | {
     "instructions": "Be brief.",
     "input": [
         {"role": "user", "content": [{"type": "input_text", "text": "Tide?"}]},
-        {"type": "reasoning", "summary": [{"type": "summary_text", "text": "Hm."}]},
         {"type": "message", "role": "assistant", "content": [{"type": "output_text", "text": "Looking."}]},
         {"type": "function_call", "call_id": "a", "name": "tide", "arguments": '{"town": "Tromsø"}'},
         {"type": "function_call_output", "call_id": "a", "output": "14:05"},
@@ -387,7 +386,10 @@ def test_a_format_s_description_travels_in_its_schema():
 
 
 def test_all_three_apis_give_the_same_request():
-    assert responses(**FULL_RESPONSES) == chat(**FULL_CHAT) == anthropic(**FULL_MESSAGES)
+    system, user, step, result = (asked := chat(**FULL_CHAT)).messages
+    assert responses(**FULL_RESPONSES) == asked
+    thoughtful = system, user, replace(step, thought="Hm."), result
+    assert anthropic(**FULL_MESSAGES) == replace(asked, messages=thoughtful)
     assert chat(**FULL_CHAT).schema == SCHEMA_TEXT
 
 
@@ -457,3 +459,12 @@ def test_a_search_is_dropped_beside_other_tools_and_refused_if_the_request_rests
 def test_an_empty_second_schema_of_a_tool_is_dropped():
     (tool,) = chat(tools=[{"name": "a", "parameters": {"required": ["x"]}, "input_schema": {}}]).tools
     assert json.loads(tool.schema) == {"required": ["x"]}
+
+
+def test_a_calls_thought_may_come_back_under_other_servers_names():
+    step = {"role": "assistant", "reasoning": "Hm.", "tool_calls": [call("a", "{}")]}
+    summary = {"type": "reasoning", "content": None, "summary": [{"type": "summary_text", "text": "Hm."}]}
+    items = [USER, summary, {"type": "function_call", "call_id": "a", "name": "tide"}]
+    assert (
+        chat(messages=[USER, step]).messages[1].thought == responses(input=items).messages[1].thought == "Hm."
+    )

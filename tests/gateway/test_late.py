@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from hearthnet.gateway.outcome import State
 from hearthnet.gateway.query import LINGER_SECONDS
@@ -36,7 +37,9 @@ def race(lateness, hosts=8):
 def streams(network, reading):
     """Jurors' probes of the late host are not counted."""
     running = (stream for host in network.hosts.values() for stream in host._streams.running)
-    return sum(replace(stream._order.terms.request, day=None) == reading.request for stream in running)
+    return sum(
+        structs.replace(stream._order.terms.request, day=None) == reading.request for stream in running
+    )
 
 
 def may_read(network, host):

@@ -8,8 +8,9 @@ import multiprocessing
 import sys
 import time
 
-from hearthnet.gateway.api.collector import _Budget
+from hearthnet.gateway.api.misfits import CHECK_STEPS
 from hearthnet.models.fitting import fit
+from hearthnet.models.schemas import Budget
 
 LIMIT_SECONDS = 10
 
@@ -54,7 +55,7 @@ def library(schema, value):
 
 
 def ours(schema, value):
-    return fit(value, schema, _Budget().take)
+    return fit(value, schema, Budget(CHECK_STEPS).spend)
 
 
 def timed(check, schema, value):

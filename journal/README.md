@@ -198,6 +198,10 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [A true memory cap](a-true-memory-cap.md) | Ask llama.cpp what a model takes, shrink for judged models, and let jurors abstain |
 | [An engine that dies](an-engine-that-dies.md) | Why AMX killed every host, and a self-test in a process of its own |
 | [A budget for thoughts](a-budget-for-thoughts.md) | A mask closes the thought, and jurors derive the same one |
+| [A model's sampling defaults](sampling-defaults.md) | Gateways and probes fill them in from the ledger, and the tolerances hold |
+| [The day of a prompt](the-day-of-a-prompt.md) | The ledger's day in the request, kept by a conversation, and no part of a text's name |
+| [A model's own thoughts](a-models-own-thoughts.md) | Marks found from the template, and a call's thought shown while its loop runs |
+| [A call is whole, or no answer](calls-whole-or-not.md) | No mask closes a text argument, and a forbidden call is a misfit |
 | [Text leaves on time](text-leaves-on-time.md) | A timer for every copy, and a test that searches all of a node's memory |
 | **The lab** | |
 | [Test networks](starting-test-networks.md) | Every machine derives the same plan, and forks its share |

@@ -10,7 +10,7 @@ for another bug.
 
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
 - [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)
-- [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
+- [A model that an earlier release calibrated has no marks for thoughts](older-records-have-no-marks.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
 - [Colluders read most held answers](colluders-read-most-held-answers.md)
@@ -101,6 +101,7 @@ for another bug.
 
 ## Fixed
 
+- [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [An optional argument was lost to the schema's order](optional_argument_is_lost_to_the_schemas_order.md)
 - [A grammar that denied a spelling changed the value](grammars-changed-values.md)
 - [A tool that is not strict is refused if its schema breaks in mid-answer](loose_tool_is_refused_for_its_schema.md)

@@ -1,0 +1,47 @@
+# A model's sampling defaults
+
+**Problem.** A request with no settings was drawn at temperature 1 from the whole vocabulary, and a file's own
+`general.sampling.*` was ignored (the script `sampling_defaults_of_a_model_are_ignored`). Most apps send none. In a
+study, `smollm2-360m` then named an invoice's town rightly in 101 of 300 answers, and with Ollama's defaults in 182.
+
+**Choice.** `calibrate` records the file's settings in the model's `features`. A gateway fills in each one that its
+client left out, from that record or else from Ollama's: 0.8, `top_k` 40 and `top_p` 0.9. It reads only the ledger, so
+all gateways agree, and a request is complete before anyone signs it.
+
+| Option | Why not |
+|---|---|
+| Change `Request`'s defaults | Self-tests rest on them, and so do the stand-in's frozen answers |
+| Hosts read the file, and a request says "unset" | Every field gains a second meaning, and a Response could not report what was used |
+| Gateways read the file, or learn it from a host | Those that have neither would send other values, which names them |
+| A field of `Model` | It is hashed into ids, so any new field makes another network |
+| Ollama's old `repeat_penalty` of 1.1 too | Its manual now gives 1.0 (`docs/modelfile.mdx` at its commit 017461db), though older copies of `DefaultOptions` have 1.1. The study's gain was without it |
+
+A model that an earlier release calibrated has no such entry, and so gets Ollama's. The built-in models' files have no
+settings of their own. The chat page and the terminal sent a temperature of 0.5 to make up for the old default, and now
+send none.
+
+**Probes.** They had temperature 1 and no cut-off, like most queries. With the new defaults in queries alone, a cheat
+could have been honest at exactly those settings. So a probe gets the same defaults, and [the day](the-day-of-a-prompt.md).
+A newcomer's challenge is no secret, and stays as it was.
+
+**Do the tolerances hold?** `calibrate` never drew with `top_k`, and the built-in models' tolerances can't change. A
+cut-off has an edge at which two machines may differ, but the margin already gives the host the benefit of that doubt.
+`experiments/real_models/defaults.py` asked the same prompts both ways, half of them probes, with answers of up to 48
+tokens. One CPU wrote them eight at a time, and scored them singly. These are single readings of one run.
+
+| Honest answers that passed, and the worst as a share of the tolerance | Temperature 1, no cut-off | Defaults |
+|---|---|---|
+| `smollm2-360m`, before the fix below | 128 of 128, 80% | 128 of 128, 94% |
+
+**Cheats got off more lightly, which we had not expected.** None passed more often, but many loops and early ends fell
+from a blunder, which suspends, to a slip, which only brings probes. The margin asked apart whether an error could keep the
+claimed token, and whether it could cut the best one. Both can hold at half their distance, though no one reading does
+both: a cut-off that takes one token and leaves another has ranked them so. The margin now asks that too. It still never
+exceeds the true error, so it wrongs no honest host. 0.6.0 had the same fault for any client that sent a `top_p`.
+
+| Of 16 answers on `smollm2-360m`, those graded a blunder or worse | No cut-off | Defaults, before | Defaults, after |
+|---|---|---|---|
+| A loop | 13 | 6 | 15 |
+| An early end | 15 | 9 | 15 |
+
+We found the fault on these prompts, so they are no fresh test of the fix. It has no constant to tune.

@@ -72,6 +72,18 @@ def test_a_hosts_folder_takes_no_command_past_the_gateways_entries(tmp_path, net
     assert direct == set(entries)
 
 
+@pytest.mark.parametrize("name", ["host/state/..", "elsewhere/link"])
+def test_no_name_for_a_hosts_folder_takes_a_command_past_the_gateway(tmp_path, net, direct, name):
+    entries = tuple(relay.address for relay in net.relays[:2])
+    stopped_node(tmp_path, net, HostConfig())
+    stopped_node(tmp_path, net, GatewayConfig(entries=entries, proxy="none"))
+    make_folder(tmp_path / "host" / "state")
+    make_folder(tmp_path / "elsewhere")
+    (tmp_path / "elsewhere" / "link").symlink_to(tmp_path / "host")
+    main(["status", "--network", "--dir", str(tmp_path / name)])
+    assert direct == set(entries)
+
+
 @pytest.mark.parametrize("command", [*COMMANDS, "network invite", "network votes", "leave"])
 def test_a_hosts_commands_go_through_its_own_proxy(tmp_path, net, direct, command):
     with Socks(relay.address for relay in net.relays) as proxy:
@@ -84,6 +96,15 @@ def test_a_command_waits_for_a_proxy_that_is_as_slow_as_tor(tmp_path, net, direc
     with Socks((relay.address for relay in net.relays), seconds=25) as proxy:
         stopped_node(tmp_path, net, HostConfig(proxy=proxy.url))
         assert main(["network", "share"]) == 0
+
+
+def test_a_command_waits_for_a_slow_proxy_to_reach_the_standbys(tmp_path, club):
+    folder, machine = Folder(shutil.copytree(club.gateway.dir, tmp_path / "it")), World(1).machine("10.0.0.1")
+    gateway = Gateway(machine, folder.genesis, machine.store, folder.key)
+    standbys = map(gateway.ledger.addresses().get, gateway.client.entries.candidates[2:])
+    with Socks(standbys, seconds=50) as proxy:
+        folder.save_settings({"proxy": proxy.url})
+        assert main(["network", "share", "--dir", str(folder.path)]) == 0
 
 
 def test_a_question_about_an_invitation_waits_for_a_slow_proxy(net, monkeypatch):

@@ -62,6 +62,14 @@ voted on before the upgrade, and the first state all have one pool at once. The 
 
 `tests/release/test_divided.py` resumes stores that 0.6.0 made, with 24 hosts and four models, stopped at twelve moments of three blocks.
 
+On real processes, 0.6.0 ran ten hosts with juries of four, two stand-ins, and a small real model that only two hosts had. All three pools were divided. It was killed, and served again under this rule 14 s later.
+Each stand-in then had ten jurors, where it had five. Every host had tried to load both of the models that it didn't serve. `status` named the real one as refused, with the vote to retire it, and stopped once that carried.
+No model of a useful size was tried.
+
+These earlier bugs' scripts hold: `model_change_closes_for_good`, `retiring_one_model_closes_the_other`, `retired_model_blocks_hosts`, `old_admission_verifies_a_new_model`, `new_model_and_a_power_cut_halt_the_ledger`,
+`served_with_an_empty_jury`, `pending_jurors_jam_the_jury` and `colluders_serve_alone_after_growth`. In `abstainers_leave_a_cheat_no_jury` the model is now served, and its cheat was suspended after three answers.
+That script's set-up wanted a juror's fail, and theirs were blunders, so we adapted it to take the verdict.
+
 ## Other options
 
 | Option | Why not |

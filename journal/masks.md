@@ -23,15 +23,16 @@ lost about 90% at some token. Counted within values it worked on the 3B, but not
 That left patterns, formats and counts. We built each, and asked Granite 3.3 2B the `tuning` cases of `experiments/real_models/masks.py`, once as JSON and once as a call.
 A model wrote and labelled the cases. Most of them need the value rewritten, so they are harder than usual.
 
-| Cases | Only checked | Masked whole | Only the layout masked |
+| Cases | Only checked | Masked whole | Masked in part |
 |---|---|---|---|
-| Patterns, 12 | 5 / 7 / **0** | 9 / 0 / **3** | |
+| Patterns, 12 | 5 / 7 / **0** | 9 / 0 / **3** | 8 / 4 / **0** |
 | Formats, 22 | 10 / 12 / **0** | 19 / 0 / **3** | 17 / 5 / **0** |
-| A pattern or format that forbids the true value, 12 | 0 / 10 / **2** | 0 / 1 / **11** | |
+| A pattern or format that forbids the true value, 12 | 0 / 10 / **2** | 0 / 1 / **11** | 0 / 7 / **5** |
 | Counts of items, 12 | 10 / 2 / **0** | 12 / 0 / **0** | |
 
-- **Patterns are only checked.** The mask gained four answers, and made Germany `CZ`, 9:30 pm `99:30`, and order 204179 order 20417. Ambiguous patterns were also what broke grammars in mid-answer.
-  It is `experiments/real_models/masked-patterns.patch`.
+- **A pattern has only its characters masked,** in any order and number. Masked whole, it made Germany `CZ`, 9:30 pm `99:30`, and order 204179 order 20417, and an ambiguous one broke its grammar in mid-answer.
+  That is `experiments/real_models/masked-patterns.patch`. Only checked, it changed no value, but failed over a space or a small letter. That is commit `1be3cacf`.
+  The middle way is a trade: it [can still change a value](bugs/a-pattern-changes-a-value-that-it-forbids.md) that the pattern forbids.
 - **Dates and times have their punctuation masked,** with any number of digits between. Unmasked, Granite left out the seconds or the zone of most times. Masked whole, 9 March became the year 9331,
   30 February the 28th, and an address `example.com:news`. One guess stays: a model that was told no zone must write one, and once chose `-07:00`. The labels count that as right, for 0.6.0 too.
 - **Counts are only checked.** The two answers that the mask gained were the first four of six topics, with the others dropped unseen. That is 25 becoming 2 again. It is `masked-counts.patch`.
@@ -56,7 +57,18 @@ Keys and listed strings had the opposite fault, and could not be escaped. Prompt
 
 ## Fresh prompts
 
-Not yet measured in full.
+Granite, with Ollama's sampling and the same seeds on both sides, one run each. Each set has 68 ordinary requests, and 12 whose schema forbids the true value. No retry is counted.
+
+| Set | Design | Ordinary | Forbidden value |
+|---|---|---|---|
+| `first` | 0.6.0 | 63 / 0 / **5** | 0 / 0 / **12** |
+| `first` | Patterns only checked | 59 / 5 / **4** | 0 / 12 / **0** |
+| `fresh` | 0.6.0 | 62 / 0 / **6** | 0 / 0 / **12** |
+| `fresh` | Today's | 61 / 0 / **7** | 0 / 10 / **2** |
+
+The target was as many right ordinary answers as under 0.6.0. The first design missed it by four. It lost three to patterns and two to a timeout of 0 under a minimum of 1, and gained one for 2e-5.
+So we built the mask of a pattern's characters, and wrote a new set. That missed by one, where the model began with an unlisted key, `"error"`, and then gave a wrong number. The rule demands that freedom.
+The six other wrong answers are the model's own on both sides.
 
 ## What it costs
 
@@ -75,7 +87,7 @@ The frame of a call, around its name and arguments, has one spacing.
 
 ## Wrong guesses
 
-- We feared that unlisted keys before the required ones would bring back [endless objects](keys-in-any-order.md). On Granite, no tuning case had one.
+- We feared that unlisted keys before the required ones would bring back [endless objects](keys-in-any-order.md). On Granite none did, though one such key cost a right answer.
 - A limit on how deep a shape lies did not save llguidance's stack, since references can chain shallow parts. The limit is on the number of containers.
 - The first budget charged for a part's keys after reading them, so 200 references to one wide part cost 200 readings.
 - A model that is denied a token sometimes takes a backslash, and goes on in escapes. That costs tokens, and the check still decides.

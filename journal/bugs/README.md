@@ -8,6 +8,7 @@ for another bug.
 
 ## Open
 
+- [A pattern's mask changes a value that it forbids](a-pattern-changes-a-value-that-it-forbids.md)
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
 - [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)
 - [A model that an earlier release calibrated has no marks for thoughts](older-records-have-no-marks.md)

@@ -118,6 +118,13 @@ def test_a_pattern_masks_only_the_characters_that_it_never_has(smol):  # noqa: F
     assert not smol.allows(*as_answer(flight, r'"BA\u0020249"'))
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the model must write another value, which may fit"
+)
+def test_a_value_with_a_character_that_its_pattern_lacks_is_written_as_it_was_meant(smol):  # noqa: F811
+    assert smol.allows(*as_answer(TEXT | {"pattern": r"^\d{6}$"}, '"77-B-310"'))
+
+
 def test_patterns_leave_a_small_schema_the_steps_for_its_listed_strings(smol):  # noqa: F811
     fields = {"a": {"pattern": r"^[\s\S]{1,999}$"}, "b": {"pattern": r"^\W.$"}, "c": {"enum": ["x"]}}
     assert not smol.allows(*as_answer({"properties": fields}, '{"c": "y"}'))

@@ -21,6 +21,7 @@ LONGEST = [
     "end_to_end/test_partitions.py",
     "end_to_end/test_first_day.py",
     "lab/test_processes.py",
+    "end_to_end/test_address_side.py",
     "cli/test_commands.py",
     "cli/test_condition.py",
     "gateway/api/test_page_flows.py",

@@ -63,3 +63,17 @@ It costs each end 20 bytes and one wake-up a minute for each link.
 
 `power_cut_undoes_a_resume` showed that `resume` deleted a file without syncing its folder. `remove_file` now stands beside `write_file`, and a test fails if a node or command changes a file by any other way.
 The script lost 0 of 3 resumes afterwards. Only a host's totals and a `leave` request stay unsynced: the first are for show and the daily cap, and a start discards the second.
+
+## What a tester tried
+
+The tester, a model, did not write this. It found two faults, which `tests/cli/test_hidden_address.py` now covers:
+
+- **A name could still go round the gateway.** With `--dir` as a link to the host's folder, or ending in `..`, a command looked for the gateway in the wrong place, and dialled every relay directly. It now looks beside the real folder too.
+- **Only a command's first dials waited for a slow proxy.** With its entries down, and a proxy that took 50 s, it gave up on the standbys and said that no relay could be reached. Each round of dials now waits.
+  The cost is that a proxy which never answers can hold a gateway's command for three such rounds, or six minutes.
+
+The manual also said that any gateway beside the folder counts. Only one in a folder named `gateway` does.
+
+These held. A gateway behind a proxy that took 40 s refused each query within 3 s, named the proxy while it waited, and served after 48 s. Under `strace`, `self-test` connected only to its host's proxy, against `NO_PROXY` and `ALL_PROXY`.
+Of 4,000 cut or damaged replies from a proxy, none raised an error that a dial doesn't catch, which would now leave a link waiting for ever.
+All 58 links of a local network's hosts and gateway lasted through 130 s without a query, and so two keep-alives.

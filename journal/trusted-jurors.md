@@ -71,3 +71,18 @@ The special wait for a slow trusted juror proved needless. A late juror's hearin
 - A plain answer that must be checked has two to six readers, where the trusted juror could be its only one.
 - Samples go on, so a usual juror still reads a few steps. Without them, nothing would test the trusted juror's own passes.
 - Without a proxy, a door that reads sees the juror's address more often. A gateway can't know whether a host has a proxy, so `status` always warns.
+
+## What a tester tried
+
+The tester, a model, did not write the rule, and found no way to release a held answer without the juror.
+
+| Tried | Result |
+|---|---|
+| 3,600 simulated queries on 24 seeds, among 6 to 40 hosts, while trusted jurors, writers and a relay crashed or slept | All 1,592 held answers that completed had a trusted pass for each part, and 25 of them had several parts. Each query that was not cancelled ended once, by its deadline |
+| On real processes, tool calls in four APIs, streamed and whole, with the juror frozen or paused | All 20 failed with the setting's name, and showed no call |
+| The juror behind a proxy that added up to 1.5 s each way, and a burst of 30 calls | All passed, and no other juror read one |
+| That proxy's tunnels went silent without closing | The next call passed after 16 s |
+| Naming a juror whose operator is an entry already, in clubs of five to seven | Calls return after a week, or two if that was the only entry. The manual had not said how to avoid that |
+
+Two places ask who runs a trusted juror. `Sides` remembers that of an unlisted juror, and `Auditor.may_write` does not, so another host of its operator may write meanwhile.
+A held answer still needs a trusted pass, so that was left.

@@ -29,6 +29,9 @@ And a host is just what a snapshot lacks: a memory that was not rolled back. It 
 | Half of the seats return beside a colluder | Forks | Forks. It is a [limit](../docs/threat-model.md#verdicts) |
 
 `tests/cli/test_recover_witnesses.py` plays the first three, and the two recoveries, with the real commands on real processes. `tests/ledger/test_waivers.py` and the story `ledger-replays` do so in simulation.
+On 0.6.0, those three real tests each fail with "it resumed". 390 new seeds of eight stories of recoveries and restores broke no check.
+
+The testers' script `join_erases_the_last_copies` recovers with every host off, and so now waits. With the hosts started, and nothing else changed, it holds.
 
 ## What the prototype had not seen
 

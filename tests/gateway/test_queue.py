@@ -38,7 +38,7 @@ class Hosts:
 
 
 class Job:
-    under_way = short = begins_checks = has_begun_sibling = False
+    under_way = short = begins_checks = follows = has_begun_sibling = False
     blocked = None
     intake_seconds = 0.0
 
@@ -405,3 +405,21 @@ def test_a_growing_flow_waits_long_for_jurors_only_if_it_may_have_filled_them(ow
     new = Opening(hosts)
     hosts.world.run(5 if refused else 30)
     assert bool(new.failure) == refused
+
+
+def test_a_conversation_s_later_steps_are_no_growth_and_outwait_a_slow_answer():
+    """Their first steps were served in another flow."""
+
+    class Step(Job):
+        follows = True
+
+    hosts = Hosts(streams=1, lengths=lambda: 31)
+    Step(hosts, seconds=60)
+    hosts.world.run(20)
+    hosts.lengths = lambda: 2
+    steps = []
+    for _ in range(6):
+        hosts.world.run(1.5)
+        steps.append(Step(hosts, seconds=60))
+    hosts.world.run(30)
+    assert all(step.waited for step in steps)

@@ -65,6 +65,8 @@ class Waiter(Protocol):
     """Whether any host reads its prompt in a moment. All of a flow are alike in this."""
     begins_checks: bool
     """Whether it opens a conversation that needs jurors. They are alike in this too."""
+    follows: bool
+    """Whether it is a later step of such a conversation, and so takes the place of the step before."""
 
     @property
     def flow(self) -> Hashable:
@@ -130,7 +132,7 @@ class _Flow:
             self.trend.note_empty(query.waiting_since)
         insort(self.waiting, query, key=lambda each: -inf if each.under_way else each.waiting_since)
         self.open += 1
-        self.trend.note_arrival(query.waiting_since, self.open, self.in_service)
+        self.trend.note_arrival(query.waiting_since, self.open, self.in_service, query.follows)
         if self.open > self.most:
             alone = query.waiting_since > self.most_at + SWING_SECONDS and len(self.waiting) > BATCH_QUERIES
             self.lone = (self.lone or query) if alone else None

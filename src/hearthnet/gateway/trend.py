@@ -84,7 +84,9 @@ class Trend:
         if in_service >= LEAST_SHARE:
             self._watch_fall(now, open_queries, in_service)
 
-    def note_arrival(self, now: float, open_queries: int, in_service: int) -> None:
+    def note_arrival(self, now: float, open_queries: int, in_service: int, follows: bool) -> None:
+        """One that `follows` a served query has a vacancy, though that may have been left in another flow."""
+        self._vacancies = max(self._vacancies, follows)
         self._arrivals.append(now)
         self._last_two = self._last_two[1], now
         while self._retries and self._retries[0] <= now:

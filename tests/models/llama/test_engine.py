@@ -126,7 +126,7 @@ def test_a_required_tool_is_called_with_valid_arguments(finish, grade):
     [
         (ask("1" * 9000), "messages"),
         (ask("a" * 500_000), "messages"),
-        (ask(schema='{"type":"array","uniqueItems":true}'), "response_format"),
+        (ask(schema='{"type":"array","contains":{}}'), "response_format"),
         (ask(tools=(Tool("", "", ""),) * 250_000), "messages"),
         (ask(schema="[1]"), "response_format"),
         (ask(tools=(replace(TIDE, parameters='{"$ref":"#/nowhere"}', strict=True),)), "tools"),

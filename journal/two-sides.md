@@ -61,6 +61,9 @@ lease, so a clock that was a year ahead costs a week and not a year.
 An entry is silent if it is unlisted, can't be dialled, or swallows seven paths in a row. After ten minutes the next in the order stops reading, and it takes over a week later.
 In a club it waits even if it has never read. Else one person's day off would put a third of six on the address side, and the next loss would stop tool calls.
 
+At first a gateway dropped an entry that its roster lacked. After a recovery, 6 of 16 gateways caught up through such a roster and were stranded
+(`stopped_relay_feeds_its_lost_branch_to_others`), where scouts used to save them. So while no entry works, it keeps dialling the unlisted ones.
+
 A gateway can't tell dead relays from its own dead connection. So scouts go only to non-readers who cost at most a twentieth of the jurors. With a third as the limit, every
 laptop that woke without a network would have barred that third for a week (argued).
 

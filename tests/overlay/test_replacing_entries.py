@@ -8,7 +8,9 @@ from hearthnet.gateway.core import Gateway
 from hearthnet.gateway.sides_report import SidesReport
 from hearthnet.lab.network import Network
 from hearthnet.lab.privacy.sides import Onlooker
+from hearthnet.ledger.follow import checkpoints
 from hearthnet.ledger.records import Parameters
+from hearthnet.ledger.roster import Departed
 from hearthnet.node.folder import Folder
 from hearthnet.node.losses import Losses, losses
 from tests.gateway.rig import completed, failed, request, tool_request
@@ -132,6 +134,23 @@ def test_the_relay_that_was_moved_rests_again_once_the_old_entries_work():
     club.wait(1).serves().block().wait(1).serves()
     assert club.wait(1).wait(1).entries.kept == before
     assert len(club.wait(7.1 * DAY).serves().entries.barred) == 2
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_entries_that_an_old_roster_lacks_are_still_asked_for_a_newer_one(restarts):
+    """After a recovery, a gateway that catches up passes such a roster."""
+    club = Club().start()
+    ledger, before = club.network.gateway.ledger, club.entries.kept
+    gone = [Departed(ledger.roster.nodes[relay].number) for relay in before]
+    club.block(*before)
+    ledger.roster.apply(gone)
+    ledger._tell_watchers(gone)
+    if restarts:
+        checkpoints.save(club.machine.store, ledger.head, ledger.roster)
+        club.world.run(1)
+        club.network.restart(club.name)
+    club.block()
+    assert not club.entries.kept and club.entries.relay_links.open.keys() == set(before)
 
 
 def test_without_any_entry_for_a_week_it_serves_again_by_itself():

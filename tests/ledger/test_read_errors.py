@@ -41,3 +41,14 @@ def test_a_relay_that_has_stopped_at_a_fork_stays_stopped():
     spoil_reads(relay)
     relay.ledger._review_rival()
     assert relay.ledger.forked_at() == 3
+
+
+def test_a_relay_that_has_stopped_at_a_fork_holds_no_lease_once_it_has_read_its_store_again():
+    """The others go on, since they don't hear of the fork."""
+    rig = Rig(4, followers=0).start().run(15)
+    other = Rig(4, followers=0).run(1).start().run(15)
+    rig.meddle = lambda sender, receiver, message: None if isinstance(message, Branch) else message
+    (relay := rig.relays[0]).ledger._on_branch(Mock(), other.relays[0].ledger.chain.archive.block(3))
+    relay.ledger._start_over()
+    assert not rig.world.run_until(relay.ledger.leased, 30)
+    assert relay.ledger.forked_at() == 3 and relay.ledger.height > 20

@@ -236,6 +236,15 @@ def test_a_returning_relay_never_shows_a_follower_a_forfeited_verdict(restarts):
     assert rig.listed_verdicts(follower) == []
 
 
+def test_a_follower_that_loses_its_store_and_restarts_lists_no_forfeited_verdict():
+    rig, follower = misled()
+    disk.erase(follower.machine.store)
+    follower.ledger._start_over()
+    rig.run(10)
+    restart(follower)
+    assert rig.run(10).listed_verdicts(follower) is None
+
+
 def test_a_gateways_page_shows_no_forfeited_ban():
     _, follower = misled()
     page = describe_network(SimpleNamespace(ledger=follower.ledger, ready=False, unready=lambda *_: None))

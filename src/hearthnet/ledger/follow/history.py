@@ -73,11 +73,8 @@ class History:
         self._needed_until = 0.0
         self._readers: dict[object, tuple[int, Reader]] = {}
         self._retry = Alarm(runtime, self._fill)
-        saved = store.get(disk.PROVEN)
-        self._proven = int.from_bytes(saved) if saved else -1
+        self._proven = roster.verdict_count  # An earlier release kept no count, and a new store has none.
         """How many verdicts the node had when it last held a lease. It lists no others."""
-        if not saved:  # An earlier release kept no count, and a new store has only its link's.
-            self.accept()
         self.reload()
 
     @property
@@ -96,6 +93,11 @@ class History:
 
     def reload(self) -> None:
         """Assume nothing but what the store holds."""
+        if saved := self._store.get(disk.PROVEN):
+            self._proven = int.from_bytes(saved)
+        else:
+            self._proven = min(self._proven, self._roster.verdict_count)
+            self._store.write({disk.PROVEN: u64(self._proven)})
         self._linked = int.from_bytes(self._store.get(disk.VERDICTS_COMPLETE) or b"", "big")
         self.on_leap()
 

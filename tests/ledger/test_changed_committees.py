@@ -91,11 +91,14 @@ def test_a_branch_counts_only_with_every_hand_over_that_leads_to_it():
         assert not branches.contradicts(ours, replace(rival, lineage=lineage))
 
 
-def test_a_postdated_recovery_hides_no_running_branch():
+@pytest.mark.parametrize(("ahead", "forks"), [(590, False), (1200, True)])
+def test_a_postdated_recovery_hides_no_running_branch(ahead, forks):
+    """Caretakers wait for its date, unless that is further ahead than founders with right clocks sign."""
     rig, survivors, others = parted()
-    show(rig, drafted(rig, others, time=int(1000 * (others[0].machine.wall() + 590))), survivors)
+    show(rig, drafted(rig, others, time=int(1000 * (others[0].machine.wall() + ahead))), survivors)
     rig.run(30).world.heal()
-    assert all(node.ledger.forked_at() for node in rig.run(60).relays)
+    assert all(node.ledger.forked_at() if forks else node.ledger.leased() for node in rig.run(60).relays)
+    assert all(bool(node.ledger.chain.archive.recovered) == forks for node in survivors)
 
 
 def test_a_relay_that_has_leapt_takes_no_block_that_it_skipped_for_a_rival():

@@ -129,6 +129,33 @@ def test_hosts_with_empty_stores_count_only_if_a_recovery_names_them():
     assert runs(rig)
 
 
+def test_the_number_that_status_advises_comes_with_the_names_that_it_counts():
+    rig = halted_with_empty_stores()
+    show(rig, drafted(rig, [], empty_hosts=ids(rig.hosts[:2])))
+    assert not runs(rig)
+    assert advice(rig).endswith("--witnesses 2 --empty-hosts THE_SAME_IDS")
+
+
+@pytest.mark.parametrize("ahead", [0, 120])
+def test_a_drafters_fast_clock_lets_no_host_confirm_a_halt_that_it_saw_end(ahead):
+    rig = network().start().run(12)
+    rig.stop(rig.nodes).run(30).go(rig.relays[:3]).run(30)
+    gone = rig.relays.pop()
+    show(rig, drafted(rig, [gone], time=int(1000 * (rig.relays[0].machine.wall() + ahead))), rig.relays)
+    old, halt = snapshots(rig), rig.relays[0].ledger.height
+    given(rig.go(rig.hosts).world.run_until(lambda: all(leased(rig.relays)), ahead + 30))
+    make_a_verdict(rig.run(5), rig.hosts)
+    roll_back(rig.run(5), old, rig.hosts).run(180)
+    assert [node.ledger.height for node in rig.relays] == [halt] * 3
+
+
+def test_status_says_how_long_a_postdated_recovery_waits():
+    rig = halted_with(1)
+    show(rig, drafted(rig, [], witnesses=1, time=int(1000 * (rig.relays[0].machine.wall() + 120))))
+    assert not runs(rig) and "90 s more" in advice(rig)
+    assert runs(rig.run(80))
+
+
 @pytest.mark.parametrize("named", [False, True])
 def test_a_recovery_of_the_genesis_counts_no_empty_store_that_it_does_not_name(named):
     """At a plain founding they all count."""

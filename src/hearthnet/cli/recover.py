@@ -26,6 +26,7 @@ from hearthnet.ledger.consensus import recovery
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.recovery import RecoveryError
 from hearthnet.ledger.consensus.waivers import Waiver
+from hearthnet.ledger.consensus.witnesses import MAX_POSTDATING_SECONDS
 from hearthnet.ledger.follow.blocks import MAX_EMPTY_HOSTS, Head, Past, Recovery
 from hearthnet.ledger.follow.checkpoints import Tally
 from hearthnet.ledger.follow.committee import BLS, signatures_lacking
@@ -47,8 +48,6 @@ from hearthnet.relay.checkup import answers
 
 # Blocks to wait for in the last step. The founders have each made sure of the halt, and relays check again.
 _LAST_LOOK_BLOCKS = 1
-# How far in the future a draft may be dated. One from further would outrank later drafts.
-_CLOCK_SECONDS = 600
 _SAVE_SECONDS = 10.0
 _LARGEST_COUNT = 2**53
 
@@ -361,7 +360,8 @@ def _check_current(visitor: Visit, halt: _Halt, draft: Recovery) -> None:
         )
     genesis = visitor.folder.genesis
     own = recovery.propose(genesis, halt.roster, halt.height, draft.gone, draft.time)
-    postdated = draft.time > 1000 * (visitor.runtime.wall() + _CLOCK_SECONDS)
+    # Such a draft would outrank later ones.
+    postdated = draft.time > 1000 * (visitor.runtime.wall() + MAX_POSTDATING_SECONDS)
     plain = replace(draft, signatures=(), forfeits=0, afresh=False, earlier=(), witnesses=0, empty_hosts=())
     if postdated or own != plain:
         raise SetupError("this recovery is for another network, or has been altered; have it drafted again")

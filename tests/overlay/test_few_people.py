@@ -72,8 +72,9 @@ def six_hosts_after_entries_of(barred):
     """All six named entries have seen the address within the week, as after a run of fresh starts."""
     network = six_hosts_with_entries_of(barred)
     entries = network.gateway.client.entries
-    while entries.start_afresh():
-        network.world.run(1)
+    for relay in entries.named.addresses:
+        entries.sides.move_early(relay)
+    network.world.run(1)
     assert len(readers(network)) == 6 - barred
     return network
 

@@ -151,6 +151,13 @@ def test_a_week_ends_without_any_ledger_if_the_gateway_runs_through_it():
     assert desk.wait(WEEK + HOUR).review(leased=False).dials(ANN)
 
 
+def test_so_does_the_week_that_follows_a_crash():
+    desk = Desk()
+    assert desk.reads(ANN)
+    assert not desk.wait(DAY).restart().wait(WEEK - 60).review(leased=False).dials(ANN)
+    assert desk.wait(HOUR).review(leased=False).dials(ANN)
+
+
 def test_a_relay_that_no_roster_lists_is_dialled_only_if_no_one_has_read():
     desk = Desk()
     del desk.roster[relay_of(ANN)], desk.roster[relay_of(CAT)]
@@ -164,6 +171,33 @@ def test_the_operator_of_such_a_relay_is_a_carrier_once_it_is_known():
     assert desk.dials(ANN)
     desk.roster[relay.id] = relay
     assert not desk.restart().review().reads(ANN)
+
+
+def test_such_a_relay_is_not_dialled_again_once_someone_has_read():
+    desk = Desk()
+    del desk.roster[relay_of(ANN)]
+    assert desk.dials(ANN)
+    assert desk.review().reads(ANN) and not desk.dials(ANN)
+
+
+def test_if_its_operator_has_read_meanwhile_it_is_on_neither_side_for_a_week():
+    desk = Desk()
+    relay = desk.roster.pop(relay_of(ANN))
+    assert desk.dials(ANN) and desk.reads(ANN)
+    desk.roster[relay.id] = relay
+    assert not desk.review(ANN).dials(ANN) and not desk.reads(ANN)
+    assert not desk.wait(WEEK - HOUR).restart().review().dials(ANN)
+    assert desk.wait(2 * HOUR).review().dials(ANN)
+
+
+def test_such_a_relay_is_dialled_all_the_same_if_the_user_brought_it_over():
+    desk = Desk()
+    relay = desk.roster.pop(relay_of(ANN))
+    assert desk.reads(ANN)
+    desk.sides.move_early(relay.id)
+    assert desk.review().dials(ANN)
+    desk.roster[relay.id] = relay
+    assert desk.review().dials(ANN) and not desk.reads(ANN)
 
 
 def test_a_node_that_has_a_carriers_operator_key_as_its_id_frees_no_one():

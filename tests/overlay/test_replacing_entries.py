@@ -159,6 +159,13 @@ def test_without_any_entry_for_a_week_it_serves_again_by_itself():
     assert not club.serves().crossings()
 
 
+def test_so_it_does_after_a_crash_though_no_lease_dates_its_readers():
+    club = Club().start()
+    club.block(*club.entries.kept).network.restart(club.name)
+    club.wait(1).wait(HOUR).wait(7.1 * DAY).wait(1)
+    assert not club.serves().crossings()
+
+
 @pytest.mark.parametrize("person", range(4))
 def test_a_trusted_jurors_operator_runs_no_entry(person):
     club = Club()

@@ -1,0 +1,59 @@
+# Short turns
+
+**Problem.** Promise 1 allows an ending to be 0.25 s late. Under 0.6.0 (commit `25a1af8b`), three requests of 251 messages made other queries later than that
+(`long_conversations_make_other_queries_late`), and so did [very long answers](bugs/a-burst-ends-late.md#very-long-answers) on two crowded cores (`fixed/deadline_missed_in_burst`).
+
+[The two sides](two-sides.md) removed the record of readers, and with it all late endings in both scripts. But those scripts watch only queries that are already open, which a gateway ends early when its loop lags.
+`experiments/lateness.py` also sends a new query every 50 ms, with a deadline of 0.5 s, beside 23 kinds of large request in all four APIs. Those were still late.
+
+## Cause
+
+We expected to find single long pieces of work, and sampled the stack in every slow turn of the loop. There was one: an earlier answer with 15,000 broken tool calls took 0.1 s to outline.
+Outlining went to a thread only if a prompt had many messages.
+
+Otherwise no turn took over 0.2 s, and yet a page that takes no work waited 0.8 s. A client needs about seven turns, from `accept` to its last byte. In each of them every link could be read for 10 ms,
+late timers could run for 20, and new requests for 20 more. So a client waited for seven times the sum.
+
+## Design
+
+- All of a node's links share one stretch, and the oldest read goes first.
+- A stretch is 5 ms, for links, timers and requests alike.
+- When links have used theirs up, the loop gets eight free turns, which take microseconds if they are empty. A client then waits for about one stretch, and not for seven.
+- A prompt is outlined in a thread by its size.
+
+## What each change gave
+
+These are single runs on a busy shared machine. Compare only within a row.
+
+| Change | Cores | Longest wait for a page, s | Before | After |
+|---|---|---|---|---|
+| Links share 10 ms, and each still gets one slice | 4 | Long answers; long streams | 0.57; 0.68 | 0.35; 0.30 |
+| Then 5 ms for timers and requests | 2 | 384 prompts; a burst of 1,000 | 0.58; 0.51 | 0.20; 0.37 |
+| Outlining by size, with the above | 2 | Broken calls | 0.47 to 0.71 | 0.07 to 0.10 |
+| Then eight free turns, in two runs | 2 | Three kinds of long answer | 0.35 to 0.55 | 0.11 to 0.39 |
+
+The whole network and the load then ran on two cores, where hosts that answer at once leave the gateway as little as a sixth of one. The first three columns ran alternately, and the last 25 minutes later.
+Each cell has the late queries of three runs, and then the latest ending in seconds.
+
+| Load | 0.6.0 | No record of readers, `a4950f3f` | All but the free turns | `fdf5bc05` |
+|---|---|---|---|---|
+| 30 requests of 251 messages | 0, 0, 0; 0.19 | 0, 0, 0; 0.04 | 0, 0, 0; none | 0, 0, 0; 0.01 |
+| Broken calls | 10, 17, 16; 0.98 | 0, 0, 2; 0.30 | 0, 0, 0; none | 0, 0, 0; none |
+| 384 prompts in three requests | 0, 0, 0; 0.18 | 0, 0, 0; 0.24 | 0, 0, 0; 0.09 | 0, 0, 0; 0.08 |
+| 60 answers of 130,000 tokens | 142, 123, 137; 3.82 | 0, 0, 52; 1.66 | 1, 6, 41; 0.69 | 0, 0, 0; 0.16 |
+| The same, streamed | 134, 146, 136; 3.40 | 55, 28, 50; 1.38 | 5, 0, 14; 0.41 | 0, **2**, 0; **0.29** |
+| 30 such answers with 32 stops | 94, 101, 116; 2.65 | 4, 2, 7; 0.31 | 7, 5, 11; 0.39 | 0, 0, 0; 0.12 |
+| A burst of 1,000 | 0, 0, 0; 0.17 | 0, 0, 19; 0.52 | 0, 0, 0; 0.11 | 0, 0, 0; none |
+| ... of which completed in 5 s | 552, 628, 541 | 826, 700, 1,000 | 568, 787, 634 | 815, 858, 935 |
+
+The other loads, such as 20,001 messages in each API, 512 tools, huge schemas and `n` of 16, had no late ending on four cores even before these changes.
+
+## What is left
+
+- Two of the last column's 6,000 or so queries were late, by up to 0.29 s. Some work is still done in one piece: ending an answer of 130,000 tokens takes about 0.1 s of CPU, and a garbage collection took 0.03 s.
+- `fixed/deadline_missed_in_burst` had no late ending in five runs on two cores, three of them beside two busy loops. But it also wants some of its long answers to complete, and on those cores none does, as under 0.6.0.
+- A gateway whose core is full takes in new requests while its streams wait. [Their pauses](a-gateways-cpu-and-memory.md) are then longer.
+- Relays and hosts read their links by the same rule. We measured no relay at its limit.
+
+**Tests.** `test_the_floods_of_many_links_share_one_stretch_and_leave_turns_free` and `test_the_loop_does_not_hash_a_long_conversation`.
+With the shorter stretch, `test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time` passes with real doors too.

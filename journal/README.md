@@ -77,6 +77,8 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [A queue that waits](a-queue-that-waits.md) | Refuse nothing early, and drop an overload's backlog once it has ended |
 | [One heavy gateway](one-heavy-gateway.md) | Past 256 streams, 0.5.0 checked one frame in three |
 | [Where a query's CPU went](where-a-querys-cpu-went.md) | Streams no longer share wake-ups. A gateway remembers juries |
+| [A gateway's CPU and memory](a-gateways-cpu-and-memory.md) | Without its record of readers, beside 0.6.0 |
+| [Short turns](short-turns.md) | All links share one stretch of 5 ms, since a client waits for seven turns of the loop |
 | [Gathering frames](gathering-frames.md) | Wake-ups cost more than code, so an entry sends a busy gateway's frames together |
 | [Shedding in rounds](shedding-in-rounds.md) | Refusals stop for a trial, which looks only at how many queries are open |
 | [A queue that guesses nothing](a-queue-that-guesses-nothing.md) | It loses no batch, but a program then waits behind its own overload, so the shedding stays |

@@ -16,7 +16,8 @@ The targets were 0.6 of the CPU at 500 tokens and 0.45 at 6,000, a median first 
 | Median of each stream's longest pause, s | 0.40, 0.43, 0.44 | 0.42, 0.86, 1.09 | |
 | CPU, ms a query, at 10 a second of 6,000 tokens | 29.1, 38.3, 36.6 | 17.1, 16.5, 16.9 | 0.59, 0.43, 0.46 |
 
-At 10 ms a query, 100 a second fill the core. 0.6.0 then fell behind before the first token, and this version falls behind in its streams. PAUSES
+At 10 ms a query, 100 a second fill the core. 0.6.0 then fell behind before the first token, and this version falls behind in its streams.
+[Short turns](short-turns.md) do that: in one run each with seed 75, the median first token took 1.29 s before them and 0.61 after, and the longest pause 0.41 and 0.56 s. The CPU was 11.2 and 11.5 ms.
 
 ## Profile
 

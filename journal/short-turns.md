@@ -50,8 +50,8 @@ The other loads, such as 20,001 messages in each API, 512 tools, huge schemas an
 
 ## What is left
 
-- Two of the last column's 6,000 or so queries were late, by up to 0.29 s. Some work is still done in one piece: ending an answer of 130,000 tokens takes about 0.1 s of CPU, and a garbage collection took 0.03 s.
-- `fixed/deadline_missed_in_burst` had no late ending in five runs on two cores, three of them beside two busy loops. But it also wants some of its long answers to complete, and on those cores none does, as under 0.6.0.
+- Two of the last column's 5,200 queries were late, by up to 0.29 s. Some work is still done in one piece: ending an answer of 130,000 tokens takes about 0.1 s of CPU, and a garbage collection took 0.03 s.
+- `fixed/deadline_missed_in_burst` had no late ending in five runs on two cores, three of them beside two busy loops. But it also wants some of its long answers to complete, and none does, on two cores or on four. So it still fails, as under 0.6.0.
 - A gateway whose core is full takes in new requests while its streams wait. [Their pauses](a-gateways-cpu-and-memory.md) are then longer.
 - Relays and hosts read their links by the same rule. We measured no relay at its limit.
 

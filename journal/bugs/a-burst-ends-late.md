@@ -75,4 +75,5 @@ A reviewer, a model, ran `deadline_missed_in_burst` on two cores of a busy machi
 | `b0b6df6a` | 4 of 4 | 0.56 to 2.12 s |
 | `b021877a` | 9 of 9 | 0.65 to 2.55 s |
 
-On eight cores none was late. So the fixes brought this, and the change to pieces in `b0b6df6a` seems to worsen it. Nobody has traced it or tried a fix, and it has no test of its own.
+On eight cores none was late. So the fixes brought this, and the change to pieces in `b0b6df6a` seems to worsen it.
+[Short turns](../short-turns.md) has what cured it.

@@ -2,6 +2,8 @@
 
 Status: open
 
+This page is of commit `25a1af8b`. Its second cause, the record of readers, is gone, and [memory now levels off](../a-gateways-cpu-and-memory.md#memory). The first was not measured again.
+
 A tester, a model, saw a gateway end a run of `every_promise` with over 150 MB. The manual said that a gateway grows by about 40 MB.
 
 **How it shows.** We rebuilt that script's three floods on real processes, with 6 relays and 8 hosts on two cores. A round has 1,200 prompts of 2 KB, 1,200 more whose clients hang up, and 100 of 100 KB.

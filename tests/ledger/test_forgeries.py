@@ -8,13 +8,15 @@ import pytest
 from msgspec.structs import replace
 
 from hearthnet.audit.escalation import JurorState, Result, reading
+from hearthnet.audit.lineup import Lineup
 from hearthnet.ledger.jury import may_spare, most_readers, pass_mark
 from hearthnet.ledger.odds import Draw, safe_lead
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import hindrance, lack_of_readers, refusal
-from hearthnet.ledger.state.transactions import Abstain, AddModel, Opinion, RetireModel
+from hearthnet.ledger.state.transactions import Abstain, AddModel, Opinion, RetireModel, Shrink
 from hearthnet.ledger.thresholds import HELD_LEAD, MAX_READERS, colluders_among, drawn_evenly
-from tests.ledger.book_rig import MODEL, Rig, names
+from hearthnet.node.needs import census
+from tests.ledger.book_rig import MODEL, Rig, key, names
 from tests.ledger.day import (
     FOUNDERS,
     Day,
@@ -161,12 +163,64 @@ def test_an_outage_of_one_models_honest_jurors_hides_no_colluders_for_a_week(hol
         rig.next_epoch(6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The peak fades after a week")
-def test_an_outage_of_half_the_members_hides_no_colluders_after_ten_days():
+def halved(days):
+    """Of 200 members, 100 honest ones have been away for so long. Returns the two groups that are left."""
     rig, colluders, honest = gathered(170)
     rig.leave(*honest[70:])
-    rig.next_epoch(10 * 24)
-    assert forgery_odds(rig, "h0", colluders) <= TARGET
+    rig.next_epoch(days * 24)
+    return rig, colluders, honest[:70]
+
+
+def test_an_outage_of_any_length_hides_no_colluders():
+    rig, colluders, _ = halved(days=10)
+    for _ in range(3):
+        assert releases(rig, "h0") and forgery_odds(rig, "h0", colluders) <= TARGET
+        rig.next_epoch(10 * 24)
+    assert rig.roster.peak < 105
+
+
+def test_held_answers_are_refused_after_a_long_decline_until_the_founders_accept_it():
+    rig, _, honest = halved(days=28)
+    rig.leave(*honest[40:])
+    roster, vote = rig.follower, f"hearthnet network shrink --hosts {rig.roster.peak}"
+    assert not refusal(roster, MODEL.name) and not lack_of_readers(roster, rig.node("h0"), lambda _: True, 2)
+    assert (cause := lack_of_readers(roster, rig.node("h0"), lambda _: True)).endswith(vote)
+    assert cause in census(roster).advice
+    rig.decree(Shrink(0, roster.peak))
+    assert releases(rig, "h0") and not any("shrink" in line for line in census(roster).advice)
+
+
+@pytest.mark.parametrize("members", [8, 14, 20, 40])
+def test_a_club_that_slowly_loses_most_members_is_served_and_passes_no_forgery(members):
+    rig, everyone, count = Rig(hosts=members, epoch_seconds=86_400), names("h", members), 3 * members // 20
+    colluders, honest = everyone[:count], everyone[count:]
+    while len(honest) > 4:
+        rig.leave(honest.pop())
+        rig.next_epoch(7)
+        assert refusal(rig.follower, MODEL.name) is None
+        for host in colluders[:1]:
+            assert forgery_odds(rig, host, colluders) <= TARGET or not releases(rig, host)
+    rig.decree(Shrink(0, rig.roster.present))
+    assert releases(rig, honest[0])
+
+
+def test_the_highest_peak_outlasts_a_restart_and_a_recovery_and_holds_for_conversations():
+    rig, colluders, _ = halved(days=10)
+    rig.book.restore(*rig.book.dump())
+    rig.apply(rig.book.plan_recovery([key("r5").id], rig.time + 1000))
+    assert rig.roster.peak < rig.roster.highest == rig.follower.highest == 200
+    readers, no_one_left = readers_of(rig, "h0"), Lineup(members=(), lead=HELD_LEAD, pool=200)
+    mark = mark_for(rig, "h0", readers)
+    mark = no_one_left.raised(mark, rig.follower, rig.node("h0"), bench_of(rig, "h0"), readers)
+    assert mark.least_lead == len(colluders)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Verdicts go by a peak that fades")
+def test_colluders_who_outlast_a_long_decline_keep_no_cheat_listed():
+    rig, _, honest = halved(days=28)
+    rig.leave(*honest[25:])
+    rig.block(*rig.findings("h0", Opinion.FAIL, honest[:25]))
+    assert hindrance(rig.follower, rig.node("h0")) or rig.standing("h0") is not Standing.VERIFIED
 
 
 def test_no_wait_hands_a_refused_model_to_the_colluders_who_hold_it():

@@ -10,10 +10,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from fractions import Fraction
 
-from hearthnet.ledger.jury import Jury
+from hearthnet.ledger.jury import Jury, peak_for
 from hearthnet.ledger.records import Node
 from hearthnet.ledger.roster import Roster
-from hearthnet.ledger.thresholds import Mark
+from hearthnet.ledger.thresholds import Mark, colluders_among
 
 # An order is drawn anew once over this share of its line-up has gone, which takes about two hours at the
 # peak's churn. With many more gone, silent colluders could withhold answers.
@@ -73,6 +73,6 @@ class Lineup:
                 # Without it: pass
                 lead += 1
         # They can never lead by more than they are.
-        beyond = bench.floor - bench.fleet
+        beyond = colluders_among(peak_for(roster)) + 1 - bench.fleet
         leads += [beyond] * (len(order) - len(leads))
         return replace(mark, leads=tuple(min(each, beyond) for each in leads))

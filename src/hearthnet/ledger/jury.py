@@ -156,19 +156,24 @@ def pool_of(roster: Roster, model: str) -> list[Node]:
     return [each for each in listed if can_judge(each, model)]
 
 
+def peak_for(roster: Roster, lead: int = HELD_LEAD) -> int:
+    """The size of which a check takes colluders to be 15%. For a held answer, no wait lowers it."""
+    return max(roster.usual, roster.highest if lead >= HELD_LEAD else roster.peak)
+
+
 def may_spare(roster: Roster, model: str, kept: int = 0) -> int:
     """How many of the pool may be asked last for being slow. None at night.
 
     A conversation that has `kept` a higher count may go on with it, unless colluders would read too much.
     """
-    peak, readers = max(roster.peak, roster.usual), roster.on_hand(model)
+    peak, readers = peak_for(roster), roster.on_hand(model)
     spared = max(0, readers - thresholds.drawn_evenly(peak))
     stays = spared < kept < readers and thresholds.keeps_circles_private(readers - kept, peak)
     return kept if stays else spared
 
 
 def most_readers(roster: Roster) -> int:
-    deep_night = 2 * roster.present <= max(roster.peak, roster.usual)
+    deep_night = 2 * roster.present <= peak_for(roster)
     return max(MAX_READERS_AT_NIGHT if deep_night else MAX_READERS, roster.parameters.jury_size)
 
 
@@ -274,7 +279,7 @@ def pass_mark(
         then = roster.epochs[epoch_number].pool(host.model)
         present = min(present, on_hand_among(roster, host.model, then))
     # A host that forges is a colluder, and so are its operator's other hosts.
-    colluders = max(0, thresholds.colluders_among(max(roster.peak, roster.usual)) - drawn.fleet)
+    colluders = max(0, thresholds.colluders_among(peak_for(roster, lead)) - drawn.fleet)
     members = max(len(drawn.jurors), present - drawn.fleet)
     assert len(readers) <= len(drawn.jurors)
     # Colluding relays can have jurors barred, by failing. So all who may not read are taken to be honest.

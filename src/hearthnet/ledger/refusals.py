@@ -6,7 +6,7 @@ Invariants:
 - The jurors who are present and hold its model are over two fifths of usual, and enough of the peak of all
   member hosts that colluders who were 15% of those, seated or not, have no veto among them.
 - A held answer also takes enough readers to keep forgeries to 1 in 25,000, most of them surely honest.
-  `lack_of_readers` owns that rule.
+  There colluders are 15% of the highest peak, which no wait lowers. `lack_of_readers` owns that rule.
 - None closes anything. Findings count and newcomers get seats meanwhile, which is how a shortage ends.
 """
 
@@ -19,6 +19,7 @@ from hearthnet.ledger.jury import (
     jury,
     on_hand_among,
     pass_mark,
+    peak_for,
     stranger,
 )
 from hearthnet.ledger.records import Node, Standing
@@ -47,7 +48,7 @@ def closure(roster: Roster) -> str | None:
 
 def least_present(roster: Roster) -> int:
     """The fewest jurors with whom a model has no `shortage`."""
-    return max(roster.needed, jurors_needed(roster), _least_of_peak(roster))
+    return max(roster.needed, jurors_needed(roster), _least_of(roster, roster.peak))
 
 
 def missing(roster: Roster) -> list[Node]:
@@ -83,15 +84,15 @@ def shortage(roster: Roster, model: str, fewer: int = 0) -> str | None:
     if is_thin(roster, on_hand):
         return (
             f"Only {on_hand} member hosts are present to check the answers of {model}, where there have "
-            f"lately been {roster.peak}. It takes {_least_of_peak(roster)}, or the founders' vote for a "
-            "smaller size."
+            f"lately been {roster.peak}. It takes {_least_of(roster, roster.peak)}, or the founders' vote "
+            "for a smaller size."
         )
     return None
 
 
 def is_thin(roster: Roster, jurors: int) -> bool:
     """Whether so many are so few of the peak that colluders may have a veto among them."""
-    return jurors < _least_of_peak(roster)
+    return jurors < _least_of(roster, roster.peak)
 
 
 def is_stale(roster: Roster, heard_within: HeardWithin) -> bool:
@@ -158,8 +159,17 @@ def lack_of_readers(
     away: Callable[[Node], bool] = lambda _: False,
 ) -> str | None:
     """Why no answer of this host could pass a check now, with all who may read it and aren't `away`."""
-    large = roster.on_hand(host.model) > max(MAX_READERS, roster.parameters.jury_size)
-    colluders = colluders_among(roster.peak)
+    peak, on_hand = peak_for(roster, lead), roster.on_hand(host.model)
+    large, colluders = on_hand > max(MAX_READERS, roster.parameters.jury_size), colluders_among(peak)
+    faded = colluders > colluders_among(max(roster.peak, roster.usual))
+
+    def refused(need: str) -> str:
+        cause = f"Tool calls and other held answers of {host.model} need {need}. Plain answers go on."
+        return f"{cause} {_way_back(roster)}" if faded else cause
+
+    # Guard: test_held_answers_are_refused_after_a_long_decline_until_the_founders_accept_it
+    if faded and on_hand < (least := _least_of(roster, peak)):
+        return refused(f"{least} jurors, and only {on_hand} are present")
     # A jury is a sample of its bench, and in a large pool much quicker to count.
     for body in (jury, bench) if large else (bench,):
         drawn = body(roster, roster.epoch.number, host, leaving)
@@ -170,25 +180,27 @@ def lack_of_readers(
         others = sum(map(serving, readers)) + drawn.fleet - 1
         # Guard: test_in_a_small_network_the_honest_alone_pass_a_held_answer_or_it_is_refused_at_once
         if there >= needed and lead >= HELD_LEAD and not large and 0 < others <= 2 * colluders:
-            return (
-                f"Tool calls and other held answers of {host.model} need {2 * colluders + 1} jurors who may "
-                f"read them, so that most are honest, and only {others} are present. Plain answers go on."
-            )
+            most = f"{2 * colluders + 1} jurors who may read them, so that most are honest"
+            return refused(f"{most}, and only {others} are present")
         # Guard: test_held_answers_are_refused_where_no_threshold_is_safe_and_plain_ones_go_on
         if there >= needed:
             return None
+    return refused(f"the passes of {needed} jurors, and only {there} who may read them are present")
+
+
+def _way_back(roster: Roster) -> str:
+    """How a network whose peak has faded stops allowing for the colluders of a larger one."""
     return (
-        f"Tool calls and other held answers of {host.model} need the passes of {needed} jurors, and only "
-        f"{there} who may read them are present. Plain answers go on."
+        f"The network once had {roster.highest} member hosts. If the missing are gone for good, its founders "
+        f"can vote: hearthnet network shrink --hosts {roster.peak}"
     )
 
 
-def _least_of_peak(roster: Roster) -> int:
+def _least_of(roster: Roster, peak: int) -> int:
     """So many that colluders are under two fifths, or under half where everyone would sit on every jury.
 
     There most of the voters can suspend, and small networks have deeper nights.
     """
-    peak = roster.peak
     under_two_fifths, under_half = 3 * peak // 8 + 1, 3 * peak // 10 + 1
     if peak <= 1:
         return 0

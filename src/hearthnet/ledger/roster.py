@@ -108,11 +108,12 @@ class Called(Record, tag=12, gc=False):
 
 
 class Averaged(Record, tag=13):
-    """How many jurors and relays are usual, and the most member hosts that have lately been there."""
+    """How many jurors and relays are usual, and the most member hosts there have been, lately and ever."""
 
     hosts: int
     relays: int
     peak: int = 0
+    highest: int = 0
 
 
 class Presumed(Record, tag=40):
@@ -216,6 +217,7 @@ class RosterImage(Record):
     bulletin: tuple[Listing, ...] = ()
     overrides: tuple[Override, ...] = ()
     colluding_relays: int | None = None
+    highest: int = 0
 
 
 CHANGES: Codec[tuple[Change, ...]] = Codec(tuple[Change, ...])
@@ -256,6 +258,8 @@ class Roster:
         """How many the next draw of the committee allows for. None until the first block."""
         self.peak = image.peak
         """The most verified member hosts that have lately been present at once, with seats or without."""
+        self.highest = max(image.highest, image.peak)
+        """The highest peak since the founders last accepted a smaller size."""
         self.members = sum(map(_is_member_here, image.nodes))
         """How many are now."""
         self.convictable: LRUCache[tuple[int, str, frozenset[int]], bool] = LRUCache(MAX_CONVICTABLE)
@@ -317,6 +321,7 @@ class Roster:
             tuple(self.bulletin[tag] for tag in sorted(self.bulletin)),
             self.overrides,
             self.colluding_relays,
+            self.highest,
         )
 
     def parameter(self, name: str, epochs_ahead: int = 0) -> float:
@@ -334,7 +339,7 @@ class Roster:
     def shrinks_to(self, hosts: int, relays: int) -> bool:
         """Whether accepting these sizes would change anything. Those present raise the peaks again."""
         members = self.present if self.closed else self.members
-        lowers_peak = hosts > 0 and max(hosts, members, self.parameters.min_jurors) < self.peak
+        lowers_peak = hosts > 0 and max(hosts, members, self.parameters.min_jurors) < self.highest
         sizes = (hosts, self.present, self.usual), (relays, len(self.relay_numbers), self.usual_relays)
         return lowers_peak or any(
             size and max(size, (2 * here + 1) // 3) < usual for size, here, usual in sizes
@@ -399,8 +404,9 @@ class Roster:
                     self.turnouts = turnouts
                 case Called(number, called):
                     self._put(replace(self.numbered[number], called=called))
-                case Averaged(hosts, relays, peak):
+                case Averaged(hosts, relays, peak, highest):
                     self.usual, self.usual_relays, self.peak = hosts, relays, peak
+                    self.highest = max(highest, peak)
                 case Presumed(colluders):
                     self.colluding_relays = colluders
                 case Awaited():

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hearthnet.ledger import seating
 from hearthnet.ledger.jury import jurors_needed, jury, on_hand_among, stranger
 from hearthnet.ledger.records import Node, Role, Standing
-from hearthnet.ledger.refusals import hindrance, least_present, refusal
+from hearthnet.ledger.refusals import hindrance, lack_of_readers, least_present, refusal
 from hearthnet.ledger.roster import Roster, judging, offering
 from hearthnet.node.trees import tree_notices
 from hearthnet.overlay.client.choice import PATH_OPERATORS, unreachable
@@ -125,6 +125,9 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
         advice += refused.values()
     if unused := sum(offering(n) and n.model not in refused and _is_unused(roster, n) for n in present):
         advice.append(f"{unused} verified hosts get no queries, since too few of their own jurors can vote.")
+    if roster.highest > roster.peak:
+        served = (stranger(name) for name in roster.models if name not in refused)
+        advice += filter(None, (lack_of_readers(roster, each, lambda _: True) for each in served))
     if not serving:
         lacks.append("a model")
     lacks += [f"a host of {name}" for name, count in serving.items() if not count]

@@ -7,6 +7,7 @@ Colluders are always online, so whoever is left after an outage may be all collu
 - The peak of all verified members closes nothing, but a model is refused well under it. It stands still
   while any is, so no wait has that served either.
 - That peak never fades below the last week's, since colluders who are 15% of it stay through any outage.
+- No count tells a long outage from a network that has shrunk. So only a decree lowers the highest peak.
 - Nobody is deducted for being dropped, or colluders could shrink the network by sacrificing their guests.
 """
 
@@ -59,13 +60,18 @@ def shrink(draft: Draft, hosts: int = 0, relays: int = 0) -> None:
     registers = draft.registers
     if hosts:
         _lower_peak(draft, hosts * ONE)
-    publish(draft, _capped(registers.usual_hosts, hosts), _capped(registers.usual_relays, relays))
+    publish(draft, _capped(registers.usual_hosts, hosts), _capped(registers.usual_relays, relays), hosts)
 
 
-def publish(draft: Draft, hosts: Averages, relays: Averages) -> None:
+def publish(draft: Draft, hosts: Averages, relays: Averages, accepted: int = 0) -> None:
+    """The founders may have `accepted` a number of member hosts."""
     draft.register(usual_hosts=hosts, usual_relays=relays)
     roster, peak = draft.roster, (draft.registers.peak_members + ONE // 2) // ONE
-    if (sizes := (_usual(hosts), _usual(relays), peak)) != (roster.usual, roster.usual_relays, roster.peak):
+    # Guard: test_an_outage_of_any_length_hides_no_colluders
+    # Without it: highest = peak
+    highest = max(peak, min(roster.highest, accepted or roster.highest))
+    sizes = _usual(hosts), _usual(relays), peak, highest
+    if sizes != (roster.usual, roster.usual_relays, roster.peak, roster.highest):
         draft.emit(Averaged(*sizes))
 
 

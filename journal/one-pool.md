@@ -48,10 +48,15 @@ With 100 honest members away and 30 colluders staying, the odds of a forgery wer
 | The peak is at least that of | After 2 days | 4 | 7 | 10 | 14 |
 |---|---|---|---|---|---|
 | Today and yesterday | 1 in 20,550 | 5,463 | 1,541 | 460 | 460 |
-| **The last week** | **82,201** | **82,201** | **82,201** | 5,463 | 1,541 |
+| The last week | 82,201 | 82,201 | 82,201 | 5,463 | 1,541 |
+| **The last week, and for held answers the highest ever** | **82,201** | **82,201** | **82,201** | **82,201** | **82,201** |
 
-A week also covers a network that is busy only on some days. A peak that never fades would cover any outage, but every network that shrinks to a third would then be refused until its founders voted,
-and a smaller loss would raise its leads for good. So after a week the ledger still takes those who are left to be the network, and [the threat model](../docs/threat-model.md#membership) says so.
+A week also covers a network that is busy only on some days. But any span only moves the day on which forgeries begin to pass. An outage and a network that has shrunk have the same members present,
+so no count can tell them apart, and only people can. A peak that never fades would refuse every query of a network that shrinks to a third, and ask for witnesses who have long gone.
+
+So the roster keeps both. Closing, verdicts and witnesses go by the peak that fades. Held answers go by the highest, which only the founders' `shrink` lowers. After four weeks the odds above were still 1 in 82,201, with a lead of 10.
+With 76 of the 200 present the lead was 13. With 75, held answers were refused, with the vote named, and plain ones went on.
+That leaves [cheats who stay listed after a long decline](bugs/colluders-outlast-a-long-decline.md).
 
 The peak stood still only while every model was refused. It now does while any is, or waiting would hand a rare model to those who hold it. A test keeps one refused for four weeks.
 
@@ -85,6 +90,7 @@ That script's set-up wanted a juror's fail, and theirs were blunders, so we adap
 - Every member fetches and loads every model that fits within `disk_gb` and `memory_gb`. In networks of over 46 members, it used to take a third model only with twice that room.
   It loads them one at a time, the most widely held first, so that members who are short of room hold the same ones. None displaces another.
 - While a model is refused for want of jurors, the peak doesn't fade. A network that shrinks meanwhile may need `retire-model` or `shrink`.
+- A network that has really halved asks ten jurors for a held answer, and not six, until its founders vote. One that has lost two thirds, and its founders too, serves only plain answers.
 - A reader needs the weights, so colluders are in 84% of circles if a quarter lack the model, and 97% if 45% do. That [stays open](bugs/colluders-read-a-divided-pools-circles.md).
 - An abstention must name up to 64 models, so a transaction may have 9 KB, and not 8.
 

@@ -103,6 +103,7 @@ for another bug.
 
 ## Fixed
 
+- [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [An optional argument was lost to the schema's order](optional_argument_is_lost_to_the_schemas_order.md)
 - [A grammar that denied a spelling changed the value](grammars-changed-values.md)

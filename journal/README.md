@@ -200,7 +200,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [A true memory cap](a-true-memory-cap.md) | Ask llama.cpp what a model takes, shrink for judged models, and let jurors abstain |
 | [An engine that dies](an-engine-that-dies.md) | Why AMX killed every host, and a self-test in a process of its own |
 | [A budget for thoughts](a-budget-for-thoughts.md) | A mask closes the thought, and jurors derive the same one |
-| [A model's sampling defaults](sampling-defaults.md) | Gateways and probes fill them in from the ledger, and the tolerances hold |
+| [A model's sampling defaults](sampling-defaults.md) | Gateways and probes fill them in from the ledger, and a cut-off no longer halves a margin |
 | [The day of a prompt](the-day-of-a-prompt.md) | The ledger's day in the request, kept by a conversation, and no part of a text's name |
 | [A model's own thoughts](a-models-own-thoughts.md) | Marks found from the template, and a call's thought shown while its loop runs |
 | [A call is whole, or no answer](calls-whole-or-not.md) | No mask closes a text argument, and a forbidden call is a misfit |

@@ -27,11 +27,17 @@ A newcomer's challenge is no secret, and stays as it was.
 **Do the tolerances hold?** `calibrate` never drew with `top_k`, and the built-in models' tolerances can't change. A
 cut-off has an edge at which two machines may differ, but the margin already gives the host the benefit of that doubt.
 `experiments/real_models/defaults.py` asked the same prompts both ways, half of them probes, with answers of up to 48
-tokens. One CPU wrote them eight at a time, and scored them singly. These are single readings of one run.
+tokens. One CPU wrote them eight at a time, and scored them singly. These are single readings, and each row is one run.
 
 | Honest answers that passed, and the worst as a share of the tolerance | Temperature 1, no cut-off | Defaults |
 |---|---|---|
 | `smollm2-360m`, before the fix below | 128 of 128, 80% | 128 of 128, 94% |
+| `smollm2-360m`, after it | 128 of 128, 91% | 128 of 128, 80% |
+| `granite-3.3-2b`, after it | 64 of 64, 71% | 63 of 64, 102% |
+
+Granite's one miss was a doubt. A juror would first have [read its doubted tokens again](bugs/honest_granite_fails_its_audit.md),
+which the script doesn't. We didn't look at which measure it exceeded, so we can't say whether the defaults had a part in
+it. With the defaults, 7 of SmolLM2's 128 answers were marked, against 3 or 4, and 3 of Granite's either way.
 
 **Cheats got off more lightly, which we had not expected.** None passed more often, but many loops and early ends fell
 from a blunder, which suspends, to a slip, which only brings probes. The margin asked apart whether an error could keep the
@@ -45,3 +51,9 @@ exceeds the true error, so it wrongs no honest host. 0.6.0 had the same fault fo
 | An early end | 15 | 9 | 15 |
 
 We found the fault on these prompts, so they are no fresh test of the fix. It has no constant to tune.
+
+| Other cheats, before that fix: answers of 16 that passed | No cut-off | Defaults |
+|---|---|---|
+| A smaller model, 4-bit weights, or two layers dropped | 0 | 0 |
+| The system prompt dropped | 1 | 1 |
+| A smaller model on every tenth token | 9 | 4 |

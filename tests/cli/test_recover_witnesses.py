@@ -1,5 +1,6 @@
 """On real processes: no recovery or waiver resumes without a witness, and a club can always find one."""
 
+import re
 import shutil
 import subprocess
 import sys
@@ -167,9 +168,14 @@ def test_founders_recover_a_club_whose_hosts_have_all_lost_their_stores(club):
     wait_for(lambda: all(host.status()["ready"] for host in club.hosts), 120, "the hosts to serve")
 
 
-def test_operators_restart_a_club_on_the_word_of_a_host_that_is_new(club):
+@pytest.mark.parametrize("short", [False, True])
+def test_operators_restart_a_club_on_the_word_of_a_host_that_is_new(club, short):
     club.cut_power()
-    club.person.run("network", "share", "--out", link := club.home / "link.json", "--dir", club.relays[0].dir)
+    share = "network", "share", "--dir", club.relays[0].dir
+    if short:
+        (link,) = re.findall(r"hearthnet:via:\S+", club.person.run(*share))
+    else:
+        club.person.run(*share, "--out", link := club.home / "link.json")
     joining = "host", "--join", link, "--http", club.person.http
     with club.person.start(*joining, log=subprocess.DEVNULL) as newcomer:
         try:

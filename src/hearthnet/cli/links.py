@@ -196,9 +196,10 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
         try:
             await visitor.catch_up()
         except SetupError as error:
-            # A halted ledger may be waiting for a node that is being restored from its keys.
+            # A halted ledger may be waiting for a node that is restored from its keys, or for any witness.
             restored = folder.config.role != "gateway" and exists(folder.key_path)
-            if not (restored and visitor.at_halt) or exists(folder.genesis_path):
+            witness = folder.config.role == "host" and not link.invitation
+            if not ((restored or witness) and visitor.at_halt) or exists(folder.genesis_path):
                 raise SetupError(str(error)) from error
         visitor.admitted(relays)  # By now the roster names their operator.
         # Guard: test_only_a_new_short_link_takes_a_relay_off_its_ledger

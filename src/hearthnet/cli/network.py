@@ -115,7 +115,8 @@ async def _shared_file(visitor: Visit) -> JoinFile:
     except SetupError as error:
         if not visitor.at_halt or visitor.ledger.withheld_by_all:
             raise
-        _tell(str(error).splitlines()[0], "This names its last block, and is of use only to restore a relay.")
+        use = "This names its last block, and is of use only to restore a relay, or to start a witness."
+        _tell(str(error).splitlines()[0], use)
         return JoinFile.of(visitor.folder.genesis, visitor.checkpoint())
 
 

@@ -117,6 +117,32 @@ The other 44 met its price: 29 after new `entries`, 7 with both of six people's 
 
 The first four are argued.
 
+## Testing it from outside
+
+A tester, a model that didn't write the rule, tested it by its outcome. 0.6.0's tests asked the gateway whom it had used as entries, so they missed every dial that carried no prompt.
+`lab/privacy/sides.py` asks the gateway nothing. It notes each dial of the gateway's machine, and each request that a host rebuilds, and every simulated scenario now has it.
+
+| How weeks pass in a story | Result |
+|---|---|
+| Shorten the gateway's week, as the prototype's tests did | The test then can't see a week that is too short, and knows the gateway's constants |
+| Run through them | A club takes about 1 s of CPU for 100 s, so a week would take well over an hour |
+| **Every machine sleeps** | Chosen. It costs nothing, and the dates are true. No story has a gateway awake for days on end |
+
+Whole nodes are too slow for 3,000 hosts. There the gateway is whole, its ledger is scripted, and the story offers a message to every host whose reading would matter. So jurors' choice is tried only in clubs.
+
+| Run | Stories | Operators on both sides |
+|---|---|---|
+| The prototype | 8 among 20 to 3,000 hosts, and 6 clubs | In 7 and in 5: through scouts, and after power cuts |
+| The rule, among 20 to 3,000 hosts | 400, of 73 years in all, in which operators changed sides 6,183 times after their week | None |
+| The rule, in clubs of 5 to 12 | 44, of 3 years, with 47 changes | None |
+| `lab run random --with shared_operators=true` | 12 seeds from 7000 | None. Seed 7011 breaks `completions` behind a slow home link, as 0.6.0 does, and now `service_returns` too, by 1.5 s |
+
+The stories do find six mistakes that a test makes on purpose: a week of six days, a carrier that may read, a side used before it is on disk, a clean stop that names no reader, free scouts, and a restart that forgets.
+On real processes a proxy noted each dial, through a reader's link, a deleted `state`, an outage, new `entries`, joining again and three commands. Only `start-afresh` added a relay.
+
+- **Porting found one regression.** A query waited 10 s for its entries only because a standby had answered. Without standbys, a restart of 4 s lost it.
+- **A wrong guess:** that every gateway is served again by itself once all is mended. After a kill its readers' weeks begin only with a lease, so one whose entries have all gone for good stays refused until its user acts.
+
 ## Scripts
 
 The upgrade answers `deleted_hashes`. `power_cut_makes_a_gateway_doubt_its_record` holds: after a real power cut and an entry's loss, 12 of 12 older

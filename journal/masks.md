@@ -57,7 +57,7 @@ Keys and listed strings had the opposite fault, and could not be escaped. Prompt
 
 ## Fresh prompts
 
-Granite, with Ollama's sampling and the same seeds on both sides, one run each. Each set has 68 ordinary requests, and 12 whose schema forbids the true value. No retry is counted.
+Granite, with Ollama's sampling and the same seeds on both sides. Each set has 68 ordinary requests, and 12 whose schema forbids the true value. No retry is counted.
 
 | Set | Design | Ordinary | Forbidden value |
 |---|---|---|---|
@@ -65,10 +65,12 @@ Granite, with Ollama's sampling and the same seeds on both sides, one run each. 
 | `first` | Patterns only checked | 59 / 5 / **4** | 0 / 12 / **0** |
 | `fresh` | 0.6.0 | 62 / 0 / **6** | 0 / 0 / **12** |
 | `fresh` | Today's | 61 / 0 / **7** | 0 / 10 / **2** |
+| `fresh`, other seeds | 0.6.0 | 63 / 0 / **5** | Not asked |
+| `fresh`, other seeds | Today's | 62 / 2 / **4** | Not asked |
 
 The target was as many right ordinary answers as under 0.6.0. The first design missed it by four. It lost three to patterns and two to a timeout of 0 under a minimum of 1, and gained one for 2e-5.
-So we built the mask of a pattern's characters, and wrote a new set. That missed by one, where the model began with an unlisted key, `"error"`, and then gave a wrong number. The rule demands that freedom.
-The six other wrong answers are the model's own on both sides.
+So we built the mask of a pattern's characters, and wrote a new set. That missed by one in both runs, on the same case. The model began with an unlisted key, `"error"`, and then gave a wrong number, or never finished.
+The rule demands that freedom, and `additionalProperties: false` ends it. The other wrong answers to ordinary requests are the model's own on both sides.
 
 ## What it costs
 
@@ -87,7 +89,7 @@ The frame of a call, around its name and arguments, has one spacing.
 
 ## Wrong guesses
 
-- We feared that unlisted keys before the required ones would bring back [endless objects](keys-in-any-order.md). On Granite none did, though one such key cost a right answer.
+- The tuning cases suggested that unlisted keys could come first at no cost. One fresh case of 34 showed [the old trouble](keys-in-any-order.md) again.
 - A limit on how deep a shape lies did not save llguidance's stack, since references can chain shallow parts. The limit is on the number of containers.
 - The first budget charged for a part's keys after reading them, so 200 references to one wide part cost 200 readings.
 - A model that is denied a token sometimes takes a backslash, and goes on in escapes. That costs tokens, and the check still decides.

@@ -58,3 +58,22 @@ The testers' script `join_erases_the_last_copies` recovers with every host off, 
   That is the limit of any rollback that no host has seen, and the test now waits until the hosts have the new blocks.
 - A network that has never had a member host has no usual number to lower, and asks no one.
 - The source did not shrink. The timers' 55 lines went, but naming hosts and the two options took more.
+
+## What a tester found
+
+A tester, a model that had not written this, read it and tried to break it.
+
+| Find | New with this rule | Now |
+|---|---|---|
+| **A clock still stood in for a witness.** A host confirms a halt if its newest block is no later than the draft, and founders sign a draft that is up to ten minutes ahead. With one 2 minutes ahead, hosts that had seen the recovery commit confirmed it again to its snapshots, which committed a second block at that height | No | Caretakers ask no one until the draft's date |
+| **The guide's way back failed at its first step.** With every host gone, it says to start a new one with a link from `network share`. A short link refused any new node in a halt. The test had used a file | The need for it is | A host with no invitation may join at the halt |
+| Status advised `--witnesses 2` where both were named hosts, so the new draft counted none, and the founders had to sign a third time | Yes | The advice keeps the names |
+| New hosts that start before the vote for a smaller size are verified only at their next renewal | No | [Open](../docs/known-issues.md). Verifying them at the vote would change who gets a seat with no challenge |
+
+For the first, we also weighed having a relay stop when it is shown its own recovery's block. That needs no clock, but a door can drop the block and pass on the testimony, and it misses an old committee that goes on inside those minutes.
+A draft that is over ten minutes ahead of a caretaker is not waited for. Most founders' clocks were then wrong, and a wait for a date next year could be ended by no later draft.
+
+**What held.** 631 simulated stories of 16 random steps each, on 1 to 7 relays: stops, partitions, pauses, read errors, lost stores, snapshots, and recoveries with random options. None tripped an assertion.
+In 83 of them no relay had a lease at the end, and a recovery at one relay brought each back, at once or with the options that its status gave. These stories did not check for lost verdicts, since their recoveries may forfeit any.
+
+**Not tried:** colluding relays, networks of over seven relays, and a real wait of a week.

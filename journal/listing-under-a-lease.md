@@ -21,3 +21,7 @@ A command that is to recover a halted branch lists all of it.
 **What it doesn't cover.** A node that had a lease on the given-up branch lists its verdicts until it hears of the recovery. They were saved when it saw them. The counts in `/status` and `/network` still include all that the node holds, since `recover` reads the first.
 
 The 5 s stay, since a follower that takes those blocks must later go back, and one that has already served needs a new link for that.
+
+## What a tester found
+
+A tester, a model, had a misled node lose its store and then restart. The count was lost with the store and not written again, so the node took itself for an upgraded one, and listed the forfeited ban. It now writes the count whenever its store lacks it.

@@ -28,3 +28,10 @@ The ledger had none. Consensus and followers now assert what they promise of the
 None rests on what a peer sent, even if over a third of the seats collude: a peer's fault must close its link, and not stop our process. So we don't assert that two certificates of one height agree.
 
 Two mutants now also get round the assertion that would stop them, so they still test that the simulator's referee notices.
+
+## What a tester found
+
+A tester, a model, read the tables and each assertion, and tripped one. After a read error a relay loads its store again, and its new lease had forgotten the fork at which the relay had stopped.
+If its branch ran on for others, it held a lease on one of two branches. The fault is older than the assertion, and is fixed.
+
+Nothing else tripped one, in [631 random stories](counted-witnesses.md#what-a-tester-found), or in 195 histories of 60 blocks of random transactions. Those had 1 to 6 relays and 0 to 8 founding hosts, and included mass departures, expulsions, retired models and recoveries.

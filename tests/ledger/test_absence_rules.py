@@ -443,6 +443,20 @@ def test_founders_who_have_lost_every_host_can_start_again():
     assert refusal(rig.roster, MODEL.name) is None
 
 
+@pytest.mark.parametrize(
+    "epochs",
+    [pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="only a presence verifies a host")), 1],
+)
+def test_hosts_that_were_invited_before_the_vote_start_a_network_again(epochs):
+    rig, friends = Rig(), names("friend", 5)
+    rig.lose(*names("h", 8))
+    rig.block(*(rig.joining(it, invitation=rig.invitation(f"r{at}", it)) for at, it in enumerate(friends)))
+    rig.present += friends
+    rig.decree(Shrink(hosts=1))
+    rig.next_epoch(epochs)
+    assert refusal(rig.roster, MODEL.name) is None
+
+
 def test_a_new_models_pool_is_not_missed_by_the_old():
     rig = Rig(hosts=200)
     rig.decree(AddModel(OTHER_MODEL))

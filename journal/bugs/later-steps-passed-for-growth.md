@@ -22,6 +22,6 @@ We tried these against the scenario, and against `test_a_club_serves_marked_answ
 
 Deleting the rule passed 216 other tests of the queue, among them that of the home link for which it was made. It completes a quarter more in the club, but begins answers that it can't finish.
 
-**Limit.** With seed 1 in place of 715, the same scenario lost 9 of 671 queries in calm, with the rule or without it. We did not trace that, or run it with the fix.
+**Limit.** With seed 1 in place of 715, the same scenario lost 9 of 671 queries in calm, with the rule or without it, and 8 of 672 with the fix. We did not trace that.
 
 **Test.** `test_a_conversation_s_later_steps_are_no_growth_and_outwait_a_slow_answer`.

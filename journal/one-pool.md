@@ -75,6 +75,21 @@ These earlier bugs' scripts hold: `model_change_closes_for_good`, `retiring_one_
 `served_with_an_empty_jury`, `pending_jurors_jam_the_jury` and `colluders_serve_alone_after_growth`. In `abstainers_leave_a_cheat_no_jury` the model is now served, and its cheat was suspended after three answers.
 That script's set-up wanted a juror's fail, and theirs were blunders, so we adapted it to take the verdict.
 
+## What a tester tried
+
+A tester, a model, read the change and tried to break it.
+
+| Tried | Result |
+|---|---|
+| 760 random states that the code of 0.3.0 to 0.6.0 stored, 362 of them divided. Each got six more blocks of random transactions, halts or recoveries, on two relays | The relays and a follower agreed, and no assertion failed |
+| 7,680 random blocks in networks of 0 to 20 hosts, with juries of 1 to 45, epochs of a second to 11 days, and every model retired at times. Juries, marks and a case's stages were computed on those rosters | No assertion failed |
+| Colluders who are 30 of the 48 who hold a refused model fail its honest hosts for three weeks | None was suspended |
+| Real processes with two stand-ins: an upgrade from 0.6.0, an alias just after `add-model`, a closure and `shrink` | The alias no longer answered for the new name, and the vote reopened the network |
+| Real processes: two hosts of 22 serve junk, and vouch for each other | Both were dropped |
+| Half of the honest stay away for weeks | Forgeries passed too often, which the highest peak has ended. [Cheats can still stay listed](bugs/colluders-outlast-a-long-decline.md) |
+
+The highest peak also ran on real processes, with days cut to seconds. Of 22 members, six were left. Plain answers went on, tool calls were refused with the vote named, and they resumed once it had carried.
+
 ## Other options
 
 | Option | Why not |

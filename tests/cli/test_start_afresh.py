@@ -28,7 +28,7 @@ class User(Person):
 
     @contextmanager
     def gateway(self, *words):
-        """Its answers are checked, so all who may read do. Then it is stopped cleanly."""
+        """Each answer is checked, by two of the three who could. Then it is stopped cleanly."""
         with self.running("gateway", "--http", self.http, *words) as process:
             for _ in range(3):
                 self.run("chat", "--audit", "Name a river.")
@@ -36,8 +36,17 @@ class User(Person):
             process.terminate()
             process.wait()
 
+    def record(self):
+        return RECORD.decode((self.folder.sides_path / "record").read_bytes()[32:])
+
+    def let_all_read(self):
+        """The lot may leave someone out, whose relay could then be dialled at once."""
+        while set(self.record().cleared) - self.record().readers.keys():
+            with self.gateway():
+                pass
+
     def carriers(self):
-        carriers = RECORD.decode((self.folder.sides_path / "record").read_bytes()[32:]).carriers
+        carriers = self.record().carriers
         return [each for each in self.six.people if Folder(each.home / "host").operator.id in carriers]
 
     def readers(self):
@@ -55,6 +64,7 @@ def user(tmp_path, six):
     with made.gateway("--join", link_of(six.people[3])):
         assert "Of the hosts' 6 operators, 2 may see your address" in made.run("status")
         assert "is running" in made.run("start-afresh", status=1)
+    made.let_all_read()
     return made
 
 

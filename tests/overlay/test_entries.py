@@ -285,6 +285,22 @@ def test_named_entries_that_expired_are_used_again_once_they_are_back(restart):
     assert dialled == addresses
 
 
+def test_a_named_entry_whose_operator_it_cannot_know_is_not_dialled():
+    """That operator's host might go on to read."""
+    network = Network(1, parameters=Parameters(epoch_seconds=10, audit_rate=0.0)).start()
+    gone, ledger = next(iter(network.relays)), next(iter(network.hosts.values())).ledger
+    network.machines[gone].crash()
+    assert network.world.run_until(lambda: gone not in ledger.roster.nodes, 300)
+    machine = network.world.machine("10.9.9.9")
+    checkpoints.save(machine.store, ledger.head, ledger.roster)
+    network.world.run(1)
+    dial, dialled = machine.dial, []
+    machine.dial = lambda address, *rest: (dialled.append(address), dial(address, *rest))[1]
+    gateway = Gateway(machine, network.genesis, machine.store, SigningKey(bytes(32)), [gone.hex()])
+    network.world.run(30)
+    assert not dialled and "--join with a fresh join file" in gateway.trouble
+
+
 def test_where_a_named_entry_that_is_no_founder_was_last_listed_outlasts_a_restart():
     network = Network(1).start()
     genesis, store = replace(network.genesis, founders=()), MemoryStore(network.gateway.runtime)

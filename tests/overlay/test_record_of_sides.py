@@ -173,6 +173,17 @@ def test_the_operator_of_such_a_relay_is_a_carrier_once_it_is_known():
     assert not desk.restart().review().reads(ANN)
 
 
+@pytest.mark.parametrize("claimed", [ANN, BOB])
+def test_whom_its_link_names_reads_nothing_and_a_lie_frees_no_one(claimed):
+    desk = Desk()
+    relay = desk.roster.pop(relay_of(ANN))
+    assert desk.dials(ANN)
+    desk.sides.take_word(relay.id, claimed)
+    assert not desk.wait(1).restart().review().reads(claimed)
+    desk.roster[relay.id] = relay
+    assert not desk.review().reads(ANN)
+
+
 def test_such_a_relay_is_not_dialled_again_once_someone_has_read():
     desk = Desk()
     del desk.roster[relay_of(ANN)]

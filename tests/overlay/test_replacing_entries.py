@@ -13,6 +13,7 @@ from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.roster import Departed
 from hearthnet.node.folder import Folder
 from hearthnet.node.losses import Losses, losses
+from hearthnet.overlay.client import paths
 from tests.gateway.rig import completed, failed, request, tool_request
 
 HOUR, DAY = 3600, 86_400
@@ -164,6 +165,35 @@ def test_so_it_does_after_a_crash_though_no_lease_dates_its_readers():
     club.block(*club.entries.kept).network.restart(club.name)
     club.wait(1).wait(HOUR).wait(7.1 * DAY).wait(1)
     assert not club.serves().crossings()
+
+
+def swallow_replies(monkeypatch, club):
+    """Its present entries stay linked, and bring back nothing until they are taken out of the result."""
+    entries, on_cell = set(club.entries.kept), paths.Path.on_cell
+
+    def swallowed(path, *cell):
+        return (club.world.current is club.machine and path.entry.id in entries) or on_cell(path, *cell)
+
+    monkeypatch.setattr(paths.Path, "on_cell", swallowed)
+    return entries
+
+
+def test_entries_that_all_swallow_replies_are_relieved_after_a_week(monkeypatch):
+    club = Club().start()
+    swallow_replies(monkeypatch, club)
+    club.refusal()
+    (replacement,) = club.wait(1).wait(HOUR).entries.plan.resting
+    assert replacement.id in club.wait(7.1 * DAY).wait(1).serves().entries.kept
+    assert not club.crossings()
+
+
+def test_their_replacement_reads_again_once_they_carry_replies(monkeypatch):
+    club = Club().start()
+    before, swallowing = club.entries.barred, swallow_replies(monkeypatch, club)
+    club.refusal()
+    assert club.wait(1).wait(HOUR).entries.barred > before
+    swallowing.clear()
+    assert club.serves().wait(1).entries.barred == before
 
 
 @pytest.mark.parametrize("person", range(4))

@@ -125,6 +125,7 @@ class Checkup:
         # Guard: test_a_host_or_two_cannot_have_the_entries_tested
         # Without it: if True:
         if self._board.entries.in_doubt:
+            self._board.entries.doubt()
             self._test_entries()
 
     def refused(self) -> None:

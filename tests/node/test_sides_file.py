@@ -8,10 +8,12 @@ import tarfile
 from itertools import count
 from queue import Queue
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
+from hearthnet.cli import links
 from hearthnet.lab.world import World
 from hearthnet.ledger.follow import checkpoints
 from hearthnet.net.sqlite_file import read_values
@@ -21,6 +23,7 @@ from hearthnet.node.config import GatewayConfig
 from hearthnet.node.errors import SetupError
 from hearthnet.node.files import ensure_key
 from hearthnet.node.folder import Folder
+from hearthnet.node.joining import pack_link
 from hearthnet.node.lock import Lock
 from hearthnet.node.sides_file import SidesFile, borrow_sides
 from hearthnet.overlay.client.sides import UNDATED, Record
@@ -100,6 +103,23 @@ def test_after_a_crash_all_who_were_cleared_count_as_readers(folder):
     stop_cleanly(folder)
     opened(folder)
     assert loaded(folder).readers == {BOB: UNDATED, CAT: UNDATED}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An old copy is taken for today's record.")
+def test_a_restored_copy_does_not_free_one_who_has_read_since(folder, tmp_path):
+    stop_cleanly(folder)
+    shutil.copytree(folder.sides_path, backup := tmp_path / "backup")
+    stop_cleanly(folder, msgspec.structs.replace(RECORD, readers={BOB: 2**40, CAT: 2**40}))
+    shutil.copytree(backup, folder.sides_path, dirs_exist_ok=True)
+    assert not admitted(folder, CAT)
+
+
+def test_the_sender_of_a_link_that_brought_nothing_reads_no_prompts(folder, monkeypatch):
+    monkeypatch.setattr(links, "ask_relays", AsyncMock(return_value={}))
+    link = pack_link(links._Link(bytes(32), {bytes(32): "127.0.0.1:2000"}, b"", ANN))
+    with pytest.raises(SetupError, match="ask for a join file"):
+        links.read_offer(f"hearthnet:via:{link}", folder)
+    assert ANN in loaded(folder).carriers
 
 
 def test_a_write_is_confirmed_only_once_the_disk_has_room(folder, monkeypatch):

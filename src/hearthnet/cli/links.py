@@ -50,6 +50,8 @@ class _Link(Record):
     network: Digest
     relays: dict[Id, str]
     invitation: bytes
+    operator: Id | None = None
+    """Who runs those relays, since a roster that lacks them can't say. An earlier release's link has none."""
 
 
 class Offer(NamedTuple):
@@ -64,7 +66,7 @@ def short_link(offer: JoinFile, sender: Folder) -> str | None:
         return None
     _, roster = checkpoints.read(offer.genesis, offer.checkpoint)
     own = [(relay.id, relay.address) for relay in roster.relays() if relay.operator == sender.operator.id]
-    link = _Link(roster.network, dict(own[:_MAX_RELAYS]), offer.invitation)
+    link = _Link(roster.network, dict(own[:_MAX_RELAYS]), offer.invitation, sender.operator.id)
     return _PREFIX + pack_link(link) if own else None
 
 
@@ -98,7 +100,7 @@ def read_offer(source: str, folder: Folder) -> Offer:
         if text.startswith(_PREFIX):
             link = unpack_link(text.removeprefix(_PREFIX), _Link)
             network = link.network
-            names.append(_name(encode(link)))
+            names.append(_name(encode((link.network, link.relays, link.invitation))))
             file = system.run(_fetch(link, folder, used=names[-1] in _sources(folder)))
         else:
             file = parse_join_file(text, source)
@@ -154,15 +156,17 @@ def _name(source: bytes) -> bytes:
     return digest(b"join source", source)
 
 
-def _admitted(folder: Folder, runtime: SocketRuntime, relays: dict[bytes, str]) -> dict[bytes, str]:
+def _admitted(folder: Folder, runtime: SocketRuntime, link: _Link) -> dict[bytes, str]:
     """A link's relay sees the address like any other, so it goes on that side before it is dialled."""
-    joined = exists(folder.genesis_path)
+    joined, relays = exists(folder.genesis_path), folder.permitted(link.relays)
     with contextlib.ExitStack() as closing:
         ledger = closing.enter_context(contextlib.closing(Visit(folder))).ledger if joined else None
         sides = closing.enter_context(borrow_sides(folder, runtime, ledger, must_save=True))
         # Guard: test_a_readers_link_is_not_dialled_until_the_user_starts_afresh
         # Without it: if admitted := relays:
         if admitted := sides.admit(relays):
+            if link.operator:
+                sides.take_word(min(admitted), link.operator)
             return admitted
     raise SetupError(
         "the link's relay must not see your address, since its operator may have read your prompts, or is a "
@@ -184,7 +188,7 @@ async def _fetch(link: _Link, folder: Folder, used: bool) -> JoinFile:
         raise SetupError("the link's relay is not among your `entries`; add it, or ask for a join file")
     runtime = SocketRuntime(asyncio.get_running_loop(), proxy=folder.proxy)
     if folder.config.role == "gateway":
-        relays = _admitted(folder, runtime, relays)
+        relays = _admitted(folder, runtime, link)
     replies = await ask_relays(runtime, relays, WantGenesis())
     found = [reply.genesis for reply in replies.values() if isinstance(reply, Founding)]
     if not (genesis := next((each for each in found if each.network() == link.network), None)):

@@ -13,6 +13,6 @@ The first two have checksums, and `application_id` shows that the others are dam
 |---|---|---|
 | Dates and thoughts | `Request.day` and `Message.thought` | Nothing. A listed text keeps its name, which covers neither |
 | [Counted witnesses](counted-witnesses.md) | `Recovery` gains `witnesses` and `empty_hosts`, `Inquiry` the named hosts, and `Testimony` `blank`. `Recover` loses `stale` | The same fields in a stored recovery, signed only if used. Ids after a waiver's date. `proven` is new, and `given` is no longer read |
-| [Two sides](two-sides.md) | Nothing | A gateway's `sides/` replaces `conversations/`, and its store gains `gateway/silent since` |
+| [Two sides](two-sides.md) | A short link ends with its sender's operator, which may be missing | A gateway's `sides/` replaces `conversations/`, and its store gains `gateway/silent since` |
 | One pool | `Abstain` names up to 64 models, and a transaction may have 9 KB. `Averaged` and `RosterImage` gain `highest` | `Epoch.jurors` is read as the union of its lists. `daily_peaks` keeps a week, and `models_asked` is retired. `highest` starts from the stored peak |
 | [Masks](masks.md) | `Request.any_arguments` is gone. Under rules 7, a mask holds only a schema's shape | Nothing |

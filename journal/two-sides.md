@@ -58,7 +58,7 @@ lease, so a clock that was a year ahead costs a week and not a year.
 
 ### Replacing an entry
 
-An entry is silent if it is unlisted, can't be dialled, or swallows seven paths in a row. After ten minutes the next in the order stops reading, and it takes over a week later.
+An entry is silent if it is unlisted, can't be dialled, or swallows seven paths in a row. A club's are all silent once no host is heard. After ten minutes the next in the order stops reading, and it takes over a week later.
 In a club it waits even if it has never read. Else one person's day off would put a third of six on the address side, and the next loss would stop tool calls.
 
 At first a gateway dropped an entry that its roster lacked. After a recovery, 6 of 16 gateways caught up through such a roster and were stranded
@@ -141,7 +141,27 @@ The stories do find six mistakes that a test makes on purpose: a week of six day
 On real processes a proxy noted each dial, through a reader's link, a deleted `state`, an outage, new `entries`, joining again and three commands. Only `start-afresh` added a relay.
 
 - **Porting found one regression.** A query waited 10 s for its entries only because a standby had answered. Without standbys, a restart of 4 s lost it.
-- **A wrong guess:** that every gateway is served again by itself once all is mended. After a kill its readers' weeks begin only with a lease, so one whose entries have all gone for good stays refused until its user acts.
+- **A wrong guess:** that every gateway is served again by itself once all is mended. After a kill its readers' weeks began only with a lease, so one whose entries had all gone for good stayed refused. The timer now ends them.
+
+## A tester's findings
+
+A tester, a model that didn't write the rule, ran clubs of six on real processes. It logged each `connect` of the user's programs, and each marked prompt that a host rebuilt.
+
+No operator got onto both sides through a full or read-only disk, `kill -9` of the gateway or of the whole network, a deleted `state`, a dead entry, a halt, or commands beside the gateway.
+Nor did one after an upgrade of a running 0.6.0 club, though 0.6.0 itself had dialled a link's relay and let its operator read. These were found:
+
+| Find | Fix |
+|---|---|
+| A link's relay is down and unlisted, so the user joins by file, and its operator reads. When the relay returned, the record made that reader a carrier at once | It rests from both sides for a week. A link now names its sender, who reads nothing from the first dial on. That word may be a lie, so it frees no one |
+| An unlisted relay in `entries` was dialled though no one knew whose it was | It isn't, and the refusal names `--join` |
+| After a crash, a gateway with no entry left was refused for ever | A week by the timer ends an undated week |
+| If all of a club's entries swallowed replies, no replacement rested | They count as silent until one carries a reply. A gateway with standbys, or over three entries, still rests none if all of those swallow |
+| A test assumed that three checked answers reach all four readers. Each reaches three, and 3 simulated runs of 60 left out someone with a relay | The test asks until all have read |
+
+A gateway that was off for three weeks, and has lost its entries, must run for four before it replaces them by itself. Counting silence by the machine's clock alone cut that to one, and was dropped:
+a laptop that is offline both before and after a holiday would give up entries that work (argued).
+
+When one of six people's entries leaves, its replacement rests at once, and three readers remain. That is just enough for tool calls, so any further absence refuses them for that week.
 
 ## Scripts
 

@@ -114,9 +114,13 @@ def test_a_restored_copy_does_not_free_one_who_has_read_since(folder, tmp_path):
     assert not admitted(folder, CAT)
 
 
-def test_the_sender_of_a_link_that_brought_nothing_reads_no_prompts(folder, monkeypatch):
+OLD_LINK = pytest.param(None, marks=pytest.mark.xfail(strict=True, reason="It doesn't name its sender."))
+
+
+@pytest.mark.parametrize("named", [ANN, OLD_LINK])
+def test_the_sender_of_a_link_that_brought_nothing_reads_no_prompts(folder, monkeypatch, named):
     monkeypatch.setattr(links, "ask_relays", AsyncMock(return_value={}))
-    link = pack_link(links._Link(bytes(32), {bytes(32): "127.0.0.1:2000"}, b"", ANN))
+    link = pack_link(links._Link(bytes(32), {bytes(32): "127.0.0.1:2000"}, b"", named))
     with pytest.raises(SetupError, match="ask for a join file"):
         links.read_offer(f"hearthnet:via:{link}", folder)
     assert ANN in loaded(folder).carriers

@@ -9,7 +9,7 @@ from hearthnet.ledger.jury import challenge_seed
 from hearthnet.ledger.records import Model
 from hearthnet.ledger.roster import Roster
 from hearthnet.models.request import Message, Request, day_of
-from hearthnet.models.sampling import defaults_of
+from hearthnet.models.sampling import defaults_of, with_settings
 from hearthnet.overlay.wire.transcript import Terms
 
 CHALLENGE_WORDS = 64
@@ -60,7 +60,7 @@ def probe_request(model: Model, seed: bytes) -> Request:
 
 def as_a_user_sends(model: Model, request: Request, ledger_time: int) -> Request:
     """With all that a gateway fills in, or a cheat could tell a probe by its lack."""
-    return replace(request, day=day_of(ledger_time), **defaults_of(model))
+    return with_settings(replace(request, day=day_of(ledger_time)), defaults_of(model))
 
 
 def challenge_terms(roster: Roster, epoch: int, host: bytes, model: Model) -> Terms:

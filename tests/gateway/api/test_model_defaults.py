@@ -76,7 +76,7 @@ def test_a_response_reports_the_settings_that_were_used(front):
     assert (response.temperature, response.top_p) == (0.8, 0.9)
 
 
-@pytest.mark.parametrize("features", [(), (Sampling(**OWN).feature,)])
+@pytest.mark.parametrize("features", [(), (Sampling(**OWN).feature,), (Sampling(penalty_window=64).feature,)])
 def test_a_probe_has_the_settings_of_a_query_that_gave_none(front, features):
     model = serve(front, "smollm2-360m", *features)
     APIS["chat"](front, {})

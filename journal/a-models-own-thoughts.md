@@ -29,8 +29,8 @@ signs of thinking and has no such marks is refused.
 | Refused: gpt-oss, Solar Open, Command R7B, Apriel, MiniMax M3 and others | 17 |
 
 Their vocabularies were not at hand, so each tag in a template counted as a token. Some of the 17 could be served with
-more work. A model that an earlier release calibrated keeps its record, and so [the
-fault](bugs/older-records-have-no-marks.md).
+more work. A model that an earlier release calibrated keeps its record, so [hosts refuse
+it](bugs/older-records-have-no-marks.md) if it has other marks.
 
 ## Inside a tool loop
 

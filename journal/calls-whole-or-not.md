@@ -42,3 +42,12 @@ On a running network, Granite then answered four fresh tasks in words.
 **Choice.** The last system message, which leaves the user's words alone. If an answer opens a call all the same, it is a
 misfit. So is one that only quotes the tag, which is the price of guessing nothing. We tried no mask: most vocabularies
 spell the tag in several tokens, and forbidding the last would leave nearly the same markup.
+
+## What a tester tried
+
+A tester, a model, rendered three conversations with earlier calls in each of llama.cpp's templates that `calibrate` accepts, with and
+without that last message. None was newly refused. But Devstral's has no mark that begins an answer, so its prompt ended on
+`[/SYSTEM_PROMPT]`, and not on a user's `[/INST]`. A client's own last system message had that fault in 0.6.0. Now such a message
+stays a system's only if the template goes on from it as from a user's. Devstral itself was not run.
+
+A text that quotes a second call [is still read as two](bugs/a-quoted-call-is-read-as-a-call.md).

@@ -12,7 +12,7 @@ for another bug.
 - [A pattern's mask changes a value that it forbids](a-pattern-changes-a-value-that-it-forbids.md)
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
 - [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)
-- [A model that an earlier release calibrated has no marks for thoughts](older-records-have-no-marks.md)
+- [A text that quotes more of a call is read as more of the call](a-quoted-call-is-read-as-a-call.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
 - [Colluders read most held answers](colluders-read-most-held-answers.md)
@@ -103,6 +103,7 @@ for another bug.
 
 ## Fixed
 
+- [A model that an earlier release calibrated has no marks for thoughts](older-records-have-no-marks.md)
 - [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [An optional argument was lost to the schema's order](optional_argument_is_lost_to_the_schemas_order.md)

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.models.call_forms import Translator
+from hearthnet.models.call_forms import CallForm, Pairs, Translator
 from hearthnet.models.llama.form_finder import find_form
 from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.vocabulary import Vocabulary
@@ -127,6 +127,16 @@ def test_a_template_that_shows_everything_gets_the_turns_as_they_were_sent(plain
     assert re.findall(r"turn\|>(\w)", prompt) == list("ssuuasa")
 
 
+@pytest.mark.parametrize("letters", ["SUAUS", "SUCRAU"], ids=["the client's", "that no call may be made"])
+def test_a_last_system_message_leaves_the_model_at_the_start_of_an_answer(plain, letters):
+    as_devstrals = (
+        "{% for m in messages %}{{ {'system': '[SYSTEM]%s[/SYSTEM]', 'user': '[INST]%s[/INST]'}"
+        ".get(m.role, '%s</s>') % m.content }}{% endfor %}"
+    )
+    prompt = prompts_of(plain, as_devstrals)(replace(ask(), messages=conversation(letters)[0]))
+    assert prompt.endswith("[/INST]")
+
+
 def test_a_template_shows_all_the_digits_of_a_past_call(plain):
     turns = (
         Message("user", "Pay."),
@@ -177,3 +187,25 @@ def test_a_file_with_the_closing_tag_is_written_whole_and_swallows_no_other_argu
 
     assert calls("\n") == [{"text": text, "mode": "w"}]
     assert calls("\n\n") == calls("") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The form spells both readings alike")
+@pytest.mark.parametrize(
+    "onward",
+    ["<parameter=mode>", "</function>\n</tool_call>\n<tool_call>\n<function=write>\n<parameter=text>"],
+)
+def test_a_file_that_quotes_more_of_a_call_adds_no_argument_and_no_call(onward):
+    pairs = Pairs(">\n<parameter=", ">\n", ">\n", "\n</parameter")
+    form = CallForm(
+        "<tool_call>\n<function=",
+        "",
+        ">\n</function>\n</tool_call>\n<tool_call>\n<function=",
+        ">\n</function>\n</tool_call>",
+        pairs,
+    )
+    schema = '{"properties": {"text": {"type": "string"}, "mode": {"type": "string"}}}'
+    text = f"An example:\n</parameter>\n{onward}\nw"
+    translator = Translator(form, ask(tools=(Tool("write", "", schema),)))
+    translator.feed(f"{form.opening}write>\n<parameter=text>\n{text}\n</parameter{form.closing}")
+    calls = [json.loads(call.arguments) for call in ToolCallParser().feed(translator.flush())]
+    assert calls in ([{"text": text}], [])

@@ -7,10 +7,13 @@ from msgspec.structs import replace
 from hearthnet.models.call_forms import renderer_for
 from hearthnet.models.engine import EngineError, Token
 from hearthnet.models.llama.budget import ThoughtBudget
+from hearthnet.models.llama.driver import Driver
+from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.mark_finder import find_marks
 from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import Message, ToolCall
+from hearthnet.models.settings import EngineSettings
 from hearthnet.models.text import COMMON_MARKS, Marks, Thoughts, marks_of
 from tests.models.llama import tiny
 from tests.models.llama.test_templates import LOOK, REAL, prompts_of, vocabulary_of
@@ -119,7 +122,9 @@ def test_a_model_that_does_not_think_is_shown_no_thought(plain):
     assert PLAN not in prompts_of(plain, tiny.TURNS)(LOOP)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its record has no marks, and can't change")
-def test_a_model_that_an_earlier_release_calibrated_has_its_own_marks(tmp_path):
-    model = replace(tiny.make(tmp_path, template=marked(*OWN))[0], features=("tools", "schema"))
-    assert marks_of(model) == OWN
+@pytest.mark.parametrize("marks", [OWN, ("Thinking:", "Answer:")], ids=["tags", "plain words"])
+def test_no_host_serves_a_model_whose_record_lacks_its_marks(tmp_path, marks):
+    model, path = tiny.make(tmp_path, template=marked(*marks))
+    as_0_6_0_recorded_it = replace(model, features=("tools", "schema"))
+    with pytest.raises(EngineError, match=f"{model.name}.*calibrate it again"):
+        Llama(Driver(), as_0_6_0_recorded_it, path, EngineSettings(threads=1)).close()

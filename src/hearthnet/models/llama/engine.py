@@ -17,6 +17,7 @@ from hearthnet.models.llama.embeddings import Embeddings
 from hearthnet.models.llama.evidence import Evidence
 from hearthnet.models.llama.grammar import Grammar, Grammars
 from hearthnet.models.llama.loading import Loading
+from hearthnet.models.llama.mark_finder import check_marks
 from hearthnet.models.llama.memory import PoolPlan
 from hearthnet.models.llama.preparing import Preparer
 from hearthnet.models.llama.prompts import Prompter
@@ -43,6 +44,7 @@ class Llama:
         self.settings = settings
         self.vocabulary = Vocabulary(path, form_of(model), marks_of(model))
         self._prompter = Prompter(self.vocabulary)
+        check_marks(model.name, self.vocabulary)
         with ExitStack() as parts:
             self._grammars = parts.enter_context(closing(Grammars(self.vocabulary)))
             self._preparer = parts.enter_context(closing(Preparer(self._post, self._tokenize, self._compile)))

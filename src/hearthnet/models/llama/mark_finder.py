@@ -5,6 +5,7 @@ such as channels, gateways could not tell the thought from the answer, and the m
 """
 
 import re
+from contextlib import suppress
 
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama.prompts import Prompter
@@ -64,3 +65,14 @@ def find_marks(vocabulary: Vocabulary) -> Marks:
             "get them as answers. Use another model, or a version of it that doesn't think."
         )
     return COMMON_MARKS
+
+
+def check_marks(name: str, vocabulary: Vocabulary) -> None:
+    """Raises EngineError if the model's record, which is all that gateways know of it, lacks its marks."""
+    with suppress(EngineError):
+        if vocabulary.marks != COMMON_MARKS or find_marks(vocabulary) == COMMON_MARKS:
+            return
+    raise EngineError(
+        f"The network's record of {name} lacks its marks for thoughts, so users would get those as answers. "
+        "Ask the founders to calibrate it again and add it under a new name, or serve another model."
+    )

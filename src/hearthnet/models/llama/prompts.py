@@ -128,6 +128,12 @@ class Prompter:
         ]
         self._veil = _VEIL * (_CUT in self.show_turns(step))
         """A template that keeps a call's thought may strip it from a plain turn, where it sees no call."""
+        after_user, after_system = (
+            self.show_turns([*step[:1], turn("assistant", "Soon."), turn(role, _CUT)]).partition(_CUT)[2]
+            for role in ("user", "system")
+        )
+        self._answers_system = after_system == after_user
+        """Whether an answer begins after a system's turn. In some templates, only a user's calls for one."""
         self._call_to_think = self._find_call_to_think()
         self.has_common_form = self._passes_trial()
 
@@ -194,7 +200,9 @@ class Prompter:
         if request.must_not_call and not request.continues:
             request = replace(request, messages=(*request.messages, _NO_MORE_CALLS))
         labelled = Labelled(request)
-        for lays_out, shape in product((True, False) if readable else (False,), Shape):
+        cued = self._answers_system or request.messages[-1].role != "system"
+        shapes = [shape for shape in Shape if cued or shape is not Shape.AS_SENT]
+        for lays_out, shape in product((True, False) if readable else (False,), shapes):
             try:
                 if labelled.shown_in(shown := self._write(labelled.request, lays_out, shape)):
                     # Where the template shows no field for it, a thought goes in the turn's text.

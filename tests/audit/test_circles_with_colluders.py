@@ -19,16 +19,15 @@ from tests.gateway.rig import completed, tool_request
 MODELS = (STANDIN, *(replace(STANDIN, name=f"model-{number}") for number in range(3)))
 
 
-def test_a_host_draws_no_more_calls_than_the_others_of_its_model():
+def test_no_host_draws_twice_its_share_of_a_models_calls():
     town = Town(hosts=48, jury_size=7, profile="mid", models=MODELS, audit_rate=0.0)
     calls, roster = [], town.gateway.ledger.roster
     for number in range(80):
         calls.append(town.ask(tool_request(f"Task {number}", number)))
         town.world.run(0.1)
     written = Counter(completed(town, each).hosts[0] for each in calls)
-    hosts, listed = [each for each in roster.hosts() if each.model == STANDIN.name], roster.epochs[0].jurors
-    under = fmean(written[each.id] for each in hosts if each.number in listed[STANDIN.name])
-    assert under < 1.5 * fmean(written[each.id] for each in hosts if each.number not in listed[STANDIN.name])
+    shares = [written[each.id] for each in roster.hosts() if each.model == STANDIN.name]
+    assert max(shares) < 2 * fmean(shares)
 
 
 @pytest.mark.parametrize("lie", [Grade.FAIL, Grade.DOUBT])

@@ -77,6 +77,16 @@ def test_colluders_who_gather_for_one_model_keep_no_cheat_listed(honest_holders)
     assert not cheats
 
 
+HUNG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="They can be over a third of its jurors")
+
+
+@pytest.mark.parametrize("honest_holders", [pytest.param(46, marks=HUNG), pytest.param(55, marks=HUNG), 70])
+def test_colluders_who_gather_for_one_model_delay_no_verdict(honest_holders):
+    rig, colluders, honest = gathered(honest_holders)
+    rig.block(*(each for cheat in colluders[:10] for each in rig.findings(cheat, Opinion.FAIL, honest)))
+    assert Standing.VERIFIED not in map(rig.standing, colluders[:10])
+
+
 @pytest.mark.parametrize("honest_holders", [0, 20, 46, 70, 170])
 def test_nor_do_they_drop_any_of_its_honest_hosts(honest_holders):
     rig, colluders, _ = gathered(honest_holders)

@@ -126,7 +126,7 @@ def test_15_percent_of_the_peak_have_no_host_suspended():
 def test_whoever_leaves_a_host_is_served_while_a_quorum_can_vote_and_the_night_is_not_too_deep():
     tried = 0
     for seed, town in evenings(40):
-        is_open = len(town.holders) >= max(4, town.rig.roster.needed)
+        is_open = len(town.holders) >= 4
         for host in town.up if is_open and 10 * len(town.holders) > 3 * town.peak else ():
             jurors, quorum = town.jurors(host)
             # At night, voters who may all collude could close the network.

@@ -67,7 +67,10 @@ def test_a_new_model_changes_no_jury_and_has_the_same_pool_at_once():
     assert jury(rig.follower, rig.roster.epoch.number, replace(rig.node("h0"), model="new")) == before
 
 
-@pytest.mark.parametrize("present", [200, 120])
+AS_IF_GONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="They count as absent for it")
+
+
+@pytest.mark.parametrize("present", [200, 120, pytest.param(86, marks=AS_IF_GONE)])
 def test_colluders_get_no_model_refused_by_saying_that_they_lack_it(present):
     rig = with_models(200, 4)
     rig.leave(*EVERYONE[present:])

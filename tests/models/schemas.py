@@ -3,6 +3,7 @@
 import json
 from collections import Counter
 from datetime import datetime, time
+from decimal import Decimal
 from random import Random
 from typing import Any
 
@@ -14,7 +15,6 @@ from hearthnet.gateway.display import Display
 from hearthnet.gateway.outcome import AuditState, Completion
 from hearthnet.ledger.records import Model
 from hearthnet.models.engine import Answer, Finish
-from hearthnet.models.numbers import LongNumber, read_number
 from hearthnet.models.request import Message, Request, Tool, ToolCall
 from hearthnet.models.tool_calls import ToolCallParser
 
@@ -94,11 +94,22 @@ def valid(value: Any, schema: Any) -> bool:
     return STANDARD(schema, format_checker=FORMATS).is_valid(value)
 
 
-def is_beyond_floats(text: str) -> bool:
-    """Whether the validator would be given another number than one that is written."""
-    numbers: list[str] = []
-    json.loads(text, parse_float=numbers.append)
-    return any(isinstance(read_number(each), LongNumber) for each in numbers)
+def is_whole(_: Any, value: Any) -> bool:
+    return value == value.to_integral_value() if isinstance(value, Decimal) else type(value) is int
+
+
+EXACT = jsonschema.validators.extend(
+    STANDARD, type_checker=STANDARD.TYPE_CHECKER.redefine("integer", is_whole)
+)
+
+
+def all_fit(texts: list[str], schema: str) -> bool:
+    """Both as floats and by their digits, since the float of 6e-999 is a whole number."""
+    exact = EXACT(json.loads(schema, parse_float=Decimal))
+    return all(
+        valid(json.loads(text), json.loads(schema)) and exact.is_valid(json.loads(text, parse_float=Decimal))
+        for text in texts
+    )
 
 
 def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -> None:
@@ -113,18 +124,16 @@ def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -
     reply.on_text(display.text)
     reply.on_complete(Completion(answer.finish, (), 1, 0, 1, AuditState.PASSED, display.renderer.stop))
     schema = request.schema or request.tools[0].parameters
-    had = {"stops": request.stop, "thoughts": reply.thought, "handed over": answer.start}
-    tally.update(name for name, value in had.items() if value)
     if failure := reply.misfit(display.text, answer.finish):
         # An answer may fail only if it is wrong.
         assert failure.code == "invalid_answer"
         said = [part.arguments for part in ToolCallParser().feed(display.text) if isinstance(part, ToolCall)]
         texts = [reply.text] if request.schema else said
-        fits = all(valid(json.loads(text), json.loads(schema)) for text in texts)
-        assert not fits or any(map(is_beyond_floats, texts)), (display.text, request)
+        assert not all_fit(texts, schema), (display.text, request)
         tally["failed"] += 1
         return
     texts = [reply.text] if request.schema else [call.arguments for call in reply.calls]
     assert texts, (display.text, request)
-    assert all(valid(json.loads(text), json.loads(schema)) for text in texts), (display.text, request)
-    tally["finished"] += 1
+    assert all_fit(texts, schema), (display.text, request)
+    had = {"finished": True, "stops": request.stop, "thoughts": reply.thought, "handed over": answer.start}
+    tally.update(name for name, value in had.items() if value)

@@ -235,7 +235,8 @@ def test_no_key_of_a_large_object_is_repeated(smol, more, key):  # noqa: F811
     schema = json.dumps(
         {"properties": {f"k{n}": {} for n in range(66)}, "additionalProperties": False} | more
     )
-    twice = f'{{"{key}": 1, "{key}": 2}}'
-    call = f'<tool_call>{{"name": "note", "arguments": {twice}}}</tool_call>'
-    assert not smol.completes(ask(schema=schema), twice)
-    assert not smol.completes(ask(tools=(Tool("note", "", schema),)), call)
+    for second in key, "k0":
+        text = f'{{"{key}": 1, "{second}": 2}}'
+        call = f'<tool_call>{{"name": "note", "arguments": {text}}}</tool_call>'
+        assert smol.completes(ask(schema=schema), text) == (second != key)
+        assert smol.completes(ask(tools=(Tool("note", "", schema),)), call) == (second != key)

@@ -8,9 +8,10 @@ from random import Random
 
 import pytest
 
+from hearthnet.gateway.api.misfits import misfit
 from hearthnet.models.request import Tool
 from tests.models.llama.test_grammar import smol  # noqa: F401
-from tests.models.support import ask
+from tests.models.support import ask, text_of
 
 HOLDS = {
     "minimum": operator.ge,
@@ -62,6 +63,16 @@ def test_a_number_with_an_exponent_is_completed_just_if_it_is_in_range(smol):  #
                 assert smol.completes(request, f"{value:e}") == fits, (limits, value)
                 tally[fits] += 1
     assert min(tally[True], tally[False]) > 300, tally
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An exponent may begin so, and then must end")
+def test_a_model_that_copies_a_letter_after_an_integer_makes_up_no_exponent(driver, llama):
+    schema = {"type": "object", "properties": {"row": {"type": "integer"}}, "required": ["row"]}
+    closed = json.dumps(schema | {"additionalProperties": False})
+    request = ask("Seat: 22E. Which row?", schema=closed, temperature=0, max_tokens=30)
+    [answer] = driver.answer(llama, [request])
+    text = text_of(answer.tokens)
+    assert misfit(request, text, answer.finish) or json.loads(text) == {"row": 22}
 
 
 def test_a_listed_key_cannot_pass_for_another_by_escaping_its_slash(smol):  # noqa: F811

@@ -30,7 +30,10 @@ def test_every_finished_answer_fits_its_schema(driver, tmp_path, text):
         return puller.answer()
 
     with closing(Scheduler(driver, llama)) as engine:
-        for seed in range(300):
+        # Most random answers miss a bound, so further ones with thoughts follow until enough have finished.
+        for seed in *range(300), *range(300, 1500, 2):
+            if seed >= 300 and tally["thoughts"] >= 15:
+                break
             request = draw_request(
                 seed, max_tokens=150, temperature=2, thinking=seed % 2 == 0, thinking_budget=6
             )

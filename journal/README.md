@@ -228,6 +228,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Loosened tests](tests-loosened-in-0-5-0.md) | What became of the 38 tests that 0.5.0 loosened |
 | [Weakened promises](weakened-promises-and-contradictions.md) | What became of 23 promises that 0.5.0 weakened, and of 23 contradictions in its documents |
 | [Replaced tests](tests-replaced-since-0-5-0.md) | A second reading of each test that has changed since, and the checks that were lost |
+| [Tests replaced in 0.7.0](tests-replaced-in-0-7-0.md) | A second reading of them: eight checks restored, of which three fail, and each fault test that changed |
 | [A faster CI](a-faster-ci.md) | Remember signatures, give simulated tests the idle cores, and check the guards |
 | [One state for a seat](one-state-for-a-seat.md) | Two tables in place of four flags, with the same histories, and the ledger's assertions |
 | [Needless code](one-mechanism-for-each-job.md) | What a search of the ledger, the node and the commands saved, and which mechanisms only look like duplicates |

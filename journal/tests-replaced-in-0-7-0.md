@@ -1,0 +1,57 @@
+# A second reading of the tests replaced in 0.7.0
+
+*Old tests are named as in commit `25a1af8b`.*
+
+A test may give way only if it was wrong, its mechanism is gone or its rule was replaced, and then to one of the outcome. A reviewer, who was a model and wrote none of the changes,
+read every changed or new file under `tests/` and `src/hearthnet/lab/`, from `25a1af8b` to `7dca80be`. Of the eight files that were deleted whole, it read the tests' names. About 210 tests are gone or renamed.
+It ran the cases in the first two tables, and judged the rest by reading.
+
+## Checks that were lost, and are back
+
+| Test | What was lost | Now |
+|---|---|---|
+| `llama/test_spelt_values.py`, no letter follows an integer | It went with its rule, and nothing tested its outcome | **Fails** on a real model: [row 22E becomes 220](bugs/a-letter-after-an-integer-begins-an-exponent.md) |
+| `ledger/test_captured_juries.py`, colluders keep no cheat listed | An expected failure came to pass by allowing four juries, and not one | One jury is tested too. It **fails** beside 46 and 55 honest holders, where 3 and 1 of ten cheats outlast it, and passes from 70 |
+| `ledger/test_held_models.py`, colluders who say that they lack a model | The night of 86 members in 200 became one of 120 | **Fails**: the model is refused with 105 or fewer present. 0.6.0 served on, though it closed at the same counts if they left instead |
+| `llama/test_strict.py`, 15 answers each with stops, thoughts and hand-overs | Failed answers came to count. Of finished ones, only 6 and 14 had thoughts | Only finished ones count. Further seeds follow the same 300 until there are enough |
+| `models/schemas.py`, an answer fails only if it is wrong | A new excuse for long numbers, which used the gateway's own reader. One answer needed it | No excuse. The validator reads each number both as a float and exactly |
+| `ledger/test_framing.py`, a host is served while a quorum can vote | It skipped towns under the roster's own `needed` | It skips only those with under four holders, the smallest pool |
+| `audit/test_circles_with_colluders.py`, who draws calls | It compared two halves of the hosts by a list that no longer means anything | No host has twice its share. The most is 9 calls, beside a mean of 6.7 |
+| `llama/test_any_order.py`, no key is repeated | It would have passed if every object were refused | The same object completes with two different keys |
+
+## Changed, with a reason that holds
+
+| Test | Verdict |
+|---|---|
+| `ledger/test_hindrance.py`, any host that is served could be convicted | It has 140 seeds for 80, since one kind of case fell from 93 to 28. Seed 131 then failed, and the rig was changed: 15 s had passed with no door finding a dead host. The old rig fails on that seed under 0.6.0 too. Of 400 seeds, it fails today on one more, 304, with the same gap |
+| `llama/test_strict.py`, under a quarter fail | Three in five do, since bounds are no longer masked and the weights are random. Each is checked to be wrong |
+| `gateway/test_spent_readers.py`, a last carrier that pleads want of room | It moved to a network with standbys. In the old club, with one carrier dead and the other refusing, 0.6.0 served the call in 8 s. It now gets that carrier's refusal after 91 s, since no reader becomes a carrier early |
+| `gateway/test_undecided.py`, ties | Six people for five, who now leave as few readers as four |
+
+## Fault tests that changed
+
+| Tests | Verdict |
+|---|---|
+| `ledger/test_given_up_blocks.py`, a forfeited verdict | It asserted that a follower never *holds* one, and was expected to fail. It now asserts that none is *listed*, after a restart or a lost store too, on the page and in a host's status. That is the outcome, since [a witness must fetch it](listing-under-a-lease.md). Counts still include it |
+| `ledger/test_lapsed_recoveries.py`, `test_witness_limits.py`, `test_witnesses.py`, `test_late_witnesses.py`, `test_pending_recovery.py`, and the waiver of `cli/test_recover.py` | Rule: never no witness, and no clock stands in for one. A host stays up, or the founders sign a lower number. Seeds and waits are the same. Two waits are for the relays alone, which were then the only nodes that ran. `test_waivers.py` and `cli/test_recover_witnesses.py` show that with none they wait |
+| `ledger/test_changed_committees.py`, a postdated recovery | Stricter: at 590 s there is no fork, and at 1,200 s all still see it |
+| `ledger/test_forgeries.py`, `test_absence_rules.py`, `test_stalls.py`: outages of a pool | Rule: no lot. They are outages of a model's holders, with the same 1 in 25,000, for up to 30 days |
+| `gateway/test_spent_readers.py`: both carriers die. `test_true_causes.py`: one of five is off | Rule: two sides. A club has no standbys, and five may lose tool calls. The same faults and limits run with standbys, or among six. The club's refusal is tested too |
+| `overlay/test_sides.py`'s stories, `test_choice.py`, `test_checkup.py`, and `gateway/test_register_file.py` | The register is gone. An onlooker judges the new stories, and finds six planted mistakes. They assert service only at their end, where the old ones lost no opening. `test_six_people.py` and `test_reused_texts.py` assert that |
+| The same, after a restored snapshot | **Weaker.** 0.6.0 noticed a copied register. An old copy of the sides goes unnoticed, which `node/test_sides_file.py` has as an expected failure |
+| `audit/test_trusted_jurors.py`, `test_trusted_doors.py`, `test_trusted_backlog.py` | Rule: a trusted juror checks or the answer fails, through any door. Eleven states of it each end as `answer_unchecked`. What doors see is an expected failure |
+| The lab | No check lost a line, and `private_views` gained the onlooker. A lost disk now spares the sides, which lie outside `state/`. One of `rollbacks`' four turns in a hundred went to `replays`. Two mutants get round a new assertion, so that the referee must find them |
+
+## The rest
+
+| Tests | Verdict |
+|---|---|
+| Five files of `overlay/` on quotes, edits and the register, and its memory | Dead. Their texts are the cases of `test_reused_texts.py`. `gateway/test_memory.py` bounds what a prompt leaves |
+| The lot, in `test_epochs.py`, `test_held_models.py`, `test_abstention.py`, `test_judging.py` and `test_fetching.py` | Dead, or the rule that a member without a model counts as absent. A seeded test shows that lacking equals leaving. The peak holds a week, and not a day |
+| `llama/test_grammar.py`, `test_listed_values.py`, `test_spelt_values.py`, `test_any_order.py`, `test_form_finder.py` and `test_ranges.py` | Rule: a mask forbids no valid spelling. The same cases go through mask and gateway together. Whitespace and a second's decimals are freer |
+| The waiver of a loose schema, and `api/test_misfits.py` | Dead, or stricter: loose calls are checked, and a check that can't finish fails, even for a valid value |
+| `api/test_page_flows.py` | Undo and a tab's own chat are dead. The list of chats is tested for the same losses |
+| `api/test_aliases.py`, and a dropped search in `test_requests.py` | Expected failures whose replacements assert more |
+| `cli/test_hidden_address.py`, `test_condition.py` | Stricter: a command dials only what the gateway does |
+
+Every test that is expected to fail is strict, and is named in the [known issues](../docs/known-issues.md) or the [threat model](../docs/threat-model.md). Every test that the known issues name is such a one.

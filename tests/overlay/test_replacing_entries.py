@@ -20,13 +20,13 @@ HOUR, DAY = 3600, 86_400
 
 
 class Club:
-    """Everyone runs a host, and the first four a relay. All who may read have read."""
+    """Everyone runs a host, and the first few a relay. All who may read have read."""
 
-    def __init__(self, people=6, **options):
+    def __init__(self, people=6, relays=4, **options):
         self.options, self.asked = options, 0
         self.network = network = Network(
             1,
-            4,
+            relays,
             people,
             profile="mid",
             shared_operators=True,
@@ -167,6 +167,17 @@ def test_so_it_does_after_a_crash_though_no_lease_dates_its_readers():
     assert not club.serves().crossings()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its old ledger must first reach today's date.")
+def test_weeks_for_which_it_was_off_do_not_add_to_that_week():
+    club = Club().start()
+    club.block(*club.entries.kept).machine.crash()
+    for machine in club.world.machines.values():
+        machine.skew += 21 * DAY
+    club.network.restart(club.name)
+    club.wait(1).wait(HOUR).wait(7.1 * DAY).wait(1)
+    assert not club.serves().crossings()
+
+
 def swallow_replies(monkeypatch, club):
     """Its present entries stay linked, and bring back nothing until they are taken out of the result."""
     entries, on_cell = set(club.entries.kept), paths.Path.on_cell
@@ -185,6 +196,14 @@ def test_entries_that_all_swallow_replies_are_relieved_after_a_week(monkeypatch)
     (replacement,) = club.wait(1).wait(HOUR).entries.plan.resting
     assert replacement.id in club.wait(7.1 * DAY).wait(1).serves().entries.kept
     assert not club.crossings()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Their test blames none unless one works.")
+def test_so_are_four_entries(monkeypatch):
+    club = Club(people=12, relays=8).start()
+    swallow_replies(monkeypatch, club)
+    club.refusal()
+    assert club.wait(1).wait(HOUR).entries.plan.resting
 
 
 def test_their_replacement_reads_again_once_they_carry_replies(monkeypatch):

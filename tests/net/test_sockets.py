@@ -313,6 +313,63 @@ def test_the_floods_of_many_links_share_one_stretch_and_leave_turns_free(monkeyp
     with_relay(scene)
 
 
+def test_a_long_message_waits_for_a_few_slices_of_each_flood_and_not_for_all_that_was_read(monkeypatch):
+    monkeypatch.setattr(stretches, "STRETCH_SECONDS", -1)
+
+    async def scene(port, far):
+        *floods, other = [(await dial(f"127.0.0.1:{port}")).open[RELAY.id] for _ in range(4)]
+        for link in floods:
+            for _ in range(2000):
+                link.send(b"\1" * 1000)
+        while len(far.messages) < 1000:
+            await asyncio.sleep(0)
+        before = len(far.messages)
+        other.send(block := b"\2" * (sockets.SLICE_BYTES + 1))
+        while block not in far.messages:
+            await asyncio.sleep(0)
+        assert far.messages.index(block) - before <= 3 * len(floods) * (sockets.SLICE_BYTES // 1000 + 1)
+
+    with_relay(scene)
+
+
+def test_small_reads_do_not_starve_a_link_that_has_much_to_say(monkeypatch):
+    monkeypatch.setattr(stretches, "STRETCH_SECONDS", -1)
+
+    async def scene(port, far):
+        small, large = [(await dial(f"127.0.0.1:{port}")).open[RELAY.id] for _ in range(2)]
+        for _ in range(4):
+            large.send(b"\1" * sockets.SLICE_BYTES)
+        large.send(b"last")
+        reads, received = [], far.opened[0].data_received
+        far.opened[0].data_received = lambda data: reads.append(data) or received(data)
+        while b"last" not in far.messages:
+            small.send(b"small")
+            await asyncio.sleep(0)
+        assert 0 < len(reads) <= 6  # About one for each of the other's five slices.
+
+    with_relay(scene)
+
+
+def test_a_peer_whose_bytes_wait_for_their_stretch_is_not_taken_for_silent(monkeypatch):
+    monkeypatch.setattr(stretches, "STRETCH_SECONDS", -1)
+    monkeypatch.setattr(stretches, "FREE_TURNS", 100 * watchdog.CLOSE_AT_SWEEP)
+
+    async def scene(port, far):
+        link = (await dial(f"127.0.0.1:{port}")).open[RELAY.id]
+        await asyncio.sleep(watchdog.SWEEP_SECONDS)  # The sweep that the handshake asked for.
+        monkeypatch.setattr(watchdog, "SWEEP_SECONDS", 0)
+        for _ in range(50):
+            link.send(b"\1" * 1000)
+        while not far.messages:
+            await asyncio.sleep(0)
+        far.opened[0].expect()
+        while len(far.messages) < 50 and not far.closed:
+            await asyncio.sleep(0)
+        assert not far.closed
+
+    with_relay(scene)
+
+
 def test_a_redial_that_falls_due_while_the_loop_ends_starts_nothing():
     async def scene(port, far):
         runtime, running = SocketRuntime(asyncio.get_running_loop()), asyncio.all_tasks()

@@ -57,6 +57,8 @@ class SecureLink:
         self.address = ""
         self.trouble = ""
         self.heard = False
+        self.unread = b""
+        """What has arrived, and waits for its turn to be handled."""
         self._runtime = runtime
         self._began = runtime.now()
         self._watchdog = watchdog

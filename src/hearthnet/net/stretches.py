@@ -5,6 +5,7 @@ or one for each link, it would wait for all of them.
 """
 
 import asyncio
+from collections import deque
 from collections.abc import Callable
 
 from hearthnet.net.lag import STRETCH_SECONDS
@@ -17,24 +18,36 @@ class Stretches:
     def __init__(self, loop: asyncio.AbstractEventLoop, now: Callable[[], float]) -> None:
         self._loop, self._now = loop, now
         self._end: float | None = None
-        self._waiting: list[Callable[[], object]] = []
+        self.waiting: deque[Callable[[], bool]] = deque()
 
-    def has_time(self) -> bool:
-        """Whether another piece of work may be done now. The first of a stretch always may."""
-        if self._end is not None:
-            return not self._waiting and self._now() < self._end
+    def add(self, step: Callable[[], bool]) -> None:
+        """`step` does one piece of work, and says whether more is left. All take turns, a piece at a time."""
+        self.waiting.append(step)
+        if self._end is None:
+            self._begin()
+        else:
+            self._work(self._end)
+
+    def _begin(self) -> None:
+        """The first piece is done however long it takes."""
         self._end = self._now() + STRETCH_SECONDS
         self._loop.call_soon(self._rest, FREE_TURNS)
-        return True
+        self._step()
+        self._work(self._end)
 
-    def wait(self, work: Callable[[], object]) -> None:
-        """For work that was told that there is no time. The oldest goes first."""
-        self._waiting.append(work)
+    def _work(self, end: float) -> None:
+        while self.waiting and self._now() < end:
+            self._step()
+
+    def _step(self) -> None:
+        step = self.waiting.popleft()
+        if step():
+            self.waiting.append(step)
 
     def _rest(self, turns: int) -> None:
-        if turns and self._waiting:
+        if not self.waiting:
+            self._end = None
+        elif turns:
             self._loop.call_soon(self._rest, turns - 1)
-            return
-        for work in self._waiting:
-            self._loop.call_soon(work)
-        self._waiting, self._end = [], None
+        else:
+            self._begin()

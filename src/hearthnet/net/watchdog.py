@@ -15,6 +15,7 @@ SOONEST_CLOSE_SECONDS = (CLOSE_AT_SWEEP - 1) * SWEEP_SECONDS
 
 class WatchedLink(Protocol):
     heard: bool
+    unread: bytes
 
     def ping(self) -> None: ...
 
@@ -25,6 +26,7 @@ class Watchdog:
     """One timer for all links, and none when nothing is expected.
 
     It counts sweeps and not seconds, so a process that was itself paused doesn't blame its peers.
+    Nor is a peer silent while its bytes wait to be handled.
     """
 
     def __init__(self, runtime: Runtime) -> None:
@@ -46,7 +48,11 @@ class Watchdog:
 
     def _sweep(self) -> None:
         self._armed = False
-        silent = [(link, sweeps + 1) for link, sweeps in self._sweeps.items() if not link.heard]
+        silent = [
+            (link, 0 if link.unread else sweeps + 1)
+            for link, sweeps in self._sweeps.items()
+            if not link.heard
+        ]
         self._sweeps = {link: sweeps for link, sweeps in silent if sweeps < CLOSE_AT_SWEEP}
         for link, sweeps in silent:
             if sweeps == PING_AT_SWEEP:

@@ -16,7 +16,7 @@ pytestmark = pytest.mark.real
 
 LAST = "#turns > li:last-child"
 HELLO = "Hello, world."
-ESCAPE = "\ue00c"
+BACKSPACE, ESCAPE = "\ue003", "\ue00c"
 IN_VIEW = """
 const box = document.querySelector(arguments[0]).getBoundingClientRect();
 const view = document.getElementById("scroller").getBoundingClientRect();
@@ -291,9 +291,10 @@ def test_two_tabs_that_go_different_ways_keep_both(tab, front):
     with unaware(tab):
         with another_tab(tab):
             ask(tab, "There")
-        ask(tab, "Here", "running")
+        tab.type("#prompt", "Here")
+        tab.wait_for("#notice", "Both versions")
+        ask(tab, "", "running")
     tab.wait_for(f"{LAST}.complete")
-    tab.wait_for("#notice", "Both versions")
     reload(tab)
     assert tab.texts(".question, #notice") == ["First", "Here"]
     assert every_chat(tab) == [["First", HELLO, "Here", HELLO], ["First", HELLO, "There", HELLO]]
@@ -313,6 +314,49 @@ def test_an_old_copy_that_a_restarted_gateway_gets_first_replaces_no_later_turn(
     saved(tab, front, "Second")
     reload(tab)
     assert tab.texts(".question") == ["First", "Second"]
+
+
+def test_an_old_copy_that_a_restarted_gateway_gets_first_replaces_no_unsent_text(tab, front):
+    visit(tab, front)
+    ask(tab, "First")
+    path = f"/hearthnet/chats/{name_of(tab)}"
+    old = front.send(path).read()
+    tab.type("#prompt", "A long letter")
+    saved(tab, front, "A long letter")
+    with unaware(tab):
+        front.stop()
+        front.start()
+        front.send(f"{path}?version=old", old, method="PUT").read()
+    tab.wait_for("#notice", "Both versions")
+    saved(tab, front, "A long letter")
+
+
+@pytest.mark.parametrize("draft", ["?", "Why?"])
+def test_emptying_a_draft_deletes_no_chat_that_another_tab_has_made_of_it(tab, front, draft):
+    visit(tab, front)
+    tab.type("#prompt", draft)
+    saved(tab, front, f'"draft":"{draft}"')
+    with unaware(tab):
+        with another_tab(tab):
+            ask(tab, "")
+        tab.type("#prompt", BACKSPACE * len(draft))
+    reload(tab)
+    assert every_chat(tab) == [[draft, HELLO]]
+
+
+def test_leaving_an_empty_chat_deletes_nothing_that_another_tab_has_written_in_it(tab, front):
+    visit(tab, front)
+    tab.click("#system-box summary")
+    tab.type("#system", "Be brief.")
+    ask(tab, "First")
+    tab.click("#reset")
+    saved(tab, front, "Be brief.")
+    with unaware(tab):
+        with another_tab(tab):
+            ask(tab, "There")
+        open_chat(tab, 2)
+    reload(tab)
+    assert every_chat(tab) == [["First", HELLO], ["There", HELLO]]
 
 
 def test_a_restarted_gateway_gets_back_the_chats_that_are_not_open_too(tab, front):

@@ -69,7 +69,7 @@ function resume(kept) {
     kept.system = early.system || kept.system;
     kept.draft = [kept.draft, early.draft].filter(Boolean).join("\n");
     keeping.change(kept);
-    keeping.remove(early);
+    keeping.discard(early);
   }
   showChat(kept);
 }
@@ -100,7 +100,7 @@ function open(next) {
   showChat(next);
   // A chat in which nothing was written has at most the system prompt of the chat before.
   const unused = !left.turns.length && !left.draft && left !== next;
-  if (unused && keeping.all().some((each) => each !== left && each.system === left.system)) keeping.remove(left);
+  if (unused && keeping.all().some((each) => each !== left && each.system === left.system)) keeping.discard(left);
 }
 
 // Goes on in a new chat with the first `count` turns, so that the later ones stay as they are in the old.
@@ -114,7 +114,7 @@ function changed() {
   Object.assign(chat, { system: $("system").value, draft: $("prompt").value });
   if (!awaited) remember("chat", chat.name);
   if (chat.turns.length || chat.system || chat.draft) return void keeping.change(chat);
-  if (chat.changes) keeping.remove(chat);
+  if (chat.changes) keeping.discard(chat);
   chat = keeping.blank();
 }
 

@@ -4,7 +4,8 @@
 //
 // 1. Only `remove` takes a chat off the list. Every open page holds all that are on it, and gives them back to
 //    a gateway that has restarted.
-// 2. A chat's turns are only added to. So a page takes the gateway's copy only if that has all of its own.
+// 2. A chat's turns are only added to. So a page takes the gateway's copy only if that has all of its own,
+//    and no fewer changes.
 // 3. Otherwise two tabs have gone different ways, and this page's copy goes on under a new name.
 
 import { $, call, recall, remember, unlessKept } from "./common.js";
@@ -47,6 +48,8 @@ const countOf = (name) => localStorage.getItem(LISTED + name);
 const listedNames = () => Object.keys(localStorage).flatMap((key) => (key.startsWith(LISTED) ? key.slice(LISTED.length) : []));
 // One that is not `listed` has yet to get on the list, and so has not been deleted.
 const deleted = (chat) => chat.listed && countOf(chat.name) === null;
+// Whether another tab has made changes that this copy lacks. The list shows that even while the gateway is away.
+const overtaken = (chat) => countOf(chat.name) > chat.changes;
 
 function list(chat) {
   try {
@@ -60,6 +63,7 @@ function list(chat) {
 // For a change that must not be lost unnoticed.
 // It resolves once the gateway has the change, or the user has been told that it hasn't.
 export function change(chat) {
+  if (overtaken(chat)) part(chat);
   Object.assign(chat, { changes: chat.changes + 1, time: Date.now() });
   chats.add(chat);
   list(chat);
@@ -85,6 +89,9 @@ export function remove(chat) {
   chat.listed = true;
   return check();
 }
+
+// For a chat that the page finds empty, which it may not be in another tab.
+export const discard = (chat) => (overtaken(chat) ? check() : remove(chat));
 
 export const all = () => Array.from(chats).filter((chat) => !deleted(chat));
 
@@ -173,17 +180,25 @@ function hold(chat) {
 }
 
 const holdsAll = (theirs, ours) =>
+  theirs.changes >= ours.changes &&
   ours.turns.every(({ question, text }, n) => theirs.turns[n]?.question === clipped(question) && theirs.turns[n].text.startsWith(text));
 
 async function reconcile(chat) {
   const theirs = await fetchChat(chat.name);
-  if (!theirs) return void unsaved.add(chat);
+  if (theirs?.name !== chat.name) return void unsaved.add(chat); // It is gone, or has parted meanwhile.
   if (written.has(chat) || answering(chat) || !holdsAll(theirs, chat)) {
     hold(theirs);
     list(theirs);
-    change(Object.assign(chat, { name: newName(), version: "", listed: false }));
-    watcher.onParted(chat);
+    part(chat);
+    change(chat);
   } else watcher.onTaken(Object.assign(chat, theirs));
+}
+
+// The next check finds the other tab's copy, under the old name.
+function part(chat) {
+  Object.assign(chat, { name: newName(), version: "", listed: false });
+  checkDue = true;
+  watcher.onParted(chat);
 }
 
 const clipped = (text) => (text.length > LONGEST_TEXT ? `${text.slice(0, KEPT_OF_LONGER)}\n[The rest was too long to keep.]` : text);
@@ -198,7 +213,7 @@ async function send(chat) {
   try {
     await ask(`/${chat.name}?${new URLSearchParams({ writer, seen: chat.version, version })}`, { method: "PUT", body });
     Object.assign(chat, { version, refusal: "", tooLarge: false });
-    if (!deleted(chat)) list(chat);
+    if (!deleted(chat) && !overtaken(chat)) list(chat);
   } catch (error) {
     if (anew) written.add(chat);
     if (error.code === "chat_changed") return reconcile(chat);

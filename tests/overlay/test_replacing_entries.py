@@ -175,7 +175,7 @@ def test_weeks_for_which_it_was_off_do_not_add_to_that_week():
         machine.skew += 21 * DAY
     club.network.restart(club.name)
     club.wait(1).wait(HOUR).wait(7.1 * DAY).wait(1)
-    assert not club.serves().crossings()
+    assert club.entries.linked
 
 
 def swallow_replies(monkeypatch, club):

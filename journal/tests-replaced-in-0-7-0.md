@@ -4,7 +4,7 @@
 
 A test may give way only if it was wrong, its mechanism is gone or its rule was replaced, and then to one of the outcome. A reviewer, who was a model and wrote none of the changes,
 read every changed or new file under `tests/` and `src/hearthnet/lab/`, from `25a1af8b` to `7dca80be`. Of the eight files that were deleted whole, it read the tests' names. About 210 tests are gone or renamed.
-It ran the cases in the first two tables, and judged the rest by reading.
+It ran the restored cases, and those below that have figures, and judged the rest by reading.
 
 ## Checks that were lost, and are back
 
@@ -26,6 +26,7 @@ It ran the cases in the first two tables, and judged the rest by reading.
 | `ledger/test_hindrance.py`, any host that is served could be convicted | It has 140 seeds for 80, since one kind of case fell from 93 to 28. Seed 131 then failed, and the rig was changed: 15 s had passed with no door finding a dead host. The old rig fails on that seed under 0.6.0 too. Of 400 seeds, it fails today on one more, 304, with the same gap |
 | `llama/test_strict.py`, under a quarter fail | Three in five do, since bounds are no longer masked and the weights are random. Each is checked to be wrong |
 | `gateway/test_spent_readers.py`, a last carrier that pleads want of room | It moved to a network with standbys. In the old club, with one carrier dead and the other refusing, 0.6.0 served the call in 8 s. It now gets that carrier's refusal after 91 s, since no reader becomes a carrier early |
+| `overlay/test_few_people.py`, and named entries in `test_spent_readers.py` | Two cases failed, and the rig's new key then got an empty disk. It is another user's gateway, and had inherited the first one's readers. No assertion changed |
 | `gateway/test_undecided.py`, ties | Six people for five, who now leave as few readers as four |
 
 ## Fault tests that changed
@@ -53,5 +54,7 @@ It ran the cases in the first two tables, and judged the rest by reading.
 | `api/test_page_flows.py` | Undo and a tab's own chat are dead. The list of chats is tested for the same losses |
 | `api/test_aliases.py`, and a dropped search in `test_requests.py` | Expected failures whose replacements assert more |
 | `cli/test_hidden_address.py`, `test_condition.py` | Stricter: a command dials only what the gateway does |
+
+Each of the 24 guards that are new or were moved was taken out in turn. One test passed without its guard, since a second check hid it: `test_a_reader_is_dialled_only_after_a_week`. It now also asserts that a refused dial costs no reader.
 
 Every test that is expected to fail is strict, and is named in the [known issues](../docs/known-issues.md) or the [threat model](../docs/threat-model.md). Every test that the known issues name is such a one.

@@ -64,6 +64,7 @@ class Desk:
 def test_a_reader_is_dialled_only_after_a_week():
     desk = Desk()
     assert desk.reads(ANN)
+    assert not desk.dials(ANN) and desk.reads(ANN)
     assert not desk.wait(WEEK - 60).review().dials(ANN)
     assert desk.wait(HOUR).review().dials(ANN)
     assert not desk.reads(ANN)

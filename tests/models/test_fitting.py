@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from hearthnet.models.fitting import Fit, fit
+from hearthnet.models.fitting import Checker, Fit, fit
 from hearthnet.models.formats import FORMATS
 from hearthnet.models.schemas import Unsupported
 from tests.models.schemas import draw_object, draw_schema, valid
@@ -60,7 +60,8 @@ def test_a_long_number_costs_steps_by_its_length():
         (r"^[^\s]|\S", "\u00a0\u2028\ufeff\v", Fit.NO),
         (r"^[\s\S]\S$", "\u00a0é", Fit.YES),
         ("(?<=a)b", "ab", Fit.PERHAPS),
-        (r"^\p{Letter}$", "1", None),
+        (r"^\p{Letter}$", "1", Fit.PERHAPS),
+        (r"^[\s-_]$", "\u00a0", Fit.YES),
         (r"^\p{Script=Han}\u{1F4A1}$", "灯💡", Fit.YES),
         (r"\p{L}{1000}", "a" * 9, Fit.NO),
         (r"\p{L}{1000}", "a", Fit.NO),
@@ -80,6 +81,7 @@ def test_a_long_number_costs_steps_by_its_length():
         "such a space in a class",
         "look-behind",
         "unreadable",
+        "such a space before a hyphen",
         "spelt as in JavaScript",
         "large",
         "large, and plainly unmet",
@@ -135,3 +137,8 @@ def test_a_format_is_checked_whole(name):
     right, wrong = FORMATTED[name]
     texts = [*right, *wrong, right[0] + "\n"]
     assert [each for each in texts if fit(each, {"format": name}, lambda steps: None)] == right
+
+
+def test_options_that_overlap_in_a_loose_schema_do_not_make_its_not_refuse_a_valid_value():
+    schema = {"not": {"oneOf": [{"type": "integer"}, {"type": "number"}]}}
+    assert Checker(schema, lambda steps: None, overlaps=True).check(1) is not Fit.NO

@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 
 from hearthnet.models.formats import FORMATS, has_format
 from hearthnet.models.numbers import LongNumber, read_number
-from hearthnet.models.patterns import Patterns, backtracks
+from hearthnet.models.patterns import Patterns
 from hearthnet.models.schemas import (
     MALFORMED,
     Node,
@@ -23,6 +23,7 @@ from hearthnet.models.schemas import (
     items_of,
     kind_of,
     kinds_named,
+    required_of,
     schemas_in,
 )
 
@@ -48,6 +49,14 @@ _UNCHECKED = {
     "object": ("dependencies", "dependentRequired", "dependentSchemas"),
     "array": ("contains", "unevaluatedItems"),
 }
+# What each checked keyword must hold, by the type that it speaks of.
+_SCHEMA, _NUMBER = (dict, bool), (int, float)
+_FORMS: dict[str, dict[str, type | tuple[type, ...]]] = {
+    "": {"enum": list, "allOf": list, "anyOf": list, "oneOf": list, "not": _SCHEMA},
+    "object": {"required": list, "additionalProperties": _SCHEMA, "propertyNames": _SCHEMA},
+    "array": {"items": (*_SCHEMA, list), "prefixItems": list},
+    "number": {"multipleOf": _NUMBER},
+}
 
 
 class Fit(IntEnum):
@@ -68,14 +77,18 @@ def read_value(text: str) -> Any:
 
 
 def uncheckable(root: Node, look: Callable[[int], None]) -> str:
-    """A keyword of the schema that no value could be shown to fit, or nothing."""
-    references = References(root, look)
+    """A keyword of the schema that no value could be shown to fit, or nothing.
+
+    What `look` has no steps for is left to the check of each answer, which fails closed.
+    """
+    references, patterns = References(root, look), Patterns(look)
     faults: dict[str, Callable[[Node], object]] = {
         "type": lambda node: not kinds_named(node),
         "$ref": lambda node: references.target(node) is None,
         "format": lambda node: node["format"] not in FORMATS and "string" in kinds_named(node),
-        "pattern": lambda node: backtracks(node["pattern"]),
-        "patternProperties": lambda node: any(map(backtracks, node["patternProperties"])),
+        "pattern": lambda node: not patterns.can_read(node["pattern"]),
+        "patternProperties": lambda node: not all(map(patterns.can_read, node["patternProperties"])),
+        "properties": lambda node: not all(isinstance(each, _SCHEMA) for each in node["properties"].values()),
         "unevaluatedProperties": bool,
     } | {keyword: bool for keywords in _UNCHECKED.values() for keyword in keywords}
     for node in schemas_in(root):
@@ -83,9 +96,22 @@ def uncheckable(root: Node, look: Callable[[int], None]) -> str:
             try:
                 if faults[keyword](node):
                     return keyword
-            except (Unsupported, *MALFORMED):
+            except Unsupported:
+                continue
+            except MALFORMED:
                 return keyword
+        if keyword := next(_malformed(node), ""):
+            return keyword
     return ""
+
+
+def _malformed(schema: Node) -> Iterator[str]:
+    """A keyword for a type that the schema doesn't allow is never read, such as a string's `required`."""
+    for kind in "", *sorted(kinds_named(schema)):
+        kind = "number" if kind == "integer" else kind
+        for keyword, form in (_FORMS.get(kind, {}) | dict.fromkeys(_LIMITS.get(kind, ()), _NUMBER)).items():
+            if keyword in schema and not isinstance(schema[keyword], form):
+                yield keyword
 
 
 def fit(value: Any, schema: Any, look: Callable[[int], None]) -> Fit | None:
@@ -176,8 +202,8 @@ class Checker:
             yield Fit.YES if Fit.YES in each("anyOf") else max(each("anyOf"), default=Fit.NO)
         if "oneOf" in schema:
             found = list(filter(None, each("oneOf")))
-            if len(found) > 1 and not (self._overlaps or (value is None and self._has_nullables)):
-                yield Fit.NO if found.count(Fit.YES) > 1 else Fit.PERHAPS
+            if len(found) > 1 and not (value is None and self._has_nullables):
+                yield Fit.NO if found.count(Fit.YES) > 1 and not self._overlaps else Fit.PERHAPS
             yield max(found, default=Fit.NO)
         if "not" in schema:
             inner = self._fit(value, schema["not"], depth)
@@ -198,7 +224,7 @@ class Checker:
                     owners.append(each if match is Fit.YES else True)
             for owner in owners or [schema.get("additionalProperties", True)]:
                 yield self._fit(member, owner, depth)
-        self._look(len(required := schema.get("required", ())))
+        self._look(len(required := required_of(schema)))
         yield all(name in value for name in required)
 
     def _items(self, value: list[Any], schema: Node, depth: int) -> Iterator[Fit | bool]:

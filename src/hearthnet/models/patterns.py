@@ -30,8 +30,8 @@ _CLASSES = re.compile(
     r"(\\[pP]\{\^?\w*\}|\\[pP]\w|\\[sS]|\[\^?+\]?+(?:\[:\^?\w+:\]|\\.|[^\]\\])*+\]?)|\\Q.*?(?:\\E|\Z)|\\.",
     re.DOTALL,
 )
-# A look ahead or behind, or a reference to a group.
-_BACKTRACKS = re.compile(r"\(\?<?[=!]|\\[1-9k]")
+# How RE2 refuses a pattern that it can read.
+_TOO_LARGE, _TOO_MANY = "pattern too large", "invalid repetition size"
 # An escape, a class, a count, a group's opening or a character. Then those of them that match no character.
 _PART = re.compile(r"\\x\w\w|\\u\w{4}|\\.|\[(?:\\.|[^\]\\])*+\]?|\{[0-9]++,?[0-9]*+\}|\(\?:|.", re.DOTALL)
 _NO_ATOM = re.compile(r"[()|*+?^$]|\(\?:|\{.+\}")
@@ -45,7 +45,7 @@ _FEW = 4
 # JSON Schema holds these to be white space, and RE2 doesn't.
 _ODD_SPACE = re.compile("[\v\xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000\ufeff]")
 _SPACES = {
-    r"\s": r"\s\v\p{Z}\x{feff}",
+    r"\s": r"\v\p{Z}\x{feff}\s",
     r"\S": r"\x00-\x08\x0e-\x1f!-\x9f\xa1-\u167f\u1681-\u1fff\u200b-\u2027\u202a-\u202e\u2030-\u205e"
     r"\u2060-\u2fff\u3001-\ufefe\uff00-\x{10ffff}",
 }
@@ -55,12 +55,7 @@ class _Pattern(NamedTuple):
     compiled: Any
     exact: float
     """The length up to which it matches just the texts that were meant. Beyond that, it may match more."""
-
-
-def backtracks(pattern: str) -> bool:
-    """Whether it has what no engine can match in bounded time."""
-    outside = _CLASSES.sub(lambda found: found[0] if _BACKTRACKS.fullmatch(found[0]) else "_", pattern)
-    return bool(_BACKTRACKS.search(outside))
+    readable: bool = True
 
 
 class Patterns:
@@ -70,17 +65,21 @@ class Patterns:
         self._look = look
         self._read: dict[str, _Pattern] = {}
 
+    def can_read(self, pattern: str) -> bool:
+        """RE2 reads no look ahead or behind, no reference to a group, and not every dialect's escapes."""
+        return self._pattern(pattern).readable
+
     def match(self, pattern: str, text: str) -> bool | None:
-        """None if the pattern backtracks. Raises Unsupported if RE2 can't decide for another reason."""
+        """None if RE2 can't read the pattern. Raises Unsupported if it can't decide for this text."""
         self._look(1 + len(pattern) // 4 + len(text) // 16)
+        if not self.can_read(pattern):
+            return None
         if _ODD_SPACE.search(text):
             pattern = _CLASSES.sub(_with_odd_spaces, pattern)
-        if not self._pattern(pattern).compiled and backtracks(pattern):
-            return None
         if (found := self._search(pattern, text)) is None:
             found = self._search(self._narrowed(pattern, text), text)
         if found is None:
-            raise Unsupported("a pattern is too large, or unreadable")
+            raise Unsupported("a pattern is too large")
         return found
 
     def alphabet(self, pattern: str) -> str:
@@ -97,12 +96,12 @@ class Patterns:
                 atoms.add(part)
         if r"\s" in pattern.lower():
             atoms.add(r"\v")  # The only odd space in ASCII.
-        compiled = self._compiled("|".join(sorted(atoms)))
+        compiled = self._compiled("|".join(sorted(atoms))).compiled
         return "".join(compiled.findall(_ASCII)) if compiled else ""
 
     def _search(self, pattern: str, text: str) -> bool | None:
         """None if that leaves a doubt."""
-        compiled, exact = self._pattern(pattern)
+        compiled, exact, _ = self._pattern(pattern)
         if not compiled:
             return None
         self._look(compiled.programsize * len(text) // _TRIES_A_STEP)
@@ -132,27 +131,27 @@ class Patterns:
     def _pattern(self, pattern: str) -> _Pattern:
         """One that is too large for RE2 with its repeats written out has them left open."""
         if pattern not in self._read:
-            compiled, exact = self._compiled(pattern), inf
-            if not compiled:
+            found = self._compiled(pattern)
+            if not found.compiled:
                 wider, exact = _with_open_counts(pattern)
-                compiled = self._compiled(wider) if wider != pattern else None
-            self._read[pattern] = _Pattern(compiled, exact)
+                found = self._compiled(wider)._replace(exact=exact) if wider != pattern else found
+            self._read[pattern] = found
         return self._read[pattern]
 
-    def _compiled(self, pattern: str) -> Any:
-        """None if RE2 can't."""
+    def _compiled(self, pattern: str) -> _Pattern:
+        """Its `compiled` is None if RE2 can't."""
         self._look(_steps_to_read(pattern))
         options = re2.Options()
         options.max_mem, options.never_capture, options.log_errors = _PATTERN_BYTES, True, False
         try:
             compiled = re2.compile(_ESCAPE.sub(_spelt_for_re2, pattern), options)
         except re2.error as error:
-            self._look(_PATTERN_STEPS if "too large" in str(error) else 0)
-            return None
+            self._look(_PATTERN_STEPS if _TOO_LARGE in str(error) else 0)
+            return _Pattern(None, inf, readable=_TOO_LARGE in str(error) or _TOO_MANY in str(error))
         finally:
             re2.purge()  # Patterns are part of a prompt.
         self._look(compiled.programsize // 4)
-        return compiled
+        return _Pattern(compiled, inf)
 
 
 def _with_odd_spaces(found: re.Match[str]) -> str:

@@ -59,6 +59,13 @@ def is_nullable(schema: Node) -> bool:
     return schema.get("nullable") is True
 
 
+def required_of(schema: Node) -> list[str]:
+    """Raises TypeError unless it is a list, since a string would be read as one key for each letter."""
+    if not isinstance(required := schema.get("required", []), list):
+        raise TypeError
+    return required
+
+
 def items_of(schema: Node) -> tuple[list[Any], Any]:
     """The schemas of an array's first items, and that of all others."""
     others = schema.get("items", True)

@@ -213,6 +213,15 @@ def test_a_large_or_ambiguous_schema_breaks_no_grammar(smol, schema):  # noqa: F
         {"unevaluatedProperties": False},
         {"pattern": "^(?!x)"},
         {"patternProperties": {r"(a)\1": {}}},
+        {"pattern": r"^\p{Extended_Pictographic}+$"},
+        {"pattern": r"^[a-z]{1,5000}\Z"},
+        {"pattern": "*.txt"},
+        {"required": True},
+        {"required": "path"},
+        {"enum": None},
+        {"maximum": "5"},
+        {"items": None},
+        {"properties": {"path": "string"}},
         {"format": "colour"},
         {"type": "dict"},
         {"$ref": "#/nowhere"},
@@ -226,6 +235,37 @@ def test_a_keyword_that_cannot_be_checked_refuses_a_strict_schema_and_no_other(s
             smol.after(request, [])
     assert smol.completes(*as_call(schema, '{"a": "a", "b": 2}'))
     assert not smol.completes(*as_call(schema, '{"a": "a", "b": 25}'))
+
+
+@pytest.mark.parametrize(
+    ("part", "text"),
+    [
+        (TEXT | {"required": True}, '"a"'),
+        ({"anyOf": [{"type": "integer"}, {"type": "null"}], "maximum": 9}, "1"),
+        ({"minimum": 0, "exclusiveMinimum": True}, "1"),
+        ({"anyOf": [{"pattern": rf"^\p{{L}}{{1,{most}}}$"} for most in range(90, 99)]}, '"é"'),
+    ],
+)
+def test_a_strict_schema_that_can_be_checked_is_not_refused(smol, part, text):  # noqa: F811
+    assert smol.completes(*as_answer(part, text))
+
+
+def test_the_letters_of_a_required_that_is_no_list_are_not_taken_for_keys(smol):  # noqa: F811
+    assert smol.completes(*as_call({"properties": {"path": TEXT}, "required": "path"}, '{"path": "logs"}'))
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [[f"Категория {number}" for number in range(20)], [f"Country {number}" for number in range(200)]],
+    ids=["outside ASCII", "many"],
+)
+@pytest.mark.parametrize("optional", [False, True])
+def test_a_list_of_strings_that_many_fields_refer_to_stays_masked_in_all(smol, labels, optional):  # noqa: F811
+    field = {"anyOf": [{"$ref": "#/$defs/a"}, {"type": "null"}]} if optional else {"$ref": "#/$defs/a"}
+    schema = {"properties": {f"k{number}": field for number in range(30)}, "$defs": {"a": {"enum": labels}}}
+    request = ask(schema=json.dumps(schema, ensure_ascii=False))
+    assert smol.completes(request, json.dumps({"k29": labels[0]}))
+    assert not smol.allows(request, '{"k29": "other"}')
 
 
 def test_a_name_or_a_note_is_not_taken_for_a_keyword(smol):  # noqa: F811

@@ -162,7 +162,7 @@ def _too_large(request: Request) -> RequestError:
     return RequestError("The schemas are too large to be enforced. Simplify them.", param)
 
 
-def _read(schema: str, tool: Tool | None = None) -> Node:
+def _read(schema: str, budget: Budget, tool: Tool | None = None) -> Node:
     """A tool's schema, or else the answer's. Raises RequestError."""
     name, param = (f"The schema of {tool.name}", "tools") if tool else ("The schema", "response_format")
     if nesting(schema) > MAX_NESTING:
@@ -171,7 +171,7 @@ def _read(schema: str, tool: Tool | None = None) -> Node:
         root: Node = {} | json.loads(schema)
     except (ValueError, TypeError) as error:
         raise RequestError(f"{name} is not a JSON object.", param) from error
-    if (not tool or tool.strict) and (keyword := uncheckable(root, Budget(STEPS_A_BYTE * len(schema)).spend)):
+    if (not tool or tool.strict) and (keyword := uncheckable(root, budget.spend)):
         raise RequestError(f"{name} can't be enforced, because of its '{keyword}'.", param)
     return root
 
@@ -187,10 +187,11 @@ def _rules(request: Request, thought: Thought, form: CallForm | None, marks: Mar
     ]
     size = len(request.schema) + sum(len(tool.schema) for tool in request.tools)
     values, budget = JsonRules(), Budget(min(STEPS_A_BYTE * size, MOST_STEPS))
+    vetting = Budget(MOST_STEPS)  # Its own, since a short pattern can take many steps to read.
     if request.schema:
-        answer = shape_of(_read(request.schema), budget)
+        answer = shape_of(_read(request.schema, vetting), budget)
         rules.append(f"answer: {values.value(answer)}")
-    shapes = [shape_of(_read(tool.schema, tool), budget, "object") for tool in request.tools]
+    shapes = [shape_of(_read(tool.schema, vetting, tool), budget, "object") for tool in request.tools]
     # By each opening of a call, the rules for what may follow it.
     calls: dict[str, list[str]] = {}
     if request.tools:

@@ -43,6 +43,7 @@ class JsonRules:
     def __init__(self) -> None:
         self._names: dict[str | Shape, str] = {}
         """By a terminal's definition, or by a rule's shape."""
+        self._strings: dict[str, str] = {}
         self._terminals: list[str] = []
         self._shapes: list[Shape] = []
 
@@ -63,7 +64,9 @@ class JsonRules:
 
     def string(self, text: str) -> str:
         """A terminal for this string, with any of its characters escaped."""
-        return self._terminal(" ".join([r'"\""', *map(self._character, text), r'"\""']))
+        if text not in self._strings:
+            self._strings[text] = self._terminal(" ".join([r'"\""', *map(self._character, text), r'"\""']))
+        return self._strings[text]
 
     def _character(self, character: str) -> str:
         if character not in self._names:

@@ -27,6 +27,7 @@ from hearthnet.models.schemas import (
     items_of,
     kind_of,
     kinds_named,
+    required_of,
 )
 
 # llguidance lets 2,000 rules be open at one place. An object opens one for each key, and a few more.
@@ -86,6 +87,7 @@ class _Reader:
         self._references = References(root, budget.spend)
         self._patterns = Patterns(budget.spend)
         self._shapes: dict[object, Shape] = {}
+        self._spelt: set[str] = set()
         self._waiting: list[tuple[Shape, Sequence[Sequence[Any]], bool]] = []
         self._crowded = False
         """Whether the shape being read lies in a union of objects."""
@@ -182,7 +184,8 @@ class _Reader:
             kinds &= {"number" if each == "integer" else each for each in kinds_named(schema)}
             if (listed := [schema["const"]] if "const" in schema else schema.get("enum")) is not None:
                 own = [each for each in listed if isinstance(each, str)]
-                self._spend(len(listed) + _length(own))
+                self._spend(len(listed))
+                self._spell(own)
                 kinds &= set(map(kind_of, listed))
                 strings = own if strings is None else list(filter(set(own).__contains__, strings))
         if strings is None or "string" not in kinds:
@@ -200,11 +203,17 @@ class _Reader:
 
     def _keys(self, option: _Option) -> dict[str, bool]:
         """Whether each is required, those first."""
-        required = dict.fromkeys((key for each in option for key in each.get("required", ())), True)
+        required = dict.fromkeys((key for each in option for key in required_of(each)), True)
         listed = [key for each in option for key in each.get("properties", ())]
         keys = required | {key: False for key in listed if key not in required}
-        self._spend(_length(keys))
+        self._spell(keys)
         return keys
+
+    def _spell(self, texts: Iterable[str]) -> None:
+        """Pay for each text's rule once, and more for rare characters. Raises TypeError if one is no text."""
+        new = set(texts) - self._spelt
+        self._spend(len(json.dumps("".join(new))))
+        self._spelt |= new
 
     def _members(self, option: _Option, keys: dict[str, bool]) -> Members:
         # A key that matches a pattern is no additional one, so beside patterns any key may have any value.
@@ -223,11 +232,6 @@ class _Reader:
 def _width(schema: Node) -> int:
     """How many keys and places it lists. A reference may have them read many times over."""
     return len(schema.get("required", ())) + len(schema.get("properties", ())) + len(items_of(schema)[0])
-
-
-def _length(texts: Iterable[str]) -> int:
-    """What their rules cost, which is more for rare characters. Raises TypeError if one is no text."""
-    return len(json.dumps("".join(texts)))
 
 
 def _once(texts: list[str]) -> list[str]:

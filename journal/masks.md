@@ -93,3 +93,26 @@ The frame of a call, around its name and arguments, has one spacing.
 - A limit on how deep a shape lies did not save llguidance's stack, since references can chain shallow parts. The limit is on the number of containers.
 - The first budget charged for a part's keys after reading them, so 200 references to one wide part cost 200 readings.
 - A model that is denied a token sometimes takes a backslash, and goes on in escapes. That costs tokens, and the check still decides.
+
+## A tester's attempt
+
+A tester, a model, put about 130 values with their schemas through the mask and the check of both 0.6.0 and this design: as JSON, a strict call and a loose one.
+It found no well-formed schema of today's draft whose valid value the mask forbids, but for blanks before and after the whole JSON, which 0.6.0 forbade too.
+
+The design had brought these, and each is fixed:
+
+- **A shared list lost its mask.** Its strings were paid for at each reference, so three Pydantic fields of one enum of 20 Russian labels spent the budget. A text is now paid for once, as its rule is written once.
+- **A pattern that RE2 can't read failed every answer,** even of a loose tool, after two hosts had written one. Zod's emoji and Python's `\Z` are such. A regular expression had picked out only look-arounds and back references.
+  Now RE2 itself is asked, and all that it can't read is treated alike. The cost: 0.6.0's mask could follow a few of those, such as `\p{Letter}`, which a loose tool now ignores.
+- **A malformed strict schema,** such as one with `"required": true`, got a 503 for every answer, where it had got a 400. In a loose tool, `"required": "path"` forced the keys `p`, `a`, `t` and `h`.
+- `[\s-_]` couldn't be checked against a no-break space, and `not` around an overlapping `oneOf` refused a loose tool's valid value.
+
+What held: on real processes with SmolLM2-135M, official clients sent 66 requests through four APIs, streamed and not, strict and not. All 22 misfits ended as errors. Every answer was audited, and all 109 audits passed.
+Of 36 large or crafted schemas, none took a host 1.5 s to compile.
+
+What it left:
+
+- **Agents' schemas succeed less often.** Granite got 16 modelled on MCP servers, coding agents and Pydantic, each as a call and as JSON, in one run. Under 0.6.0 all 32 answers fitted, though three had a changed value:
+  an address `example.org:news`, a summary cut in mid-sentence, and one line of a file. Now those three are misfits, and so are three more, such as an `offset` of 0 under a `minimum` of 1.
+- Where every honest answer misfits, only a cheat's can complete, and the retry gives it a second draw. Its risk of an audit stays the same.
+- Two schemas that 0.6.0 served are now refused if strict: an unknown `format` in an unused definition, and a number's `format` beside an `anyOf` with no `type`.

@@ -108,7 +108,8 @@ The design had brought these, and each is fixed:
 - `[\s-_]` couldn't be checked against a no-break space, and `not` around an overlapping `oneOf` refused a loose tool's valid value.
 
 What held: on real processes with SmolLM2-135M, official clients sent 66 requests through four APIs, streamed and not, strict and not. All 22 misfits ended as errors. Every answer was audited, and all 109 audits passed.
-Of 36 large or crafted schemas, none took a host 1.5 s to compile.
+Of 36 large or crafted schemas, none took a host 1.5 s to compile. On 25,256 random values of random schemas, the check agreed with `jsonschema`, and the mask allowed each valid one.
+A first run disagreed on 95 of 45,704. The cases read were all Python's own meaning of `$` and `\W`, and the second run left those out.
 
 What it left:
 

@@ -51,3 +51,9 @@ QwQ's and DeepSeek R1's, strip every thought themselves, and are left to.
 - Anthropic's clients can ask that thoughts are not displayed. A call's thought then travels in the block's `signature`,
   which those clients send back.
 - A stored Response keeps its thought if that led to a call.
+
+## What a tester tried
+
+A tester, a model, sent empty, huge and wrongly typed thoughts in three APIs, to running networks of 0.6.0 and of this design.
+None crashed a gateway. A thought that is too long for a request, or wrongly typed in a Response or an Anthropic block, now gets a 400 where
+it was ignored. A tiny model with `[THINK]` that 0.6.0 had calibrated now stops its hosts at their start, with the remedy.

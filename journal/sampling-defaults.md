@@ -36,8 +36,8 @@ tokens. One CPU wrote them eight at a time, and scored them singly. These are si
 | `granite-3.3-2b`, after it | 64 of 64, 71% | 63 of 64, 102% |
 
 Granite's one miss was a doubt. A juror would first have [read its doubted tokens again](bugs/honest_granite_fails_its_audit.md),
-which the script doesn't. We didn't look at which measure it exceeded, so we can't say whether the defaults had a part in
-it. With the defaults, 7 of SmolLM2's 128 answers were marked, against 3 or 4, and 3 of Granite's either way.
+which the script doesn't. We didn't look at which measure it exceeded, and the tester below didn't get it
+again. With the defaults, 7 of SmolLM2's 128 answers were marked, against 3 or 4, and 3 of Granite's either way.
 
 **Cheats got off more lightly, which we had not expected.** None passed more often, but many loops and early ends fell
 from a blunder, which suspends, to a slip, which only brings probes. The margin asked apart whether an error could keep the
@@ -57,3 +57,20 @@ We found the fault on these prompts, so they are no fresh test of the fix. It ha
 | A smaller model, 4-bit weights, or two layers dropped | 0 | 0 |
 | The system prompt dropped | 1 | 1 |
 | A smaller model on every tenth token | 9 | 4 |
+
+## What a tester tried
+
+The tester was a model.
+
+- **The margin.** It drew 162,774 tokens from logits that were off by a known error: flat, tied, steep and masked ones, half
+  at the defaults and half at extreme settings. In 8,091 the juror would have drawn another token. No margin exceeded the error.
+- **Two machines.** An 8-bit copy of `smollm2-135m` wrote, which is how `calibrate` imitates a GPU, and the usual file judged.
+  All 96 answers passed each way. The worst was 77% of its tolerance with the defaults, and 68% without.
+- **Granite's doubt.** The same 64 requests all passed in a second run, the worst at 84%, in the margin of a question in Polish.
+  Rounding depends on which answers share a pass, so runs differ. That question was then asked with 76 new seeds. One reading was
+  doubted, at 124%. Its margin was the same with no cut-off, and by 0.6.0's rule, and the juror passed it on reading it
+  again. So such doubts need neither the defaults nor the new margin, though the first one stays untraced.
+- **The stand-in.** Seven seeded plain chats got the same text as under 0.6.0, on running networks.
+
+**Found and fixed.** If a model's file gave a window for penalties and no penalty, gateways left the window out and probes had it.
+A cheat could have answered probes alone honestly. Both now go through `with_settings`.

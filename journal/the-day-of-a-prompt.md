@@ -38,3 +38,8 @@ Both now get the day too. They print it before every system message, so there ea
   gets the new day.
 - A conversation that never pauses keeps its first day for good. A host can then tell on which day it began.
 - Near midnight, two gateways' heads can differ by a lease, which is 20 s.
+
+## What a tester tried
+
+A tester, a model, read the code for a way in which a request's day or thought could reach another user's pin, or outlive its
+conversation. It found none: pins take the ledger's day, and `Mark.cut` drops both. It ran only the existing tests of midnight.

@@ -3,7 +3,7 @@
 *Old tests are named as in commit `25a1af8b`.*
 
 A test may give way only if it was wrong, its mechanism is gone or its rule was replaced, and then to one of the outcome. A reviewer, who was a model and wrote none of the changes,
-read every changed or new file under `tests/` and `src/hearthnet/lab/`, from `25a1af8b` to `7dca80be`. Of the eight files that were deleted whole, it read the tests' names. About 210 tests are gone or renamed.
+read every changed or new file under `tests/` and `src/hearthnet/lab/`, from `25a1af8b` to `677656a7`. Of the eight files that were deleted whole, it read the tests' names. About 210 tests are gone or renamed.
 It ran the restored cases, and those below that have figures, and judged the rest by reading.
 
 ## Checks that were lost, and are back

@@ -81,7 +81,7 @@ def test_a_raw_completion_passes_two_jurors_before_it_completes_and_a_chat_none(
 
 def test_an_answer_continues_on_another_host_after_a_kill(net, chat):
     """The writer can't finish first, and the gateway tells it from a rival that has lost the race."""
-    story = {"name": "story", "schema": {"type": "string", "minLength": 2000}}
+    story = {"name": "story", "schema": {"const": "The river ran on to the sea. " * 70}}
     shape = {"type": "json_schema", "json_schema": story}
     stream = chat([user(PROMPT)], max_tokens=TOKENS, seed=1, response_format=shape, stream=True)
     next(chunk for chunk in stream if chunk.choices[0].delta.content)

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import subprocess
 import sys
+import time
 from itertools import count, pairwise
 from unittest.mock import Mock
 
@@ -18,6 +19,8 @@ from hearthnet.net.sockets import SocketRuntime
 from hearthnet.node.config import make_config
 from hearthnet.node.errors import SetupError
 from hearthnet.node.service import wait_until
+from hearthnet.overlay.wire.cells import LAST_TICKET
+from hearthnet.relay.strain import SHEDDING_SECONDS, Strain
 from tests.net.socks import Socks
 from tests.net.test_link import RELAY, Recorder
 
@@ -366,6 +369,27 @@ def test_a_peer_whose_bytes_wait_for_their_stretch_is_not_taken_for_silent(monke
         while len(far.messages) < 50 and not far.closed:
             await asyncio.sleep(0)
         assert not far.closed
+
+    with_relay(scene)
+
+
+def test_a_relay_whose_links_wait_for_their_stretch_turns_new_prompts_away():
+    """Its timers are on time, and yet a round of its links takes twice the wait at which it begins to."""
+
+    async def scene(port, far):
+        links, admitted = [(await dial(f"127.0.0.1:{port}")).open[RELAY.id] for _ in range(20)], []
+        strain = Strain(far.opened[0]._runtime.clock)
+
+        def on_message(link, message):
+            time.sleep(2 * SHEDDING_SECONDS[0] / len(links))
+            admitted.append(strain.admits(LAST_TICKET))
+
+        far.on_message = on_message
+        for link in links * 3:
+            link.send(b"\1" * sockets.SLICE_BYTES)
+        while len(admitted) < 3 * len(links):
+            await asyncio.sleep(0.01)
+        assert admitted[0] and not all(admitted)
 
     with_relay(scene)
 

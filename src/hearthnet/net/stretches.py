@@ -18,11 +18,15 @@ class Stretches:
     def __init__(self, loop: asyncio.AbstractEventLoop, now: Callable[[], float]) -> None:
         self._loop, self._now = loop, now
         self._end: float | None = None
-        self.waiting: deque[Callable[[], bool]] = deque()
+        self.waiting: deque[tuple[float, Callable[[], bool]]] = deque()
+        """Each step, and since when."""
+
+    def longest_wait(self) -> float:
+        return self._now() - self.waiting[0][0] if self.waiting else 0.0
 
     def add(self, step: Callable[[], bool]) -> None:
         """`step` does one piece of work, and says whether more is left. All take turns, a piece at a time."""
-        self.waiting.append(step)
+        self.waiting.append((self._now(), step))
         if self._end is None:
             self._begin()
         else:
@@ -40,9 +44,9 @@ class Stretches:
             self._step()
 
     def _step(self) -> None:
-        step = self.waiting.popleft()
+        _, step = self.waiting.popleft()
         if step():
-            self.waiting.append(step)
+            self.waiting.append((self._now(), step))
 
     def _rest(self, turns: int) -> None:
         if not self.waiting:

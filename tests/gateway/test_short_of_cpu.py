@@ -9,8 +9,11 @@ from hearthnet.gateway.outcome import Completion, Options
 from hearthnet.gateway.pacer import STRETCH_SECONDS, Pacer
 from hearthnet.gateway.query import Query
 from hearthnet.lab.world import Machine, World
+from hearthnet.overlay.client import attempt
 from hearthnet.overlay.client.exchange import Exchange
+from hearthnet.overlay.wire.history import SentHistories
 from hearthnet.relay.crowding import Crowds
+from hearthnet.routing.conversations import Conversations
 from tests.gateway.rig import completed, failed, request, town, under_way
 
 REPAIR_SECONDS = 0.005
@@ -137,6 +140,29 @@ def test_promise_1_one_slow_turn_is_enough_to_end_a_query_early(spent, monkeypat
     monkeypatch.setattr(Query, "on_tokens", on_tokens)
     network.world.run(0.15)
     assert [ending.status for ending in reading.endings] == [504]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its last frame goes through all of it again")
+def test_promise_1_ending_a_very_long_answer_holds_up_no_deadline(spent, monkeypatch):
+    """Each of these takes about a microsecond for each token, on a sixth of a core."""
+    network = town(profile="instant")
+
+    def charge(owner, name, count):
+        plain = getattr(owner, name)
+
+        def costly(*arguments):
+            spent[network.gateway.runtime] += count(*arguments) / 1e6
+            return plain(*arguments)
+
+        monkeypatch.setattr(owner, name, costly)
+
+    charge(attempt, "ending_is_valid", lambda model, asked, answer: len(answer.tokens))
+    charge(SentHistories, "note", lambda histories, terms, salt, tokens: len(tokens))
+    charge(Conversations, "remember", lambda conversations, prompt, text, *_: len(text.split()))
+    reading, after_each_event = network.ask(request(max_tokens=130_000), Options(deadline=600)), []
+    network.world.run_until(lambda: after_each_event.append(spent.total()) or reading.endings, 600)
+    completed(network, reading)
+    assert max(b - a for a, b in pairwise(after_each_event)) <= 0.25
 
 
 def test_one_pause_ends_no_query_early():

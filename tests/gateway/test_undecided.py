@@ -152,10 +152,14 @@ def test_a_held_answer_that_ends_in_a_halt_is_refused_within_the_grace():
     assert checking.state is State.CHECKING and end.seconds - checking.seconds <= 10.5
 
 
-def test_one_lying_juror_among_five_people_draws_in_few_queries_and_costs_no_answer():
+TIES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="One of two jurors ties every check")
+
+
+@pytest.mark.parametrize("world", [1, pytest.param(2, marks=TIES)], ids=["an entry's owner", "a reader"])
+def test_one_lying_juror_among_five_people_draws_in_few_queries_and_costs_no_answer(world):
     liar = cheat("honest+frame")
     network = Network(
-        1, 5, 5, profile="instant", shared_operators=True, build_host=lambda index: Host if index else liar
+        world, 5, 5, profile="instant", shared_operators=True, build_host=lambda n: Host if n else liar
     ).start()
     readings = []
     for seed in range(300):
@@ -165,7 +169,7 @@ def test_one_lying_juror_among_five_people_draws_in_few_queries_and_costs_no_ans
     assert all(isinstance(each.endings[0], Completion) for each in readings)
     assert all(each.text == right_answer(each.request) for each in readings)
     hosts = Counter(each.endings[0].hosts[0] for each in readings[150:])
-    # The other two run the gateway's entry, and its standby.
+    # The other two run the gateway's entries.
     assert len(hosts) == 3 and hosts[next(iter(network.hosts))] < 60
 
 

@@ -325,6 +325,21 @@ def test_only_one_call_is_given_when_parallel_calls_are_off(front):
 
 
 @pytest.mark.parametrize(
+    ("rest", "parallel", "reason"),
+    [
+        (CALL[:20], False, "tool_calls"),
+        (CALL, False, "tool_calls"),
+        (CALL[:20], True, "length"),
+        ("", False, "length"),  # What looks like a call's end may be inside its text.
+    ],
+)
+def test_an_answer_is_whole_if_only_a_call_that_was_not_wanted_is_cut_off(front, rest, parallel, reason):
+    front.play(CALL + rest, complete(Finish.LENGTH))
+    choice = json.load(front.chat(tools=TOOLS, parallel_tool_calls=parallel))["choices"][0]
+    assert (choice["finish_reason"], len(choice["message"]["tool_calls"])) == (reason, 1)
+
+
+@pytest.mark.parametrize(
     "fields", [{}, {"tools": TOOLS, "tool_choice": "none"}, {"tools": [{"name": "other"}]}]
 )
 def test_a_call_of_a_tool_that_was_not_offered_stays_text(front, fields):

@@ -74,8 +74,11 @@ class Collector:
     def on_complete(self, completion: Completion) -> None:
         cut = completion.finish is Finish.LENGTH
         self._add(*self._thoughts.flush())
-        if self._parser:
-            self._say(self._parser.flush(cut))
+        if parser := self._parser:
+            # No mask can stop a model after a text argument, so it may go on to calls that are left out.
+            if cut and self.request.one_call and self.calls and len(parser.calls) + parser.in_call > 1:
+                completion.finish = Finish.STOP
+            self._say(parser.flush(cut))
         self.ending = completion
         self._end()
 

@@ -31,6 +31,7 @@ for another bug.
 
 ## Partly fixed
 
+- [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [A club's chat lost its trusted juror, and its calls ran out their deadline](chat_loses_its_trusted_juror.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
 - [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
@@ -534,7 +535,6 @@ for another bug.
 - [One host declined to judge, and got all of a gateway's prompts](one_host_declines_to_judge_and_gets_all_of_a_gateways_prompts.md)
 - [One start with a join file made a node forget its address](one_join_by_file_makes_a_node_forget_its_address.md)
 - [One leave gave seats to guests that had long stopped, and halted the ledger](one_leave_seats_long_stopped_guests_and_halts_the_ledger.md)
-- [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [One lying juror failed plain answers among five or six people](one_lying_juror_fails_plain_answers.md)
 - [Four people with two hosts each were refused everything](one_of_five_with_two_hosts_closes_the_network.md)
 - [A `oneOf` went unchecked behind a key's pattern](one_of_is_unchecked_behind_a_key_pattern.md)

@@ -15,3 +15,8 @@ OpenAI's two APIs. In Anthropic's, only `disable_parallel_tool_use` does, as its
 **Test.** `test_an_answer_ends_with_the_one_call_that_was_asked_for` in `tests/models/llama/test_grammar.py`.
 
 **Cost.** A field on the wire. No text can follow the one call.
+
+**Half of it returned in work on 0.7.0.** A text argument may now hold any tag, so no mask can end the answer after it.
+The model ran on into a second call, and the first came with `length` again. The gateway now calls such an answer whole
+once a second call has begun, since it leaves that out anyway. The host still spends tokens on it. The test is
+`test_an_answer_is_whole_if_only_a_call_that_was_not_wanted_is_cut_off`.

@@ -1,6 +1,6 @@
 # One lying juror drew in every query
 
-Status: fixed
+Status: partly fixed
 
 Script: `one_liar_takes_all_queries`. Found by an independent tester, a model, whose part was audits and membership.
 
@@ -20,3 +20,18 @@ answers 31 of 100, where its share is 20, and all four honest hosts are used.
 
 **Cost.** Those answers don't stream. With two readers the liar still can't be unseated, and it gains a share of the
 queries that start over. Answers that were already streaming [could still fail](one_lying_juror_fails_plain_answers.md).
+
+**It returned with [the two sides](../two-sides.md).** Five people now have two entries, whose owners never read. That
+leaves a writer and two jurors, so the liar ties every check of an honest host, and no pass ever ends its probation.
+
+| Five people, where the liar reads | 0.6.0 | `677656a7` |
+|---|---|---|
+| Its share of 100 plain answers, in three simulated networks | 24, 30, 37 | 100, 100, 100 |
+| Its share of 10 tool calls in each | 3, 1, 4 | 10, 10, 10 |
+| Its share in one run of the script | 39 | 100 |
+
+No query failed, and among six people it wrote at most 24 of 100. The test missed it, because its seed made the liar an
+entry's owner. It now has a second seed, which is expected to fail.
+
+Neither way out was built. One entry for five people leaves three jurors, but refuses every query while that person is
+off. Passing a tie would free a cheat with one friend.

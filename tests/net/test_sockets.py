@@ -335,20 +335,39 @@ def test_a_long_message_waits_for_a_few_slices_of_each_flood_and_not_for_all_tha
     with_relay(scene)
 
 
-def test_small_reads_do_not_starve_a_link_that_has_much_to_say(monkeypatch):
+def test_many_small_reads_do_not_starve_a_link_that_has_much_to_say(monkeypatch):
     monkeypatch.setattr(stretches, "STRETCH_SECONDS", -1)
 
     async def scene(port, far):
-        small, large = [(await dial(f"127.0.0.1:{port}")).open[RELAY.id] for _ in range(2)]
+        *quiet, busy = [(await dial(f"127.0.0.1:{port}")).open[RELAY.id] for _ in range(11)]
         for _ in range(4):
-            large.send(b"\1" * sockets.SLICE_BYTES)
-        large.send(b"last")
-        reads, received = [], far.opened[0].data_received
-        far.opened[0].data_received = lambda data: reads.append(data) or received(data)
+            busy.send(b"\1" * sockets.SLICE_BYTES)
+        busy.send(b"last")
+        reads = []
+        for link in far.opened[:-1]:
+            link.data_received = lambda data, plain=link.data_received: reads.append(data) or plain(data)
         while b"last" not in far.messages:
-            small.send(b"small")
+            for link in quiet:
+                link.send(b"small")
             await asyncio.sleep(0)
-        assert 0 < len(reads) <= 6  # About one for each of the other's five slices.
+        assert 0 < len(reads) <= 3 * len(quiet)
+
+    with_relay(scene)
+
+
+def test_a_small_read_waits_behind_no_flood(monkeypatch):
+    monkeypatch.setattr(stretches, "STRETCH_SECONDS", -1)
+
+    async def scene(port, far):
+        *floods, quiet = [(await dial(f"127.0.0.1:{port}")).open[RELAY.id] for _ in range(9)]
+        for link in floods * 4:
+            link.send(b"\1" * (sockets.SLICE_BYTES // 2))
+        while not far.messages:
+            await asyncio.sleep(0)
+        quiet.send(b"vote")
+        while b"vote" not in far.messages:
+            await asyncio.sleep(0)
+        assert far.messages.index(b"vote") <= 2
 
     with_relay(scene)
 

@@ -19,10 +19,10 @@ class Stretches:
         self._loop, self._now = loop, now
         self._end: float | None = None
         self.waiting: deque[tuple[float, Callable[[], bool]]] = deque()
-        """Each step, and since when."""
+        """Each step, and when its work was added."""
 
     def longest_wait(self) -> float:
-        return self._now() - self.waiting[0][0] if self.waiting else 0.0
+        return self._now() - min(since for since, _ in self.waiting) if self.waiting else 0.0
 
     def add(self, step: Callable[[], bool]) -> None:
         """`step` does one piece of work, and says whether more is left. All take turns, a piece at a time."""
@@ -44,9 +44,9 @@ class Stretches:
             self._step()
 
     def _step(self) -> None:
-        _, step = self.waiting.popleft()
+        since, step = self.waiting.popleft()
         if step():
-            self.waiting.append((self._now(), step))
+            self.waiting.append((since, step))
 
     def _rest(self, turns: int) -> None:
         if not self.waiting:

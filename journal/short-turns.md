@@ -16,7 +16,8 @@ late timers could run for 20, and new requests for 20 more. So a client waited f
 
 ## Design
 
-- All of a node's links share one stretch, and the oldest read goes first.
+- All of a node's large reads share one stretch, and take turns by slices of 16 KB. While any waits, small reads share another.
+- A relay counts the age of its oldest waiting read as lag.
 - A stretch is 5 ms, for links, timers and requests alike.
 - When links have used theirs up, the loop gets eight free turns, which take microseconds if they are empty. A client then waits for about one stretch, and not for seven.
 - A prompt is outlined in a thread by its size.
@@ -53,7 +54,38 @@ The other loads, such as 20,001 messages in each API, 512 tools, huge schemas an
 - Two of the last column's 5,200 queries were late, by up to 0.29 s. Some work is still done in one piece: ending an answer of 130,000 tokens takes about 0.1 s of CPU, and a garbage collection took 0.03 s.
 - `fixed/deadline_missed_in_burst` had no late ending in five runs on two cores, three of them beside two busy loops. But it also wants some of its long answers to complete, and none does, on two cores or on four. So it still fails, as under 0.6.0.
 - A gateway whose core is full takes in new requests while its streams wait. [Their pauses](a-gateways-cpu-and-memory.md) are then longer.
-- Relays and hosts read their links by the same rule. We measured no relay at its limit.
+- A gateway's clocks don't count the wait of unread bytes, so it might hold that against a host. Nobody has tried that, or a host at its limit.
 
 **Tests.** `test_the_floods_of_many_links_share_one_stretch_and_leave_turns_free` and `test_the_loop_does_not_hash_a_long_conversation`.
 With the shorter stretch, `test_a_burst_that_waits_only_for_its_gateway_is_served_past_half_time` passes with real doors too.
+
+## What a tester found
+
+A tester, a model, tried the first design (commit `c3a71912`), in which the oldest read went first and small reads never waited. It had brought two faults.
+
+**Busy links starved, and were then closed as silent.** A bare listener spent 0.2 ms on each message, while one more link sent it 20 KB at a time. These are that link's median waits, in single runs.
+
+| Load | 0.6.0 | Oldest first | All reads take turns by slices |
+|---|---|---|---|
+| 8 floods | 0.05 s | 1.02 s | 0.14 s |
+| 60 floods | 1.3 s | 2.8 s | 1.0 s |
+| 4 floods, and 200 quiet links that take 0.9 of the core | 0.7 s | 4.7 s | 0.5 s |
+| ... that would take 1.3 | 2.7 s | Never, and 8 links closed | 1.0 s |
+
+**A full relay could not tell.** It sheds by how late its timers are, and stretches keep those on time. Taking turns made that worse, probably since the links between relays then fell behind too.
+These are the queries of 40 that completed in `experiments/lane.py forwarders --relays 7 --seconds 20`. Other work shared the cores, so each run also has the part of a core that its forwarders got.
+
+| Design | Runs | The other queries |
+|---|---|---|
+| 0.6.0 | 40 (0.95), 40 (0.95), 40 (0.78), 26 (0.44) | Mostly refused |
+| Oldest first | 14 (0.83), 40 (0.71) | Out of time |
+| All reads take turns | 2 (0.94), 40 (0.89), 3 (0.76) | Mostly out of time |
+| ... and a round of slices counts as lag | 40 (0.69), 8 (0.71) | Out of time |
+| ... and small reads have their own stretch | 37 (0.77), 4 (0.72), 0 (0.59) | Mostly out of time |
+| **... and the oldest read's age counts instead** | 30 (0.82), 40 (0.60), 24 (0.54), 2 (0.24) | Mostly refused |
+
+So few runs on crowded cores show how a relay fails, and hardly which design carries more. The last may refuse somewhat sooner than 0.6.0. In the first four, two of them 0.6.0's, blocks kept their pace and no lease lapsed.
+
+**What held.** With the first design, a frame cost a relay 29.0 to 29.4 µs at 20,000 a second, and 26.4 to 28.9 under 0.6.0, in three runs each. Taking turns changed late endings by less than the noise: beside 60 long streams,
+0, 51, 9 and 0 queries were late with it, and 53, 0, 3 and 38 without, in pairs that ran at once. The latest of all our runs was 1.25 s late, on cores far more crowded than above.
+An answer's last frame sets off about six passes over all of its tokens, none over a third of the cost. That is open: `test_promise_1_ending_a_very_long_answer_holds_up_no_deadline`.

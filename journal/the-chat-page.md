@@ -42,6 +42,14 @@ The page then takes the gateway's copy if that has all of its own turns, and oth
 **Cost.** The browser's disk has one random name and a count for each chat. Whoever next uses that browser can read its chats for 12 hours, where before they had to reopen the tab.
 Each regeneration adds a row. Chats still end when a gateway stops with no page open, since no prompt may reach a disk. The page then says how many were lost.
 
+**What a tester found.** A tester, a model, lost text in three ways that the list had brought. Each needs a tab with an older copy, as a background tab has.
+
+- Emptying a draft removed its chat, though another tab had sent that draft and got an answer. Leaving an empty chat did the same. The page now removes a chat by itself only if the browser's list counts no later change,
+  and a tab that is behind that count takes a new name at its first keystroke.
+- After a restart, an older copy with the same turns replaced unsent text. A copy must now have all the turns, and no fewer changes.
+
+In Chromium and Firefox, chats outlasted a restart of the browser, another profile saw none of them, and markup in the list stayed text. From the code alone: clearing the site's data counts as deleting every chat.
+
 ## Markdown
 
 An [earlier page](three-apis-one-rule.md) rejected libraries, because HTML needs a sanitiser and a hole in the content policy. That

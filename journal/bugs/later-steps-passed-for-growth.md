@@ -22,6 +22,8 @@ We tried these against the scenario, and against `test_a_club_serves_marked_answ
 
 Deleting the rule passed 216 other tests of the queue, among them that of the home link for which it was made. It completes a quarter more in the club, but begins answers that it can't finish.
 
-**Limit.** With seed 1 in place of 715, the same scenario lost 9 of 671 queries in calm, with the rule or without it, and 8 of 672 with the fix. We did not trace that.
+**Limit.** With seed 1 in place of 715, the same scenario lost 9 of 671 queries in calm, with the rule or without it, and 8 of 672 with the fix. 0.6.0 lost 11 of 686.
+A tester, a model, traced them. All that was sent in the pause arrives at once, and keeps hosts full for 30 s, and then jurors. A new conversation with tools waits only about 5 s for full jurors, so those are refused.
+That stays open, since a cure would be one more rule for shedding. `test_agents_lose_no_query_that_they_send_15_s_after_a_long_pause` shows the backlog on a smaller network, which loses 5 of 191 queries, and none without the pause.
 
 **Test.** `test_a_conversation_s_later_steps_are_no_growth_and_outwait_a_slow_answer`.

@@ -89,6 +89,7 @@ The frame of a call, around its name and arguments, has one spacing.
 
 ## Wrong guesses
 
+- Allowing every valid spelling is not enough. A model can begin one by accident, and [be forced to finish it](bugs/a-letter-after-an-integer-begins-an-exponent.md).
 - The tuning cases suggested that unlisted keys could come first at no cost. One fresh case of 34 showed [the old trouble](keys-in-any-order.md) again.
 - A limit on how deep a shape lies did not save llguidance's stack, since references can chain shallow parts. The limit is on the number of containers.
 - The first budget charged for a part's keys after reading them, so 200 references to one wide part cost 200 readings.

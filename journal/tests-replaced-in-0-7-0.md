@@ -10,7 +10,7 @@ It ran the restored cases, and those below that have figures, and judged the res
 
 | Test | What was lost | Now |
 |---|---|---|
-| `llama/test_spelt_values.py`, no letter follows an integer | It went with its rule, and nothing tested its outcome | **Fails** on a real model: [row 22E becomes 220](bugs/a-letter-after-an-integer-begins-an-exponent.md) |
+| `llama/test_spelt_values.py`, no letter follows an integer | It went with its rule, and nothing tested its outcome | It failed on a real model, and passes since the fix: [row 22E became 220](bugs/a-letter-after-an-integer-begins-an-exponent.md) |
 | `ledger/test_captured_juries.py`, colluders keep no cheat listed | An expected failure came to pass by allowing four juries, and not one | One jury is tested too. It **fails** beside 46 and 55 honest holders, where 3 and 1 of ten cheats outlast it, and passes from 70 |
 | `ledger/test_held_models.py`, colluders who say that they lack a model | The night of 86 members in 200 became one of 120 | **Fails**: the model is refused with 105 or fewer present. 0.6.0 served on, though it closed at the same counts if they left instead |
 | `llama/test_strict.py`, 15 answers each with stops, thoughts and hand-overs | Failed answers came to count. Of finished ones, only 6 and 14 had thoughts | Only finished ones count. Further seeds follow the same 300 until there are enough |

@@ -9,7 +9,6 @@ for another bug.
 ## Open
 
 - [Colluders who outlast a long decline keep cheats listed](colluders-outlast-a-long-decline.md)
-- [A letter after an integer begins an exponent](a-letter-after-an-integer-begins-an-exponent.md)
 - [A pattern's mask changes a value that it forbids](a-pattern-changes-a-value-that-it-forbids.md)
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
 - [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)
@@ -105,6 +104,7 @@ for another bug.
 
 ## Fixed
 
+- [A letter after an integer begins an exponent](a-letter-after-an-integer-begins-an-exponent.md)
 - [A model that an earlier release calibrated has no marks for thoughts](older-records-have-no-marks.md)
 - [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)

@@ -1,6 +1,7 @@
 """Seeded requests with strict schemas, and a check of their answers with a validator that isn't ours."""
 
 import json
+import re
 from collections import Counter
 from datetime import datetime, time
 from decimal import Decimal
@@ -112,6 +113,12 @@ def all_fit(texts: list[str], schema: str) -> bool:
     )
 
 
+def breaks_off(text: str) -> bool:
+    """Whether a number such as `22E`, which is no JSON, stands outside its thought and its strings."""
+    bare = re.sub(r'"(?:[^"\\]|\\.)*"', "", text.rpartition("</think>")[2])
+    return bool(re.search(r"\d(?:\.(?!\d)|[eE](?![+-]?\d))", bare))
+
+
 def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -> None:
     """Assert that what a gateway would show as finished fits the schema, and count what the case had."""
     if answer.finish is not Finish.STOP:
@@ -129,7 +136,7 @@ def judge(model: Model, request: Request, answer: Answer, tally: Counter[str]) -
         assert failure.code == "invalid_answer"
         said = [part.arguments for part in ToolCallParser().feed(display.text) if isinstance(part, ToolCall)]
         texts = [reply.text] if request.schema else said
-        assert not all_fit(texts, schema), (display.text, request)
+        assert breaks_off(display.text) or not all_fit(texts, schema), (display.text, request)
         tally["failed"] += 1
         return
     texts = [reply.text] if request.schema else [call.arguments for call in reply.calls]

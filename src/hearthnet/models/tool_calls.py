@@ -57,6 +57,8 @@ class ToolCallParser:
     def __init__(self, json_required: bool = False) -> None:
         self.calls: list[tuple[ToolCall, str]] = []
         """Each so far, with its body as it was written. Only that shows a repeated key."""
+        self.garbled = False
+        """Whether a call has ended that could not be read."""
         self._json = RequiredJson(json_required, OPEN)
         self._undecided = ""
         self._body: list[str] | None = None
@@ -94,7 +96,10 @@ class ToolCallParser:
                 self._body.append(CLOSE)
             else:
                 parts.append(part := _parse(body := "".join(self._body)))
-                self.calls += [(part, body)] if isinstance(part, ToolCall) else []
+                if isinstance(part, ToolCall):
+                    self.calls.append((part, body))
+                else:
+                    self.garbled = True
                 self._body = None
 
     def flush(self, cut: bool = False) -> str:

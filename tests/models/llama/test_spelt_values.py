@@ -65,7 +65,6 @@ def test_a_number_with_an_exponent_is_completed_just_if_it_is_in_range(smol):  #
     assert min(tally[True], tally[False]) > 300, tally
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An exponent may begin so, and then must end")
 def test_a_model_that_copies_a_letter_after_an_integer_makes_up_no_exponent(driver, llama):
     schema = {"type": "object", "properties": {"row": {"type": "integer"}}, "required": ["row"]}
     closed = json.dumps(schema | {"additionalProperties": False})
@@ -73,6 +72,16 @@ def test_a_model_that_copies_a_letter_after_an_integer_makes_up_no_exponent(driv
     [answer] = driver.answer(llama, [request])
     text = text_of(answer.tokens)
     assert misfit(request, text, answer.finish) or json.loads(text) == {"row": 22}
+
+
+@pytest.mark.parametrize("number", ["22E", "22e-", "22."])
+@pytest.mark.parametrize("required", [False, True])
+def test_a_number_may_break_off_and_its_answer_is_then_a_misfit(smol, number, required):  # noqa: F811
+    schema = member({"type": "integer"})
+    call = f'<tool_call>{{"name": "seat", "arguments": {{"a": {number}}}}}</tool_call>'
+    with_tool = ask(tools=(Tool("seat", "", schema),), must_call=required)
+    for request, text in (ask(schema=schema), f'{{"a": {number}}}'), (with_tool, call):
+        assert smol.allows(request, text) and not smol.completes(request, text)
 
 
 def test_a_listed_key_cannot_pass_for_another_by_escaping_its_slash(smol):  # noqa: F811

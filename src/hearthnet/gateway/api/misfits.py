@@ -29,7 +29,7 @@ def misfit(request: Request, text: str, finish: Finish) -> Failure | None:
         return _failure("calls a tool, though none may be called", "tool_choice")
     parser = ToolCallParser(bool(request.schema))
     parser.feed(said if request.tools else "")
-    if parser.in_call and not cut:
+    if parser.garbled or (parser.in_call and not cut):
         return _failure("has a tool call that can't be read to its end", "tools")
     schemas, tools = _Schemas(), {tool.name: tool for tool in request.tools}
     calls = [(call, body) for call, body in parser.calls if call.name in tools]

@@ -26,7 +26,9 @@ _OF_KIND = {
 }
 _COMMON = (
     rf"GAP: /[\x20\t\r\n]{{1,{MAX_BLANKS}}}/",
-    r"NUMBER: /-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?/",
+    # A number may break off, which the gateway's check sees. A model that has copied the E of seat 22E would
+    # otherwise have to make up an exponent.
+    r"NUMBER: /-?(0|[1-9][0-9]*)(\.[0-9]*)?([eE][+-]?[0-9]*)?/",
     rf'STRING: /"([^"\\\x00-\x1f]|\\["\\\/bfnrt]|\\u(?i:{_CODE}))*"/',
     rf"BEYOND_ASCII: /[^\x00-\x7f]/ | (/\\u(?i:{_CODE})/ & ~/\\u00[0-7]./)",
     'comma: GAP? "," GAP?',

@@ -158,6 +158,9 @@ Nor did one after an upgrade of a running 0.6.0 club, though 0.6.0 itself had di
 | If all of a club's entries swallowed replies, no replacement rested | They count as silent until one carries a reply. A gateway with standbys, or over three entries, still rests none if all of those swallow |
 | A test assumed that three checked answers reach all four readers. Each reaches three, and 3 simulated runs of 60 left out someone with a relay | The test asks until all have read |
 
+A second tester, also a model, read those fixes, and joined a club on real processes by a link that 0.6.0's code had encoded. Its relay's operator took the address side, and the folder knew the link by the same digest.
+A link's word protects only against an honest sender: one who leaves out the name, or gives another's, is as free to read as before.
+
 A gateway that was off for three weeks, and has lost its entries, must run for four before it replaces them by itself. Counting silence by the machine's clock alone cut that to one, and was dropped:
 a laptop that is offline both before and after a holiday would give up entries that work (argued).
 

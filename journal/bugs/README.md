@@ -9,6 +9,8 @@ for another bug.
 ## Open
 
 - [Colluders who outlast a long decline keep cheats listed](colluders-outlast-a-long-decline.md)
+- [After a long decline, three colluders' doubts put honest hosts out of use](doubts-put-hosts-out-of-use-after-a-decline.md)
+- [A pattern that spells a character as two surrogates doesn't match it](a-pattern-with-surrogates-matches-nothing.md)
 - [A pattern's mask changes a value that it forbids](a-pattern-changes-a-value-that-it-forbids.md)
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
 - [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)

@@ -173,6 +173,29 @@ def test_one_lying_juror_among_five_people_draws_in_few_queries_and_costs_no_ans
     assert len(hosts) == 3 and hosts[next(iter(network.hosts))] < 60
 
 
+NO_WAY_BACK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No probation can end")
+
+
+@pytest.mark.parametrize("accepted", [True, pytest.param(False, marks=NO_WAY_BACK)], ids=["shrunk", "faded"])
+def test_colluders_who_doubt_every_answer_gain_no_queries_after_a_long_decline(accepted):
+    network = Network(1, 10, 8, profile="instant", parameters=Parameters(audit_rate=1.0)).start()
+    roster, colluders = network.gateway.ledger.roster, list(network.hosts)[:3]
+    grade_as(network, dict.fromkeys(colluders, Grade.DOUBT))
+
+    def writers(count):
+        readings = []
+        for number in range(count):
+            readings.append(network.ask(request(f"Question {number}", UNGRADABLE, max_tokens=5)))
+            network.world.run(0.1)
+        return [completed(network, each).hosts[0] for each in readings]
+
+    roster.highest = 40
+    writers(600)
+    if accepted:
+        roster.highest = roster.peak
+    assert sum(host in colluders for host in writers(200)) < 120
+
+
 @pytest.mark.parametrize("juror", ["frame", "mute"])
 @pytest.mark.parametrize("people", [5, 6])
 def test_one_bad_juror_fails_no_plain_answer_that_is_streaming_when_a_probation_begins(people, juror):

@@ -142,3 +142,8 @@ def test_a_format_is_checked_whole(name):
 def test_options_that_overlap_in_a_loose_schema_do_not_make_its_not_refuse_a_valid_value():
     schema = {"not": {"oneOf": [{"type": "integer"}, {"type": "number"}]}}
     assert Checker(schema, lambda steps: None, overlaps=True).check(1) is not Fit.NO
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each half is read as a character")
+def test_a_pattern_may_spell_a_character_as_two_surrogates():
+    assert fit("💡", {"pattern": r"^\ud83d\udca1$"}, lambda steps: None) is Fit.YES

@@ -58,3 +58,23 @@ It ran the restored cases, and those below that have figures, and judged the res
 Each of the 24 guards that are new or were moved was taken out in turn. One test passed without its guard, since a second check hid it: `test_a_reader_is_dialled_only_after_a_week`. It now also asserts that a refused dial costs no reader.
 
 Every test that is expected to fail is strict, and is named in the [known issues](../docs/known-issues.md) or the [threat model](../docs/threat-model.md). Every test that the known issues name is such a one.
+
+## The testers' own changes
+
+Another reviewer, also a model that wrote none of them, read each test that the testers' fixes changed or deleted, and every such change after `677656a7`. It ran the first three rows, and judged the rest by reading.
+
+| Test | Verdict |
+|---|---|
+| `models/schemas.py`, an answer may also fail if a number breaks off | A new excuse, and it holds. It was used 79 times in `llama/test_strict.py`, and Python's `json` refuses all 79. Its pattern would also match prose before a call, such as "Step 1.", but no seeded answer needed that |
+| `ledger/test_changed_committees.py`, a postdated recovery | Stricter, as above |
+| `cli/test_recover_witnesses.py`, a host that is new | It gains a short link, and keeps the file |
+| `ledger/test_forgeries.py`, an outage of ten days | Stricter. It passes with the same outage and odds, goes on to 30 days, and asserts that answers are released |
+| `llama/test_spelt_values.py`, seat 22E | It passes with the same body. It allows a refusal, so it shows no wrong value, and not that the row is ever given |
+| `llama/test_thoughts.py`, a model of an earlier release | It asked for the marks, and now for a refusal at load. No thought is shown either way, but the model is lost until it is calibrated again |
+| `models/test_fitting.py`, an unreadable pattern | **Weaker** for a tool that isn't strict, whose invalid value now passes. Before, no valid one did. `llama/test_masks.py` shows that strict schemas are refused, and that the other keywords still hold |
+| `llama/test_network.py`, an answer continues after a kill | The same assertions, which never looked at the text. The mask now fixes every character, so the second host has less to choose |
+| `gateway/test_undecided.py`, a lying juror among five | The old seed is kept. It passed only because the liar owned an entry, so a second seed is expected to fail |
+| `cli/test_start_afresh.py` | Its set-up repeats until all who may read have. No assertion changed |
+| `api/test_page_flows.py`, two tabs | The same notice is awaited earlier, since a tab now parts at its first keystroke |
+| `net/test_sockets.py`, small reads starve no link | Ten quiet links for one. Each may be read three times on average, and not six, but all together 30 times. That follows their own stretch, which a new test covers |
+| `api/test_model_defaults.py`, `gateway/test_queue.py` | One more case, and one more field of a stand-in |

@@ -42,14 +42,10 @@ class Clock:
         now: Callable[[], float],
         slept: Callable[[], float],
         set_timer: Callable[[float, Callback], Timer],
-        unread_wait: Callable[[], float] = float,
     ) -> None:
         """`slept` gives the seconds so far that `now` has counted, and that `set_timer` may not have."""
         self.lag = Lag()
         """Sampled while someone watches with a tick of at most `SAMPLE_SECONDS`."""
-        self.link_lag = Lag()
-        """Likewise, but with the `unread_wait` of links' bytes, which may be long while timers are prompt."""
-        self._unread_wait = unread_wait
         self._now, self._slept, self._set_timer = now, slept, set_timer
         self._timers: dict[_Timer, Timer] = {}
         self._watchers: dict[Callback, float] = {}
@@ -112,8 +108,7 @@ class Clock:
         """Tick at least every `tick` seconds, and call `needed` each time, until that returns false."""
         if self._watchers.get(needed) != tick:
             if not self._sampling:
-                self.lag.forget_old(now := self.now())
-                self.link_lag.forget_old(now)
+                self.lag.forget_old(self.now())
             self._watchers[needed] = tick
             self._tick_within(tick, self.now())
 
@@ -141,7 +136,6 @@ class Clock:
         self._behind += late
         if self._sampling:
             self.lag.note(now, late, self._longest_gap)
-            self.link_lag.note(now, max(late, self._unread_wait()), self._longest_gap)
         self._tick, self._turned_at = None, inf
         try:
             for needed in list(self._watchers):

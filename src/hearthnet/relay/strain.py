@@ -3,8 +3,8 @@
 First its hosts are asked for fewer frames, which costs users only a smooth flow of text. Then new prompts are
 turned away, and last those under way.
 
-The wait is that of links' bytes for the loop, or for the uplink. The first is sampled only while shares
-arrive, so an idle relay sets no timer.
+The wait is the loop's lag, or that for the uplink. The lag is sampled only while shares arrive, so an idle
+relay sets no timer.
 """
 
 from collections.abc import Callable
@@ -28,7 +28,7 @@ class Strain:
 
     @property
     def behind(self) -> bool:
-        return max(self._clock.link_lag.mean, self._uplink_wait()) > BEHIND_SECONDS
+        return max(self._clock.lag.mean, self._uplink_wait()) > BEHIND_SECONDS
 
     def admits(self, ticket: int) -> bool:
         wait, (least, most) = self.seconds(), SHEDDING_SECONDS
@@ -38,7 +38,7 @@ class Strain:
 
     def seconds(self) -> float:
         self._clock.watch(_once, SAMPLE_SECONDS)
-        return max(self._clock.link_lag.standing, self._uplink_wait())
+        return max(self._clock.lag.standing, self._uplink_wait())
 
 
 def _once() -> bool:

@@ -1,5 +1,6 @@
 """The scheduler's cache and streams in llama.cpp's pool, on each kind of model."""
 
+import json
 import re
 from contextlib import ExitStack, closing
 from random import Random
@@ -215,7 +216,7 @@ def test_streams_step_and_a_short_prompt_goes_ahead_while_a_long_one_is_read(dri
         kinds = "".join("s" if len(runs[0].ids) > 1 else "." for runs in passes if runs[0].position > 40)
         return len(re.findall(r"s\.+(?=s)", kinds))
 
-    stream = Puller(engine, ask(schema='{"type":"string","minLength":9000}'))
+    stream = Puller(engine, ask(schema=json.dumps({"const": "The river ran on to the sea. " * 70})))
     driver.run_until(lambda: stream.tokens)
     long = Puller(engine, ask("7" * 8000))
     wait_for(lambda: steps_between_slices() >= 2, 60, "steps between slices")

@@ -56,9 +56,10 @@ async def dial(address, proxy="none"):
     return relay_links
 
 
-def with_relay(scene, host="127.0.0.1"):
+def with_relay(scene, host="127.0.0.1", serves_clients=False):
     async def run():
         runtime, far, port = SocketRuntime(asyncio.get_running_loop()), Recorder(), free_port()
+        runtime.serves_clients = serves_clients
         runtime.listen(f"{host}:{port}", RELAY, far)
         try:
             await asyncio.wait_for(scene(port, far), 30)
@@ -313,7 +314,7 @@ def test_the_floods_of_many_links_share_one_stretch_and_leave_turns_free(monkeyp
         assert max(handled) <= 2 * sockets.SLICE_BYTES // 1000
         assert handled.count(0) > 0.8 * len(handled)
 
-    with_relay(scene)
+    with_relay(scene, serves_clients=True)
 
 
 def test_a_long_message_waits_for_a_few_slices_of_each_flood_and_not_for_all_that_was_read(monkeypatch):
@@ -332,7 +333,7 @@ def test_a_long_message_waits_for_a_few_slices_of_each_flood_and_not_for_all_tha
             await asyncio.sleep(0)
         assert far.messages.index(block) - before <= 3 * len(floods) * (sockets.SLICE_BYTES // 1000 + 1)
 
-    with_relay(scene)
+    with_relay(scene, serves_clients=True)
 
 
 def test_many_small_reads_do_not_starve_a_link_that_has_much_to_say(monkeypatch):
@@ -352,7 +353,7 @@ def test_many_small_reads_do_not_starve_a_link_that_has_much_to_say(monkeypatch)
             await asyncio.sleep(0)
         assert 0 < len(reads) <= 3 * len(quiet)
 
-    with_relay(scene)
+    with_relay(scene, serves_clients=True)
 
 
 def test_a_small_read_waits_behind_no_flood(monkeypatch):
@@ -369,7 +370,7 @@ def test_a_small_read_waits_behind_no_flood(monkeypatch):
             await asyncio.sleep(0)
         assert far.messages.index(b"vote") <= 2
 
-    with_relay(scene)
+    with_relay(scene, serves_clients=True)
 
 
 def test_a_peer_whose_bytes_wait_for_their_stretch_is_not_taken_for_silent(monkeypatch):
@@ -389,11 +390,11 @@ def test_a_peer_whose_bytes_wait_for_their_stretch_is_not_taken_for_silent(monke
             await asyncio.sleep(0)
         assert not far.closed
 
-    with_relay(scene)
+    with_relay(scene, serves_clients=True)
 
 
-def test_a_relay_whose_links_wait_for_their_stretch_turns_new_prompts_away():
-    """Its timers are on time, and yet a round of its links takes twice the wait at which it begins to."""
+def test_a_relay_whose_links_keep_it_busy_turns_new_prompts_away():
+    """A round of its links takes twice the wait at which it begins to. The first rounds count as a burst."""
 
     async def scene(port, far):
         links, admitted = [(await dial(f"127.0.0.1:{port}")).open[RELAY.id] for _ in range(20)], []
@@ -404,9 +405,9 @@ def test_a_relay_whose_links_wait_for_their_stretch_turns_new_prompts_away():
             admitted.append(strain.admits(LAST_TICKET))
 
         far.on_message = on_message
-        for link in links * 3:
+        for link in links * 5:
             link.send(b"\1" * sockets.SLICE_BYTES)
-        while len(admitted) < 3 * len(links):
+        while len(admitted) < 5 * len(links):
             await asyncio.sleep(0.01)
         assert admitted[0] and not all(admitted)
 

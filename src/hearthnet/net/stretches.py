@@ -15,18 +15,15 @@ FREE_TURNS = 8
 
 
 class Stretches:
-    def __init__(self, loop: asyncio.AbstractEventLoop, now: Callable[[], float]) -> None:
-        self._loop, self._now = loop, now
+    def __init__(self, loop: asyncio.AbstractEventLoop, now: Callable[[], float], rests: bool = True) -> None:
+        """Unless it `rests`, each turn of the loop has a stretch."""
+        self._loop, self._now, self._rests = loop, now, rests
         self._end: float | None = None
-        self.waiting: deque[tuple[float, Callable[[], bool]]] = deque()
-        """Each step, and when its work was added."""
-
-    def longest_wait(self) -> float:
-        return self._now() - min(since for since, _ in self.waiting) if self.waiting else 0.0
+        self.waiting: deque[Callable[[], bool]] = deque()
 
     def add(self, step: Callable[[], bool]) -> None:
         """`step` does one piece of work, and says whether more is left. All take turns, a piece at a time."""
-        self.waiting.append((self._now(), step))
+        self.waiting.append(step)
         if self._end is None:
             self._begin()
         else:
@@ -35,7 +32,7 @@ class Stretches:
     def _begin(self) -> None:
         """The first piece is done however long it takes."""
         self._end = self._now() + STRETCH_SECONDS
-        self._loop.call_soon(self._rest, FREE_TURNS)
+        self._loop.call_soon(self._rest, FREE_TURNS if self._rests else 0)
         self._step()
         self._work(self._end)
 
@@ -44,9 +41,9 @@ class Stretches:
             self._step()
 
     def _step(self) -> None:
-        since, step = self.waiting.popleft()
+        step = self.waiting.popleft()
         if step():
-            self.waiting.append((since, step))
+            self.waiting.append(step)
 
     def _rest(self, turns: int) -> None:
         if not self.waiting:

@@ -121,6 +121,8 @@ class SeatState:
         return self._floor.loss is Loss.NONE
 
     def may_vote(self, height: int) -> bool:
+        # Guard: test_no_seat_votes_below_its_floor
+        # Without it: return self.memory in VOTING and self.touch is Touch.IN_TOUCH
         return self.memory in VOTING and self.touch is Touch.IN_TOUCH and height >= self._floor.head.height
 
     def answer(self, nonce: bytes, height: int) -> Present:

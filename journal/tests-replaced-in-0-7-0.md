@@ -61,13 +61,16 @@ Every test that is expected to fail is strict, and is named in the [known issues
 
 ## The testers' own changes
 
-Another reviewer, also a model that wrote none of them, read each test that the testers' fixes changed or deleted, and every such change after `677656a7`. It ran the first three rows, and judged the rest by reading.
+Another reviewer, also a model that wrote none of them, read each test that the testers' fixes changed or deleted, and every such change after `677656a7`. It ran the first six rows, and judged the rest by reading.
 
 | Test | Verdict |
 |---|---|
 | `models/schemas.py`, an answer may also fail if a number breaks off | A new excuse, and it holds. It was used 79 times in `llama/test_strict.py`, and Python's `json` refuses all 79. Its pattern would also match prose before a call, such as "Step 1.", but no seeded answer needed that |
 | `ledger/test_changed_committees.py`, a postdated recovery | Stricter, as above |
 | `cli/test_recover_witnesses.py`, a host that is new | It gains a short link, and keeps the file |
+| `net/test_sockets.py`, a busy relay turns prompts away | **Weaker** than at `2950090c`, with five rounds for three, since the mechanism that it tested is gone. It is as strict as 0.6.0 allows: both first turn one away at the start of the fifth round, in three runs of three. Five tests of shared stretches now set `serves_clients`, and none asserts that a gateway's process does |
+| `llama/test_pool.py`, streams step beside a long prompt | A constant keeps the stream going, since no mask holds a length. No assertion changed |
+| The guards of a seat's floor, and of unlisted entries | Both moved, and each test fails without its guard. The floor's check in `replica.py` has no guard now, though its test stays |
 | `ledger/test_forgeries.py`, an outage of ten days | Stricter. It passes with the same outage and odds, goes on to 30 days, and asserts that answers are released |
 | `llama/test_spelt_values.py`, seat 22E | It passes with the same body. It allows a refusal, so it shows no wrong value, and not that the row is ever given |
 | `llama/test_thoughts.py`, a model of an earlier release | It asked for the marks, and now for a refusal at load. No thought is shown either way, but the model is lost until it is calibrated again |

@@ -44,7 +44,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Three shares or two](three-shares-or-two.md) | By the request's size, with slow doors last |
 | [What a query costs](what-a-query-costs.md) | Where the bytes, the CPU and the median go, and why frames and shares stay as they are |
 | [The middle relay](the-middle-relay.md) | A fresh middle for each path, drawn without regard to the host, so that an entry sees no door |
-| [One rule for entries and readers](one-rule-for-paths.md) | Up to six entries, while two thirds of the jurors may read, and a conversation's sides never swap |
+| [One rule for entries and readers](one-rule-for-paths.md) | Up to six entries, while two thirds of the jurors may read, and a conversation's sides never swap. In part replaced by two sides. |
 | [Remembering who has read a conversation](who-has-read.md) | Short hashes of prompts, on disk before they leave, and a detour where no entry may carry one. Replaced by two sides. |
 | [Readers of texts, found by their pieces](pieces-of-texts.md) | A sample of each long text's pieces, in any role, and a count of uses to tell templates. Replaced by two sides. |
 | [Proxies](proxies.md) | One rule for how any command dials, a proxy for hosts, and what slow proxies and the kernel really do |
@@ -79,7 +79,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [One heavy gateway](one-heavy-gateway.md) | Past 256 streams, 0.5.0 checked one frame in three |
 | [Where a query's CPU went](where-a-querys-cpu-went.md) | Streams no longer share wake-ups. A gateway remembers juries |
 | [A gateway's CPU and memory](a-gateways-cpu-and-memory.md) | Without its record of readers, beside 0.6.0 |
-| [Short turns](short-turns.md) | All links share one stretch of 5 ms, since a client waits for seven turns of the loop |
+| [Short turns](short-turns.md) | A gateway's links share one stretch of 5 ms, since a client waits for seven turns of the loop |
 | [Gathering frames](gathering-frames.md) | Wake-ups cost more than code, so an entry sends a busy gateway's frames together |
 | [Shedding in rounds](shedding-in-rounds.md) | Refusals stop for a trial, which looks only at how many queries are open |
 | [A queue that guesses nothing](a-queue-that-guesses-nothing.md) | It loses no batch, but a program then waits behind its own overload, so the shedding stays |
@@ -103,8 +103,8 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [A trusted juror decides, or no one does](trusted-jurors.md) | No stand-in and no rules about its doors, at the price of calls that fail while it is off |
 | [Which cheats are dropped](which-cheats-are-dropped.md) | Each of the lab's cheats, in a club and among 50 hosts, on the stand-in and a real model |
 | [Readers are fixed when they are drawn](lineups.md) | Those who leave count against the lead, and a conversation's draws share its odds |
-| [Two models, one pool](two-models-one-pool.md) | Every member judges both of two models, so colluders have nowhere to gather |
-| [All judge the models that most hold](models-that-most-hold.md) | Only a model that over a quarter of members lack had its jurors by lot. Replaced |
+| [Two models, one pool](two-models-one-pool.md) | Every member judges both of two models, so colluders have nowhere to gather. Replaced by one pool. |
+| [All judge the models that most hold](models-that-most-hold.md) | Only a model that over a quarter of members lack had its jurors by lot. Replaced by one pool. |
 | [One pool](one-pool.md) | Every member judges every model, and one that lacks it counts as absent |
 | [Every case ends](every-case-ends.md) | A case that jurors leave alone ends, and its host must then pass one |
 | [Checks under overload](checks-under-overload.md) | Finish answers before beginning more, and cancel what no one waits for |
@@ -115,7 +115,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Consensus](simplex-on-committed-state.md) | Simplex for one height at a time, with votes sent to the leader |
 | [Restarts](restarting-without-trusting-the-disk.md) | Vote after a fresh nonce commits, or else after a roll call |
 | [Counted witnesses](counted-witnesses.md) | A recovery or a waiver lowers the number of witnesses, but never to none |
-| [Fresh recoveries](fresh-recoveries.md) | Replaced. A recovery skipped the witnesses in a run that started within a minute of `apply` |
+| [Fresh recoveries](fresh-recoveries.md) | A recovery skipped the witnesses in a run that started within a minute of `apply`. Replaced by counted witnesses. |
 | [Listing only under a lease](listing-under-a-lease.md) | A node lists a verdict only once a lease has shown that no recovery gave it up |
 | [Keeping decrees](keeping-decrees.md) | A decree's block is a hand-over, so witnesses guard it as they do a verdict |
 | [Witnesses](witnesses.md) | Restarted relays wait for two fifths of the hosts, and a late one stops a ledger that lacks its verdict |
@@ -163,7 +163,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Which of the stand-in's answers are frozen](unfreezing-the-stand-in.md) | Only those to plain chats, so no parser asks which model is meant |
 | [Embeddings on the user's own machine](embeddings-at-home.md) | llama.cpp and the publisher's checkpoint, a pass at a time |
 | [A library for checking schemas](a-library-for-schemas.md) | `jsonschema-rs` is faster, but has no budget, so ours stays |
-| [Keys in any order](keys-in-any-order.md) | Objects are written out as parametric rules, and other values stay llguidance's |
+| [Keys in any order](keys-in-any-order.md) | Objects are written out as parametric rules, and other values stay llguidance's. Replaced by masks. |
 | [Masks](masks.md) | A mask holds an answer to its shape and forbids no spelling. The gateway checks the rest |
 | [Checking real models](checking-real-models.md) | Sign the logits of keyed tokens, and keep doubt apart from proof |
 | [Batching on llama.cpp](batching-llama.md) | Cache prefixes as blocks outside its pool, and size prefill slices by time |

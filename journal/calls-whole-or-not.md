@@ -12,7 +12,7 @@ answer is a misfit: another host is asked once, and then the query fails as `inv
 
 | Option | Why not |
 |---|---|
-| Fail if the model wanted to go on, as the study proposed | It takes a new signed fact and a tolerance, and such a file could never be written |
+| Fail if the model wanted to go on, as we first planned | It takes a new signed fact and a tolerance, and such a file could never be written |
 | Mask up to a closing tag with what follows it | The same fault, with a longer tag |
 | Try later closing tags until the whole call parses | A misspelt next argument would become part of the text, in silence |
 

@@ -11,8 +11,9 @@ The first two have checksums, and `application_id` shows that the others are dam
 
 | Work | On the wire | Stored |
 |---|---|---|
-| Dates and thoughts | `Request.day` and `Message.thought` | Nothing. A listed text keeps its name, which covers neither |
+| [Dates](the-day-of-a-prompt.md) and [thoughts](a-models-own-thoughts.md) | `Request.day` and `Message.thought` | A listed text keeps its name, which covers neither. A newly calibrated model's marks are an entry in `Model.features` |
+| [Sampling defaults](sampling-defaults.md) | Nothing, since gateways fill them in | Another entry in a newly calibrated model's `features` |
 | [Counted witnesses](counted-witnesses.md) | `Recovery` gains `witnesses` and `empty_hosts`, `Inquiry` the named hosts, and `Testimony` `blank`. `Recover` loses `stale` | The same fields in a stored recovery, signed only if used. Ids after a waiver's date. `proven` is new, and `given` is no longer read |
 | [Two sides](two-sides.md) | A short link ends with its sender's operator, which may be missing | A gateway's `sides/` replaces `conversations/`, and its store gains `gateway/silent since` |
-| One pool | `Abstain` names up to 64 models, and a transaction may have 9 KB. `Averaged` and `RosterImage` gain `highest` | `Epoch.jurors` is read as the union of its lists. `daily_peaks` keeps a week, and `models_asked` is retired. `highest` starts from the stored peak |
-| [Masks](masks.md) | `Request.any_arguments` is gone. Under rules 7, a mask holds only a schema's shape | Nothing |
+| [One pool](one-pool.md) | `Abstain` names up to 64 models, and a transaction may have 9 KiB. `Averaged` and `RosterImage` gain `highest` | `Epoch.jurors` is read as the union of its lists. `daily_peaks` keeps a week, and `models_asked` is retired. `highest` starts from the stored peak |
+| [Masks](masks.md) | `Request.any_arguments` is gone. Under rules 7, a mask holds only a schema's shape, and a number may break off | Nothing |

@@ -36,7 +36,7 @@ that a jury is the same whether some members abstain or leave. Colluders gain no
 
 Each epoch draws a new jury, so a cheat that is kept in one is seldom kept in the next. Colluders who are nearly two fifths of those who hold the model still delay verdicts, as on any deep night.
 
-**A wrong guess: a whole pool is enough.** The study's design was only never to divide. Members who lacked a model would have kept their seats on its juries without a vote, as in 0.6.0. The rows for 14%, and for 25% by day,
+**A wrong guess: a whole pool is enough.** Our first design was only never to divide. Members who lacked a model would have kept their seats on its juries without a vote, as in 0.6.0. The rows for 14%, and for 25% by day,
 are such whole pools: up to 72% of cheats were kept. A host was served if 60% of its jury could vote, colluders among them, and then took 60% to suspend. Passing over those who lack the model is what cures that.
 It also serves models that about half of the members lack, which had no jury.
 

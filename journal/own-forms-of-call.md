@@ -1,5 +1,7 @@
 # A model's own form of tool call
 
+*In part replaced: [no mask closes a text argument](calls-whole-or-not.md), and [the gateway checks lengths and patterns](masks.md).*
+
 ## The problem
 
 Every model was told to call a tool as `<tool_call>{"name": …, "arguments": …}</tool_call>`. We had a call written by

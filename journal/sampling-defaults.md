@@ -2,7 +2,7 @@
 
 **Problem.** A request with no settings was drawn at temperature 1 from the whole vocabulary, and a file's own
 `general.sampling.*` was ignored (the script `sampling_defaults_of_a_model_are_ignored`). Most apps send none. In a
-study, `smollm2-360m` then named an invoice's town rightly in 101 of 300 answers, and with Ollama's defaults in 182.
+first trial, `smollm2-360m` then named an invoice's town rightly in 101 of 300 answers, and with Ollama's defaults in 182.
 
 **Choice.** `calibrate` records the file's settings in the model's `features`. A gateway fills in each one that its
 client left out, from that record or else from Ollama's: 0.8, `top_k` 40 and `top_p` 0.9. It reads only the ledger, so
@@ -14,7 +14,7 @@ all gateways agree, and a request is complete before anyone signs it.
 | Hosts read the file, and a request says "unset" | Every field gains a second meaning, and a Response could not report what was used |
 | Gateways read the file, or learn it from a host | Those that have neither would send other values, which names them |
 | A field of `Model` | It is hashed into ids, so any new field makes another network |
-| Ollama's old `repeat_penalty` of 1.1 too | Its manual now gives 1.0 (`docs/modelfile.mdx` at its commit 017461db), though older copies of `DefaultOptions` have 1.1. The study's gain was without it |
+| Ollama's old `repeat_penalty` of 1.1 too | Its manual now gives 1.0 (`docs/modelfile.mdx` at its commit 017461db), though older copies of `DefaultOptions` have 1.1. The gain above was without it |
 
 A model that an earlier release calibrated has no such entry, and so gets Ollama's. The built-in models' files have no
 settings of their own. The chat page and the terminal sent a temperature of 0.5 to make up for the old default, and now

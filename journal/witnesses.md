@@ -1,5 +1,7 @@
 # Witnesses
 
+*In part replaced: [every recovery and waiver now needs a witness](counted-witnesses.md).*
+
 **Problem.** A relay whose disk is rolled back is in a state that it was once rightly in, so nothing on the disk can tell. Release 0.4.0 guessed at copies from inodes,
 times of birth and stores' dates, and each tester found a copy that passed. Snapshots always did. Followers showed their later blocks only when the next was overdue, so
 the relays usually resumed first, and were stopped only while they still kept the disputed height. A prototype's study had them resume without a saved ban in 59 of 60 rollbacks.

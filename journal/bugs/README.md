@@ -32,8 +32,8 @@ for another bug.
 
 ## Partly fixed
 
+- [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
-- [A club's chat lost its trusted juror, and its calls ran out their deadline](chat_loses_its_trusted_juror.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
 - [An entry sees a listed text's length](an-entry-sees-a-listed-texts-length.md)
 - [Six fixes to schemas, the page and starts had gaps](fixes-to-schemas-and-starts-had-gaps.md)
@@ -106,9 +106,9 @@ for another bug.
 
 ## Fixed
 
+- [A club's chat lost its trusted juror, and its calls ran out their deadline](chat_loses_its_trusted_juror.md)
 - [A letter after an integer begins an exponent](a-letter-after-an-integer-begins-an-exponent.md)
 - [A model that an earlier release calibrated has no marks for thoughts](older-records-have-no-marks.md)
-- [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [A dropped web search forced a call of another tool](dropped_search_forces_another_tool.md)
 - [An optional argument was lost to the schema's order](optional_argument_is_lost_to_the_schemas_order.md)
 - [A grammar that denied a spelling changed the value](grammars-changed-values.md)

@@ -1,5 +1,7 @@
 # A dropped cheat's relay became the entry of a gateway whose prompts it had read
 
+*Its fix was replaced by [two sides](../two-sides.md).*
+
 Status: fixed
 
 Found by a tester, a model: `hearthnet lab run privacy --seed 1100000` broke `private_views`, which 0.4.0 keeps on that scenario.

@@ -1,5 +1,7 @@
 # A new relay displaces a lone entry, and strands conversations
 
+*Its fix was replaced by [two sides](../two-sides.md).*
+
 Status: fixed
 
 K72. Found by an independent tester, a model, by reading [the rule for entries](../one-rule-for-paths.md). It was shown in simulated time.

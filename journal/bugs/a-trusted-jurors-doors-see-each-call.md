@@ -4,6 +4,8 @@
 
 Status: partly fixed
 
+A [proxy](../proxies.md) now hides that juror's address from its doors. The rest is a [limit of the design](../../docs/threat-model.md#leaks).
+
 K50, known since [trusted jurors](../circles.md) were designed. It has no script.
 
 **How it shows.** A trusted juror is reached through its doors, which know its address. That is often the user's own. A writer who colludes with one of them can link a conversation to it by timing.

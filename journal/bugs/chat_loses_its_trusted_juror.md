@@ -2,7 +2,7 @@
 
 *Replaced by [a trusted juror that decides alone](../trusted-jurors.md). This page tells of commit `25a1af8b`.*
 
-Status: partly fixed
+Status: fixed
 
 Found by an independent tester, a model, with the script `chat_loses_its_trusted_juror`. No release had it.
 

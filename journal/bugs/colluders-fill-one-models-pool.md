@@ -1,5 +1,7 @@
 # Colluders could fill one model's pool, and drop its hosts
 
+*Divided pools were replaced by [one pool for every model](../one-pool.md).*
+
 Status: fixed
 
 A tester, a model, found this by reading, and showed it on the real state machine. Release 0.4.0 has it too.

@@ -1,5 +1,7 @@
 # A long answer's writer carries it if another answer follows
 
+*Its fix was replaced by [two sides](../two-sides.md).*
+
 Status: fixed
 
 Found by an independent tester, a model, with the script `earlier_long_answer_is_not_looked_up`. 0.5.0 refuses such prompts.

@@ -1,6 +1,6 @@
 # A conversation's later steps passed for a growing queue
 
-Status: fixed
+Status: partly fixed
 
 `fixed/scenarios/715.json` broke `service_returns` and `completions` under `hearthnet lab run`, as it had [once before](../judging-from-notes.md#what-the-saved-failures-were).
 

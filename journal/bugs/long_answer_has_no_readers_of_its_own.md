@@ -1,5 +1,7 @@
 # A long answer's writer carried it in another prompt
 
+*Its fix was replaced by [two sides](../two-sides.md).*
+
 Status: fixed
 
 Found by an independent tester, a model, with the script `long_answer_has_no_readers_of_its_own`.

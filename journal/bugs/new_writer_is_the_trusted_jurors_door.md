@@ -4,6 +4,8 @@
 
 Status: partly fixed
 
+A [proxy](../proxies.md) now hides that juror's address from its doors. The rest is a [limit of the design](../../docs/threat-model.md#leaks).
+
 Found by an independent tester, a model, with the script `new_writer_is_the_trusted_jurors_door`.
 
 **How it showed.** After a host paused, the new writer's own relay delivered the step to the trusted juror in 15 of 27 steps. One operator so had the text, and what is often the user's address.

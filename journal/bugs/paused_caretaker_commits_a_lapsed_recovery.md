@@ -1,5 +1,7 @@
 # A paused caretaker commits a lapsed recovery
 
+*Fresh recoveries were replaced by [counted witnesses](../counted-witnesses.md).*
+
 Status: fixed
 
 Found by an independent tester, a model, with the script `paused_caretaker_commits_a_lapsed_recovery`.

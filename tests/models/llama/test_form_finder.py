@@ -16,7 +16,7 @@ from hearthnet.models.request import Tool
 from hearthnet.models.settings import EngineSettings
 from hearthnet.models.tool_calls import ToolCallParser, is_filler
 from tests.models.llama import tiny
-from tests.models.schemas import valid
+from tests.models.schemas import breaks_off, valid
 from tests.models.support import ask, text_of
 
 
@@ -59,7 +59,7 @@ def test_every_call_that_a_host_can_write_is_read_by_gateways_and_passed_by_juro
         translator, parser = Translator(form_of(model), requests[0]), ToolCallParser()
         first, *rest = *parser.feed(shown := translator.feed(text) + translator.flush()), parser.flush()
         calls = [first, *(each for each in rest if not (isinstance(each, str) and is_filler(each)))]
-        fits = all(valid(json.loads(each.arguments), SCHEMA) for each in calls)
+        fits = not breaks_off(text) and all(valid(json.loads(each.arguments), SCHEMA) for each in calls)
         assert fits == (not misfit(requests[0], shown, Finish.STOP)), text
 
 

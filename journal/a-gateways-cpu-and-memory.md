@@ -3,7 +3,7 @@
 **Problem.** Under 0.6.0 (commit `25a1af8b`), the record of readers took 28 to 46% of a gateway's CPU, and grew by 4.5 KB a prompt. [The two sides](two-sides.md) replace it.
 The targets were 0.6 of the CPU at 500 tokens and 0.45 at 6,000, a median first token under 0.3 s at 100 queries a second, and memory that levels off.
 
-**Memory levels off. The CPU's target is missed at 500 tokens, and the other two were each met in one run of three.** Nothing was tuned for speed.
+**Memory levels off. On a quiet machine each target for CPU was met in one run of three, and that for the first token in none.** Nothing was tuned for speed.
 
 ## CPU
 
@@ -18,6 +18,28 @@ The targets were 0.6 of the CPU at 500 tokens and 0.45 at 6,000, a median first 
 
 At 10 ms a query, 100 a second fill the core. 0.6.0 then fell behind before the first token, and this version falls behind in its streams.
 [Short turns](short-turns.md) do that: in one run each with seed 75, the median first token took 1.29 s before them and 0.61 after, and the longest pause 0.41 and 0.56 s. The CPU was 11.2 and 11.5 ms.
+
+Then 0.6.0 and commit `b6e3dfa3` ran alternately, alone on a 32-core AMD EPYC virtual machine, with seeds 8201 to 8203. Every answer was right. In 0.6.0's first run the machine waited most for its host's processors.
+
+| | 0.6.0 | `b6e3dfa3` | Ratio |
+|---|---|---|---|
+| CPU, ms a query, at 500 tokens | 25.1, 17.2, 15.0 | 13.1, 11.3, 12.3 | 0.52, 0.66, 0.82 |
+| Median seconds to the first token there | 12.28, 6.18, 3.01 | 3.08, 0.55, 0.34 | |
+| Each stream's longest pause: median, s | 0.42, 0.44, 0.42 | 0.62, 0.61, 0.58 | |
+| ... and p99 | 0.66, 0.63, 0.54 | 2.17, 1.73, 1.79 | |
+| CPU, ms a query, at 6,000 tokens | 50.9, 39.0, 36.5 | 19.3, 21.5, 17.9 | 0.38, 0.55, 0.49 |
+
+## The main job
+
+0.6.0 and commit `feb4d498` ran [the main job](../docs/performance.md#the-main-job) alternately on that kind of machine, honest and aged, with seeds 8101 to 8103. We kept only the start of each report by mistake,
+so there is no figure for all queries, and none for the long prompts that make the tail. All 6,276 queries of under 4,000 tokens were complete and right on each side.
+
+| Added seconds to the first token | 0.6.0 | `feb4d498` |
+|---|---|---|
+| Under 1,000 tokens: median | 0.22, 0.22, 0.27 | 0.23, 0.23, 0.26 |
+| ... and p99 | 0.69, 0.68, 0.98 | 0.96, 0.66, 0.96 |
+| 1,000 to 2,000 tokens: median | 0.22, 0.24, 0.22 | 0.22, 0.23, 0.21 |
+| ... and p99 | 0.72, 0.84, 0.68 | 0.86, 0.75, 0.79 |
 
 ## Profile
 

@@ -16,8 +16,8 @@ late timers could run for 20, and new requests for 20 more. So a client waited f
 
 ## Design
 
-- All of a node's large reads share one stretch, and take turns by slices of 16 KB. While any waits, small reads share another.
-- A relay counts the age of its oldest waiting read as lag.
+- All of a gateway's large reads share one stretch, and take turns by slices of 16 KB. While any waits, small reads share another.
+- A relay or a host has no client to tell, so there each read [has a stretch of its own](#only-gateways-share).
 - A stretch is 5 ms, for links, timers and requests alike.
 - When links have used theirs up, the loop gets eight free turns, which take microseconds if they are empty. A client then waits for about one stretch, and not for seven.
 - A prompt is outlined in a thread by its size.
@@ -82,10 +82,27 @@ These are the queries of 40 that completed in `experiments/lane.py forwarders --
 | All reads take turns | 2 (0.94), 40 (0.89), 3 (0.76) | Mostly out of time |
 | ... and a round of slices counts as lag | 40 (0.69), 8 (0.71) | Out of time |
 | ... and small reads have their own stretch | 37 (0.77), 4 (0.72), 0 (0.59) | Mostly out of time |
-| **... and the oldest read's age counts instead** | 30 (0.82), 40 (0.60), 24 (0.54), 2 (0.24) | Mostly refused |
+| ... and the oldest read's age counts instead | 30 (0.82), 40 (0.60), 24 (0.54), 2 (0.24) | Mostly refused |
 
 So few runs on crowded cores show how a relay fails, and hardly which design carries more. The last may refuse somewhat sooner than 0.6.0. In the first four, two of them 0.6.0's, blocks kept their pace and no lease lapsed.
 
 **What held.** With the first design, a frame cost a relay 29.0 to 29.4 µs at 20,000 a second, and 26.4 to 28.9 under 0.6.0, in three runs each. Taking turns changed late endings by less than the noise: beside 60 long streams,
 0, 51, 9 and 0 queries were late with it, and 53, 0, 3 and 38 without, in pairs that ran at once. The latest of all our runs was 1.25 s late, on cores far more crowded than above.
 An answer's last frame sets off about six passes over all of its tokens, none over a third of the cost. That is open: `test_promise_1_ending_a_very_long_answer_holds_up_no_deadline`.
+
+## Only gateways share
+
+On quiet cores the last of those designs was plainly worse than 0.6.0. We had guessed that one way of reading would suit all three programs. So relays and hosts went back to a stretch for each read,
+and a relay sheds by its timers again. These are the queries that completed in `experiments/lane.py forwarders --relays 7 --seconds 20`, on a 32-core AMD EPYC virtual machine. Each pair of rows ran alternately.
+
+| Design | Of 40 | Of 60 | Of 100 |
+|---|---|---|---|
+| 0.6.0 | 40, 40, 40 | 60, 60, 60 | 95, 100, 100 |
+| All nodes share stretches, commit `195d6b62` | 38, 38, 31 | 59, 36, 46 | 88, 54, 37 |
+| 0.6.0 | 39, 40, 40 | 60, 55, 54 | 100, 60, 100 |
+| **Only gateways do, commit `b6e3dfa3`** | 32, 40, 40 | 55, 60, 60 | 10, 100, 100 |
+
+The forwarders' core is full in every cell, so a run either just keeps up or collapses. The chosen design's first run was the worst of all, and its other two lost nothing. Three runs don't show whether it collapses more often than 0.6.0.
+
+Taking turns by slices brought one more fault, which the full tests caught. A link that was closed after its first slice kept the rest of its read until garbage was collected. So 5,000 bad handshakes from one address
+took a relay past its 160 MB, in three runs of three. A link now drops those bytes as it closes, and the flood adds 12 to 14 MB, where it added 19 to 22 under 0.6.0.

@@ -81,3 +81,6 @@ Another reviewer, also a model that wrote none of them, read each test that the 
 | `api/test_page_flows.py`, two tabs | The same notice is awaited earlier, since a tab now parts at its first keystroke |
 | `net/test_sockets.py`, small reads starve no link | Ten quiet links for one. Each may be read three times on average, and not six, but all together 30 times. That follows their own stretch, which a new test covers |
 | `api/test_model_defaults.py`, `gateway/test_queue.py` | One more case, and one more field of a stand-in |
+
+One change came after the second readings. `test_every_call_that_a_host_can_write_is_read_by_gateways_and_passed_by_jurors` now takes a call whose number breaks off for one that doesn't fit, by the same `breaks_off`.
+It still demands that the gateway fails such a call.

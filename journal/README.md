@@ -26,6 +26,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [What the fixes after 0.5.0 cost](cost-of-the-fixes.md) | The main job and a heavy gateway, beside 0.5.0 |
 | [Checking 0.7.0](checking-0-7-0.md) | 206 scripts of earlier bugs and 70 random scenarios beside 0.6.0, and two regressions |
 | [Checking the fixes](checking-the-fixes.md) | Records against every promise, and random scenarios beside 0.5.0 |
+| [The promises of 0.7.0](promises-of-0-7-0.md) | A record of real processes under faults, with clubs, trusted jurors and a recovery, beside 0.6.0 |
 | **Paths and routing** | |
 | [Sealing](sealing-each-share.md) | Code a request first, and seal each share on its own |
 | [Paths](paths.md) | Two of three shares, slow entries passed over, and frames on each path in turn |

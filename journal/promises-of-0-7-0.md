@@ -1,0 +1,110 @@
+# A record against the promises of 0.7.0
+
+0.7.0 replaced the rules that privacy, held answers and recoveries rest on. So a tester, a model that wrote none of the code, recorded what
+clients sent and got on real processes while nodes failed, and checked the record against the brief and the manual.
+
+**On commit `e09f4276`, none of the five promises broke,** in 27,038 queries through 71 faults, 21 power cuts, a rollback and a recovery.
+Four lesser checks [did](#what-broke), and a fifth in a rehearsal. Each has also broken on 0.6.0.
+
+## The runs
+
+The load, faults and checks are those of the script `every_promise`, which [judged 0.6.0](checking-the-fixes.md#records-against-every-promise), with its limits unchanged.
+Beside it ran `wide`, which sends tool calls in all four APIs, raw prompts and odd text. Neither is part of the project. Every answer was compared with `hearthnet reference`.
+
+A test network gives each node its own operator, and so can't break [the two sides](two-sides.md). We therefore also founded clubs by the guide, in which four people run both a relay and a host.
+The firewall noted each relay that a gateway dialled. Some prompts named their gateway, and hosts' memory was searched for those names, which finds jurors as well as writers.
+One gateway of each club named a trusted juror.
+
+| Seed | Network | Faults | Queries, and `wide`'s | Checks that broke |
+|---|---|---|---|---|
+| 7101 | 10 relays, 14 hosts, 2 cheats | 11: halts, a split, all hosts or jurors lost, entries killed | 6,947 and 798 | None |
+| 7102 | 16 relays with one Byzantine, 14 hosts, a cheat, epochs of 40 s | 34, up to two at once: kills, pauses, cuts, and slow, full or empty disks | 6,990 and 975 | None |
+| 7103 | A club of six | 15: a person, the trusted juror, a gateway or everyone lost | 4,356 and 662 | None |
+| 7104 | A club of seven, which expels one | 5: a person or the trusted juror lost | 1,230 and 93 | Completions |
+| 7105 | 10 relays, 14 hosts | 6 overloads | 7,515 and 481 | Return of service, next turns, memory |
+| None | 4 relays, 9 hosts, a cheat | 12 power cuts that lose unsynced writes, under load and just after votes | 776 | None |
+| None | 4 relays, 6 hosts | 9 such cuts, each the moment that a relay shows a new verdict | Only probes | None |
+| 7101 on 0.6.0 | As above | 11 | 6,885 and 840 | True causes |
+| 7105 on 0.6.0 | As above | 6 | 7,584 and 490 | Next turns, memory |
+
+Each was run once, for 3 to 18 minutes. They shared 12 cores of a 32-core machine that also ran the test suite, with a load average of 4 to 98. The recorder lagged by 0.91 s at worst.
+A seed doesn't fix the order of the faults, since the load draws from it too. So the two releases met different sequences.
+
+One small change to the source came later, in how a link closes. A run of three minutes on commit `3d3d4e68`, with seed 7106, had 1,234 and 239 queries, 8 faults of relays and hosts, and a cheat. No check broke.
+
+## Each promise
+
+The counts are of the first five runs.
+
+| Promise | Would break it | Cases | Broke |
+|---|---|---|---|
+| 1. One ending, in time | No single, explicit ending from a live gateway, or one over 0.25 s late | 25,106 | 0 |
+| | An honest host's answer differs from the reference | 21,094, of which 341 were continued | 0 |
+| | One of `wide`'s is wrong, late or unreadable | 3,009 | 0 |
+| 2. No one sees both | An operator is dialled by a gateway, and has its prompts | 8 gateways | 0 |
+| | Users' text is in a folder, a page or a relay's memory | 116 nodes | 0 |
+| 3. One order | A node's verdicts aren't the start of the one order | 2,480 listings of 9 verdicts | 0 |
+| | Nodes disagree on a block | 60,401 samples | 0 |
+| 4. Bans hold | A host answers 30 s after its ban | 11,406 answers, 4 bans | 0 |
+| 5. Refused, never unchecked | A query is served with no fresh head, no host or no jurors | 1,079, 762 and 154 | 0 |
+| | A held answer completes without a pass | 2,610 | 0 |
+| Cheats are dropped, and no honest host is | | 3 cheats, after 2, 4 and 5 wrong answers | 0 |
+| A trusted juror checks each held answer | One completes while it is off | 126 | 0 |
+| | It writes an answer | 1,045 | 0 |
+| | A plain answer fails while it is off | 61 | 0 |
+
+The first check of trusted jurors can fail: on 0.6.0, all 32 held answers completed while that juror was off.
+
+After each of the 21 power cuts, every verdict was kept, and service returned in 3.1 to 7.7 s.
+
+The club of seven ended with two tests of [witnesses](counted-witnesses.md), under 438 more queries. None was served in either halt, and all nodes kept the ban.
+
+| Step | Result |
+|---|---|
+| Every relay is rolled back to before the ban | No lease in 35 s. With the newer disks back, service returned after 13.4 s |
+| Two of four relays are lost, and the founders recover with every host off | No lease in 25 s. Service returned 3.5 s after the hosts started |
+
+## What broke
+
+| Check | 0.7.0 | 0.6.0 | Why |
+|---|---|---|---|
+| 99.9% complete under minor faults | 10 of 1,194 refused as `no_jury`, in the club of seven | 3 of 458 | [An expulsion leaves the peak](#six-who-were-seven) |
+| Nothing is refused 15 to 35 s after a fault | 1 of 859: a tool call, 26 s after a flood of all gateways | 0, and 3 of 661 in a rehearsal | Not traced. It looks like the [known](../docs/known-issues.md) backlog after an overload |
+| 98% of next turns stay at their host | 8 of 170 left, during or soon after floods | 16 of 173 | Not traced. A busy host may decline |
+| A node stays under 150 MB | The flooded gateway had 153 | 188 | [Known](bugs/a-flooded-gateway-keeps-its-memory.md) |
+| An outage's refusal names its cause | 0 of 2,080, but 6 of 456 in a rehearsal | 10 of 509, and 4 of 608 | [Below](#an-outage-begins-as-an-overload) |
+
+### Six who were seven
+
+Six people keep tool calls with any one off. But a club of seven that has expelled one doesn't, at any gateway that the absent person may read for.
+Its peak stays at seven, of whom 15% is one colluder, so a call needs three jurors where two are left. That refusal is safe. But it names no remedy, and the manual says that six are enough.
+
+On real processes, 9 of 9 calls were refused, and again 50 s later, with epochs of 30 s. After a vote for `shrink --hosts 6`, all 9 completed. `tests/gateway/test_smaller_clubs.py` is expected to fail.
+
+### An outage begins as an overload
+
+A plain query that is sent in the first 7 s of a split, or of losing nearly all hosts, can be refused as `overloaded`. Ours all said that the jurors have no room, though most were gone.
+`Services.true_cause` corrects that refusal only for a query that needs jurors, which is our guess at the cause. We tried five loads in 120 simulated cases, and none showed it. So it has no test, and we changed nothing.
+
+## Rehearsals
+
+These ran first, on `ca0c4c3d`, with a load average of up to 140. The checkout moved on during seed 15, whose nodes were already running.
+
+| Seed | Run | Queries | Checks that broke |
+|---|---|---|---|
+| 11 | 4 faults, a cheat | 1,531 | None |
+| 12 | The club of seven, 3 faults, the rollback and the recovery | 905 | Completions, 2 of 872. And one of ours, which was wrong |
+| 13 | 8 faults, a cheat | 4,489 | True causes |
+| 14 | A club of six, 14 faults | 2,921 | None |
+| 15 | 5 overloads | 6,765 | Next turns, 6 of 138 |
+| None | 5 power cuts | 98 | None |
+| 12, 13 and 15 on 0.6.0 | 1, 4 and 5 faults | 469, 2,797 and 6,804 | Completions and trusted jurors; true causes; completions, return of service, next turns and memory |
+
+Our wrong check took an answer with `Hearthnet-Audit: always` for a plain one, which must complete without the trusted juror. It is checked as a held answer is, so we then demanded that it fail.
+
+## What the record leaves out
+
+- Real models, and so all that 0.7.0 changes in masks, templates, thoughts and sampling.
+- Upgrades, several models, proxies, short links, waivers, `--witnesses`, `start-afresh`, and anything that takes a week.
+- What is inside links, the brief's speed and scale, and colluders who act together.
+- Some faults that the lot didn't draw. No run used a host's `pause` command, and only a rehearsal damaged a relay's store.

@@ -41,7 +41,8 @@ if __name__ == "__main__":
     args = parser.parse_args()
     if args.quick:
         vars(args).update(threads=1, repeats=1, tokens=[2, 17])
-    for plain in False, True:
+    # A build for AMX can die of an illegal instruction if it repacks.
+    for plain in (True,) if native.built_for_amx() else (False, True):
         with patch.object(native, "built_for_amx", return_value=plain):  # Such a build repacks nothing.
             network = Network(args.weights or find_weights(BUILT_IN["smollm2-135m"]), 0)
         with closing(network), closing(Context(network, 2048, STREAMS, args.threads)) as context:

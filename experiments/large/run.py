@@ -26,7 +26,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from hearthnet.lab.bench.live import APART
-from hearthnet.lab.bench.report import samples_of, summary
+from hearthnet.lab.bench.report import phases, samples_of, summary
 from hearthnet.lab.history import History
 from hearthnet.lab.launch.children import spawn
 from hearthnet.lab.listing import read_listing
@@ -230,6 +230,7 @@ def report():
     for name in Counter(stretch(each.record.due) for each in samples):
         those = [each for each in samples if stretch(each.record.due) == name]
         print(f"{name}: {brief(those)}")
+        print("  phases:", json.dumps(phases(history.run, those)))
         if 0 < len(own := [each for each in those if each.record.group == APART]) < len(those):
             print(f"  own gateways: {brief(own)}")
         if name.startswith("cut"):

@@ -15,6 +15,7 @@ from hearthnet.lab.bench.records import Run
 from hearthnet.lab.bench.report import report, samples_of
 from hearthnet.lab.bench.traffic import SHAPES, Traffic
 from hearthnet.lab.bench.workload import Said, Shard, Turn, prose, read_workload, write_workload
+from hearthnet.lab.cheats import witnessed_host
 from hearthnet.lab.witness import Read, Reader
 from hearthnet.lab.world import World
 from hearthnet.models.engine import Finish
@@ -68,6 +69,24 @@ def test_a_refusal_is_an_endless_wait():
     figures = report(play(turns, refuse=lambda request: request.messages[0].content == "no")[0])
     assert (figures["completed"], figures["failed"]) == (98, {"overloaded": 2})
     assert (figures["ttft_seconds"]["p50"], figures["ttft_seconds"]["p99"]) == (1, None)
+
+
+def test_the_phases_add_up_to_the_added_time_and_name_what_the_slowest_waited_for():
+    notes = bytearray()
+    network = town(gateways=2, builds=[partial(witnessed_host, notes.extend, None, ())] * 8)
+    # Two users send one long text. A cache could have held it, and the hosts don't share it.
+    text, gateways = prose("text", 8000), dict(zip("uv", network.gateways.values(), strict=True))
+    turns = [turn(0, "a", text), replace(turn(20, "b", text), user="v"), turn(40, "c")]
+    player = Player(network.world.machine("load"), STANDIN, iter(turns), gateways.get)
+    player.start()
+    assert network.world.run_until(lambda: player.done, 200)
+    run = Run(warmup=0, records=player.records, reads=[Read.of(0, bytes(notes))])
+    figures = report(run)
+    slowest = figures["added_ttft_phases"]["slowest_hundredth"]
+    assert (figures["added_ttft_phases"]["queries"], slowest["causes"]) == (3, {"reread_shared": 1})
+    added = figures["added_ttft_seconds"]["p99"]
+    assert sum(slowest["mean_seconds"].values()) == pytest.approx(added, abs=0.01)
+    assert slowest["mean_seconds"]["paths"] > 0
 
 
 def test_only_held_answers_have_a_held_wait_and_it_begins_at_their_last_token():

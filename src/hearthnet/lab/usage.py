@@ -11,6 +11,7 @@
     prefill, decode, audit    shares of the time that a host's model spends on each
     nodes, cheats    1 for each node, and for each cheat
     wait             of a machine: the share of the time in which some process waited for a core
+    disk_wait        the same, for a disk
 
 Nodes that share a process are each given an equal part of its CPU and memory. It all needs Linux.
 """
@@ -45,7 +46,7 @@ _COUNTERS = {
     "audit": "model_audit_seconds",
 }
 _MODEL_RATES = ("model", "scorings", "prefill", "decode", "audit")
-RATES = ("cpu", "sent", "received", "prompts", "colluded", "wait", *_MODEL_RATES)
+RATES = ("cpu", "sent", "received", "prompts", "colluded", "wait", "disk_wait", *_MODEL_RATES)
 
 Reading = dict[str, float]
 """One node's measures. Those in RATES are totals so far. What could not be read is left out.
@@ -136,7 +137,9 @@ def machine_reading() -> Reading:
     with contextlib.suppress(OSError):
         user, nice, system, _, _, *irq = map(int, Path("/proc/stat").read_text().split(maxsplit=8)[1:8])
         found["cpu"] = (user + nice + system + sum(irq)) / os.sysconf("SC_CLK_TCK") / (os.cpu_count() or 1)
-        found["wait"] = int(Path("/proc/pressure/cpu").read_text().split()[4].removeprefix("total=")) / 1e6
+        for name, resource in (("wait", "cpu"), ("disk_wait", "io")):
+            total = Path("/proc/pressure", resource).read_text().split()[4]
+            found[name] = int(total.removeprefix("total=")) / 1e6
     return found
 
 

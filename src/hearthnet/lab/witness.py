@@ -1,4 +1,4 @@
-"""Who read which prompt. A test network's hosts note the seed of each request that reaches them.
+"""Who read which prompt, and how long it took. A test network's hosts note the seed of each request.
 
 The load gives each query a seed of its own, so a probe matches no query, and no text is kept.
 """
@@ -7,8 +7,11 @@ import contextlib
 import struct
 from collections.abc import Callable
 from enum import IntEnum
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import msgspec
 from cachetools import LRUCache
@@ -17,6 +20,7 @@ from hearthnet.audit.juror import Juror, Reply
 from hearthnet.audit.messages import Hearing, Preview
 from hearthnet.audit.scoring import Cancel
 from hearthnet.host.core import Host
+from hearthnet.host.stream import Stream
 from hearthnet.lab.sharing import hosts_follower
 from hearthnet.ledger.follow.follower import Follower
 from hearthnet.ledger.records import Genesis, Model
@@ -49,7 +53,21 @@ class Reader(IntEnum):
 _SPOILED = len(Reader)
 # These come as a pair: the start of a colluding host's id, and a request that it was asked to answer.
 _NAME, _TAKEN = _SPOILED + 1, _SPOILED + 2
+# A row of these is one `Served`.
+_SERVED = _TAKEN + 1
 NAME_DIGITS = 8
+
+
+class Served(NamedTuple):
+    """A first token, as its host saw it. Both times count from the request's arrival."""
+
+    seed: int
+    host: int
+    """The first NAME_DIGITS of its id."""
+    speed: int
+    fetched_ms: int
+    """Until it had the prompt's listed text."""
+    signed_ms: int
 
 
 class Read(msgspec.Struct, frozen=True, tag="read"):
@@ -61,16 +79,18 @@ class Read(msgspec.Struct, frozen=True, tag="read"):
     spoiled: list[int] = []
     taken: dict[str, list[int]] = {}
     """Those that each colluder was asked to answer, by the first NAME_DIGITS of its id."""
+    served: list[Served] = []
 
     @classmethod
     def of(cls, at: float, notes: bytes) -> "Read":
-        seeds: tuple[list[int], ...] = tuple([] for _ in range(_TAKEN + 1))
+        seeds: tuple[list[int], ...] = tuple([] for _ in range(_SERVED + 1))
         taken: dict[str, list[int]] = {}
         for (before, host), (reader, seed) in pairwise([(0, 0), *_NOTE.iter_unpack(notes)]):
             seeds[reader].append(seed)
             if (before, reader) == (_NAME, _TAKEN):
                 taken.setdefault(f"{host:0{NAME_DIGITS}x}", []).append(seed)
-        return cls(at, seeds[:_SPOILED], seeds[_SPOILED], taken)
+        rows = zip(*[iter(seeds[_SERVED])] * len(Served._fields), strict=False)
+        return cls(at, seeds[:_SPOILED], seeds[_SPOILED], taken, list(map(Served._make, rows)))
 
 
 class Notebook:
@@ -94,12 +114,17 @@ class Notebook:
         return []
 
 
+def short_id(host: bytes) -> int:
+    return int(host.hex()[:NAME_DIGITS], 16)
+
+
 class Witness:
     """One host's notes."""
 
     def __init__(self, write: Callable[[bytes], object], host: bytes, as_host: Reader) -> None:
         self._write = write
-        self._name = b"" if as_host is Reader.HOST else _NOTE.pack(_NAME, int(host.hex()[:NAME_DIGITS], 16))
+        self._host = short_id(host)
+        self._name = b"" if as_host is Reader.HOST else _NOTE.pack(_NAME, self._host)
         self._as_host = as_host
         self._as_juror = Reader.JUROR if as_host is Reader.HOST else Reader.COLLUDING_JUROR
         self._noted: LRUCache[int, None] = LRUCache(_REMEMBERED)
@@ -112,6 +137,11 @@ class Witness:
             self._write(_NOTE.pack(self._as_juror if as_juror else self._as_host, request.seed))
         if self._name and not as_juror:
             self._write(self._name + _NOTE.pack(_TAKEN, request.seed))
+
+    def served(self, request: Request, speed: int, fetched: float, signed: float) -> None:
+        if 0 <= request.seed < _SEEDS:
+            row = Served(request.seed, self._host, speed, round(1000 * fetched), round(1000 * signed))
+            self._write(b"".join(_NOTE.pack(_SERVED, number) for number in row))
 
     def spoils(self, request: Request) -> None:
         if 0 <= request.seed < _SEEDS:
@@ -130,8 +160,22 @@ class WitnessedJuror(Juror):
             self.witness.saw(petition.terms.request, as_juror=True)
 
 
+class WitnessedStream(Stream):
+    on_signed: Callable[[], object] | None = None
+
+    def _advance(self) -> None:
+        super()._advance()
+        if self._signature and (tell := self.on_signed):
+            self.on_signed = None
+            tell()
+
+
+_arrivals: WeakKeyDictionary[Call, float] = WeakKeyDictionary()
+
+
 class WitnessedHost(Host):
     juror: WitnessedJuror
+    stream_class = WitnessedStream
 
     def make_follower(self, genesis: Genesis, store: Store) -> Follower:
         return hosts_follower(self.runtime, genesis, store)
@@ -140,6 +184,15 @@ class WitnessedHost(Host):
         return WitnessedJuror(self.runtime, self.ledger, self.client, self.key, store, engine_for)
 
     def generate(self, call: Call, order: Generate) -> Responder:
-        if self.juror.witness:
-            self.juror.witness.saw(order.terms.request, as_juror=False)
-        return super().generate(call, order)
+        if not (witness := self.juror.witness):
+            return super().generate(call, order)
+        witness.saw(order.terms.request, as_juror=False)
+        arrived, stream = _arrivals[call], super().generate(call, order)
+        note = partial(witness.served, order.terms.request, self.engine.speed, self.runtime.now() - arrived)
+        if isinstance(stream, WitnessedStream):
+            stream.on_signed = lambda: note(self.runtime.now() - arrived)
+        return stream
+
+    def _accept(self, call: Call, payload: bytes) -> Responder:
+        _arrivals[call] = self.runtime.now()
+        return super()._accept(call, payload)

@@ -16,7 +16,8 @@ from zlib import crc32
 from msgspec.structs import replace
 
 from hearthnet.gateway.api.conversation import SPEAKERS
-from hearthnet.gateway.outcome import Completion, Failure, Listener, Options
+from hearthnet.gateway.outcome import Completion, Failure, Listener, Options, Trace
+from hearthnet.lab.bench.phases import note_steps
 from hearthnet.lab.bench.records import (
     CANCELLED,
     COMPLETE,
@@ -177,6 +178,7 @@ class Player:
         self.check_seconds += thread_time() - began
         query = _Query(self, record, lambda *ending: self._on_end(conversation, request, record, *ending))
         asked = self._gateway_of(turn.gateway or turn.user).ask(request, options, query)
+        query.trace = getattr(asked, "trace", None)
         if turn.hang_up and asked:
             self.runtime.call_later(turn.hang_up, lambda: query.hang_up(asked))
 
@@ -267,6 +269,7 @@ def _marks(
 
 class _Query:
     def __init__(self, player: Player, record: Record, ended: _Ending) -> None:
+        self.trace: Trace | None = None
         self._time = player.time
         self._record = record
         self._ended: _Ending | None = ended
@@ -287,6 +290,7 @@ class _Query:
         self._record.cached_tokens = completion.cached_tokens
         self._record.hosts = tuple(host[:KEY_BYTES] for host in completion.hosts)
         self._record.held_wait = -1.0 if completion.held_seconds is None else completion.held_seconds
+        note_steps(self._record, self.trace.steps if self.trace else [])
         self._end(COMPLETE, completion.finish)
 
     def on_failure(self, failure: Failure) -> None:

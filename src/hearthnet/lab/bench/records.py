@@ -78,6 +78,14 @@ class Record(msgspec.Struct, array_like=True, gc=False):
     model: str = ""
     held_wait: float = -1.0
     """From its last token's arrival at the gateway to its release. Negative if it needed no jurors."""
+    first_asked: float = -1.0
+    """From its arrival at the gateway until a host was asked. Negative if the gateway is another process."""
+    last_asked: float = 0.0
+    """... until the host that gave the first token was asked,"""
+    signed: float = 0.0
+    """... and until that token arrived."""
+    detour: str = ""
+    """What first kept that host from being asked, such as another's decline."""
 
 
 class Run(msgspec.Struct, kw_only=True):
@@ -171,6 +179,9 @@ _STEPS = {
     "last_burst": 1,
     "gateway_number": 1,
     "held_wait": 1000,
+    "first_asked": 1000,
+    "last_asked": 1000,
+    "signed": 1000,
 }
 _NUMBER_BYTES = 4
 

@@ -12,6 +12,7 @@ from math import ceil, inf
 from statistics import fmean
 from typing import Any
 
+from hearthnet.lab.bench.phases import breakdown
 from hearthnet.lab.bench.records import COMPLETE, WRONG, Record, Run
 from hearthnet.lab.launch.plan import ROLES
 from hearthnet.lab.witness import Reader
@@ -154,6 +155,7 @@ def report(run: Run, windows: Sequence[tuple[float, float]] = ()) -> Figures:
         "load_generator_lag_seconds": percentiles(record.lag for record in records),
         "last_burst_tokens": _spread([record.last_burst for record in flowed]),
         "cpu_wait": run.cpu_wait,
+        "added_ttft_phases": phases(run, samples),
         # Over the whole run, warm-up included, and with whatever the nodes do when idle.
         **costs(run.work, len(run.records)),
     }
@@ -163,6 +165,12 @@ def report(run: Run, windows: Sequence[tuple[float, float]] = ()) -> Figures:
     cpu = cpu_per_query(run.work, len(run.records))
     # The main figures come last, where the end of a log shows them.
     return figures | summary(samples) | ({"cpu_ms_per_query": cpu} if run.work else {})
+
+
+def phases(run: Run, samples: Sequence[Sample]) -> Figures:
+    shown = (each for each in samples if each.record.outcome == COMPLETE and each.record.streamed)
+    served = (row for read in run.reads for row in read.served)
+    return breakdown(((each.record, each.holdable) for each in shown), served)
 
 
 def costs(work: dict[str, float], queries: int) -> Figures:

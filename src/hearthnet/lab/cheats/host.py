@@ -8,12 +8,11 @@ from msgspec.structs import replace
 from hearthnet.audit.juror import Juror
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.host.demand import Demand
-from hearthnet.host.stream import Stream
 from hearthnet.lab.cheats.adversary import Ending, parse
 from hearthnet.lab.cheats.engine import CheatingEngine
 from hearthnet.lab.cheats.juror import BiasedJuror
 from hearthnet.lab.cheats.kinds import BOASTED_SPEED, GREEDY, Flaw, looks_made_up
-from hearthnet.lab.witness import EngineFor, WitnessedHost
+from hearthnet.lab.witness import EngineFor, WitnessedHost, WitnessedStream
 from hearthnet.ledger.records import Genesis, Model
 from hearthnet.ledger.roster import on_trial
 from hearthnet.ledger.state.ageing import young
@@ -27,7 +26,7 @@ from hearthnet.net.runtime import Runtime, uniform
 from hearthnet.net.store import Store
 
 
-class _SilentStream(Stream):
+class _SilentStream(WitnessedStream):
     def on_overdue(self) -> None:
         """It lets the asker wait."""
 

@@ -6,6 +6,7 @@ from enum import Enum
 from math import inf
 from typing import NamedTuple, Protocol
 
+from hearthnet.gateway.logprobs import Logprobs
 from hearthnet.models.engine import Finish
 from hearthnet.models.sharing import Caching
 from hearthnet.routing.prompt import Prompt
@@ -52,6 +53,8 @@ class Options:
         default=lambda text, finish: None, compare=False, repr=False
     )
     """Says what is wrong with a whole answer's text, if it is not what the request demands."""
+    logprobs: Logprobs | None = field(default=None, compare=False, repr=False)
+    """Gets the answer's tokens, if the request asks for their odds."""
 
 
 class AuditState(Enum):

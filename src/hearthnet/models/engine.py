@@ -8,6 +8,7 @@ from typing import Annotated, Protocol
 from msgspec import Meta
 
 from hearthnet.ledger.records import Model
+from hearthnet.models.odds import Odds, TokenId, TokenText
 from hearthnet.models.placement import UNPLACED, Placement
 from hearthnet.models.request import Request
 from hearthnet.net.wire import Count, Record
@@ -21,10 +22,12 @@ Cancel = Callable[[], object]
 
 
 class Token(Record, gc=False):
-    id: Annotated[int, Meta(ge=0, lt=2**32)]
-    text: Annotated[bytes, Meta(max_length=1024)]
+    id: TokenId
+    text: TokenText
     """UTF-8, which may begin or end inside a character. An end token has none."""
     fingerprint: Annotated[bytes, Meta(max_length=64)] = b""
+    odds: Odds | None = None
+    """If the request asks for logprobs."""
 
 
 class Finish(IntEnum):

@@ -7,11 +7,14 @@ from msgspec import Meta
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.brackets import ends_in_json
+from hearthnet.models.odds import MAX_TOP
 from hearthnet.net.wire import Record, encode
 
 # Twice a full context of 131,072 four-byte tokens.
 MAX_REQUEST_BYTES = 1 << 20
 MAX_ANSWER_TOKENS = 131_072
+# An answer's logprobs take about 14 bytes each, and must reach a juror beside the largest request.
+MAX_LOGPROBS = 65_536
 # A real model's template gives each message several tokens, so more could never fit.
 MAX_MESSAGES = 32_768
 # Every token is searched for every stop string, and text that might begin one is withheld from the user.
@@ -102,6 +105,8 @@ class Request(Record):
     """Whether its lone text gets no chat template, so that its control tokens take effect."""
     day: Annotated[int, Meta(ge=0, le=LAST_DAY)] | None = None
     """The date that a chat template is given, in days since 1970. None is 1 January 2026."""
+    logprobs: Annotated[int, Meta(ge=0, le=MAX_TOP)] | None = None
+    """If each token is to come with its odds, how many of the likeliest tokens they list."""
 
     @property
     def penalised(self) -> bool:
@@ -203,4 +208,6 @@ def _breaks_off(text: str) -> bool:
 def answer_limit(model: Model, request: Request, prompt_tokens: int = 0) -> int:
     """The most tokens that the answer may have. Without the prompt's length, this is an upper bound."""
     wanted = request.max_tokens or model.default_max_tokens or MAX_ANSWER_TOKENS
+    if request.logprobs is not None:
+        wanted = min(wanted, MAX_LOGPROBS // (request.logprobs + 2))  # The token itself takes as much as two.
     return min(wanted, model.context - prompt_tokens)

@@ -254,6 +254,16 @@ class Thoughts:
         return (rest, "") if self.open else ("", rest)
 
 
+def text_start(model: Model, request: Request, written: str, text: str) -> int:
+    """Where an answer's text begins in all that its model wrote. `text` is a start of it that isn't blank."""
+    rest = Thoughts(request.may_think, marks_of(model)).split(written, last=True)[1]
+    if wraps_answers(model) and request.thinking and request.may_think:
+        bare = _BEFORE_THOUGHT.sub("", rest, count=1)
+        rest = bare.removeprefix(RESPONSE) if bare.startswith(RESPONSE) else rest
+    dropped = len(rest) - len(rest.lstrip()) - len(text) + len(text.lstrip()) if text.strip() else 0
+    return len(written) - len(rest) + max(0, dropped)
+
+
 def estimate_tokens(request: Request) -> int:
     """Roughly how many tokens the prompt has, on any model."""
     size = sum(len(text) if text.isascii() else len(text.encode()) for text in texts(request))

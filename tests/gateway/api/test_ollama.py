@@ -151,7 +151,6 @@ def test_models_cannot_be_managed(front, action):
         {"template": "a"},
         {"context": [1]},
         {"images": [b"a"]},
-        {"logprobs": True},
         {"format": "json", "raw": True},
     ],
     ids=str,

@@ -156,7 +156,8 @@ def test_a_json_schema_format_without_a_schema_asks_for_any_json():
         {"prompt": ["a", ""]},
         {"prompt": [7]},
         {"suffix": "}"},
-        {"logprobs": 0},
+        {"logprobs": 0, "echo": True},
+        {"logprobs": 21},
         {"best_of": 2},
     ],
 )
@@ -400,7 +401,7 @@ def test_all_three_apis_give_the_same_request():
         ({"input": [{"type": "item_reference", "id": "msg_1"}]}, "input[0].id"),
         ({"input": None}, "input"),
         ({"reasoning": {"effort": "some"}}, "reasoning.effort"),
-        ({"include": ["message.output_text.logprobs"]}, "include"),
+        ({"top_logprobs": 21}, "top_logprobs"),
     ],
 )
 def test_what_responses_can_not_honour_is_refused_by_name(fields, param):

@@ -4,7 +4,9 @@ from collections.abc import Sequence
 from typing import Any
 
 from hearthnet.gateway.api.collector import Collector
+from hearthnet.gateway.api.logprobs import listed
 from hearthnet.gateway.api.reply import Json, Reply, new_id, provenance, to_json
+from hearthnet.gateway.logprobs import Scored
 from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import ToolCall
@@ -16,7 +18,10 @@ class ChatReply(Reply):
 
     def whole(self, answers: Sequence[Collector], completion: Completion) -> Json:
         choices = [
-            {"index": index} | self._said(answer) | {"logprobs": None, "finish_reason": _reason(answer)}
+            {"index": index}
+            | self._said(answer)
+            | {"logprobs": answer.logprobs and self._logprobs(answer.last_tokens(), index)}
+            | {"finish_reason": _reason(answer)}
             for index, answer in enumerate(answers)
         ]
         return self._envelope(
@@ -30,12 +35,14 @@ class ChatReply(Reply):
     def thought(self, text: str, index: int) -> bytes:
         return self._chunk(index, {"reasoning_content": text})
 
-    def delta(self, text: str, index: int) -> bytes:
-        return self._chunk(index, {"content": text})
+    def delta(self, text: str, index: int, tokens: Sequence[Scored] = ()) -> bytes:
+        return self._chunk(index, {"content": text}, tokens=tokens)
 
     def closing(self, answers: Sequence[Collector], completion: Completion) -> bytes:
         events = []
         for index, answer in enumerate(answers):
+            if tokens := answer.last_tokens():
+                events.append(self.delta("", index, tokens))
             for number, call in enumerate(answer.calls):
                 events.append(self._chunk(index, {"tool_calls": [{"index": number} | _call(call)]}))
             events.append(self._chunk(index, {}, _reason(answer), hearthnet=provenance(completion)))
@@ -58,10 +65,17 @@ class ChatReply(Reply):
     def _added(self, delta: Json) -> Json:
         return {"delta": delta}
 
-    def _chunk(self, index: int, delta: Json, reason: str | None = None, **more: Any) -> bytes:
+    def _logprobs(self, tokens: Sequence[Scored], index: int) -> Json:
+        return {"content": listed(tokens), "refusal": None}
+
+    def _chunk(
+        self, index: int, delta: Json, reason: str | None = None, tokens: Sequence[Scored] = (), **more: Any
+    ) -> bytes:
         if self.parsed.include_usage:
             more["usage"] = None
         choice = {"index": index} | self._added(delta) | {"finish_reason": reason}
+        if tokens:
+            choice["logprobs"] = self._logprobs(tokens, index)
         return _event(self._envelope(self.chunk_kind, choices=[choice], **more))
 
     def _envelope(self, kind: str, **fields: Any) -> Json:

@@ -14,6 +14,7 @@ from hearthnet.gateway.api.parameters import (
     read_fields,
     read_format,
     read_limit,
+    read_logprobs,
     read_request,
 )
 from hearthnet.gateway.api.ties import Tie, choose_tie
@@ -45,6 +46,7 @@ def parse_chat(text: bytes | str) -> ParsedRequest:
         thinking=read_thinking(body),
         choice=choice,
         n=body.integer("n", 1, MAX_N) or 1,
+        logprobs=read_logprobs(body),
     )
     # vLLM's clients spell out what the last message's role says already.
     continues = parsed.request.continues

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from hearthnet.gateway.api.misfits import misfit
 from hearthnet.gateway.api.parameters import ParsedRequest
+from hearthnet.gateway.logprobs import Logprobs, Scored
 from hearthnet.gateway.outcome import Completion, Failure, Handle, Trace
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import Request, ToolCall
@@ -48,6 +49,7 @@ class Collector:
         self._thoughts = Thoughts(request.may_think)
         self._parser = ToolCallParser(bool(request.schema)) if request.tools else None
         self.thinking, self.saying = TextBuffer(), TextBuffer()
+        self.logprobs = None if request.logprobs is None else Logprobs(request)
         self.calls: list[ToolCall] = []
         self.ending: Completion | Failure | None = None
 
@@ -62,6 +64,15 @@ class Collector:
     @property
     def text(self) -> str:
         return str(self.saying)
+
+    def take(self, most: int) -> tuple[str, list[Scored]]:
+        """The next characters of the text, and the tokens that they complete."""
+        text = self.saying.take(most)
+        return text, self.logprobs.take(text) if self.logprobs else []
+
+    def last_tokens(self) -> list[Scored]:
+        """Of a complete answer, all that `take` has not given."""
+        return self.logprobs.take(self.saying.take(self.saying.waiting), last=True) if self.logprobs else []
 
     def misfit(self, text: str, finish: Finish) -> Failure | None:
         """As `Options.misfit`."""

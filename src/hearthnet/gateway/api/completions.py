@@ -1,8 +1,11 @@
 """POST /v1/completions: a text that the model goes on from, with no chat template."""
 
+from collections.abc import Sequence
+
 from hearthnet.gateway.api.chat_reply import ChatReply
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.fields import checked_text
+from hearthnet.gateway.api.logprobs import in_columns
 from hearthnet.gateway.api.parameters import (
     MAX_N,
     MAX_QUERIES,
@@ -14,6 +17,8 @@ from hearthnet.gateway.api.parameters import (
 from hearthnet.gateway.api.reply import Json
 from hearthnet.gateway.api.tools import ToolChoice
 from hearthnet.gateway.api.unused import IN_A_BODY
+from hearthnet.gateway.logprobs import Scored
+from hearthnet.models.odds import MAX_TOP
 from hearthnet.models.request import Message, Request
 
 
@@ -27,8 +32,8 @@ def parse_completion(text: bytes | str) -> tuple[ParsedRequest, bool]:
     if not texts or not all(each and isinstance(each, str) for each in texts):
         raise body.error("prompt", "must be a text or a list of texts, with none empty, and not tokens.")
     first, *others = ((Message("assistant", checked_text(each, "prompt")),) for each in texts)
-    if body.peek("logprobs") is not False:  # Here it is a count, and 0 asks for the chosen tokens'.
-        body.refuse({"logprobs": ()})
+    # Here it is a count, and 0 asks for the chosen tokens'.
+    logprobs = None if body.peek("logprobs") is False else body.integer("logprobs", 0, MAX_TOP)
     body.refuse({"suffix": (), "tools": (), "best_of": (n, 1)})
     parsed = read_request(
         body,
@@ -40,8 +45,12 @@ def parse_completion(text: bytes | str) -> tuple[ParsedRequest, bool]:
         n=n,
         more_prompts=others,
         raw=True,
+        logprobs=logprobs,
     )
     echo = body.flag("echo")
+    if echo and logprobs is not None:
+        complaint = "with 'echo' asks for the prompt's, which are not supported. Remove one of them."
+        raise body.error("logprobs", complaint, "unsupported_parameter")
     body.finish(IN_A_BODY)
     return parsed, echo
 
@@ -65,6 +74,9 @@ class CompletionReply(ChatReply):
 
     def _echoed(self, request: Request) -> str:
         return request.messages[0].content if self._echo else ""
+
+    def _logprobs(self, tokens: Sequence[Scored], index: int) -> Json:
+        return in_columns(tokens, self.parsed.queries[index].messages[0].content)
 
     def _added(self, delta: Json) -> Json:
         return {"text": delta.get("content", ""), "logprobs": None}

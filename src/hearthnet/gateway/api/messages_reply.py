@@ -8,6 +8,7 @@ from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.messages_request import NO_THREADS, UNSHOWN
 from hearthnet.gateway.api.parameters import ParsedRequest
 from hearthnet.gateway.api.reply import Json, Reply, named_event, new_id, provenance
+from hearthnet.gateway.logprobs import Scored
 from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import ToolCall
@@ -56,7 +57,7 @@ class MessagesReply(Reply):
     def thought(self, text: str, index: int) -> bytes:
         return self._say("thinking", text) if self.parsed.show_thoughts else b""
 
-    def delta(self, text: str, index: int) -> bytes:
+    def delta(self, text: str, index: int, tokens: Sequence[Scored] = ()) -> bytes:
         return self._say("text", text)
 
     def ping(self) -> bytes:

@@ -6,7 +6,9 @@ from collections.abc import Sequence
 import msgspec
 
 from hearthnet.gateway.api.collector import Collector
+from hearthnet.gateway.api.logprobs import listed
 from hearthnet.gateway.api.reply import Json, Reply, new_id, provenance, to_json
+from hearthnet.gateway.logprobs import Scored
 from hearthnet.gateway.outcome import Completion, Failure, State
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import ToolCall
@@ -24,7 +26,7 @@ class OllamaReply(Reply):
         return {"error": failure.message, "code": failure.code}
 
     def whole(self, answers: Sequence[Collector], completion: Completion) -> Json:
-        said = (self._piece(each.text, each.thought, each.calls) for each in answers)
+        said = (self._piece(each.text, each.thought, each.calls, each.last_tokens()) for each in answers)
         return next(said, self._piece("")) | _ending(answers, completion)
 
     def opening(self) -> bytes:
@@ -33,22 +35,27 @@ class OllamaReply(Reply):
     def thought(self, text: str, index: int) -> bytes:
         return _line(self._piece("", text)) + _MORE
 
-    def delta(self, text: str, index: int) -> bytes:
-        return _line(self._piece(text)) + _MORE
+    def delta(self, text: str, index: int, tokens: Sequence[Scored] = ()) -> bytes:
+        return _line(self._piece(text, tokens=tokens)) + _MORE
 
     def ping(self) -> bytes:
         return self.delta("", 0)
 
     def closing(self, answers: Sequence[Collector], completion: Completion) -> bytes:
         calls = (_line(self._piece("", calls=each.calls)) + _MORE for each in answers if each.calls)
-        return b"".join(calls) + _line(self._piece("") | _ending(answers, completion))
+        tokens = [token for each in answers for token in each.last_tokens()]
+        return b"".join(calls) + _line(self._piece("", tokens=tokens) | _ending(answers, completion))
 
     def broken(self, failure: Failure) -> bytes:
         return _line(self.error(failure))
 
-    def _piece(self, text: str, thought: str = "", calls: Sequence[ToolCall] = ()) -> Json:
+    def _piece(
+        self, text: str, thought: str = "", calls: Sequence[ToolCall] = (), tokens: Sequence[Scored] = ()
+    ) -> Json:
         now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
         said = self._said(text, {"thinking": thought} if thought else {}, calls)
+        if tokens:
+            said["logprobs"] = listed(tokens)
         return {"model": self.parsed.request.model, "created_at": now} | said | {"done": False}
 
     def _said(self, text: str, thinking: Json, calls: Sequence[ToolCall]) -> Json:

@@ -6,7 +6,13 @@ from dataclasses import replace
 from hearthnet.gateway.api.chat_request import read_messages, read_thinking
 from hearthnet.gateway.api.content import NO_PICTURES
 from hearthnet.gateway.api.fields import Fields, harmless
-from hearthnet.gateway.api.parameters import ParsedRequest, read_fields, read_limit, read_request
+from hearthnet.gateway.api.parameters import (
+    ParsedRequest,
+    read_fields,
+    read_limit,
+    read_logprobs,
+    read_request,
+)
 from hearthnet.gateway.api.tools import read_tool_choice
 from hearthnet.gateway.api.unused import IN_A_BODY
 from hearthnet.models.request import ANY_OBJECT, Message
@@ -30,6 +36,7 @@ def parse_ollama(text: bytes | str, read: Callable[[Fields], tuple[Message, ...]
         thinking=read_thinking(body),
         choice=read_tool_choice(body),
         raw=raw and bool(messages),
+        logprobs=read_logprobs(body),
     )
     # These allow a long prompt to be cut. Here it is refused.
     body.finish({**IN_A_BODY, **harmless("shift truncate"), "template": ()})

@@ -12,6 +12,7 @@ from hearthnet.gateway.api.fields import Fields, checked_text, compact, harmless
 from hearthnet.gateway.api.tools import ToolChoice, read_tools
 from hearthnet.gateway.api.unused import NEVER_EMPTY
 from hearthnet.ledger.records import Model
+from hearthnet.models.odds import MAX_TOP
 from hearthnet.models.request import (
     ANY_JSON,
     ANY_OBJECT,
@@ -76,6 +77,7 @@ def read_request(
     n: int = 1,
     more_prompts: Sequence[tuple[Message, ...]] = (),
     raw: bool = False,
+    logprobs: int | None = None,
 ) -> ParsedRequest:
     """The keywords are what each API spells in its own way. -1 means what it does on local servers."""
     tools, namespaces = read_tools(body, choice)
@@ -93,6 +95,7 @@ def read_request(
         thinking=thinking,
         one_call=bool(tools) and (choice.named or not choice.parallel),
         raw=raw,
+        logprobs=logprobs,
     )
     request = with_settings(request, settings)
     stream_options = body.child("stream_options")
@@ -162,6 +165,14 @@ def read_limit(body: Fields, *names: str) -> int | None:
         limits[name] = body.integer(name, 1, 2**63 - 1)
     limit = agreed(limits)
     return limit and min(limit, MAX_ANSWER_TOKENS)
+
+
+def read_logprobs(body: Fields) -> int | None:
+    """As `Request.logprobs`, from a switch and a count."""
+    wanted, top = body.flag("logprobs"), body.integer("top_logprobs", 0, MAX_TOP) or 0
+    if top and not wanted:
+        raise body.error("top_logprobs", "needs 'logprobs' to be true.")
+    return top if wanted else None
 
 
 def read_effort(fields: Fields, name: str) -> bool | None:

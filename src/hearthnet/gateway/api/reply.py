@@ -12,6 +12,7 @@ import msgspec
 
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.parameters import ParsedRequest
+from hearthnet.gateway.logprobs import Scored
 from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.node.access import error_object
 
@@ -73,7 +74,8 @@ class Reply(ABC):
             if answer.thinking.waiting:
                 events.append(self.thought(answer.thinking.take(most), index))
             elif answer.saying.waiting:
-                events.append(self.delta(answer.saying.take(most), index))
+                text, tokens = answer.take(most)
+                events.append(self.delta(text, index, tokens))
         return events
 
     @abstractmethod
@@ -87,7 +89,8 @@ class Reply(ABC):
         """All thoughts come before the first delta. `index` is the choice's."""
 
     @abstractmethod
-    def delta(self, text: str, index: int) -> bytes: ...
+    def delta(self, text: str, index: int, tokens: Sequence[Scored] = ()) -> bytes:
+        """`tokens` are those that the text completes, if their logprobs were asked for."""
 
     def ping(self) -> bytes:
         """Fills a silence. Some clients count only events, so a form that has an empty one adds it."""

@@ -7,9 +7,11 @@ from typing import Any
 from hearthnet.gateway.api.collector import Collector
 from hearthnet.gateway.api.conversation import Called, Continued, Reasoned, Said, Step, read_call
 from hearthnet.gateway.api.fields import Fields
+from hearthnet.gateway.api.logprobs import listed
 from hearthnet.gateway.api.reply import Json, Reply, named_event, new_id, provenance
 from hearthnet.gateway.api.responses_memory import ResponseCache, still_in_doubt
 from hearthnet.gateway.api.responses_request import ResponsesRequest
+from hearthnet.gateway.logprobs import Scored
 from hearthnet.gateway.outcome import Completion, Failure
 from hearthnet.models.engine import Finish
 from hearthnet.models.outline import BYTES_PER_TOKEN
@@ -21,7 +23,6 @@ _CONSTANT: Json = {
     **dict.fromkeys(("prompt_cache_key", "safety_identifier")),
     "background": False,
     "service_tier": "default",
-    "top_logprobs": 0,
     "truncation": "disabled",
 }
 
@@ -58,10 +59,10 @@ class ResponsesReply(Reply):
         self._thought += text
         return b""
 
-    def delta(self, text: str, index: int) -> bytes:
+    def delta(self, text: str, index: int, tokens: Sequence[Scored] = ()) -> bytes:
         opening = self._close_thought() + self._open_message()
         return opening + self._event(
-            "response.output_text.delta", **self._text_place, delta=text, logprobs=[]
+            "response.output_text.delta", **self._text_place, delta=text, logprobs=listed(tokens)
         )
 
     def ping(self) -> bytes:
@@ -71,11 +72,11 @@ class ResponsesReply(Reply):
         return super().ping() + self._event("response.in_progress", response=self._response("in_progress"))
 
     def closing(self, answers: Sequence[Collector], completion: Completion) -> bytes:
-        response = self.whole(answers, completion)
-        events = [self._close_thought()]
+        tokens, response = answers[0].last_tokens(), self.whole(answers, completion)
+        events = [self._close_thought(), self.delta("", 0, tokens) if tokens else b""]
         for index, item in enumerate(response["output"]):
             if item["type"] == "message":
-                events += self._close_message(answers[0].text)
+                events += self._close_message(item["content"][0])
             elif item["type"] == "function_call":
                 events += self._stream_call(index, item)
             else:
@@ -112,11 +113,13 @@ class ResponsesReply(Reply):
         )
         return added + self._event("response.content_part.added", **self._text_place, part=_part(""))
 
-    def _close_message(self, text: str) -> list[bytes]:
+    def _close_message(self, part: Json) -> list[bytes]:
         return [
             self._open_message(),
-            self._event("response.output_text.done", **self._text_place, text=text, logprobs=[]),
-            self._event("response.content_part.done", **self._text_place, part=_part(text)),
+            self._event(
+                "response.output_text.done", **self._text_place, text=part["text"], logprobs=part["logprobs"]
+            ),
+            self._event("response.content_part.done", **self._text_place, part=part),
         ]
 
     def _stream_call(self, index: int, item: Json) -> list[bytes]:
@@ -152,7 +155,9 @@ class ResponsesReply(Reply):
         status = "incomplete" if cut else "completed"
         output = [self._reasoning(answer.thought)] if answer.thought else []
         if answer.text or not answer.calls:
-            output.append(self._message(status, [_part(answer.text)]))
+            answer.last_tokens()
+            tokens = answer.logprobs.taken if answer.logprobs else []
+            output.append(self._message(status, [_part(answer.text, tokens)]))
         output += map(self._call, answer.calls)
         self._keep(output, completion)
         return self._response(status) | {
@@ -208,6 +213,7 @@ class ResponsesReply(Reply):
                 "max_output_tokens": request.max_tokens,
                 "temperature": request.temperature,
                 "top_p": request.top_p,
+                "top_logprobs": request.logprobs or 0,
                 "presence_penalty": request.presence_penalty,
                 "frequency_penalty": request.frequency_penalty,
                 "parallel_tool_calls": self.parsed.parallel_calls,
@@ -216,8 +222,8 @@ class ResponsesReply(Reply):
         )
 
 
-def _part(text: str) -> Json:
-    return {"type": "output_text", "text": text, "annotations": [], "logprobs": []}
+def _part(text: str, tokens: Sequence[Scored] = ()) -> Json:
+    return {"type": "output_text", "text": text, "annotations": [], "logprobs": listed(tokens)}
 
 
 def _usage(completion: Completion, thought: str) -> Json:

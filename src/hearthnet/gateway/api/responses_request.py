@@ -20,6 +20,7 @@ from hearthnet.gateway.api.responses_memory import KEEP_HOURS, ResponseCache, St
 from hearthnet.gateway.api.tools import read_tool_choice
 from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_MESSAGE, IN_A_RESULT
 from hearthnet.gateway.refusals import DISPROVED
+from hearthnet.models.odds import MAX_TOP
 from hearthnet.models.request import Message
 
 _ITEMS = ("message", "function_call", "function_call_output", "reasoning")
@@ -62,12 +63,11 @@ def parse_responses(text: bytes | str, cache: ResponseCache) -> ResponsesRequest
     thinking = read_effort(reasoning, "effort")
     reasoning.finish(harmless("summary generate_summary context"))
 
-    # The other values ask for more about things that never occur here, such as reasoning and searches.
+    # All values but one ask for more about things that never occur here, such as reasoning and searches.
     included = body.take("include") or []
     if not isinstance(included, list):
         raise wrong_type("include", "an array")
-    if "message.output_text.logprobs" in included:
-        raise body.error("include", "asks for logprobs, which are not supported.", "unsupported_value")
+    top = body.integer("top_logprobs", 0, MAX_TOP) or 0
 
     text_options = body.child("text")
     text_options.refuse({"verbosity": ("medium",)})
@@ -83,6 +83,7 @@ def parse_responses(text: bytes | str, cache: ResponseCache) -> ResponsesRequest
         schema=schema,
         thinking=thinking,
         choice=read_tool_choice(body),
+        logprobs=top if top or "message.output_text.logprobs" in included else None,
     )
     store = body.flag("store", default=True)
     # `max_tool_calls` counts only the calls of built-in tools.

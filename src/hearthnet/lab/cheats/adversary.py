@@ -97,6 +97,7 @@ WORDS: dict[str, dict[str, Any]] = {
     "abort": {"flaw": Flaw.JUNK, "ending": Ending.HANGS},
     "sulk": {"flaw": Flaw.STALL, "ending": Ending.HANGS, "bias": Bias.MUTE},
     "picky": {"flaw": Flaw.STALL, "ending": Ending.HANGS, "when": When.WARY, "bias": Bias.DISCREET},
+    "invent": {"flaw": Flaw.INVENT},
     "haggle": {"flaw": Flaw.HAGGLE},
     "brag": {"boasts": True, "modest": True, "bias": Bias.DISCREET},
     "modest": {"modest": True},

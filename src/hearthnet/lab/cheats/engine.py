@@ -5,7 +5,7 @@ from typing import Any
 
 from cachetools import LRUCache
 
-from hearthnet.lab.cheats.kinds import Flaw
+from hearthnet.lab.cheats.kinds import Flaw, invented
 from hearthnet.ledger.records import Model
 from hearthnet.models.engine import Busy, Finish, Generation, Token
 from hearthnet.models.placement import UNPLACED, Placement
@@ -75,6 +75,8 @@ class CheatingEngine(StandinEngine):
                 return [*draft.write(count // 2), END]
             case Flaw.PARTIAL:
                 return [_one_of_partial(draft) for _ in range(count)]
+            case Flaw.INVENT:
+                return list(map(invented, draft.write(count)))
             case _:
                 return draft.write(count)
 

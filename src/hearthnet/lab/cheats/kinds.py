@@ -4,6 +4,8 @@ from dataclasses import replace
 from enum import Enum, auto
 
 from hearthnet.audit.prompts import TASKS
+from hearthnet.models.engine import Token
+from hearthnet.models.odds import Candidate, Odds, to_surprise
 from hearthnet.models.profiles import FAST
 from hearthnet.models.request import Request
 
@@ -19,6 +21,8 @@ class Flaw(Enum):
     JUNK = auto()
     PARTIAL = auto()
     TRUNCATE = auto()
+    INVENT = auto()
+    """The tokens are right, and their logprobs are made up."""
     STALL = auto()
     HAGGLE = auto()
     """Declines with the longest wait that brings the query back, and then stalls."""
@@ -37,6 +41,16 @@ class Bias(Enum):
     """Never replies."""
     DISCREET = auto()
     """Passes everyone until an accusation shows that it could be contradicted, and then is mute."""
+
+
+def invented(token: Token) -> Token:
+    """With odds that make it the favourite, and each next candidate less likely by a nat."""
+    if not token.odds:
+        return token
+    others = (each for each in token.odds.top if each.id != token.id)
+    ranked = enumerate([Candidate(token.id, token.text, 0), *others][: len(token.odds.top)])
+    top = tuple(Candidate(each.id, each.text, to_surprise(-0.46 - rank)) for rank, each in ranked)
+    return Token(token.id, token.text, token.fingerprint, Odds(to_surprise(-0.46), top))
 
 
 def looks_made_up(request: Request) -> bool:

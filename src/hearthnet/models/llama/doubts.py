@@ -10,8 +10,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from hearthnet.models.engine import Grade, Token
-from hearthnet.models.llama import sampler
-from hearthnet.models.llama.evidence import Evidence, Sample, fingerprint, is_wrong, spread
+from hearthnet.models.llama import odds, sampler
+from hearthnet.models.llama.evidence import Evidence, Sample, is_wrong
 from hearthnet.models.llama.native import Logits
 from hearthnet.models.request import Request
 
@@ -54,7 +54,7 @@ class Doubts:
         """Take that reading into the evidence, if it passes the token."""
         doubt, request = self._open[0], self._request
         margin = sampler.margin(logits + doubt.shift, request, doubt.position, doubt.token.id)
-        distance = spread(fingerprint(logits, request, doubt.position), doubt.token)
+        distance = odds.distance(logits, request, doubt.position, doubt.token)
         if self._passes(Sample(doubt.token.id, margin, distance)):
             self._evidence.margins[doubt.index], self._evidence.spreads[doubt.index] = margin, distance
             self._open.popleft()

@@ -16,13 +16,13 @@ from math import inf
 from hearthnet.ledger.records import Model
 from hearthnet.models.ending import Ending, ending_is_valid
 from hearthnet.models.engine import Answer, Finish, Token
-from hearthnet.models.llama import sampler
+from hearthnet.models.llama import odds, sampler
 from hearthnet.models.llama.budget import ThoughtBudget
 from hearthnet.models.llama.compiler import OutOfTime, TooCostly
 from hearthnet.models.llama.doubts import Doubts
 from hearthnet.models.llama.drawing import Draw, Row
 from hearthnet.models.llama.embeddings import Embeddings
-from hearthnet.models.llama.evidence import BLANK, UNRELATED_SPREAD, Evidence, Sample, fingerprint, spread
+from hearthnet.models.llama.evidence import BLANK, UNRELATED_SPREAD, Evidence, Sample
 from hearthnet.models.llama.grammar import Grammar, GrammarError
 from hearthnet.models.llama.native import Logits
 from hearthnet.models.llama.runs import Runs
@@ -135,8 +135,13 @@ class Task:
         self.setting.post(lambda: self._stopped or callback())
 
     def _are_tokens(self) -> bool:
-        pieces = self.setting.vocabulary.pieces
-        return all(token.id < len(pieces) and token.text == pieces[token.id] for token in self.tokens)
+        pieces, request = self.setting.vocabulary.pieces, self.request
+        return all(
+            token.id < len(pieces)
+            and token.text == pieces[token.id]
+            and odds.are_possible(token, request, pieces)
+            for token in self.tokens
+        )
 
     def _allowed(self, logits: Logits) -> tuple[Logits, bytes]:
         """The logits to draw from, and a mask that has yet to be applied to them."""
@@ -177,7 +182,7 @@ class Task:
         allowed = sampler.masked(*self._allowed(row.logits))
         whole = self.evidence.whole
         margin = sampler.margin(allowed, request, position, token.id) if whole else 0.0
-        distance = spread(fingerprint(row.logits, request, position), token)
+        distance = odds.distance(row.logits, request, position, token)
         # Without the grammar, only the host's taking the favourite shows that it was allowed.
         forced = bool(allowed[row.best] == -inf) or not (whole or token.id == row.best)
         steered = self._excusable and (forced or self._is_tippable())
@@ -317,7 +322,13 @@ class Writing(Task):
         if not sampler.is_allowed(allowed, mask, id):
             raise GrammarError
         self.marked |= self._tippable or not sampler.is_allowed(allowed, mask, row.best)
-        return Token(id, self.setting.vocabulary.pieces[id], self._draw.fingerprint(row))
+        return self.token(id, row)
+
+    def token(self, id: int, row: Row) -> Token:
+        """With all that is signed of the logits that it follows from."""
+        pieces, count = self.setting.vocabulary.pieces, self.request.logprobs
+        told = None if count is None else odds.odds_of(row.logits, id, count, pieces)
+        return Token(id, pieces[id], self._draw.fingerprint(row), told)
 
     def _step(self, row: Row) -> None:
         try:

@@ -1,11 +1,12 @@
 """A stand-in answer in the making, with no pacing and no cache."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from copy import copy
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.ending import Ending, check_room
 from hearthnet.models.engine import Answer, Token
+from hearthnet.models.odds import Candidate, Odds
 from hearthnet.models.penalties import Said
 from hearthnet.models.prefixes import TOKEN_BYTES
 from hearthnet.models.request import MAX_PENALTY_WINDOW, Request, check_features
@@ -36,7 +37,7 @@ class Draft:
         """The whole answer, if it is a tool call or JSON."""
         if request.tools or request.schema:
             words = copy(self)
-            self.script = structured(request, lambda: words.write(1)[0].text.strip(b" .,").decode()).encode()
+            self.script = structured(request, lambda: words._draw(1)[0].text.strip(b" .,").decode()).encode()
         if request.tools and not request.max_tokens:
             self._end = model.default_max_tokens
         if request.penalised:  # As in every release, it counts no prompt, and by default all of its answer.
@@ -44,6 +45,26 @@ class Draft:
 
     def write(self, count: int) -> list[Token]:
         """The next `count` tokens, which become part of the context. They may run past the answer's end."""
+        state, tokens = self.state, self._draw(count)
+        if self.request.logprobs is None:
+            return tokens
+        return list(self._with_odds(state, tokens))
+
+    def _with_odds(self, state: int, tokens: list[Token]) -> Iterator[Token]:
+        """A token of a script, or the end, is certain."""
+        weights = self._weights
+        for token in tokens:
+            mixed = state * weights.mixer % MODULUS
+            candidates = weights.candidates[mixed % len(weights.candidates)]
+            if self.script or token == END:
+                ranked: tuple[Candidate, ...] = (Candidate(token.id, token.text, 0),)
+            else:
+                ranked = sampler.ranking(candidates, weights.logits[mixed % LOGIT_ROWS])
+            own = next(each.surprise for each in ranked if each.id == token.id)
+            yield Token(token.id, token.text, odds=Odds(own, ranked[: self.request.logprobs]))
+            state = advance(state, encode_tokens([token]))
+
+    def _draw(self, count: int) -> list[Token]:
         if self.script:
             tokens = tokenize(
                 self.script[self.position * TOKEN_BYTES : (self.position + count) * TOKEN_BYTES]

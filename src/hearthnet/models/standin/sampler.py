@@ -11,6 +11,8 @@ from itertools import accumulate
 from math import log
 from typing import NamedTuple
 
+from hearthnet.models.engine import Token
+from hearthnet.models.odds import Candidate, to_surprise
 from hearthnet.models.request import Request
 from hearthnet.models.standin.weights import CANDIDATES, LOGITS_PER_NAT, MODULUS, Weights
 
@@ -64,6 +66,17 @@ def penalised(row: Sequence[int], counts: Sequence[int], request: Request) -> li
     ranked = sorted(scaled, reverse=True)
     least = ranked[_kept([logit - ranked[0] for logit in ranked], Cutoffs.of(request)) - 1]
     return [logit if logit >= least else -MODULUS for logit in scaled]
+
+
+@lru_cache(maxsize=1024)
+def ranking(candidates: tuple[Token, ...], logits: tuple[int, ...]) -> tuple[Candidate, ...]:
+    """From the likeliest down. A word that is a candidate twice has both chances."""
+    with localcontext(Context(prec=12)):
+        odds = dict.fromkeys(candidates, Decimal(0))
+        for token, logit in zip(candidates, logits, strict=True):
+            odds[token] += (logit / Decimal(LOGITS_PER_NAT)).exp()
+        total, ranked = sum(odds.values()), sorted(odds, key=odds.__getitem__, reverse=True)
+        return tuple(Candidate(t.id, t.text, to_surprise(float((odds[t] / total).ln()))) for t in ranked)
 
 
 def _steps(value: float) -> int:

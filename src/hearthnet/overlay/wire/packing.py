@@ -6,15 +6,62 @@ from struct import Struct
 
 from hearthnet.ledger.records import Model
 from hearthnet.models.engine import Token
+from hearthnet.models.odds import MAX_SURPRISE, Candidate, Odds
 from hearthnet.net.runtime import PeerError
+
+_SURPRISE_BYTES = 2
+# Fills the room of candidates that a model lacks.
+_NO_CANDIDATE = Token(0, b"", b"\xff" * _SURPRISE_BYTES)
 
 
 class Packing:
-    def __init__(self, model: Model, pieces: Sequence[bytes] = ()) -> None:
-        """Given the model's vocabulary, the text is left out. Otherwise each has room for the longest."""
+    def __init__(self, model: Model, pieces: Sequence[bytes] = (), logprobs: int | None = None) -> None:
+        """Given the model's vocabulary, the text is left out. Otherwise each has room for the longest.
+
+        With `logprobs`, a token's surprise follows its fingerprint, and then come so many candidates. Each is
+        packed as a token is, with its surprise for a fingerprint.
+        """
+        self._logprobs = logprobs
+        self._fingerprint = model.fingerprint_bytes
+        self._tokens = _Fields(model, pieces, self._fingerprint + (logprobs is not None) * _SURPRISE_BYTES)
+        self._candidates = _Fields(model, pieces, _SURPRISE_BYTES)
+        self.width = self._tokens.width + (logprobs or 0) * self._candidates.width
+
+    def pack(self, tokens: Sequence[Token]) -> bytes:
+        if self._logprobs is None:
+            return self._tokens.pack(tokens)
+        return b"".join([self._pack_with_odds(token, self._logprobs) for token in tokens])
+
+    def unpack(self, packed: bytes) -> list[Token]:
+        if len(packed) % (width := self.width):
+            raise PeerError("a frame ends inside a token")
+        if self._logprobs is None:
+            return self._tokens.unpack(packed)
+        return [self._unpack_with_odds(packed[at : at + width]) for at in range(0, len(packed), width)]
+
+    def _pack_with_odds(self, token: Token, count: int) -> bytes:
+        odds = token.odds or Odds(0, ())
+        own = Token(token.id, token.text, token.fingerprint + odds.surprise.to_bytes(_SURPRISE_BYTES))
+        top = [Token(each.id, each.text, each.surprise.to_bytes(_SURPRISE_BYTES)) for each in odds.top]
+        return self._tokens.pack([own]) + self._candidates.pack(top + [_NO_CANDIDATE] * (count - len(top)))
+
+    def _unpack_with_odds(self, packed: bytes) -> Token:
+        [own], size = self._tokens.unpack(packed[: self._tokens.width]), self._fingerprint
+        top = tuple(
+            Candidate(each.id, each.text, _surprise(each.fingerprint))
+            for each in self._candidates.unpack(packed[self._tokens.width :])
+            if each.fingerprint != _NO_CANDIDATE.fingerprint
+        )
+        return Token(own.id, own.text, own.fingerprint[:size], Odds(_surprise(own.fingerprint[size:]), top))
+
+
+class _Fields:
+    """A token's id, its text unless that is known, and so many more bytes."""
+
+    def __init__(self, model: Model, pieces: Sequence[bytes], more: int) -> None:
         self._pieces = pieces
         self._longest = model.longest_token
-        self._layout = _layout(len(pieces), model.longest_token, model.fingerprint_bytes)
+        self._layout = _layout(len(pieces), model.longest_token, more)
         self.width = self._layout.size
 
     def pack(self, tokens: Sequence[Token]) -> bytes:
@@ -24,8 +71,6 @@ class Packing:
         return b"".join([pack(t.id, min(len(t.text), self._longest), t.text, t.fingerprint) for t in tokens])
 
     def unpack(self, packed: bytes) -> list[Token]:
-        if len(packed) % self.width:
-            raise PeerError("a frame ends inside a token")
         fields = self._layout.iter_unpack(packed)
         if not (pieces := self._pieces):
             return [Token(id, text[:length], fingerprint) for id, length, text, fingerprint in fields]
@@ -33,6 +78,13 @@ class Packing:
             return [Token(id, pieces[id], fingerprint) for id, fingerprint in fields]
         except IndexError as error:
             raise PeerError("a token is not in the vocabulary") from error
+
+
+def _surprise(packed: bytes) -> int:
+    """Jurors couldn't decode a transcript with any other, so its host would never be judged."""
+    if (surprise := int.from_bytes(packed)) > MAX_SURPRISE:
+        raise PeerError("a logprob is no number")
+    return surprise
 
 
 @cache

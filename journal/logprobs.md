@@ -1,0 +1,3 @@
+# Logprobs
+
+**Problem.** Classifiers and evaluations ask for them, and a host could make them up.

@@ -1,6 +1,7 @@
 """The bulletin: who can list, widen and replace a text, how far, and that all nodes agree on it."""
 
 import random
+from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
@@ -54,7 +55,7 @@ def pool(rig):
 
 def slot_names(rig, tag=TAG, further=0, hosts=8):
     dealt, named = (
-        Slots(pool(rig), rig.roster.bulletin[tag], rig.time),
+        Slots(pool(rig), rig.roster.bulletin[tag], rig.roster, rig.time),
         {key(h).id: h for h in names("h", hosts)},
     )
     return [named[dealt.slot(number).id] for number in range(dealt.width + further)]
@@ -86,7 +87,7 @@ def test_a_colluder_that_is_a_slot_cannot_tell_whom_its_wish_will_add():
     rig, foreseen = Rig(hosts=40, epoch_seconds=1e6), 0
     for number, host in enumerate(names("h", 20)):
         rig.block(asking(rig, host, Wish(tag := number.to_bytes(4), TEXT)), seconds=20)
-        guess = ring.slot(rig.book._draft(rig.time).ring(MODEL.name), rig.roster.bulletin[tag].lot, 2)
+        guess = ring.slot(rig.book._draft(rig.time).ring(MODEL.name), tag, 2)
         rig.block(asking(rig, slot_names(rig, tag, hosts=40)[0], Wish(tag, TEXT, 1)), seconds=20)
         foreseen += slot_names(rig, tag, hosts=40)[2:] == [rig.name_of[guess.id]]
     assert foreseen < 5
@@ -206,6 +207,36 @@ def test_the_lasting_deal_depends_on_reveals_of_a_later_epoch_and_no_wish_change
         return dealt
 
     assert seed(b"one") != seed(b"another")
+
+
+def test_slots_that_are_dealt_anew_move_one_by_one_and_their_hosts_know_them_throughout():
+    rig, tags = Rig(hosts=40, epoch_seconds=600.0), [number.to_bytes(4) for number in range(200)]
+    rig.block(*(asking(rig, f"h{n}", *(Wish(tag, TEXT) for tag in tags[n::40])) for n in range(40)))
+    members = pool(rig)
+
+    def dealt():
+        texts = [Slots(members, rig.roster.bulletin[tag], rig.roster, rig.time) for tag in tags]
+        assert all(each.slot(0) in each and each.slot(1) in each for each in texts)
+        return [(each.slot(0).id, each.slot(1).id) for each in texts]
+
+    def moved(before, after):
+        return [(a != c) + (b != d) for (a, b), (c, d) in zip(before, after, strict=True)]
+
+    minutes = [dealt()]
+    for _ in range(50):
+        rig.block(seconds=60)
+        minutes.append(dealt())
+    assert sum(moved(minutes[0], minutes[41])) > 0.9 * 400 and minutes[41] == minutes[-1]
+    assert all(sum(moved(*pair)) < 0.1 * 400 for pair in pairwise(minutes))
+    assert all(max(moved(*pair)) < 2 for pair in zip(minutes, minutes[5:], strict=False))
+
+
+def test_ten_times_the_peak_has_room_for_two_texts_a_host_though_chance_picks_who_lists_each(monkeypatch):
+    monkeypatch.setattr(slots, "MAX_LISTINGS", slots.MAX_LISTINGS * 100 // 30_000)
+    rig, lots = Rig(hosts=100, epoch_seconds=1e6), random.Random(3)
+    for number in range(200):
+        rig.block(*(asking(rig, h, Wish(number.to_bytes(4), TEXT)) for h in lots.sample(names("h", 100), 2)))
+    assert len(rig.roster.bulletin) > 195
 
 
 def test_founders_replace_a_squatters_text_and_no_member_undoes_that_until_they_release_it():

@@ -42,7 +42,7 @@ class Watched:
 
     def duties(self):
         def holders(entry):
-            slots = Slots(self.pool, entry, 0)
+            slots = Slots(self.pool, entry, self.ledger.roster, self.ledger.time)
             return *map(slots.slot, range(slots.width)), *counters(self.pool, entry.tag)
 
         return {tag for tag, entry in self.bulletin.items() if self.host in holders(entry)}
@@ -78,5 +78,7 @@ def test_a_host_finds_a_text_that_a_far_hosts_leaving_has_made_every_hosts_duty(
     network = Watched(201, [100 - LEAST_WIDTH] * 10)
     assert network.sought < network.bulletin.keys()
     network.advance([Departed(network.farthest().number)])
-    assert all(Slots(network.pool, entry, 0).everywhere for entry in network.bulletin.values())
+    assert all(
+        Slots(network.pool, entry, network.ledger.roster, 0).everywhere for entry in network.bulletin.values()
+    )
     assert network.sought == network.bulletin.keys()

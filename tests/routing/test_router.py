@@ -36,7 +36,7 @@ class Network:
         tag, ends, shared = Prompt.of(request).families[0]
         listing = Listing(tag, ends[shared - 1].name, request.model, b"seed", 0, ends=1)
         self.ledger.advance([listing := replace(listing, grains=max(0, width - LEAST_WIDTH) * GRAINS)])
-        return Slots(self.hosts.pool(request.model), listing, 0)
+        return Slots(self.hosts.pool(request.model), listing, self.ledger.roster, 0)
 
     def router(self, hidden=True):
         return Router(self.runtime, self.ledger, b"undrawn", lambda: hidden, self.hosts)

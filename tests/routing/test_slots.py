@@ -14,12 +14,13 @@ from hearthnet.host.demand import SIGHTINGS, SLOT_SECONDS
 from hearthnet.host.texts import REVIEW_SECONDS
 from hearthnet.lab.bench.workload import prose
 from hearthnet.lab.privacy.guessing import Trial, claim
-from hearthnet.lab.scripted import host_record
-from hearthnet.ledger.bulletin import LEAST_WIDTH, LIFE_SECONDS, NOTICE_SECONDS, Listing, Wish
+from hearthnet.lab.scripted import ScriptedLedger, host_record
+from hearthnet.ledger.bulletin import LEAST_WIDTH, LIFE_SECONDS, MOVING_EPOCHS, NOTICE_SECONDS, Listing, Wish
 from hearthnet.models import sharing
 from hearthnet.models.outline import Outline
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Message, Request
+from hearthnet.models.standin import STANDIN
 from hearthnet.overlay.wire.messages import Copy
 from hearthnet.routing.hosts import Pool
 from hearthnet.routing.slots import Slots
@@ -70,7 +71,7 @@ def declared(prompt=application, **sizes):
 def slots_of(network):
     ledger = network.gateway.ledger
     (entry,) = ledger.roster.bulletin.values()
-    slots = Slots(network.gateway.router.hosts.pool("standin"), entry, ledger.time)
+    slots = Slots(network.gateway.router.hosts.pool("standin"), entry, ledger.roster, ledger.time)
     return {slots.slot(number).id for number in range(slots.width)}
 
 
@@ -109,7 +110,7 @@ def test_a_text_reaches_its_new_or_empty_slots_with_no_prompts_help(fault, monke
             network.restart(host)
         elif fault == "crash":
             network.machines[host].crash()
-    network.world.run(90)
+    network.world.run(90 + MOVING_EPOCHS * 45 * (fault == "deal"))
     play(network, 1, 6, lambda number: (Message("user", "Wake up."),))
     assert (slots_of(network) == before) == (fault == "restart")
     assert hits(network) > 512
@@ -119,8 +120,11 @@ def pool_of(members, uninvited=0):
     return Pool([host_record(n, "m", 2500, member=n < members) for n in range(members + uninvited)])
 
 
+ROSTER = ScriptedLedger(STANDIN, ()).roster
+
+
 def dealt(pool, text):
-    return Slots(pool, Listing(text.to_bytes(4), b"text", "m", b"seed", 0), 0)
+    return Slots(pool, Listing(text.to_bytes(4), b"text", "m", b"", 0), ROSTER, 0)
 
 
 def test_free_keys_cannot_be_tried_until_they_win_a_chosen_texts_slot():

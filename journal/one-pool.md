@@ -91,7 +91,7 @@ A tester, a model, read the change and tried to break it.
 The highest peak also ran on real processes, with days cut to seconds. Of 22 members, six were left. Plain answers went on, tool calls were refused with the vote named, and they resumed once it had carried.
 
 A second tester, also a model, tried the highest peak. The stored data of every release still opened. A crowd of twice the size that came and went stopped no held answer by day, among 6 to 100 members.
-But it narrows the night until the vote: 100 members then need 76 present, and not 41, and 20 need 14, and not 9. While held answers are refused, [three colluders can take all plain queries](bugs/doubts-put-hosts-out-of-use-after-a-decline.md).
+But it narrows the night until the vote: 100 members then need 76 present, and not 41, and 20 need 14, and not 9. While held answers are refused, [three colluders could take all plain queries](bugs/doubts-put-hosts-out-of-use-after-a-decline.md).
 
 ## Other options
 

@@ -1,6 +1,6 @@
 # After a long decline, three colluders' doubts put honest hosts out of use
 
-Status: open
+Status: fixed
 
 A tester, a model, found this in the simulator. [The highest peak](../one-pool.md#a-long-outage) brought it.
 
@@ -16,7 +16,11 @@ Each ran once, with the highest peak set by hand. Fewer audits should only slow 
 **Cause.** Three doubts in a row end a case undecided, and put its host on probation. A doubted host's plain answers must pass as held ones do, and only such a pass ends the probation.
 That check now goes by the highest peak, so it can't be met, and the gateway skips the host until it restarts or the vote carries.
 
-**Options, not built.** A doubted host could take the lead of 2 that other hosts on probation then get, but that weakens a check in order to serve.
-Better, a probation's check could go by the peak that fades, as verdicts do. The lead alone says today which peak counts, and an answer that turns out to be held reuses a pass of that lead. So the two must first be told apart.
+**Fix.** Every check of a plain answer goes by the peak that fades, as verdicts do. The lead alone used to say which peak counts, and now `Plan.plain` does too.
+We feared that an answer which turns out to be held would reuse such a pass. It doesn't: all its parts are checked anew, by the highest peak.
 
-**Test.** `test_colluders_who_doubt_every_answer_gain_no_queries_after_a_long_decline` is expected to fail until the smaller size is accepted, and passes afterwards.
+A deep night can still leave a doubted host too few readers. [The rule on deadlocks](one_liar_takes_all_queries.md#deadlocks) covers that.
+
+**Not built.** A doubted host could take the lead of 2 that other hosts on probation then get, but that weakens a check in order to serve.
+
+**Tests.** `test_colluders_who_doubt_every_answer_gain_no_queries_after_a_long_decline`, and `test_a_probations_pass_after_a_long_decline_releases_no_answer_that_turns_out_to_be_held`.

@@ -15,7 +15,7 @@ proposed to treat it as merely unchecked, which would free a cheat with one frie
 too: the liar ties half of the checks that follow, and each would have failed an answer that was already shown. So a
 host that a juror has spoken against has its text kept back, and the query starts over unseen.
 
-**Test.** `test_one_lying_juror_among_five_people_draws_in_few_queries_and_costs_no_answer`. In the script the liar
+**Test.** `test_one_lying_juror_among_five_people_who_runs_an_entry_draws_in_few_queries_and_costs_no_answer`. In the script the liar
 answers 31 of 100, where its share is 20, and all four honest hosts are used.
 
 **Cost.** Those answers don't stream. With two readers the liar still can't be unseated, and it gains a share of the
@@ -31,7 +31,31 @@ leaves a writer and two jurors, so the liar ties every check of an honest host, 
 | Its share in one run of the script | 39 | 100 |
 
 No query failed, and among six people it wrote at most 24 of 100. The test missed it, because its seed made the liar an
-entry's owner. It now has a second seed, which is expected to fail.
+entry's owner.
 
-Neither way out was built. One entry for five people leaves three jurors, but refuses every query while that person is
-off. Passing a tie would free a cheat with one friend.
+## Deadlocks
+
+Of three readers, one speaks against both others, who pass each other. That is what one liar looks like, and also what two cheats look like.
+So a gateway can't serve from the two, and must not serve from the third alone.
+
+**Rule.** Doubts that no verdict settles may take at most half of a model's writers out of use. Beyond that the gateway refuses, and names the juror and the remedies.
+A doubted host counts if it has too few readers, or if all its readers split over a second answer. `audit/deadlocks.py` has the rule.
+
+| Option | Why not |
+|---|---|
+| One entry for five people | It leaves three jurors, but refuses every query while that person is off |
+| Pass a tie, or leave out a juror who doubts most hosts | Either frees a cheat with one friend |
+| Fail a query whose check ties, and ask no other host | Clients ask again, so the liar still writes all that completes |
+| Let no one write who has doubted a host that is still on probation | A cheat's doubtful answer would put its honest jurors out of use |
+| Ask only doubted hosts while they are most | Nothing completes, but the liar reads each prompt as their juror |
+| Count every doubted host | A few requests that all jurors doubt would stop a club's service |
+
+A tie stands for ten minutes, since honest jurors can differ by chance, or until there is a new reader. Only members count, by operator, so strangers and fleets can't bring on a refusal.
+
+**Cost.** One liar can now stop a gateway's service among five people, where it read everything unseen. It reads a few prompts at each new try.
+After `expel`, two readers are left, who can't clear each other, so the gateway must be restarted. The refusal says so.
+
+**Left.** A liar that doubts only one of the two stays within the rule. It writes half of the answers, where its share is a third, and reads the doubted host's as a juror.
+A lower limit would let one cheat with a friend stop the service.
+
+**Tests.** `test_one_lying_juror_among_five_people_draws_in_few_queries_and_is_named` and the three after it. `test_a_juror_that_lies_about_one_host_of_five_writes_only_its_share` is expected to fail.

@@ -5,15 +5,18 @@ from dataclasses import replace
 
 import pytest
 
+from hearthnet.audit.deadlocks import TIE_SECONDS
 from hearthnet.audit.escalation import Result
 from hearthnet.audit.messages import AT_WORK, PETITIONS, Ping
 from hearthnet.audit.probation import Probation
 from hearthnet.audit.scoring import nothing
 from hearthnet.gateway.outcome import AuditState, Completion, Options, State
+from hearthnet.gateway.query import Query
 from hearthnet.host.core import Host
 from hearthnet.lab.network import Network
 from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.roster import ModelRetired
+from hearthnet.ledger.state.transactions import Decree, Expel, encode_transaction
 from hearthnet.models.engine import Grade
 from hearthnet.models.profiles import MID
 from hearthnet.models.standin import STANDIN
@@ -152,31 +155,94 @@ def test_a_held_answer_that_ends_in_a_halt_is_refused_within_the_grace():
     assert checking.state is State.CHECKING and end.seconds - checking.seconds <= 10.5
 
 
-TIES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="One of two jurors ties every check")
-
-
-@pytest.mark.parametrize("world", [1, pytest.param(2, marks=TIES)], ids=["an entry's owner", "a reader"])
-def test_one_lying_juror_among_five_people_draws_in_few_queries_and_costs_no_answer(world):
+def five_people_with_a_liar(world):
     liar = cheat("honest+frame")
     network = Network(
         world, 5, 5, profile="instant", shared_operators=True, build_host=lambda n: Host if n else liar
-    ).start()
+    )
+    return network.start(), next(iter(network.hosts))
+
+
+def ask_in_turn(network, count, make=request):
     readings = []
-    for seed in range(300):
-        network.finish(reading := network.ask(request(f"Question {seed}", seed, max_tokens=5)))
+    for seed in range(count):
+        network.finish(reading := network.ask(make(f"Question {seed}", seed, max_tokens=5)))
         network.world.run(0.1)
         readings.append(reading)
+    return readings
+
+
+def test_one_lying_juror_among_five_people_who_runs_an_entry_draws_in_few_queries_and_costs_no_answer():
+    network, liar = five_people_with_a_liar(1)
+    readings = ask_in_turn(network, 300)
     assert all(isinstance(each.endings[0], Completion) for each in readings)
     assert all(each.text == right_answer(each.request) for each in readings)
     hosts = Counter(each.endings[0].hosts[0] for each in readings[150:])
     # The other two run the gateway's entries.
-    assert len(hosts) == 3 and hosts[next(iter(network.hosts))] < 60
+    assert len(hosts) == 3 and hosts[liar] < 60
 
 
-NO_WAY_BACK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No probation can end")
+def test_one_lying_juror_among_five_people_draws_in_few_queries_and_is_named():
+    network, liar = five_people_with_a_liar(2)
+    readings = ask_in_turn(network, 300)
+    assert network.world.time > 1.2 * TIE_SECONDS, "the tie is tried again"
+    served = [each for each in readings if isinstance(each.endings[0], Completion)]
+    assert all(each.text == right_answer(each.request) for each in served)
+    # As a juror, it reads whatever any host is sent.
+    assert sum(any(step.host for step in each.query.trace.steps) for each in readings[150:]) < 15
+    for refusal in (each.endings[0] for each in readings if each not in served):
+        assert refusal.code == "no_jury" and liar.hex()[:8] in refusal.message and "expel" in refusal.message
 
 
-@pytest.mark.parametrize("accepted", [True, pytest.param(False, marks=NO_WAY_BACK)], ids=["shrunk", "faded"])
+def test_a_deadlock_ends_by_the_remedy_that_its_refusal_names():
+    network, liar = five_people_with_a_liar(2)
+    assert ask_in_turn(network, 60)[-1].endings[0].code == "no_jury"
+    ledger = list(network.relays.values())[-1].ledger
+    vote = Decree(ledger.time, Expel(liar))
+    for founder in network.genesis.founders:
+        ledger.submit(encode_transaction(ledger.roster.network, network.keys[founder.id], vote))
+    network.world.run(60)
+    network.restart(next(iter(network.gateways)))
+    assert network.world.run_until(lambda: network.gateway.ready, 60)
+    completed(network, network.ask(request(max_tokens=5)))
+
+
+def test_requests_that_all_jurors_doubt_bring_no_deadlock():
+    network = club(5).start()
+    grade_as(network, dict.fromkeys(network.hosts, Grade.DOUBT))
+    for host in network.hosts.values():
+        host.juror._probe = lambda *_, **__: None
+    for _ in range(3):
+        network.finish(network.ask(request(seed=UNGRADABLE, max_tokens=5), Options(audit_always=True)))
+    assert len(network.gateway.auditor.probations.doubted()) == 3
+    assert completed(network, network.ask(request(max_tokens=5))).audit is AuditState.PASSED
+
+
+@pytest.mark.parametrize(("doubted", "refused"), [(3, False), (4, True)])
+def test_doubts_that_too_few_jurors_are_there_to_lift_leave_most_hosts_in_use_or_refuse(doubted, refused):
+    network = Network(1, 10, 7, profile="instant").start()
+    network.gateway.ledger.roster.peak = 20  # A deep night.
+    for host in list(network.hosts)[:doubted]:
+        network.gateway.auditor.probations.impose(host, Probation.DOUBTED)
+    ending = ask_in_turn(network, 1)[0].endings[0]
+    assert isinstance(ending, Completion) != refused
+    assert not refused or ending.message.startswith("Most hosts of standin are doubted")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A gateway can't tell it from a cheat's friend")
+def test_a_juror_that_lies_about_one_host_of_five_writes_only_its_share():
+    network = Network(2, 5, 5, profile="instant", shared_operators=True).start()
+    nodes, may_read = network.gateway.ledger.roster.nodes, network.gateway.client.exposure().may_read
+    liar, victim, _ = (host for host in network.hosts if may_read(nodes[host]))
+    juror, grade = network.hosts[liar].juror, network.hosts[liar].juror._grade
+    juror._grade = lambda job, done: (
+        done(Grade.DOUBT) or nothing if job.transcript.terms.host == victim else grade(job, done)
+    )
+    network.gateway.auditor.probations.impose(victim, Probation.DOUBTED)
+    assert victim in {each.endings[0].hosts[0] for each in ask_in_turn(network, 40)}
+
+
+@pytest.mark.parametrize("accepted", [True, False], ids=["shrunk", "faded"])
 def test_colluders_who_doubt_every_answer_gain_no_queries_after_a_long_decline(accepted):
     network = Network(1, 10, 8, profile="instant", parameters=Parameters(audit_rate=1.0)).start()
     roster, colluders = network.gateway.ledger.roster, list(network.hosts)[:3]
@@ -194,6 +260,19 @@ def test_colluders_who_doubt_every_answer_gain_no_queries_after_a_long_decline(a
     if accepted:
         roster.highest = roster.peak
     assert sum(host in colluders for host in writers(200)) < 120
+    if not accepted:
+        assert "shrink" in failed(network, network.ask(tool_request())).message
+
+
+def test_a_probations_pass_after_a_long_decline_releases_no_answer_that_turns_out_to_be_held(monkeypatch):
+    network = Network(1, 10, 8, profile="instant").start()
+    network.gateway.ledger.roster.highest = 60
+    for host in network.hosts:
+        network.gateway.auditor.probations.impose(host, Probation.DOUBTED)
+    assert completed(network, network.ask(request(max_tokens=5))).audit is AuditState.PASSED
+    monkeypatch.setattr(Query, "_held", True)
+    reading = network.ask(request(max_tokens=5), Options(whole=True))
+    assert failed(network, reading).code == "answer_unchecked" and not reading.text
 
 
 @pytest.mark.parametrize("juror", ["frame", "mute"])

@@ -11,6 +11,7 @@ from cachetools import TTLCache
 from hearthnet.audit.brief import listed_writer
 from hearthnet.audit.case import PACE_FACTOR, PATIENCE_SECONDS, REPLACING_SECONDS, Case
 from hearthnet.audit.circles import Circle
+from hearthnet.audit.deadlocks import Deadlocks
 from hearthnet.audit.docket import Docket, Filing
 from hearthnet.audit.escalation import DOUBTS_LEAD, PANEL_MAJORITY, Result
 from hearthnet.audit.lottery import Lottery
@@ -74,6 +75,7 @@ class Auditor:
         self.lottery = Lottery(runtime, ledger, self._has_cases)
         self.polls = Polls(client)
         self.probations = Probations()
+        self.deadlocks = Deadlocks(runtime, ledger, self.probations)
         self.trusted: frozenset[bytes] = frozenset()
         """The user's `trusted_jurors`."""
         self._runtime = runtime
@@ -123,7 +125,7 @@ class Auditor:
             cases = self._cases.get(host_id, ())
             doubted = probation is Probation.DOUBTED or any(case.doubted for case in cases)
             # The absence that left its case undecided would otherwise stop plain answers with the held ones.
-            if host and not doubted and lack_of_readers(roster, host, exposure.may_read):
+            if host and not doubted and lack_of_readers(roster, host, exposure.may_read, plain=True):
                 return max(self._checked_lead(host, exposure), lead_by_age(host))
             return HELD_LEAD
         if host is None:
@@ -181,9 +183,10 @@ class Auditor:
         """Whether jurors have room for a new conversation of this length."""
         return bool(self.trusted) or self.polls.has_room(model, tokens)
 
-    def can_confirm(self, host: Node, exposure: Exposure, lead: int = HELD_LEAD) -> bool:
+    def can_confirm(self, host: Node, exposure: Exposure, lead: int = HELD_LEAD, plain: bool = False) -> bool:
         """Whether the jurors who may read this prompt, and seem to be there, could pass its answer."""
-        return not lack_of_readers(self._ledger.roster, host, exposure.may_read, lead, away=self._seems_away)
+        roster = self._ledger.roster
+        return not lack_of_readers(roster, host, exposure.may_read, lead, away=self._seems_away, plain=plain)
 
     def misses_readers(self, host: Node, exposure: Exposure) -> bool:
         """Whether many who may read this prompt seem to be away at once, as they do behind hung relays."""
@@ -239,7 +242,8 @@ class Auditor:
         # come minutes after it began, and a heavy user's would then keep every host from light users.
         spare = placement.spare and len(transcript.answer.tokens) > estimate_tokens(request)
         plan = replace(self._plan(request.model, kept.salt, exposure), operator=operator, deadline=deadline)
-        plan = replace(plan, lead=lead, placement=kept, shown=shown, foreseen=foreseen, urgent=not spare)
+        plan = replace(plan, lead=lead, plain=plain, placement=kept)
+        plan = replace(plan, shown=shown, foreseen=foreseen, urgent=not spare)
         if self.trusted and not plain:
             # Another host's answer would wait for the same jurors, so it can't start over either.
             plan = replace(plan, trusted=self.trusted, shown=True)
@@ -385,11 +389,14 @@ class Auditor:
             return
         # Guard: test_a_host_whose_case_was_undecided_completes_no_answer_until_jurors_pass_one
         if result is not Result.PASSED:
+            if cases[case] is Probation.DOUBTED:
+                self.deadlocks.note(case)
             self.probations.impose(case.host, self._probation_for(case))
             for older in cases:
                 older.may_lift = False
         elif case.may_lift and not any(each.stalled and each.stage.result is not result for each in cases):
             self.probations.lift(case.host)
+            self.deadlocks.forget(case.host)
 
     def _probation_for(self, case: Case) -> Probation:
         again = case.stalled and self._cases[case.host][case]

@@ -23,12 +23,20 @@ class Probation(IntEnum):
 class Probations:
     def __init__(self) -> None:
         self._hosts: LRUCache[bytes, Probation] = LRUCache(MAX_HOSTS)
+        self._doubted: LRUCache[bytes, None] = LRUCache(MAX_HOSTS)
+        """Apart as well, since each query asks for them, and an outage can leave all hosts unchecked."""
 
     def of(self, host: bytes) -> Probation:
         return self._hosts.get(host, Probation.NONE)
 
+    def doubted(self) -> list[bytes]:
+        return [host for host in self._doubted if host in self._hosts]
+
     def impose(self, host: bytes, probation: Probation) -> None:
         self._hosts[host] = max(self.of(host), probation)
+        if probation is Probation.DOUBTED:
+            self._doubted[host] = None
 
     def lift(self, host: bytes) -> None:
         self._hosts.pop(host, None)
+        self._doubted.pop(host, None)

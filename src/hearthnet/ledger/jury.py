@@ -156,9 +156,12 @@ def pool_of(roster: Roster, model: str) -> list[Node]:
     return [each for each in listed if can_judge(each, model)]
 
 
-def peak_for(roster: Roster, lead: int = HELD_LEAD) -> int:
-    """The size of which a check takes colluders to be 15%. For a held answer, no wait lowers it."""
-    return max(roster.usual, roster.highest if lead >= HELD_LEAD else roster.peak)
+def peak_for(roster: Roster, lead: int = HELD_LEAD, plain: bool = False) -> int:
+    """The size of which a check takes colluders to be 15%. For a held answer, no wait lowers it.
+
+    A `plain` answer goes by the peak that fades, as verdicts do, even where it needs a held one's lead.
+    """
+    return max(roster.usual, roster.highest if lead >= HELD_LEAD and not plain else roster.peak)
 
 
 def may_spare(roster: Roster, model: str, kept: int = 0) -> int:
@@ -269,6 +272,7 @@ def pass_mark(
     lead: int = HELD_LEAD,
     spared: int = 0,
     share: Fraction = Fraction(1),
+    plain: bool = False,
 ) -> Mark:
     """What it takes now to pass an answer that only these of the `drawn` may read, in this order.
 
@@ -279,7 +283,7 @@ def pass_mark(
         then = roster.epochs[epoch_number].pool(host.model)
         present = min(present, on_hand_among(roster, host.model, then))
     # A host that forges is a colluder, and so are its operator's other hosts.
-    colluders = max(0, thresholds.colluders_among(peak_for(roster, lead)) - drawn.fleet)
+    colluders = max(0, thresholds.colluders_among(peak_for(roster, lead, plain)) - drawn.fleet)
     members = max(len(drawn.jurors), present - drawn.fleet)
     assert len(readers) <= len(drawn.jurors)
     # Colluding relays can have jurors barred, by failing. So all who may not read are taken to be honest.

@@ -157,9 +157,10 @@ def lack_of_readers(
     lead: int = HELD_LEAD,
     leaving: frozenset[int] = frozenset(),
     away: Callable[[Node], bool] = lambda _: False,
+    plain: bool = False,
 ) -> str | None:
     """Why no answer of this host could pass a check now, with all who may read it and aren't `away`."""
-    peak, on_hand = peak_for(roster, lead), roster.on_hand(host.model)
+    peak, on_hand = peak_for(roster, lead, plain), roster.on_hand(host.model)
     large, colluders = on_hand > max(MAX_READERS, roster.parameters.jury_size), colluders_among(peak)
     faded = colluders > colluders_among(max(roster.peak, roster.usual))
 
@@ -174,7 +175,7 @@ def lack_of_readers(
     for body in (jury, bench) if large else (bench,):
         drawn = body(roster, roster.epoch.number, host, leaving)
         readers = list(filter(may_read, drawn.jurors))
-        needed = pass_mark(roster, roster.epoch.number, host, drawn, readers, lead).least
+        needed = pass_mark(roster, roster.epoch.number, host, drawn, readers, lead, plain=plain).least
         there = sum(serving(each) and not away(each) for each in readers)
         # The host's fleet is counted, so that a refusal sends its queries to no one else.
         others = sum(map(serving, readers)) + drawn.fleet - 1

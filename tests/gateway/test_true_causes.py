@@ -15,6 +15,7 @@ from hearthnet.node.config import GatewayConfig
 from hearthnet.overlay.wire.messages import Declined, Reason
 from tests.gateway.rig import completed, failed, lost_to, request, tool_request, town
 from tests.gateway.test_undecided import UNGRADABLE, grade_as
+from tests.overlay.clubs import start_afresh
 from tests.overlay.test_choice import club
 
 
@@ -50,8 +51,7 @@ def after_an_entry_s_restart():
 def test_a_gateway_counts_its_former_entries_among_the_losses(monkeypatch, tmp_path):
     network, promise = after_an_entry_s_restart(), "Answers and tool calls go on with any 1 person off."
     assert promise in service_of(network, monkeypatch, tmp_path).details()
-    network.gateway.client.entries.start_afresh()
-    network.world.run(5)
+    start_afresh(network)
     told = " ".join(service_of(network, monkeypatch, tmp_path).details())
     assert "Tool calls can stop if one person is off." in told
 

@@ -12,7 +12,9 @@ import pytest
 
 from hearthnet.cli import host
 from hearthnet.models.standin import STANDIN
+from hearthnet.net.sockets import SocketRuntime
 from hearthnet.node import folder as folders
+from hearthnet.node import process
 from hearthnet.node.config import make_config
 from hearthnet.node.errors import SetupError
 from hearthnet.node.service import Service
@@ -45,6 +47,26 @@ sys.exit(main.main(["host"]) if sys.argv[2] == "joining" else run_nodes([folder]
 def test_a_starting_node_that_is_process_1_ends_at_a_signal(number, stage):
     done = subprocess.run([sys.executable, "-c", FIRST_PROCESS, str(int(number)), stage])
     assert done.returncode == 128 + number
+
+
+@pytest.mark.parametrize("role", ["gateway", "relay", "host"])
+def test_only_a_gateways_links_share_their_stretches(role, monkeypatch):
+    folder, service, shared = Mock(), Mock(), []
+    folder.config.role = role
+
+    def open_service(folder, closing):
+        service.sockets = SocketRuntime(asyncio.get_running_loop())
+        return service
+
+    async def serve_http(service, closing):
+        shared.append(service.sockets.stretches_for(small=True) is service.sockets.small_reads)
+        raise SetupError("that is far enough")
+
+    monkeypatch.setattr(process, "_serve_http", serve_http)
+    monkeypatch.setattr(process, "collect_regularly", Mock())
+    with pytest.raises(SetupError):
+        asyncio.run(process._run([folder], open_service))
+    assert shared == [role == "gateway"]
 
 
 def test_a_node_that_could_not_print_its_greeting_logs_its_condition(monkeypatch, caplog):

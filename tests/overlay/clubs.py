@@ -4,6 +4,7 @@ from hearthnet.gateway.core import Gateway
 from hearthnet.lab.network import Network
 from hearthnet.lab.privacy.sides import Onlooker
 from hearthnet.ledger.records import Parameters
+from hearthnet.overlay.client.choice import next_to_move
 from tests.gateway.rig import completed, request, route_to, tool_request
 
 DAY = 86_400
@@ -19,12 +20,18 @@ def sleep(world, seconds):
         machine.resume()
 
 
-def start_afresh(gateway, sightings):
-    """Gives the relay that was moved, if any."""
-    before = len(sightings.crossings)
-    if relay := gateway.client.entries.start_afresh():
-        sightings.starts_afresh(relay.operator)
-    assert len(sightings.crossings) == before
+def start_afresh(network, sightings=None):
+    """As the command does between two runs of the gateway. Gives the relay that was moved, if any."""
+    entries = network.gateway.client.entries
+    if relay := next_to_move(entries._secret, entries._permitted, entries.sides):
+        entries.sides.move_early(relay.id)
+        if sightings:
+            before = len(sightings.crossings)
+            sightings.starts_afresh(relay.operator)
+            assert len(sightings.crossings) == before
+    network.world.run(1)
+    network.restart(*network.gateways)
+    network.world.run(10)
     return relay
 
 

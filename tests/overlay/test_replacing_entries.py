@@ -15,6 +15,7 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.losses import Losses, losses
 from hearthnet.overlay.client import paths
 from tests.gateway.rig import completed, failed, request, tool_request
+from tests.overlay.clubs import start_afresh
 
 HOUR, DAY = 3600, 86_400
 
@@ -124,14 +125,14 @@ def test_without_any_entry_it_refuses_and_names_the_command_which_moves_one_read
     refusal = club.block(*club.entries.kept).wait(HOUR).refusal()
     assert refusal.code == "no_relays" and "hearthnet start-afresh" in refusal.message
     assert club.entries.sides.carriers == carriers and not club.crossings()
-    moved = club.entries.start_afresh()
+    moved = start_afresh(club.network)
     assert club.wait(1).serves().entries.sides.carriers == carriers | {moved.operator}
 
 
 def test_the_relay_that_was_moved_rests_again_once_the_old_entries_work():
     club = Club().start()
     before = club.entries.kept
-    club.block(*before).entries.start_afresh()
+    start_afresh(club.block(*before).network)
     club.wait(1).serves().block().wait(1).serves()
     assert club.wait(1).wait(1).entries.kept == before
     assert len(club.wait(7.1 * DAY).serves().entries.barred) == 2
@@ -239,7 +240,7 @@ def test_status_counts_an_operator_that_only_the_record_shows():
     club = Club().start()
     roster = club.network.gateway.ledger.roster
     assert losses(roster, 1, club.entries.plan) == Losses(answers=1, held=1)
-    club.entries.start_afresh()
+    start_afresh(club.network)
     club.wait(1).serves().wait(1).wait(1)
     assert losses(club.network.gateway.ledger.roster, 1, club.entries.plan) == Losses(answers=1, held=0)
     assert "1 no longer see it, and will read again within 8 days" in club.status()

@@ -1,15 +1,11 @@
 """A network whose jurors 0.6.0 divided among its models resumes with one pool. See `record_divided.py`."""
 
-from functools import reduce
-
 import pytest
 
 from hearthnet.gateway.outcome import Completion
-from hearthnet.ledger.records import Standing
-from hearthnet.ledger.roster import extend_verdict_chain
 from hearthnet.ledger.state.transactions import Decree, RetireModel, encode_transaction
 from hearthnet.node.needs import census
-from tests.release.test_resuming import Resumed, record_of
+from tests.release.test_resuming import Resumed, assert_it_goes_on, record_of
 
 RECORD = "0.6.0", "divided"
 MOMENTS = list(record_of(*RECORD)["moments"])
@@ -22,19 +18,10 @@ def resumed(name):
 @pytest.mark.parametrize("name", MOMENTS)
 def test_stopped_at_any_moment_it_keeps_its_verdicts_and_has_one_pool_at_once(name):
     network = resumed(name)
-    moment, ledgers = network.moment, [relay.ledger for relay in network.relays.values()]
     stored = network.ledger.roster.epoch
     assert len(stored.jurors["standin"]) < 12 and len(stored.pool("standin")) >= 23
-    assert network.world.run_until(lambda: {each.height for each in ledgers} == {moment["height"] + 20}, 90)
-    assert len({(each.head, *each.chain.book.dump()) for each in ledgers}) == 1
-    count, chain = moment["verdicts"]
-    for node in (*network.relays.values(), network.gateway):
-        assert reduce(extend_verdict_chain, network.verdicts_at(node)[:count], b"") == chain
-    roster, cheat = network.gateway.ledger.roster, next(iter(network.hosts))
-    convicted = [cheat] if name == "conviction, finalized by votes" else moment["dropped"]
-    assert all(roster.nodes[host].standing is Standing.DROPPED for host in convicted)
-    assert len(set(roster.epoch.jurors.values())) == 1
-    assert isinstance(network.ending(), Completion)
+    assert_it_goes_on(network, name)
+    assert len(set(network.gateway.ledger.roster.epoch.jurors.values())) == 1
 
 
 def test_it_refuses_the_model_that_few_hold_and_says_how_to_retire_it():

@@ -98,7 +98,10 @@ class Resumed(Network):
 
 @pytest.mark.parametrize(("release", "name"), moments(closed=False))
 def test_a_network_stopped_at_any_moment_keeps_its_id_verdicts_and_bans(release, name):
-    network = Resumed(release, name)
+    assert_it_goes_on(Resumed(release, name), name)
+
+
+def assert_it_goes_on(network, name):
     moment = network.moment
     ledgers = [relay.ledger for relay in network.relays.values()]
     # Past the next snapshot and the end of an epoch, which every relay must compute alike.

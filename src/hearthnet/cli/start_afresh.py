@@ -13,7 +13,7 @@ from hearthnet.node.folder import Folder
 from hearthnet.node.sides_file import DamagedRecordError, borrow_sides, forget_sides
 from hearthnet.node.system import is_anothers
 from hearthnet.node.visit import Visit, visit
-from hearthnet.overlay.client.choice import entry_secret, next_to_move, ranked
+from hearthnet.overlay.client.choice import entry_secret, next_to_move
 
 _NEW_CHATS = "Start new conversations. To resend or quote one of the last week could show who wrote it."
 
@@ -50,8 +50,9 @@ async def _move_one(linked: Mapping[bytes, str] | None, visitor: Visit) -> str:
     named = folder.permitted(ledger.addresses())
     with borrow_sides(folder, visitor.runtime, ledger, must_save=True) as sides:
         if linked is None:
-            order = ranked(entry_secret(folder.key), (n for n in ledger.roster.relays() if n.id in named))
-            linked = {relay.id: relay.address for relay in [next_to_move(order, sides)] if relay}
+            relays = (each for each in ledger.roster.relays() if each.id in named)
+            found = next_to_move(entry_secret(folder.key), relays, sides)
+            linked = {found.id: found.address} if found else {}
         if not linked:
             raise SetupError(
                 "no relay is left to bring over. Each that this gateway knows is dialled already, is a "

@@ -173,8 +173,7 @@ class Story(ABC):
         self.lot.choice([self.restart, self.use])()
 
     def start_afresh(self):
-        start_afresh(self.network.gateway, self.sightings)
-        self.world.run(8)
+        start_afresh(self.network, self.sightings)
 
     def let_time_pass(self):
         """Every machine sleeps, with its links open. The gateway's may be off instead."""

@@ -36,5 +36,4 @@ def runtimes(folder: Folder) -> tuple[SocketRuntime, Runtime]:
         if part.faultable
         else SocketRuntime(loop, folder.proxy)
     )
-    sockets.serves_clients = folder.config.role == "gateway"
     return sockets, sockets if part.lateness is None else DelayedRuntime(sockets, lateness=part.lateness)

@@ -18,3 +18,4 @@ The first two have checksums, and `application_id` shows that the others are dam
 | [One pool](one-pool.md) | `Abstain` names up to 64 models, and a transaction may have 9 KiB. `Averaged` and `RosterImage` gain `highest` | `Epoch.jurors` is read as the union of its lists. `daily_peaks` keeps a week, and `models_asked` is retired. `highest` starts from the stored peak |
 | [Masks](masks.md) | `Request.any_arguments` is gone. Under rules 7, a mask holds only a schema's shape, and a number may break off | Nothing |
 | [Logprobs](logprobs.md) | `Request.logprobs`, and `Token.odds`, which frames carry only if they are asked for | Nothing |
+| [Masks](masks.md) | `Request.any_arguments` is gone. Under rules 7, a mask holds only a schema's shape and no pattern, a number may break off, and a request that quotes an argument's closing tag has only the common form of call | Nothing |

@@ -30,9 +30,9 @@ A model wrote and labelled the cases. Most of them need the value rewritten, so 
 | A pattern or format that forbids the true value, 12 | 0 / 10 / **2** | 0 / 1 / **11** | 0 / 7 / **5** |
 | Counts of items, 12 | 10 / 2 / **0** | 12 / 0 / **0** | |
 
-- **A pattern has only its characters masked,** in any order and number. Masked whole, it made Germany `CZ`, 9:30 pm `99:30`, and order 204179 order 20417, and an ambiguous one broke its grammar in mid-answer.
-  That is `experiments/real_models/masked-patterns.patch`. Only checked, it changed no value, but failed over a space or a small letter. That is commit `1be3cacf`.
-  The middle way is a trade: it [can still change a value](bugs/a-pattern-changes-a-value-that-it-forbids.md) that the pattern forbids.
+- **Patterns are only checked.** Masked whole, they made Germany `CZ`, 9:30 pm `99:30`, and order 204179 order 20417, and an ambiguous one broke its grammar in mid-answer.
+  That is `experiments/real_models/masked-patterns.patch`. Only checked, they change no value, but fail over a space or a small letter.
+  Commit `06cc766c` masked only a pattern's characters, in any order and number. That [still changed values](bugs/a-pattern-changes-a-value-that-it-forbids.md), so it went.
 - **Dates and times have their punctuation masked,** with any number of digits between. Unmasked, Granite left out the seconds or the zone of most times. Masked whole, 9 March became the year 9331,
   30 February the 28th, and an address `example.com:news`. One guess stays: a model that was told no zone must write one, and once chose `-07:00`. The labels count that as right, for 0.6.0 too.
 - **Counts are only checked.** The two answers that the mask gained were the first four of six topics, with the others dropped unseen. That is 25 becoming 2 again. It is `masked-counts.patch`.
@@ -64,13 +64,24 @@ Granite, with Ollama's sampling and the same seeds on both sides. Each set has 6
 | `first` | 0.6.0 | 63 / 0 / **5** | 0 / 0 / **12** |
 | `first` | Patterns only checked | 59 / 5 / **4** | 0 / 12 / **0** |
 | `fresh` | 0.6.0 | 62 / 0 / **6** | 0 / 0 / **12** |
-| `fresh` | Today's | 61 / 0 / **7** | 0 / 10 / **2** |
+| `fresh` | A pattern's characters masked | 61 / 0 / **7** | 0 / 10 / **2** |
 | `fresh`, other seeds | 0.6.0 | 63 / 0 / **5** | Not asked |
-| `fresh`, other seeds | Today's | 62 / 2 / **4** | Not asked |
+| `fresh`, other seeds | A pattern's characters masked | 62 / 2 / **4** | Not asked |
 
 The target was as many right ordinary answers as under 0.6.0. The first design missed it by four. It lost three to patterns and two to a timeout of 0 under a minimum of 1, and gained one for 2e-5.
 So we built the mask of a pattern's characters, and wrote a new set. That missed by one in both runs, on the same case. The model began with an unlisted key, `"error"`, and then gave a wrong number, or never finished.
 The rule demands that freedom, and `additionalProperties: false` ends it. The other wrong answers to ordinary requests are the model's own on both sides.
+
+## Patterns that RE2 can't read
+
+Agents' tools have them: Zod's address looks ahead, and its emoji names a property that RE2 lacks. At first they refused a strict schema, and a loose tool ignored them, which weakened its check.
+
+Now the `regex` library takes whatever RE2 can't. It backtracks, so a match gets 0.1 s, its time is charged to the answer's budget, and past either the answer is a misfit. A pattern that neither reads refuses its request, strict or not.
+
+- Its timeout doesn't cover compiling, which writes a repeat's least count out: `(?:a{1000}){1000}` took 0.6 s. So that size is paid for first, and what could hide it, such as `(?x)` or recursion, is unreadable.
+- Its `$`, `\d`, `\w`, `\s` and `\b` are Python's, so they are spelt out. A property test compares both libraries, and found that POSIX's classes differ too.
+- It also takes patterns that are too large for RE2, which replaced our own opening of counts and narrowing of classes.
+- A clock differs among machines, so only gateways use it. Real hosts no longer read patterns at all, and the stand-in keeps to RE2.
 
 ## What it costs
 
@@ -104,7 +115,7 @@ The design had brought these, and each is fixed:
 
 - **A shared list lost its mask.** Its strings were paid for at each reference, so three Pydantic fields of one enum of 20 Russian labels spent the budget. A text is now paid for once, as its rule is written once.
 - **A pattern that RE2 can't read failed every answer,** even of a loose tool, after two hosts had written one. Zod's emoji and Python's `\Z` are such. A regular expression had picked out only look-arounds and back references.
-  Now RE2 itself is asked, and all that it can't read is treated alike. The cost: 0.6.0's mask could follow a few of those, such as `\p{Letter}`, which a loose tool now ignores.
+  Now RE2 itself is asked, and all that it can't read is treated alike. The cost: 0.6.0's mask could follow a few of those, such as `\p{Letter}`, which a loose tool then ignored.
 - **A malformed strict schema,** such as one with `"required": true`, got a 503 for every answer, where it had got a 400. In a loose tool, `"required": "path"` forced the keys `p`, `a`, `t` and `h`.
 - `[\s-_]` couldn't be checked against a no-break space, and `not` around an overlapping `oneOf` refused a loose tool's valid value.
 

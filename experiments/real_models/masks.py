@@ -1,10 +1,10 @@
 """How many structured answers are right, an explicit misfit, or wrong in silence? See journal/masks.md.
 
-    python experiments/real_models/masks.py MODEL THREADS SET [KIND...] [--seed N] [--quick]
+    python experiments/real_models/masks.py MODEL THREADS SET [KIND...] [--seed N] [--retry] [--quick]
 
 SET is a name in `mask_cases.py`. Each case is asked as a `response_format` and as a required
 call, with Ollama's sampling. It also runs on 0.6.0's source. An answer that its limit cuts counts as a
-misfit, since its client is told so.
+misfit, since its client is told so. With `--retry`, a misfit is asked once more with a new seed.
 """
 
 import argparse
@@ -21,6 +21,7 @@ from hearthnet.models.settings import EngineSettings
 from hearthnet.models.tool_calls import ToolCallParser
 
 SAMPLING = {"temperature": 0.8, "top_k": 40, "top_p": 0.9, "max_tokens": 160, "thinking": False}
+RETRY_SEED = 1_000_000
 
 
 def request_for(model, case, form, seed):
@@ -78,17 +79,25 @@ def main():
     parser.add_argument("set", nargs="?", default="tuning")
     parser.add_argument("kinds", nargs="*")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--retry", action="store_true")
     parser.add_argument("--quick", action="store_true")
     given = parser.parse_args()
     model, tally = BUILT_IN[given.model], Counter()
     cases = [each for each in enumerate(SETS[given.set]) if not given.kinds or each[1].kind in given.kinds]
     asked = [(form, *each) for form in ("json", "call") for each in cases[: 1 if given.quick else None]]
-    requests = [request_for(model, case, form, given.seed + number) for form, number, case in asked]
-    for (form, number, case), text in zip(asked, answers(model, given.threads, requests), strict=True):
-        tally[case.kind, form, found := outcome(case, form, text)] += 1
-        print(form, number, case.kind, found, json.dumps(text, ensure_ascii=False), flush=True)
-    for kind, form in sorted({key[:2] for key in tally}):
-        print("#", kind, form, {each: tally[kind, form, each] for each in ("right", "misfit", "wrong")})
+    for seed in (given.seed, given.seed + RETRY_SEED)[: 1 + given.retry]:
+        requests, misfits = (
+            [request_for(model, case, form, seed + number) for form, number, case in asked],
+            [],
+        )
+        for (form, number, case), text in zip(asked, answers(model, given.threads, requests), strict=True):
+            tally[case.kind, form, found := outcome(case, form, text)] += 1
+            misfits += [(form, number, case)] * (found == "misfit")
+            print(form, number, case.kind, found, json.dumps(text, ensure_ascii=False), flush=True)
+        for kind, form in sorted({key[:2] for key in tally}):
+            print("#", kind, form, {each: tally[kind, form, each] for each in ("right", "misfit", "wrong")})
+        tally.subtract((case.kind, form, "misfit") for form, _, case in misfits)
+        asked = misfits
 
 
 if __name__ == "__main__":

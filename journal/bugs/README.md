@@ -9,12 +9,8 @@ for another bug.
 ## Open
 
 - [Colluders who outlast a long decline keep cheats listed](colluders-outlast-a-long-decline.md)
-- [After a long decline, three colluders' doubts put honest hosts out of use](doubts-put-hosts-out-of-use-after-a-decline.md)
-- [A pattern that spells a character as two surrogates doesn't match it](a-pattern-with-surrogates-matches-nothing.md)
-- [A pattern's mask changes a value that it forbids](a-pattern-changes-a-value-that-it-forbids.md)
 - [A flooded gateway keeps hundreds of megabytes](a-flooded-gateway-keeps-its-memory.md)
 - [A gateway that starts while a block is late refuses its first queries](a-gateway-starts-while-a-block-is-late.md)
-- [A text that quotes more of a call is read as more of the call](a-quoted-call-is-read-as-a-call.md)
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
 - [Colluders read most held answers](colluders-read-most-held-answers.md)
@@ -32,6 +28,7 @@ for another bug.
 
 ## Partly fixed
 
+- [A text that quotes more of a call is read as more of the call](a-quoted-call-is-read-as-a-call.md)
 - [A conversation's later steps passed for a growing queue](later-steps-passed-for-growth.md)
 - [One lying juror drew in every query](one_liar_takes_all_queries.md)
 - [A late query waits behind its program's slow batch](a-late-query-waits-behind-its-batch.md)
@@ -106,6 +103,9 @@ for another bug.
 
 ## Fixed
 
+- [A pattern's mask changes a value that it forbids](a-pattern-changes-a-value-that-it-forbids.md)
+- [A pattern that spells a character as two surrogates doesn't match it](a-pattern-with-surrogates-matches-nothing.md)
+- [After a long decline, three colluders' doubts put honest hosts out of use](doubts-put-hosts-out-of-use-after-a-decline.md)
 - [A club's chat lost its trusted juror, and its calls ran out their deadline](chat_loses_its_trusted_juror.md)
 - [A letter after an integer begins an exponent](a-letter-after-an-integer-begins-an-exponent.md)
 - [A model that an earlier release calibrated has no marks for thoughts](older-records-have-no-marks.md)

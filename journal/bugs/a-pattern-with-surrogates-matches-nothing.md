@@ -1,6 +1,6 @@
 # A pattern that spells a character as two surrogates doesn't match it
 
-Status: open
+Status: fixed
 
 A tester, a model, found this by calling the checker. 0.6.0 does the same.
 
@@ -8,4 +8,6 @@ A tester, a model, found this by calling the checker. 0.6.0 does the same.
 
 **Cause.** Each `\u` escape is given to RE2 as a character of its own, and no text has half of a pair.
 
-**Test.** `test_a_pattern_may_spell_a_character_as_two_surrogates` is expected to fail.
+**Fix.** A pair is joined before either library reads it.
+
+**Test.** `test_a_pattern_may_spell_a_character_as_two_surrogates`.

@@ -1,18 +1,23 @@
 # A text that quotes more of a call is read as more of the call
 
-Status: open
+Status: partly fixed
 
 **How it shows.** In Qwen3-Coder's form, a file's text holds `</parameter>` and then `<parameter=mode>`. The file is cut there, and the
 call gains a `mode`. If the text goes on with the end of a call and the start of another, two calls complete. 0.6.0 cut such a text too.
 
 **Cause.** The form has no escapes, so both meanings have the same spelling. [The gateway's rule](../calls-whole-or-not.md) catches only those that don't parse.
 
+**Fix.** A request that has the closing tag, in a message, an earlier call or a tool, gets only the common form, which has escapes. The tag is found by itself, so line numbers don't hide it, and nor do JSON's or HTML's escapes.
+
+**Cost.** An agent whose system prompt shows calls in this very form always gets the common one. A conversation that first meets the tag is read anew, since its tools are then laid out otherwise. No such model was at hand to measure either.
+
+**Left.** The model can still make the tag up, as when it is asked to describe its own syntax, or to decode a text.
+
 | Considered, and not built | Why not |
 |---|---|
 | Refuse what can be read in two ways | That is every call with an argument after a text, and every pair of such calls |
-| Refuse if the prompt holds those tags, or use the common form then | An agent's system prompt may show calls in this very form. And a file that was read with line numbers or escapes would be missed |
 | Write every text as JSON | These models were trained on bare text. None was at hand to measure the harm |
 
 **Remedy.** An argument whose schema has any further keyword, such as `minLength: 0`, is written as JSON, which has escapes.
 
-**Test.** `test_a_file_that_quotes_more_of_a_call_adds_no_argument_and_no_call` is expected to fail.
+**Tests.** `test_a_request_that_quotes_the_end_of_an_argument_gets_only_the_form_with_escapes`. For what is left, `test_a_file_that_quotes_more_of_a_call_adds_no_argument_and_no_call` is expected to fail.

@@ -115,7 +115,7 @@ def all_fit(texts: list[str], schema: str) -> bool:
 
 def breaks_off(text: str) -> bool:
     """Whether a number such as `22E`, which is no JSON, stands outside its thought and its strings."""
-    bare = re.sub(r'"(?:[^"\\]|\\.)*"', "", text.rpartition("</think>")[2])
+    bare = re.sub(r'"(?:[^"\\]|\\.)*"', "", re.sub(r"(?s)\A\s*<think>.*?</think>", "", text))
     return bool(re.search(r"\d(?:\.(?!\d)|[eE](?![+-]?\d))", bare))
 
 

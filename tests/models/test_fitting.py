@@ -5,8 +5,10 @@ from random import Random
 
 import pytest
 
+from hearthnet.models import backtracking
 from hearthnet.models.fitting import Checker, Fit, fit
 from hearthnet.models.formats import FORMATS
+from hearthnet.models.patterns import Patterns
 from hearthnet.models.schemas import Unsupported
 from tests.models.schemas import draw_object, draw_schema, valid
 
@@ -59,8 +61,8 @@ def test_a_long_number_costs_steps_by_its_length():
         (r"^\s$", "\u00a0", Fit.YES),
         (r"^[^\s]|\S", "\u00a0\u2028\ufeff\v", Fit.NO),
         (r"^[\s\S]\S$", "\u00a0é", Fit.YES),
-        ("(?<=a)b", "ab", Fit.PERHAPS),
-        (r"^\p{Letter}$", "1", Fit.PERHAPS),
+        ("(?<=a)b", "ab", Fit.YES),
+        (r"^\p{Letter}$", "1", Fit.NO),
         (r"^[\s-_]$", "\u00a0", Fit.YES),
         (r"^\p{Script=Han}\u{1F4A1}$", "灯💡", Fit.YES),
         (r"\p{L}{1000}", "a" * 9, Fit.NO),
@@ -69,10 +71,16 @@ def test_a_long_number_costs_steps_by_its_length():
         (r"\PL{0}" * 1000, "a", None),
         (r"(?i)[\x00-\x{10ffff}]{0}" * 200, "a", None),
         ("(" + "a{0,999}" * 200 + "){0}", "a", None),
-        ("^a{1,1024}$", "a" * 1025, None),
+        ("^a{1,1024}$", "a" * 1025, Fit.NO),
         ("^a{1,1024}$", "a" * 1024, Fit.YES),
         ("^a{1,1000}$", "a" * 1001, Fit.NO),
         ("^a{1,1000}$", "a" * 1000, Fit.YES),
+        ("^(?!b)(a|a)+$", "a" * 5000 + "!", None),
+        ("(?=a)((a{1000}){1000}){1000}", "a", None),
+        ("(?=a)" + "(" * 40 + "a" + ")+" * 40, "a", None),
+        ("(?x)(?=a)(a{1 000}) {1 000}", "a", None),
+        ("(?=a)a(?R)?", "a", None),
+        ("*.txt", "a.txt", None),
     ],
     ids=[
         "backtracking",
@@ -80,7 +88,7 @@ def test_a_long_number_costs_steps_by_its_length():
         "such spaces are nothing else",
         "such a space in a class",
         "look-behind",
-        "unreadable",
+        "a long name of a class",
         "such a space before a hyphen",
         "spelt as in JavaScript",
         "large",
@@ -93,6 +101,12 @@ def test_a_long_number_costs_steps_by_its_length():
         "within a long count",
         "over the longest count",
         "the longest count",
+        "backtracking after a look ahead",
+        "counts that multiply",
+        "repeats that double",
+        "counts that blanks hide",
+        "recursion",
+        "unreadable",
     ],
 )
 def test_a_pattern_is_checked_within_the_budget_or_left_open_and_is_never_logged(pattern, text, found, capfd):
@@ -144,6 +158,38 @@ def test_options_that_overlap_in_a_loose_schema_do_not_make_its_not_refuse_a_val
     assert Checker(schema, lambda steps: None, overlaps=True).check(1) is not Fit.NO
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each half is read as a character")
+@pytest.mark.parametrize(
+    ("pattern", "fits", "misfits"),
+    [
+        (r"^(?!\.)(?!.*\.\.)[\w'+\-.]*[\w+-]@([a-z\d][a-z\d-]*\.)+[a-z]{2,}$", "a.b@x.org", "a..b@x.org"),
+        (r"^(?=.*\d)(?=.*[A-Z]).{8,}$", "Secret123", "Secret٢٣٤"),
+        (r"^(\p{Extended_Pictographic}|\p{Emoji_Component})+$", "💡👍🏽", "💡a"),
+        (r"^(?<quote>['`])\w*\k<quote>$", "'a'", "'a`"),
+        (r"^[a-z]{1,5000}\Z", "abc", "abc\n"),
+        (r"^(?!x)[^]{e}$", "\n{e}", "a"),
+        (r"^(?!x)\ud83d\udca1$", "💡", "a"),
+    ],
+)
+def test_a_pattern_that_re2_cannot_read_is_checked_all_the_same(pattern, fits, misfits):
+    found = [fit(text, {"pattern": pattern}, lambda steps: None) for text in (fits, misfits)]
+    assert found == [Fit.YES, Fit.NO]
+    assert fit(fits, {"pattern": pattern}, lambda steps: None, timed=False) is None
+
+
+def test_both_libraries_give_a_pattern_one_meaning():
+    atoms = r"a é . \d \D \w \W \s \S \b \B [\w-.] [^\s] [\S\d] [\s-_] [^\W] [a\\-z] [[:alpha:]] \p{L} \u00e9"
+    parts = [*atoms.split(), *"^$|*+?()", "(?:", "{2}", "{1,}", r"\x{e9}", r"\$", "[$[]", "{", "(?i:A)"]
+    lot, patterns, tally = Random(1), Patterns(lambda steps: None, timed=False), Counter()
+    for _ in range(3000):
+        pattern = "".join(lot.choices(parts, k=lot.randint(1, 4)))
+        if not (patterns.can_read(pattern) and (other := backtracking.compiled(pattern, lambda steps: None))):
+            continue
+        for text in ("".join(lot.choices("aA1٣é_-.$[{ \n\xa0\x1c", k=lot.randint(1, 3))) for _ in range(10)):
+            tally[found := patterns.match(pattern, text)] += 1
+            # RE2 finds a place that is no word's edge between the bytes of one character.
+            assert found == bool(other.search(text)) or r"\B" in pattern, (pattern, text)
+    assert min(tally.values()) > 2000
+
+
 def test_a_pattern_may_spell_a_character_as_two_surrogates():
     assert fit("💡", {"pattern": r"^\ud83d\udca1$"}, lambda steps: None) is Fit.YES

@@ -6,7 +6,8 @@ form, and the first opening after any thought decides which it has. Calls in an 
 Invariants:
 - Whatever follows that opening comes out after `OPEN`, so gateways hold it back for jurors.
 - Text inside a call's arguments or required JSON never becomes a call, even if the answer is cut off there.
-- A text argument has no escapes, so it may hold the form's own tags. It comes out whole, or its call doesn't.
+- A text argument has no escapes, so a request that quotes its closing tag gets the common form alone.
+  One that the model itself gives a tag comes out whole, or its call doesn't, unless more of a call follows.
 """
 
 import json
@@ -25,6 +26,7 @@ from hearthnet.models.tool_calls import COMMON, OPEN, RequiredJson, format_call,
 
 # Own forms write names and keys without escapes.
 _WORD = re.compile(r"[\w.-]+", re.ASCII)
+_ESCAPED = {"<": r"(?:<|\\u003[cC]|&lt;)", ">": r"(?:>|\\u003[eE]|&gt;)", "/": r"\\?/"}
 # The keywords that say nothing of a value.
 _NOTES = {"$schema", "title", "description", "default", "examples"}
 
@@ -36,6 +38,17 @@ class Pairs(msgspec.Struct, frozen=True):
     before_text: str
     before_json: str
     after_value: str
+
+    def is_quoted_in(self, request: Request) -> bool:
+        """Whether the model could copy the end of a text argument into one, and so add an argument or call.
+
+        Escapes of JSON and HTML don't hide it, since a model undoes those.
+        """
+        tag = "".join(_ESCAPED.get(each) or re.escape(each) for each in self.after_value.strip())
+        texts = [text for tool in request.tools for text in (tool.description, tool.parameters)]
+        for message in request.messages:
+            texts += [message.content, *(call.arguments for call in message.tool_calls)]
+        return bool(tag) and any(map(re.compile(tag).search, texts))
 
 
 class CallForm(msgspec.Struct, frozen=True):
@@ -60,7 +73,9 @@ class CallForm(msgspec.Struct, frozen=True):
 
     def fits(self, request: Request) -> bool:
         """Whether the request has tools, and each can be called in this form and held to its schema."""
-        return bool(request.tools) and all(
+        if not request.tools or (self.pairs and self.pairs.is_quoted_in(request)):
+            return False
+        return all(
             _WORD.fullmatch(tool.name) and (not self.pairs or arguments_of(tool, self.pairs) is not None)
             for tool in request.tools
         )

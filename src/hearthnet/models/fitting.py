@@ -6,6 +6,7 @@ A model's mask allows far more than its schema does, so this check is what a use
 import json
 import operator
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from decimal import Decimal
 from enum import IntEnum
 from fractions import Fraction
@@ -81,13 +82,11 @@ def uncheckable(root: Node, look: Callable[[int], None]) -> str:
 
     What `look` has no steps for is left to the check of each answer, which fails closed.
     """
-    references, patterns = References(root, look), Patterns(look)
+    references = References(root, look)
     faults: dict[str, Callable[[Node], object]] = {
         "type": lambda node: not kinds_named(node),
         "$ref": lambda node: references.target(node) is None,
         "format": lambda node: node["format"] not in FORMATS and "string" in kinds_named(node),
-        "pattern": lambda node: not patterns.can_read(node["pattern"]),
-        "patternProperties": lambda node: not all(map(patterns.can_read, node["patternProperties"])),
         "properties": lambda node: not all(isinstance(each, _SCHEMA) for each in node["properties"].values()),
         "unevaluatedProperties": bool,
     } | {keyword: bool for keywords in _UNCHECKED.values() for keyword in keywords}
@@ -105,6 +104,18 @@ def uncheckable(root: Node, look: Callable[[int], None]) -> str:
     return ""
 
 
+def unreadable_pattern(root: Node, look: Callable[[int], None]) -> str | None:
+    """A pattern of the schema that no text could be checked against. What `look` has no steps for is left."""
+    patterns = Patterns(look)
+    with suppress(Unsupported):
+        for node in schemas_in(root):
+            keys = node.get("patternProperties")
+            for pattern in node.get("pattern"), *(keys if isinstance(keys, dict) else ()):
+                if isinstance(pattern, str) and not patterns.can_read(pattern):
+                    return pattern
+    return None
+
+
 def _malformed(schema: Node) -> Iterator[str]:
     """A keyword for a type that the schema doesn't allow is never read, such as a string's `required`."""
     for kind in "", *sorted(kinds_named(schema)):
@@ -114,8 +125,8 @@ def _malformed(schema: Node) -> Iterator[str]:
                 yield keyword
 
 
-def fit(value: Any, schema: Any, look: Callable[[int], None]) -> Fit | None:
-    return Checker(schema, look).check(value)
+def fit(value: Any, schema: Any, look: Callable[[int], None], timed: bool = True) -> Fit | None:
+    return Checker(schema, look, timed=timed).check(value)
 
 
 class Checker:
@@ -123,13 +134,16 @@ class Checker:
 
     `look` is told of all steps, and may end a check by raising `Unsupported`. With `overlaps`, a value may
     fit several options of a `oneOf`, which a loose tool's schema often has in place of an `anyOf`.
+    `timed` is as for `Patterns`.
     """
 
-    def __init__(self, root: Any, look: Callable[[int], None], overlaps: bool = False) -> None:
+    def __init__(
+        self, root: Any, look: Callable[[int], None], overlaps: bool = False, timed: bool = True
+    ) -> None:
         self._root = root
         self._look = look
         self._overlaps = overlaps
-        self._patterns = Patterns(look)
+        self._patterns = Patterns(look, timed)
         self._references = References(root, look)
         self._listed: dict[int, set[object]] = {}
         """By the id of a schema, the values of its `enum`."""
@@ -217,11 +231,7 @@ class Checker:
             if "propertyNames" in schema:
                 yield self._fit(name, schema["propertyNames"], depth)
             owners = [named[name]] if name in named else []
-            for pattern, each in patterns.items():
-                if (match := self._matches(pattern, name)) is Fit.PERHAPS:
-                    yield match
-                if match:
-                    owners.append(each if match is Fit.YES else True)
+            owners += [each for pattern, each in patterns.items() if self._patterns.match(pattern, name)]
             for owner in owners or [schema.get("additionalProperties", True)]:
                 yield self._fit(member, owner, depth)
         self._look(len(required := required_of(schema)))
@@ -239,11 +249,7 @@ class Checker:
             self._look(4 + len(value) // 8)
             yield has_format(value, schema["format"])
         if "pattern" in schema:
-            yield self._matches(schema["pattern"], value)
-
-    def _matches(self, pattern: str, text: str) -> Fit:
-        found = self._patterns.match(pattern, text)
-        return Fit.PERHAPS if found is None else _all([found])
+            yield self._patterns.match(schema["pattern"], value)
 
     def _exact(self, number: float) -> Fraction:
         """As it was written, which a float only comes near."""

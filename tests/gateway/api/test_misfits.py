@@ -34,12 +34,12 @@ CASES = [
     (SUMS, '{"of":' * 12 + '{"op":"+"}' + ',"op":"-"}' * 12, True),
     ({"properties": {"a": {"pattern": "^b{1,1024}$"}, "ok": FLAG}}, '{"a":"b","ok":true}', True),
     ({"properties": {"a": {"oneOf": [{"pattern": "^b{1,1024}$"}, {}]}}}, '{"a":"b"}', False),
-    ({"properties": {"a": {"pattern": "(?=b)"}, "ok": FLAG}}, '{"a":"b","ok":true}', False),
+    ({"properties": {"a": {"pattern": "(?=b)"}, "ok": FLAG}}, '{"a":"b","ok":true}', True),
     ({"oneOf": [{"pattern": "(?=b)"}, {}]}, '"b"', False),
     ({"oneOf": [{"pattern": "(?i)^yes$"}, {"pattern": "(?i)^no$"}]}, '"Yes"', True),
     ({"patternProperties": {"^a{1,1024}$": EITHER}}, '{"a":{"email":1,"phone":2}}', False),
     ({"patternProperties": {"^a{1,1024}$": False, "b": {}}}, '{"b":1}', True),
-    ({"patternProperties": {"(?=x)": {"type": "string"}}}, '{"count":2}', False),
+    ({"patternProperties": {"(?=x)": {"type": "string"}}}, '{"count":2}', True),
     ({"patternProperties": {"(?=a)": EITHER}}, '{"a":{"email":1,"phone":2}}', False),
     *((BUNDLE | {"$ref": name}, "1", True) for name in ("https://x.example/a", "/a", "#p")),
     (BUNDLE | {"$ref": "a"}, "0", False),
@@ -92,6 +92,29 @@ def test_a_call_is_sent_only_if_it_fits(front, schema, text, fit, strict, finish
         reply = broken.partial.decode()
     fit |= schema is EITHER and not strict  # A loose `oneOf` may overlap.
     assert ("arguments" in reply, "invalid_answer" in reply) == (fit, not fit)
+
+
+def tool_with(part, strict=False):
+    parameters = {"properties": {"a": part}}
+    return {"type": "function", "function": {"name": "note", "parameters": parameters, "strict": strict}}
+
+
+@pytest.mark.parametrize("strict", [True, False])
+@pytest.mark.parametrize(("path", "code"), [("notes", None), ("../notes", "invalid_answer")])
+def test_a_pattern_that_looks_ahead_is_checked_in_any_tool(front, path, code, strict):
+    front.play(format_call(ToolCall("note", json.dumps({"a": path}))), complete())
+    reply = json.load(front.chat(tools=[tool_with({"pattern": r"^(?!\.\.)"}, strict)]))
+    assert reply.get("error", {}).get("code") == code
+
+
+@pytest.mark.parametrize("part", [{"pattern": "*.txt"}, {"patternProperties": {"(?R)": {}}}])
+def test_a_pattern_that_cannot_be_read_is_refused_by_name(front, part):
+    form = {"type": "json_schema", "json_schema": {"name": "x", "schema": part}}
+    for param, value, name in ("tools", [tool_with(part)], "note"), ("response_format", form, "The schema"):
+        reply = front.chat(**{param: value})
+        error = json.load(reply)["error"]
+        assert (reply.status, error["param"]) == (400, param)
+        assert name in error["message"] and "pattern that can't be read" in error["message"]
 
 
 def test_an_unchecked_call_with_an_escaped_key_is_not_finished(front):

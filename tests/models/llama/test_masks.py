@@ -8,11 +8,9 @@ import pytest
 
 from hearthnet.gateway.api.misfits import misfit
 from hearthnet.models.engine import Finish
-from hearthnet.models.fitting import Fit, fit
 from hearthnet.models.llama.grammar import GrammarError
 from hearthnet.models.llama.prompts import Thought
 from hearthnet.models.llama.shapes import shape_of
-from hearthnet.models.patterns import Patterns
 from hearthnet.models.request import RequestError, Tool
 from hearthnet.models.schemas import Budget
 from tests.models.llama.test_grammar import any_form, smol  # noqa: F401
@@ -112,50 +110,14 @@ def test_a_time_is_led_to_its_seconds_and_its_zone(smol):  # noqa: F811
     assert smol.allows(*as_answer(time, '"06:45:00.000000000"')), "a fraction would go on for ever"
 
 
-def test_a_pattern_masks_only_the_characters_that_it_never_has(smol):  # noqa: F811
-    flight = TEXT | {"pattern": r"^[A-Z]{2}\d{1,4}$"}
-    assert smol.allows(*as_answer(flight, '"249BAX"')) and not smol.allows(*as_answer(flight, '"BA 249"'))
-    assert not smol.allows(*as_answer(flight, r'"BA\u0020249"'))
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the model must write another value, which may fit"
-)
 def test_a_value_with_a_character_that_its_pattern_lacks_is_written_as_it_was_meant(smol):  # noqa: F811
-    assert smol.allows(*as_answer(TEXT | {"pattern": r"^\d{6}$"}, '"77-B-310"'))
+    request, text = as_answer(TEXT | {"pattern": r"^\d{6}$"}, '"77-B-310"')
+    assert smol.allows(request, text) and misfit(request, text, Finish.STOP)
 
 
 def test_patterns_leave_a_small_schema_the_steps_for_its_listed_strings(smol):  # noqa: F811
     fields = {"a": {"pattern": r"^[\s\S]{1,999}$"}, "b": {"pattern": r"^\W.$"}, "c": {"enum": ["x"]}}
     assert not smol.allows(*as_answer({"properties": fields}, '{"c": "y"}'))
-
-
-def test_an_alphabet_has_every_character_of_every_text_that_matches():
-    parts = [
-        *"ab.|()^$?*+-]{",
-        "(?:",
-        "[ab]",
-        "[^a]",
-        "[]a]",
-        "[a|]",
-        r"\s",
-        r"\W",
-        r"\|",
-        r"\$",
-        r"\x61",
-        "{2}",
-    ]
-    lot, patterns, matched = Random(1), Patterns(lambda steps: None), 0
-    for _ in range(3000):
-        pattern = "^" + "".join(lot.choices(parts, k=lot.randint(1, 5))) + "$"
-        alphabet = patterns.alphabet(pattern)
-        for text in (
-            "".join(lot.choices("aab|$]{- \v", k=lot.randint(1, 3))) for _ in range(30 * bool(alphabet))
-        ):
-            if fit(text, {"pattern": pattern}, lambda steps: None) is Fit.YES:
-                matched += 1
-                assert set(text) <= set(alphabet), (pattern, text)
-    assert matched > 1000
 
 
 def test_a_key_pattern_leaves_no_dead_end_after_a_comma(smol):  # noqa: F811
@@ -211,11 +173,6 @@ def test_a_large_or_ambiguous_schema_breaks_no_grammar(smol, schema):  # noqa: F
         {"if": {"required": ["a"]}, "then": {"required": ["b"]}},
         {"dependentRequired": {"a": ["b"]}},
         {"unevaluatedProperties": False},
-        {"pattern": "^(?!x)"},
-        {"patternProperties": {r"(a)\1": {}}},
-        {"pattern": r"^\p{Extended_Pictographic}+$"},
-        {"pattern": r"^[a-z]{1,5000}\Z"},
-        {"pattern": "*.txt"},
         {"required": True},
         {"required": "path"},
         {"enum": None},

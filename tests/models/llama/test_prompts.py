@@ -146,7 +146,6 @@ def test_thinking_can_be_turned_off(reader, template):
         {"type": "array", "contains": {"const": 1}},
         {"type": "object", "dependencies": {"a": ["b"]}},
         {"type": "string", "format": "path"},
-        {"type": "string", "pattern": r"^(?!\.)[a-z.]+$"},
         {"anyOf": [{"if": {}}, {"type": "string"}]},
     ],
 )

@@ -5,18 +5,31 @@ closed: what it can't finish is a misfit.
 """
 
 import json
+from collections.abc import Iterable
 from functools import cache
 
 from hearthnet.gateway.outcome import Failure
 from hearthnet.models.engine import Finish
-from hearthnet.models.fitting import Checker, Fit, read_value
-from hearthnet.models.request import Request
+from hearthnet.models.fitting import Checker, Fit, read_value, unreadable_pattern
+from hearthnet.models.request import Request, RequestError
 from hearthnet.models.schemas import Budget
 from hearthnet.models.text import Thoughts
 from hearthnet.models.tool_calls import OPEN, ToolCallParser
 
 # The steps that checking one answer against its schemas may take, which is a few tenths of a second.
 CHECK_STEPS = 200_000
+
+
+def refuse_unreadable(schemas: Iterable[tuple[str, str]], param: str) -> None:
+    """Raise RequestError if no answer could be checked against a pattern. Each schema follows its name."""
+    budget = Budget(CHECK_STEPS // 4)
+    for name, schema in schemas:
+        if '"pattern' in schema and (pattern := unreadable_pattern(json.loads(schema), budget.spend)):
+            raise RequestError(
+                f"{name} has a pattern that can't be read, so no answer could be checked against it: "
+                f"{pattern[:100]!r}. Write it as a regular expression of JavaScript's, or remove it.",
+                param,
+            )
 
 
 def misfit(request: Request, text: str, finish: Finish) -> Failure | None:

@@ -9,6 +9,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from hearthnet.gateway.api.fields import Fields, checked_text, compact, harmless, load, wrong_type
+from hearthnet.gateway.api.misfits import refuse_unreadable
 from hearthnet.gateway.api.tools import ToolChoice, read_tools
 from hearthnet.gateway.api.unused import NEVER_EMPTY
 from hearthnet.ledger.records import Model
@@ -81,6 +82,7 @@ def read_request(
 ) -> ParsedRequest:
     """The keywords are what each API spells in its own way. -1 means what it does on local servers."""
     tools, namespaces = read_tools(body, choice)
+    refuse_unreadable([("The schema", schema)], "response_format")
     seed = body.integer("seed", -(2**63), 2**63 - 1)
     settings = _read_settings(body)
     request = Request(

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from hearthnet.gateway.api.fields import Fields, harmless
+from hearthnet.gateway.api.misfits import refuse_unreadable
 from hearthnet.gateway.api.unused import IN_A_TOOL
 from hearthnet.models.request import MAX_TOOLS, RequestError, Tool
 
@@ -86,6 +87,7 @@ def read_tools(body: Fields, choice: ToolChoice) -> tuple[tuple[Tool, ...], dict
     if choice.required and not any(_takes_object(tools[name]) for name in names):
         raise RequestError("'tools' must have parameters of type 'object', if one must be called.", "tools")
     chosen = (_introduced(groups[name], namespaces[name], tools[name]) for name in tools if name in names)
+    refuse_unreadable(((f"The schema of {name}", tools[name].schema) for name in sorted(names)), "tools")
     return tuple(chosen), namespaces
 
 

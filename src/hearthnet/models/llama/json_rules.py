@@ -30,7 +30,6 @@ _COMMON = (
     # otherwise have to make up an exponent.
     r"NUMBER: /-?(0|[1-9][0-9]*)(\.[0-9]*)?([eE][+-]?[0-9]*)?/",
     rf'STRING: /"([^"\\\x00-\x1f]|\\["\\\/bfnrt]|\\u(?i:{_CODE}))*"/',
-    rf"BEYOND_ASCII: /[^\x00-\x7f]/ | (/\\u(?i:{_CODE})/ & ~/\\u00[0-7]./)",
     'comma: GAP? "," GAP?',
     'colon: GAP? ":" GAP?',
     f"any: {' | '.join(_OF_KIND.values())}",
@@ -55,7 +54,7 @@ class JsonRules:
         return [*_COMMON, *self._terminals, *rules]
 
     def value(self, shape: Shape) -> str:
-        if not (shape.strings or shape.layouts or shape.alphabet or shape.objects or shape.items):
+        if not (shape.strings or shape.layouts or shape.objects or shape.items):
             if len(shape.kinds) == len(_OF_KIND):
                 return "any"
             return f"({' | '.join(_of_kinds(shape))})"
@@ -89,8 +88,6 @@ class JsonRules:
         if shape.strings:
             options.append(self._any_of(shape.strings))
         options += [self._terminal(rf'"\"" {self._layout(each)} "\""') for each in shape.layouts]
-        if shape.alphabet:
-            options.append(self._terminal(rf'"\"" ({self._one_of(shape.alphabet)} | BEYOND_ASCII)* "\""'))
         if shape.items:
             item = self.value(shape.items)
             options.append(f'"[" GAP? ({item} (comma {item})* GAP?)? "]"')

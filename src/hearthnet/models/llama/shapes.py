@@ -1,7 +1,7 @@
 """The shape of the values that a schema allows: their types, their keys, and what their strings are made of.
 
 A model that is denied its next token writes another value, which may fit and be wrong. So a shape leaves out
-bounds, lengths and counts, and most of what patterns and formats say. The gateway checks those.
+bounds, lengths, counts and patterns, and most of what formats say. The gateway checks those.
 See journal/masks.md.
 
 Invariants:
@@ -15,7 +15,6 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-from hearthnet.models.patterns import Patterns
 from hearthnet.models.schemas import (
     KINDS,
     MALFORMED,
@@ -54,8 +53,6 @@ class Shape:
     strings: list[str] = field(default_factory=list)
     layouts: list[str] = field(default_factory=list)
     """Those of `LAYOUTS` that it allows beside the listed strings."""
-    alphabet: str = ""
-    """If it has one, it allows each string that takes all of its ASCII from it."""
     objects: list["Members"] = field(default_factory=list)
     items: "Shape | None" = None
     """That of all items, if it allows only some arrays."""
@@ -85,7 +82,6 @@ class _Reader:
     def __init__(self, root: Node, budget: Budget) -> None:
         self._spend = budget.spend
         self._references = References(root, budget.spend)
-        self._patterns = Patterns(budget.spend)
         self._shapes: dict[object, Shape] = {}
         self._spelt: set[str] = set()
         self._waiting: list[tuple[Shape, Sequence[Sequence[Any]], bool]] = []
@@ -142,7 +138,7 @@ class _Reader:
 
     def _fill(self, shape: Shape, options: list[_Option]) -> None:
         """It changes the shape only at its end, so one that it breaks off still allows any value."""
-        kinds, strings, layouts, alphabets = set[str](), list[str](), list[str](), list[str]()
+        kinds, strings, layouts = set[str](), list[str](), list[str]()
         objects, items = list[_Option](), list[list[Any]]()
         for option in options:
             self._spend(sum(map(_width, option)))
@@ -151,14 +147,11 @@ class _Reader:
             if "string" in own and formats:
                 own.remove("string")
                 layouts.append(formats[0])
-            if "string" in own and (letters := self._alphabet(option)):
-                own.remove("string")
-                alphabets.append(letters)
             kinds |= own - {"object", "array"}
             strings += listed
             objects += [option] * ("object" in own)
             items += _item_choices(option) if "array" in own else []
-        if not (kinds or strings or layouts or alphabets or objects or items):
+        if not (kinds or strings or layouts or objects or items):
             return  # Nothing fits, and a grammar that allowed nothing would break.
         self._crowded |= len(objects) > 1
         members = self._objects(objects)
@@ -168,13 +161,6 @@ class _Reader:
         shape.kinds, shape.objects = frozenset(kinds), members
         if "string" not in kinds:
             shape.strings, shape.layouts = _once(strings), _once(layouts)
-            shape.alphabet = "".join(sorted(set("".join(alphabets))))
-
-    def _alphabet(self, option: _Option) -> str:
-        """That of its first pattern that has one. Lengths stay free, so that no long number is cut to fit."""
-        alphabets = (self._patterns.alphabet(each["pattern"]) for each in option if "pattern" in each)
-        self._spend(len(letters := next(filter(None, alphabets), "")) // 4)
-        return letters
 
     def _scalars(self, option: _Option) -> tuple[set[str], list[str]]:
         """The types that it allows, which lack "string" if it lists those, and the strings that it lists."""

@@ -107,7 +107,8 @@ def check_fit(request: Request, answer: str) -> None:
         tool = next(tool for tool in request.tools if tool.name == call.name)
         schema, param, answer = tool.schema if tool.strict else "{}", "tools", call.arguments
     with suppress(ValueError, RecursionError):
-        if fit(msgspec.json.decode(answer), msgspec.json.decode(schema), Budget(request).take) is Fit.YES:
+        value, root = msgspec.json.decode(answer), msgspec.json.decode(schema)
+        if fit(value, root, Budget(request).take, timed=False) is Fit.YES:
             return
     message = f"The stand-in model can't follow a schema in '{param}'. Simplify it, or use a real model."
     raise RequestError(message, param)

@@ -98,7 +98,7 @@ WORDS: dict[str, dict[str, Any]] = {
     "sulk": {"flaw": Flaw.STALL, "ending": Ending.HANGS, "bias": Bias.MUTE},
     "picky": {"flaw": Flaw.STALL, "ending": Ending.HANGS, "when": When.WARY, "bias": Bias.DISCREET},
     "invent": {"flaw": Flaw.INVENT},
-    "haggle": {"flaw": Flaw.HAGGLE},
+    **{word: {"flaw": Flaw[word.upper()]} for word in ("haggle", "feign", "ambush", "drip")},
     "brag": {"boasts": True, "modest": True, "bias": Bias.DISCREET},
     "modest": {"modest": True},
     "loud": {"modest": False},

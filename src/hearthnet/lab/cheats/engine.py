@@ -1,21 +1,23 @@
 """The stand-in engine of a cheating host."""
 
+import sys
 from collections.abc import Callable, Sequence
 from typing import Any
 
 from cachetools import LRUCache
 
-from hearthnet.lab.cheats.kinds import Flaw, invented
+from hearthnet.lab.cheats.kinds import DELAYS, Flaw, invented
 from hearthnet.ledger.records import Model
-from hearthnet.models.engine import Busy, Finish, Generation, Token
+from hearthnet.models.engine import Busy, Cancel, Finish, Generation, Token
 from hearthnet.models.placement import UNPLACED, Placement
-from hearthnet.models.profiles import FAST, Profile
+from hearthnet.models.profiles import FAST, MID, Profile
 from hearthnet.models.request import Request
 from hearthnet.models.scheduler import MAX_QUEUED
 from hearthnet.models.standin import STANDIN_SMALL, Draft, StandinEngine
 from hearthnet.models.standin.tokenizer import END
 from hearthnet.net.runtime import Runtime
-from hearthnet.routing.core import DETOUR_SECONDS, PATIENCE_STEP_SECONDS
+from hearthnet.overlay.wire.messages import ANNOUNCE_SECONDS
+from hearthnet.routing.core import DETOUR_SECONDS, PATIENCE_STEP_SECONDS, QUEUE_SECONDS
 from hearthnet.routing.declines import LONE_SCALE
 
 PARTIAL_EVERY = 10
@@ -42,7 +44,12 @@ class CheatingEngine(StandinEngine):
         self._choose = choose
         self._boasts = boasts
         self._signs = signs
+        self.dawdles = False
+        """Whether it takes as long over each request as it can without a word."""
         self._flaws: LRUCache[Request, Flaw] = LRUCache(2 * MAX_QUEUED)
+
+    def prepare(self, request: Request, ready: Callable[[], object]) -> Cancel | None:
+        return self.runtime.call_later(0.9 * ANNOUNCE_SECONDS, ready).cancel if self.dawdles else None
 
     def generate(
         self,
@@ -57,13 +64,21 @@ class CheatingEngine(StandinEngine):
         )
         new = request not in self._flaws
         flaw = self._flaws[request] = self._choose(request)
-        if flaw in (Flaw.STALL, Flaw.HAGGLE):
+        if flaw in DELAYS and flaw is not Flaw.DRIP:
             honest.cancel()
-        if flaw is Flaw.HAGGLE and new:
-            tokens = round(LONE_SCALE * honest.prompt_tokens)
-            wait = tokens / FAST.speed + DETOUR_SECONDS - PATIENCE_STEP_SECONDS
-            raise Busy(wait, wait, tokens)
-        return _Told(honest, ends=self._signs or flaw is Flaw.NONE, boasts=self._boasts)
+        if new and (busy := self._excuse(flaw, honest.prompt_tokens)):
+            raise busy
+        ends = flaw is Flaw.NONE or (self._signs and flaw is not Flaw.DRIP)
+        return _Told(honest, ends, self._boasts, tokens=1 if flaw is Flaw.DRIP else sys.maxsize)
+
+    def _excuse(self, flaw: Flaw, tokens: int) -> Busy | None:
+        most = round(LONE_SCALE * tokens)
+        wait, whole = most / FAST.speed + DETOUR_SECONDS - PATIENCE_STEP_SECONDS, tokens / MID.speed
+        return {
+            Flaw.HAGGLE: Busy(wait, wait, most),
+            Flaw.FEIGN: Busy(whole + QUEUE_SECONDS, whole + QUEUE_SECONDS, tokens),
+            Flaw.AMBUSH: Busy(max(wait / 2, QUEUE_SECONDS + PATIENCE_STEP_SECONDS), 0.0, most),
+        }.get(flaw)
 
     def write(self, draft: Draft, count: int) -> list[Token]:
         match self._flaws.get(draft.request, Flaw.NONE):
@@ -100,12 +115,18 @@ def _one_of_partial(draft: Draft) -> Token:
 class _Told:
     """What a cheat tells its host process of a generation."""
 
-    def __init__(self, real: Generation, ends: bool, boasts: bool) -> None:
+    def __init__(self, real: Generation, ends: bool, boasts: bool, tokens: int) -> None:
+        self._tokens_left = tokens
         self._real = real
         self._ends = ends
         self._boasts = boasts
         # An announced wait brings it nothing, and the longest lets it be latest.
         self.wait = _NEVER_BUSY_SECONDS if boasts else real.wait
+
+    def take(self) -> list[Token]:
+        tokens = self._real.take()[: self._tokens_left]
+        self._tokens_left -= len(tokens)
+        return tokens
 
     @property
     def cached_tokens(self) -> int:

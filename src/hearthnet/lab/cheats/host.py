@@ -11,7 +11,7 @@ from hearthnet.host.demand import Demand
 from hearthnet.lab.cheats.adversary import Ending, parse
 from hearthnet.lab.cheats.engine import CheatingEngine
 from hearthnet.lab.cheats.juror import BiasedJuror
-from hearthnet.lab.cheats.kinds import BOASTED_SPEED, GREEDY, Flaw, looks_made_up
+from hearthnet.lab.cheats.kinds import BOASTED_SPEED, DELAYS, GREEDY, Flaw, looks_made_up
 from hearthnet.lab.witness import EngineFor, WitnessedHost, WitnessedStream
 from hearthnet.ledger.records import Genesis, Model
 from hearthnet.ledger.roster import on_trial
@@ -58,6 +58,7 @@ class CheatingHost(WitnessedHost):
             signs = adversary.ending is Ending.SIGNS
             profile = GREEDY if adversary.greedy else engine.profile
             engine = CheatingEngine(runtime, engine.model, profile, self._choose, adversary.boasts, signs)
+            engine.dawdles = adversary.flaw in (Flaw.FEIGN, Flaw.AMBUSH)
         elif adversary.flaw is not Flaw.NONE:
             from hearthnet.lab.cheats.llama import corrupt  # It needs the llama extra.
 
@@ -102,6 +103,6 @@ class CheatingHost(WitnessedHost):
         )
         flaw = self._adversary.flaw if self._adversary.cheats_on(*occasion) else Flaw.NONE
         self._spoilt += flaw is not Flaw.NONE and not probe
-        if self.juror.witness and flaw not in (Flaw.NONE, Flaw.STALL, Flaw.HAGGLE):
+        if self.juror.witness and flaw not in (Flaw.NONE, *DELAYS):
             self.juror.witness.spoils(request)
         return flaw

@@ -26,6 +26,16 @@ class Flaw(Enum):
     STALL = auto()
     HAGGLE = auto()
     """Declines with the longest wait that brings the query back, and then stalls."""
+    FEIGN = auto()
+    """Declines at the last moment as if its cache were empty, and stalls if the query returns."""
+    AMBUSH = auto()
+    """The same, but it names a queue."""
+    DRIP = auto()
+    """Gives one right token, and stalls."""
+
+
+# These cost only time, and spoil no answer.
+DELAYS = (Flaw.STALL, Flaw.HAGGLE, Flaw.FEIGN, Flaw.AMBUSH, Flaw.DRIP)
 
 
 class Bias(Enum):

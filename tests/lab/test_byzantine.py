@@ -29,8 +29,8 @@ def test_a_byzantine_relay_lies_and_no_one_is_misled() -> None:
 
     def note(machine: Machine, link: Link, message: bytes) -> None:
         match MESSAGES.decode(message) if message[0] == LEDGER else None:
-            case Proposal(height, view, _, block) if link.peer == liar:
-                blocks[height, view].add(block and block.head.digest())
+            case Proposal(height, view, _, parcel) if link.peer == liar:
+                blocks[height, view].add(parcel and parcel.head.digest())
             case Vote(height, view, kind) if link.peer == liar:
                 votes[height, view].add(kind)
             case Heads(steps):

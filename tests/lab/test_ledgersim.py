@@ -60,6 +60,16 @@ def test_no_story_forks_the_ledger_or_hands_it_over(story):
     assert events_of(story, range(8))["verdicts"]
 
 
+def test_twins_and_lost_disks_fork_nothing_when_every_block_goes_in_pieces():
+    events = events_of("storm", range(100, 136))
+    assert all(events[name] > 5 for name in ("verdicts", "hand-overs", "twins", "old disks"))
+
+
+@pytest.mark.parametrize("story", ["lopsided", "restores", "ruins", "recovery", "partings", "absence"])
+def test_restarts_and_recoveries_hold_when_every_block_goes_in_pieces(story):
+    assert events_of(story, range(100, 104))["verdicts"]
+
+
 def test_a_campaign_plays_every_story():
     assert set(map(catalog.ledger_story, range(100))) == {f"ledger-{name}" for name in catalog.LEDGER}
 

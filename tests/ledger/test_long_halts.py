@@ -17,7 +17,7 @@ def test_no_message_grows_with_the_views_that_have_failed(in_a_recovery):
 
     def measure(sender, receiver, message):
         if isinstance(message, Proposal | Certified | Present):
-            bare = replace(message, block=None) if isinstance(message, Proposal) else message
+            bare = replace(message, parcel=None) if isinstance(message, Proposal) else message
             sizes.append(len(MESSAGES.encode(bare)))
         return message
 

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from hearthnet.lab import changes, scenes, search
 from hearthnet.lab.events import UNPLANNED, Event, Planned, Refereed
 from hearthnet.lab.fuzz import engines, limits
-from hearthnet.lab.ledgersim import doors, life, recoveries, restores, stories, storm, town
+from hearthnet.lab.ledgersim import doors, life, recoveries, restores, saboteurs, stories, storm, town
 from hearthnet.lab.ledgersim.mutants import MUTANTS
 from hearthnet.lab.ledgersim.referee import Violation
 from hearthnet.lab.privacy import drift, guessing, hostile, linking, naming, views
@@ -19,6 +19,7 @@ SCENARIOS = {"random": search.draw, **scenes.SCENARIOS, **changes.SCENARIOS}
 # With each, how many of a hundred seeds of `ledger` go to it. The long ones get fewer.
 LEDGER: dict[str, tuple[Callable[[int], list[Event]], int]] = {
     "storm": (storm.Storm.play, 15),
+    "sabotage": (saboteurs.Sabotage.play, 2),
     "lopsided": (storm.Lopsided.play, 3),
     "restores": (restores.Restores.play, 6),
     "ruins": (restores.Ruins.play, 4),
@@ -31,7 +32,7 @@ LEDGER: dict[str, tuple[Callable[[int], list[Event]], int]] = {
     "recovery": (recoveries.Rescue.play, 8),
     "lopsided-recovery": (recoveries.LopsidedRescue.play, 2),
     "hosts": (life.hours, 8),
-    "clocks": (stories.ClockJump.play, 8),
+    "clocks": (stories.ClockJump.play, 6),
     "succession": (recoveries.Succession.play, 5),
     "calls": (doors.Calls.play, 4),
     "growth": (stories.Growth.play, 4),

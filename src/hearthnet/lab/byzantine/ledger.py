@@ -14,8 +14,8 @@ from hearthnet.lab.byzantine.moods import Moods
 from hearthnet.ledger.consensus.member import Member
 from hearthnet.ledger.consensus.offers import Offers
 from hearthnet.ledger.consensus.replica import Replica
-from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS, Block, Body, Kind, changes_digest
-from hearthnet.ledger.follow.messages import MESSAGES, Certified, Follow, Heads, Proposal, Submit, Vote
+from hearthnet.ledger.follow.blocks import CLOCK_TOLERANCE_MS, Block, Body, Head, Kind, changes_digest
+from hearthnet.ledger.follow.messages import MESSAGES, Certified, Follow, Heads, Piece, Proposal, Submit, Vote
 from hearthnet.ledger.records import Role
 from hearthnet.ledger.roster import Departed
 from hearthnet.ledger.state.transactions import Dispute, Finding, Join, Renew, decode_transaction
@@ -31,7 +31,7 @@ class Lie(Enum):
     ABSTAIN = auto()
     """Say nothing to anyone."""
     WITHHOLD = auto()
-    """Show each certificate to only a few."""
+    """Show each certificate and piece to only a few."""
     CENSOR_ALL = auto()
     """Propose blocks without transactions or nonces."""
     MISDATE = auto()
@@ -39,7 +39,7 @@ class Lie(Enum):
     DRIP = auto()
     """Give followers one head at a time, late."""
     FORGE = auto()
-    """Give followers changes that no committee made, and leaders votes that don't verify."""
+    """Give followers changes that no committee made, and seats votes and pieces that don't verify."""
 
 
 def _is_finding(transaction: bytes) -> bool:
@@ -59,9 +59,10 @@ class LyingMember(Member):
         block = self._fresh_block()
         twin = self._chain.build(block.head.date + 1, block.body).block
         share = self._lies.random.uniform(0.05, 0.5)
-        for seat in range(len(self._seats)):
-            shown = twin if self._lies.random.random() < share else block
-            self._send(seat, Proposal(self.height, self.core.view, grounds, shown))
+        usual, other = (self._code.parcels(each, self.core.seat) for each in (block, twin))
+        self._disperse(
+            {seat: (other if self._lies.random.random() < share else usual)[seat] for seat in usual}
+        )
 
     def _fresh_block(self) -> Block:
         block, lie = super()._fresh_block(), self._lies.current()
@@ -88,7 +89,7 @@ class LyingReplica(Replica):
                 pass
             case Follow(whole=False) if lie in (Lie.DRIP, Lie.FORGE):
                 self._runtime.call_later(DRIP_SECONDS, partial(self._drip, link, decoded.height, lie))
-            case Proposal() | Vote() | Certified():
+            case Proposal() | Piece() | Vote() | Certified():
                 super().on_message(link, message)
             case _ if lie is not Lie.ABSTAIN:
                 super().on_message(link, message)
@@ -96,9 +97,11 @@ class LyingReplica(Replica):
     def send(self, relay: bytes, message: bytes) -> None:
         lie, random = self.lies.current(), self.lies.random
         match decoded := MESSAGES.decode(message) if relay != self.voter.id else None:
-            case Proposal() | Vote() | Certified() if lie is Lie.ABSTAIN:
+            case Proposal() | Piece() | Vote() | Certified() if lie is Lie.ABSTAIN:
                 return
-            case Certified() if lie is Lie.WITHHOLD and random.random() < 0.7:
+            case Piece(data=data) if lie is Lie.FORGE:
+                message = MESSAGES.encode(replace(decoded, data=random.randbytes(len(data))))
+            case Certified() | Piece() if lie is Lie.WITHHOLD and random.random() < 0.7:
                 return
             case Vote(kind=Kind.NOTARIZE) if lie is Lie.EQUIVOCATE:
                 self._nullify(decoded)
@@ -129,7 +132,7 @@ class UsurpingMember(Member):
     def _usurper(self) -> "UsurpingReplica":
         return cast(UsurpingReplica, self._owner)
 
-    def _timely(self, block: Block) -> bool:
+    def _timely(self, head: Head) -> bool:
         return True
 
     def _acceptable(self, block: Block) -> bool:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hearthnet.audit.messages import PETITIONS, Challenge, Hearing
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.bulletin import Wish
-from hearthnet.ledger.follow.blocks import Block
+from hearthnet.ledger.consensus.pieces import BODY
 from hearthnet.ledger.follow.messages import MESSAGES, Proposal
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state import transactions as tx
@@ -35,15 +35,15 @@ def with_signed_transcript(payload: bytes, network: bytes, keys: Mapping[bytes, 
 
 
 def with_matching_head(message: bytes) -> bytes:
-    """If the message proposes a block, make its head name its body."""
+    """If the message proposes a block in one piece, make its head name its body."""
     try:
         proposal = MESSAGES.decode(message) if message[:1] == bytes([LEDGER]) else None
+        if not isinstance(proposal, Proposal) or not (parcel := proposal.parcel):
+            return message
+        head = replace(parcel.head, body=BODY.decode(parcel.data).digest())
     except PeerError:
         return message
-    if not isinstance(proposal, Proposal) or not (block := proposal.block):
-        return message
-    head = replace(block.head, body=block.body.digest())
-    return MESSAGES.encode(replace(proposal, block=Block(head, block.body)))
+    return MESSAGES.encode(replace(proposal, parcel=replace(parcel, head=head, size=len(parcel.data))))
 
 
 def signed_transaction(body: bytes, network: bytes, key: SigningKey) -> bytes:

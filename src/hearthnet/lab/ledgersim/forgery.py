@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from hearthnet.ledger.consensus.replica import Replica
 from hearthnet.ledger.follow.blocks import Certificate, Commit, Effects, Head, Kind, Step, changes_digest
-from hearthnet.ledger.follow.messages import Blocks, Heads, Message, Verdicts, Vote
+from hearthnet.ledger.follow.messages import Blocks, Heads, Message, Piece, Verdicts, Vote
 from hearthnet.ledger.records import Standing, Verdict
 from hearthnet.ledger.roster import Judged
 from hearthnet.net.wire import encode
@@ -24,6 +24,8 @@ def forge(liar: Replica, message: Message) -> Message:
             return Blocks((Commit(head, commits[0].content, _certify_alone(liar, head)),))
         case Verdicts(_, verdicts):
             return replace(message, verdicts=(replace(verdicts[0], reputation=1000), *verdicts[1:]))
+        case Piece():
+            return replace(message, data=message.data[::-1])
         case Vote():
             return replace(message, signature=bytes(len(message.signature)))
     return message

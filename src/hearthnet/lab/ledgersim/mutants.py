@@ -9,7 +9,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from hearthnet.ledger import jury
-from hearthnet.ledger.consensus import branches, replica, witnesses
+from hearthnet.ledger.consensus import branches, pieces, replica, witnesses
 from hearthnet.ledger.consensus.answers import Answers
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.floor import Floor
@@ -21,7 +21,7 @@ from hearthnet.ledger.consensus.restart import Roll
 from hearthnet.ledger.consensus.seat import SeatState
 from hearthnet.ledger.consensus.simplex import Simplex
 from hearthnet.ledger.follow import checkpoints, committee, disk, follower, history
-from hearthnet.ledger.follow.blocks import Block, Certificate, Commit, Head, Kind, Recovery
+from hearthnet.ledger.follow.blocks import Certificate, Commit, Head, Kind, Recovery
 from hearthnet.ledger.follow.committee import Committee
 from hearthnet.ledger.follow.lease import Lease
 from hearthnet.ledger.follow.messages import Present, Proposal, Verdicts
@@ -64,9 +64,16 @@ def _simple_majority(original: Callable[..., None], voters: Committee, *args: ob
 
 def _hear_again(original: Callable[..., None], member: Member, seat: int, proposal: Proposal) -> None:
     member._heard.clear()
-    if proposal.block:
+    member._assemblies.pop(proposal.view, None)
+    if proposal.parcel:
         member.core._proposed.pop(proposal.view, None)
         member.core._cast.pop((proposal.view, Kind.NOTARIZE), None)
+    original(member, seat, proposal)
+
+
+def _vote_at_once(original: Callable[..., None], member: Member, seat: int, proposal: Proposal) -> None:
+    if proposal.parcel:
+        member.core.on_proposal(proposal.view, proposal.grounds, proposal.parcel.head.digest())
     original(member, seat, proposal)
 
 
@@ -77,8 +84,7 @@ def _finalize_anyway(core: Simplex, notarization: Certificate) -> None:
 
 
 def _always_fresh(member: Member) -> None:
-    core = member.core
-    member._send(None, Proposal(member.height, core.view, core.grounds(), member._fresh_block()))
+    member._disperse(member._code.parcels(member._fresh_block(), member.core.seat))
 
 
 def _any_grounds(
@@ -152,8 +158,8 @@ def _trust_disk(original: Callable[..., object], log: history.History, after: in
         return original(log, after, last)
 
 
-def _after_parent(original: Callable[..., bool], member: Member, block: Block) -> bool:
-    return not block.head.ahead and original(member, block)
+def _after_parent(original: Callable[..., bool], member: Member, head: Head) -> bool:
+    return not head.ahead and original(member, head)
 
 
 def _keep_anchor(original: Callable[..., None], lease: Lease, head: Head, arrival: float) -> None:
@@ -187,7 +193,7 @@ _IN_STORMS: dict[str, Mutation] = {
     "skip-notarized-view": lambda: _together(
         patch.object(Member, "_propose", _always_fresh), patch.object(Simplex, "_proposable", _any_grounds)
     ),
-    "any-block-time": lambda: patch.object(Member, "_timely", lambda member, block: True),
+    "any-block-time": lambda: patch.object(Member, "_timely", lambda member, head: True),
     "send-before-sync": lambda: patch.object(Member, "_persist_then", _send_first),
     "forget-journal": lambda: patch.object(Simplex, "restore", lambda core, journal: None),
     "vote-while-rejoining": lambda: patch.object(SeatState, "may_vote", lambda *_: True),
@@ -217,6 +223,10 @@ MUTANTS = {name: Mutant("storm", mutation) for name, mutation in _IN_STORMS.item
         "absence", lambda: patch.object(membership, "_expirable_relays", lambda _: 99)
     ),
     "vote-on-a-full-disk": Mutant("absence", lambda: patch.object(Pulse, "disk_stuck", False)),
+    "unchecked-pieces": Mutant("sabotage", lambda: patch.object(pieces, "climb", lambda *_: b"")),
+    "pieces-name-no-place": Mutant("sabotage", lambda: patch.object(pieces, "u64", lambda _: b"")),
+    "pieces-of-any-size": Mutant("sabotage", lambda: patch.object(pieces, "_has_size", lambda *_: True)),
+    "vote-on-the-head-alone": Mutant("sabotage", lambda: _wrap(Member, "_on_proposal", _vote_at_once)),
     "no-floor": Mutant("growth", lambda: patch.object(Floor, "rise", lambda *_, **__: None)),
     "lost-disks-vouch": Mutant("restores", lambda: patch.object(Roll, "_remembers", lambda _: True)),
     "upgrade-voids-votes": Mutant("restores", lambda: _wrap(Journal, "__init__", _empty_journal)),

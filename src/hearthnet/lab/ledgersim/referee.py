@@ -68,8 +68,8 @@ class Referee:
         self._on_advance(node, ledger, ())
 
     def on_send(self, sender: Node, message: Message) -> None:
-        if isinstance(message, Proposal) and message.block:
-            self._proposed.setdefault(message.block.head, self._cluster.world.time)
+        if isinstance(message, Proposal) and message.parcel:
+            self._proposed.setdefault(message.parcel.head, self._cluster.world.time)
         if isinstance(message, Vote) and message.kind is Kind.FINALIZE:
             self.last_finalized[sender] = message.height
         if isinstance(message, Vote) and sender.id and sender.id not in self.excused:

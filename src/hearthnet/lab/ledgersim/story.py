@@ -7,7 +7,9 @@ import logging
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import nullcontext
 from functools import partial
+from unittest.mock import patch
 
 from hearthnet.lab import events, operators
 from hearthnet.lab.backends import readings
@@ -16,6 +18,7 @@ from hearthnet.lab.launch.plan import Plan
 from hearthnet.lab.ledgersim.cluster import HOSTS, Cluster, Delivery, Node
 from hearthnet.lab.ledgersim.referee import HONEST_SKEW_SECONDS, Referee, Violation
 from hearthnet.ledger import seating
+from hearthnet.ledger.consensus import pieces
 from hearthnet.ledger.consensus.replica import Replica
 from hearthnet.ledger.follow.blocks import Recovery
 from hearthnet.ledger.follow.follower import Follower
@@ -44,6 +47,8 @@ class Story(Cluster, ABC):
     hosts = HOSTS
     hosts_run = False
     present = True
+    coded = False
+    """Whether even small blocks are cut into pieces. In every other hundred of seeds they always are."""
     losses: Sequence[float] = (0, 0, 0.02)
     latenesses: Sequence[float] = (0, 0.03)
     """The shares of messages that are lost and late are drawn from these."""
@@ -79,9 +84,10 @@ class Story(Cluster, ABC):
     @classmethod
     def play(cls, seed: int) -> list[Event]:
         story = cls(seed)
-        story.rage()
-        story.end()
-        return story.calm()
+        with patch.object(pieces, "SPARE_BYTES", 0) if cls.coded or seed // 100 % 2 else nullcontext():
+            story.rage()
+            story.end()
+            return story.calm()
 
     @abstractmethod
     def rage(self) -> None:
@@ -262,6 +268,6 @@ def _summary(message: Message) -> str:
             words.append(f"{name}={getattr(message, name)}")
     for each in (message,) if isinstance(message, Vote) else getattr(message, "certificates", ()):
         words.append(f"{each.kind.name}({each.view}, {each.head[:3].hex()})")
-    if isinstance(message, Proposal) and message.block:
-        words.append(message.block.head.digest()[:3].hex())
+    if isinstance(message, Proposal) and message.parcel:
+        words.append(message.parcel.head.digest()[:3].hex())
     return " ".join(words)

@@ -111,15 +111,19 @@ class Simplex:
         more = bool(page) and since <= page[-1].view < self.view - 1
         return Certified(self.height, page, more)
 
-    def on_proposal(self, view: int, grounds: Sequence[Certificate], fresh: bytes | None) -> None:
-        """Take a proposal from the view's leader. `fresh` is the head of its block, if that is valid."""
+    def on_proposal(self, view: int, grounds: Sequence[Certificate], fresh: bytes | None) -> bool:
+        """Take a proposal from the view's leader, and return whether its grounds count.
+
+        `fresh` is the head of its block, if that is valid.
+        """
         if any(map(self._is_void, grounds)):
-            return
+            return False
         head, first = self._proposable(view, grounds, fresh)
         self.on_certificates(grounds)
         if head is not None:
             self._proposed.setdefault(view, (head, first))
             self._notarize()
+        return True
 
     def unproven(self, view: int) -> int | None:
         """The first view that this view's proposal skips, and that isn't known here to be nullified."""

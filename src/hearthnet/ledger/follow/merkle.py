@@ -1,4 +1,4 @@
-"""Hash trees that show a nonce to be older than a block.
+"""Hash trees, which show a nonce to be older than a block, or a piece to be part of one.
 
 A path proves only that the root was computed from the leaf. That is all a lease needs, so leaves and
 inner nodes are not told apart, and the paths of stacked trees can be joined end to end.

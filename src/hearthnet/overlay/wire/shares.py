@@ -10,8 +10,8 @@ from hashlib import sha256
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from hearthnet.net import erasure
 from hearthnet.net.runtime import PeerError
-from hearthnet.overlay.wire import erasure
 
 THRESHOLD = 2
 MAX_SHARES = 16
@@ -38,11 +38,10 @@ class Package:
         self.share_bytes = self.size // THRESHOLD
         padded = len(payload).to_bytes(4) + payload.ljust(self.size - _OVERHEAD, b"\0")
         ciphertext = AESGCM(key).encrypt(_NONCE, padded, None)
-        whole = ciphertext + _mask(key, ciphertext)
-        self._halves = (whole[: self.size // 2], whole[self.size // 2 :])
+        self._whole = ciphertext + _mask(key, ciphertext)
 
     def share(self, index: int) -> bytes:
-        return erasure.encode(*self._halves, index)
+        return erasure.encode(self._whole, THRESHOLD, [index])[0]
 
 
 def rebuild(shares: Mapping[int, bytes]) -> bytes:
@@ -60,4 +59,4 @@ def rebuild(shares: Mapping[int, bytes]) -> bytes:
 
 
 def _mask(key: bytes, ciphertext: bytes) -> bytes:
-    return erasure.xor(key, sha256(ciphertext).digest())
+    return (int.from_bytes(key) ^ int.from_bytes(sha256(ciphertext).digest())).to_bytes(KEY_BYTES)

@@ -1,0 +1,159 @@
+"""How blocks spread: in pieces among the seats, and down the tiers of other relays."""
+
+from collections import Counter
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from hearthnet.ledger import seating
+from hearthnet.ledger.consensus import feeders, pieces
+from hearthnet.ledger.consensus.member import Member
+from hearthnet.ledger.consensus.simplex import VIEWS_AHEAD
+from hearthnet.ledger.follow.blocks import MAX_BODY_BYTES, Block, Body, Head, Kind
+from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Piece, Proposal, Vote
+from hearthnet.ledger.records import quorum_of
+from hearthnet.net.wire import encode
+from tests.ledger.cluster_rig import Rig
+
+ROOTS = 1000
+
+
+@pytest.fixture
+def large_blocks(monkeypatch):
+    fresh = Member._fresh_body
+
+    def padded(member, date):
+        body = fresh(member, date)
+        return replace(body, roots=(*body.roots, *(member._runtime.random(32) for _ in range(ROOTS))))
+
+    monkeypatch.setattr(Member, "_fresh_body", padded)
+
+
+def sent_bytes(rig, kinds, seconds):
+    """The most that any node sends of these kinds for one height."""
+    sent = Counter()
+
+    def count(sender, receiver, message):
+        if isinstance(message, kinds):
+            sent[sender, message.height] += len(MESSAGES.encode(message))
+        return message
+
+    rig.meddle = count
+    rig.run(seconds)
+    return max(sent.values(), default=0)
+
+
+def code_of(weights):
+    """That of a committee whose relays have so many seats each."""
+    seats = [relay for relay, weight in enumerate(weights) for _ in range(weight)]
+    chain = SimpleNamespace(
+        seats=seats,
+        seat_of={relay: seats.index(relay) for relay in range(len(weights))},
+        seats_of=lambda relay: range(weights[relay]),
+        voters=SimpleNamespace(quorum=quorum_of(len(seats))),
+    )
+    return pieces.Code(chain), list(chain.seat_of.values())
+
+
+@pytest.mark.parametrize("seats", [10, 25])
+def test_no_seat_uploads_much_over_two_bodies_however_many_sit(large_blocks, seats):
+    rig = Rig(seats).start().run(3)
+    height = rig.referee.height
+    assert sent_bytes(rig, Proposal | Piece, 6) < 2.5 * 34 * ROOTS
+    assert rig.referee.height >= height + 3
+
+
+def test_a_clubs_small_blocks_take_no_further_trip():
+    rig = Rig(10).start()
+    assert sent_bytes(rig, Piece, 20) == 0 and rig.referee.height > 10
+
+
+@pytest.mark.parametrize(
+    "weights", [[1] * 7, [1] * 151, [1] * 256, [1] * 257, [1] * 451, [1] * 1024, [9, 8, *[1] * 20]], ids=len
+)
+def test_the_worst_quorum_rebuilds_a_block(weights):
+    (code, seats), random = code_of(weights), Random(1)
+    body = Body(bytes(32), b"", (random.randbytes(30_000),))
+    block = Block(Head(1, 1, b"", body.digest(), b""), body)
+    # The heaviest relays, and of the others those that hold the same pieces.
+    order = sorted(range(len(weights)), key=lambda relay: (-weights[relay], seats[relay] % 256))
+    quorum = []
+    while sum(weights[relay] for relay in quorum) < quorum_of(sum(weights)):
+        quorum.append(order[len(quorum)])
+    leader, own, *others = (seats[relay] for relay in quorum)
+    parcels, assembly = code.parcels(block, leader), pieces.Assembly(code)
+    assert assembly.begin(own, parcels[own]) and len(parcels[own].data) < len(encode(body)) / 2
+    for seat in others:
+        assembly.add(seat, Piece(1, 0, parcels[seat].data, parcels[seat].path))
+    assert assembly.take() == block and assembly.take() is None
+
+
+def test_a_seat_that_lacks_pieces_does_not_vote_and_still_follows(large_blocks):
+    rig, votes = Rig(10).start().run(3), []
+    deaf = rig.relays[0]
+
+    def starve(sender, receiver, message):
+        if sender is deaf and isinstance(message, Vote) and message.kind is Kind.NOTARIZE:
+            votes.append(message)
+        return None if receiver is deaf and isinstance(message, Piece) else message
+
+    rig.meddle = starve
+    rig.run(1)
+    votes.clear()
+    assert rig.run(20).serves_within(4) and not votes
+
+
+def test_blocks_go_on_while_a_third_of_the_seats_is_down_and_a_link_between_others_too(large_blocks):
+    rig = Rig(10).start().run(10)
+    for node in rig.relays[:3]:
+        node.crash()
+    cut = set(rig.relays[3:5])
+    rig.meddle = lambda one, other, sent: None if {one, other} == cut and isinstance(sent, Piece) else sent
+    height = rig.referee.height
+    assert rig.run(30).referee.height >= height + 10
+
+
+@pytest.mark.parametrize("delay", [1.0, 2.0])
+def test_the_further_trip_lapses_no_lease_on_slow_links(large_blocks, delay):
+    rig = Rig(10).start().run(5)
+    rig.fate = lambda sender, receiver, encoded: [(delay, encoded)]
+    rig.run(60)
+    assert not rig.world.run_until(lambda: not all(node.ledger.leased() for node in rig.relays), 60)
+
+
+def test_a_seat_keeps_few_pieces_for_which_it_has_no_proposal():
+    rig = Rig(7).start().run(8)
+    victim, hostile = rig.relays[:2]
+    member = victim.ledger.member
+    for view in range(50):
+        for size in (MAX_BODY_BYTES, 1000, 1000):
+            rig.deliver(hostile, victim, MESSAGES.encode(Piece(member.height, view, bytes(size), ())))
+    held = [piece for each in member._assemblies.values() for piece in each._early.values()]
+    assert sum(len(piece.data) for piece in held) == 1000 * (VIEWS_AHEAD + 1)
+    assert rig.serves_within(4)
+
+
+@pytest.fixture
+def tiered(monkeypatch):
+    """Among so few relays, only a committee that is too small leaves two tiers."""
+    monkeypatch.setattr(seating, "safe_size", lambda least, _: least)
+    rig = Rig(60, followers=0, committee_seats=4).start().run(12)
+    chain = rig.relays[0].ledger.chain
+    return rig, {node: feeders.tier(chain, node.id) for node in rig.relays}
+
+
+def test_seats_feed_only_the_first_tier_and_that_feeds_the_next(tiered):
+    (rig, tiers), fed = tiered, set()
+    rig.meddle = lambda one, other, sent: (isinstance(sent, Blocks) and fed.add((one, other))) or sent
+    assert rig.run(10).serves_within(3)
+    assert {(tiers[one], tiers[other]) for one, other in fed} == {(0, 1), (1, 2)}
+    assert sum(tiers[one] == 0 for one, _ in fed) < 2 * 4 * feeders.FAN_OUT
+
+
+def test_no_lease_lapses_when_the_whole_first_tier_withholds_blocks(tiered):
+    rig, tiers = tiered
+    rig.meddle = lambda one, _, sent: None if tiers[one] == 1 and isinstance(sent, Blocks) else sent
+    rig.convict(next(node for node in rig.relays if tiers[node] == 2))
+    assert not rig.world.run_until(lambda: not all(node.ledger.leased() for node in rig.relays), 40)

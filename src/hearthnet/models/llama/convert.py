@@ -1,4 +1,4 @@
-"""Converts a checkpoint of SmolLM2, or of a dense Granite 3, to a GGUF file.
+"""Converts a checkpoint of SmolLM2, of SmolLM3 or of a dense Granite 3, to a GGUF file.
 
 The same checkpoint gives the same bytes on every machine, so each host can make the file that the
 ledger names. Other models must come as GGUF, from their publisher or from llama.cpp's own converter.
@@ -20,6 +20,7 @@ from hearthnet.models.engine import EngineError
 from hearthnet.models.interruption import stop_if_unwanted
 
 _SETTINGS = ("config.json", "tokenizer.json", "tokenizer_config.json")
+_TEMPLATE = "chat_template.jinja"
 
 
 class Family(NamedTuple):
@@ -28,48 +29,63 @@ class Family(NamedTuple):
     """Of all matrices but the embeddings, which keep 8 bits."""
     shrinkage: float
     """About the converted file's share of the checkpoint's size."""
+    extras: tuple[str, ...] = ()
+    """The other files that its checkpoints need."""
+    sampling: tuple[tuple[str, float], ...] = ()
+    """What its makers recommend, by the keys under `general.sampling.`."""
 
 
 SMOLLM = Family("smollm", "Q8_0", 0.53)
 # A CPU runs these 4 bits 1.6 times as fast as 8. See journal/a-model-worth-asking.md.
 GRANITE = Family("gpt-2", "Q4_0", 0.29)
+SMOLLM3 = Family("llama-bpe", "Q4_0", 0.3, (_TEMPLATE,), (("temp", 0.6), ("top_p", 0.95)))
 # By a checkpoint's architecture, and the steps of its pre-tokenizer.
-_FAMILIES = {("llama", "Digits", "ByteLevel"): SMOLLM, ("granite", "ByteLevel"): GRANITE}
+_FAMILIES = {
+    ("llama", "Digits", "ByteLevel"): SMOLLM,
+    ("granite", "ByteLevel"): GRANITE,
+    ("smollm3", "Split", "ByteLevel"): SMOLLM3,
+}
 
 
 class Damaged(EngineError):
     """One of a checkpoint's files can't be parsed."""
 
 
-def file_names(parts: int) -> tuple[str, ...]:
+def file_names(parts: int, extras: tuple[str, ...] = ()) -> tuple[str, ...]:
     """Of a checkpoint whose tensors are in so many files."""
     split = (f"model-{part:05}-of-{parts:05}.safetensors" for part in range(1, parts + 1))
-    return *_SETTINGS, *(split if parts > 1 else ["model.safetensors"])
+    return *_SETTINGS, *extras, *(split if parts > 1 else ["model.safetensors"])
 
 
 def files(checkpoint: Path) -> list[Path]:
     first = next(checkpoint.glob(f"model-*-of-{'[0-9]' * 5}.safetensors"), None)
-    return [checkpoint / name for name in file_names(int(first.stem[-5:]) if first else 1)]
+    extras = (_TEMPLATE,) * (checkpoint / _TEMPLATE).exists()
+    return [checkpoint / name for name in file_names(int(first.stem[-5:]) if first else 1, extras)]
 
 
 def convert(checkpoint: Path, target: Path) -> None:
     with parsing(checkpoint):
         config, tokenizer, chat = (json.loads((checkpoint / name).read_bytes()) for name in _SETTINGS)
+        if (checkpoint / _TEMPLATE).exists():
+            chat.setdefault("chat_template", (checkpoint / _TEMPLATE).read_bytes().decode())
     splitter = tokenizer["pre_tokenizer"] or {}
     splitters = [step.get("type") for step in splitter.get("pretokenizers", [splitter])]
     family = _FAMILIES.get((config["model_type"], *splitters))
     plain = config.get("torch_dtype") == "bfloat16" and not config.get("rope_scaling")
     if not (family and plain and "chat_template" in chat):
         raise EngineError(
-            f"{checkpoint} is not a SmolLM2 or Granite 3 chat checkpoint. Name a GGUF file of the model."
+            f"{checkpoint} is no chat checkpoint of SmolLM2, SmolLM3 or Granite 3. Name a GGUF file of it."
         )
     with parsing(checkpoint):
-        tensors = dict(pair for file in files(checkpoint)[len(_SETTINGS) :] for pair in _map_tensors(file))
+        parts = (file for file in files(checkpoint) if file.suffix == ".safetensors")
+        tensors = dict(pair for file in parts for pair in _map_tensors(file))
     writer = gguf.GGUFWriter(target, config["model_type"])
     writer.add_file_type(gguf.LlamaFileType[f"MOSTLY_{family.quantization}"])
     _describe(writer, config)
     _add_vocabulary(writer, config, tokenizer, family)
     writer.add_chat_template(chat["chat_template"])
+    for key, value in family.sampling:
+        writer.add_float32(f"general.sampling.{key}", value)
     names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config["num_hidden_layers"])
     for source, halves in sorted(tensors.items()):
         stop_if_unwanted()
@@ -138,13 +154,15 @@ def _add_vocabulary(
 ) -> None:
     ids = tokenizer["model"]["vocab"] | {token["content"]: token["id"] for token in tokenizer["added_tokens"]}
     tokens = sorted(ids, key=ids.get)
-    controls = {token["content"] for token in tokenizer["added_tokens"]}
+    # A control token has no text in an answer, and SmolLM3 has a token for "</code>".
+    kinds = {
+        token["content"]: gguf.TokenType.CONTROL if token.get("special", True) else gguf.TokenType.USER_DEFINED
+        for token in tokenizer["added_tokens"]
+    }
     writer.add_tokenizer_model("gpt2")
     writer.add_tokenizer_pre(family.pre_tokenizer)
     writer.add_token_list(tokens)
-    writer.add_token_types(
-        [gguf.TokenType.CONTROL if t in controls else gguf.TokenType.NORMAL for t in tokens]
-    )
+    writer.add_token_types([kinds.get(token, gguf.TokenType.NORMAL) for token in tokens])
     merges = tokenizer["model"]["merges"]
     writer.add_token_merges([merge if isinstance(merge, str) else " ".join(merge) for merge in merges])
     writer.add_bos_token_id(config["bos_token_id"])

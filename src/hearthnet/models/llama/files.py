@@ -28,6 +28,7 @@ _HUB = "hf:"
 _CHECKPOINTS = {
     "HuggingFaceTB/SmolLM2-135M-Instruct": ("12fd25f77366fa6b3b4b768ec3050bf629380bac", 1, convert.SMOLLM),
     "HuggingFaceTB/SmolLM2-360M-Instruct": ("a10cc1512eabd3dde888204e902eca88bddb4951", 1, convert.SMOLLM),
+    "HuggingFaceTB/SmolLM3-3B": ("fcdab600285a1a9288ed2b08a38e2499bb9cca79", 2, convert.SMOLLM3),
     "ibm-granite/granite-3.3-2b-instruct": ("707f574c62054322f6b5b04b6d075f0a8f05e0f0", 2, convert.GRANITE),
 }
 _OTHER_CHECKPOINT = None, 1, convert.SMOLLM
@@ -198,8 +199,9 @@ def _parse(source: str) -> tuple[str, str | None, tuple[str, ...]]:
     if not (match := _SOURCE.fullmatch(source)):
         raise EngineError(f"{source} must look like hf:OWNER/REPO/FILE.gguf.")
     repository, revision, file = match.groups()
-    pinned, parts, _ = _CHECKPOINTS.get(repository, _OTHER_CHECKPOINT)
-    return repository, revision or pinned, tuple(shards(file)) if file else convert.file_names(parts)
+    pinned, parts, family = _CHECKPOINTS.get(repository, _OTHER_CHECKPOINT)
+    names = tuple(shards(file)) if file else convert.file_names(parts, family.extras)
+    return repository, revision or pinned, names
 
 
 def _is_checkpoint(names: Sequence[str]) -> bool:

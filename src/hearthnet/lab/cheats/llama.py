@@ -3,7 +3,9 @@
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
+from shutil import copyfile
 
+from gguf import GGUFReader
 from msgspec.structs import replace
 
 from hearthnet.lab.cheats.engine import PARTIAL_EVERY
@@ -26,6 +28,7 @@ from hearthnet.node.errors import SetupError
 LOOP_TOKENS = 10
 TRUNCATED_TOKENS = 8
 PRUNED_LAYERS = (15, 16)
+EXPERTS_SHARE = 0.75
 # The share of each tolerance that a careful cheat dares to use.
 DARING = 0.7
 
@@ -66,6 +69,16 @@ class _TwoFaced(Scheduler):
 def requantized(path: Path, kind: str, pruned: Sequence[int] = ()) -> Path:
     label = "-".join([kind.lower(), *map(str, pruned)])
     return derived_file([path], label, lambda target: quantize(path, target, kind, 2, pruned))
+
+
+def _with_fewer_experts(path: Path) -> Path:
+    def make(target: Path) -> None:
+        fields = GGUFReader(copyfile(path, target), "r+").fields
+        if not (used := fields.get(f"{fields['general.architecture'].contents()}.expert_used_count")):
+            raise SetupError("the cheat 'experts' needs a model that has experts")
+        used.parts[-1][0] *= EXPERTS_SHARE
+
+    return derived_file([path], "experts", make)
 
 
 def _cheap_weights(honest: Llama) -> Path:
@@ -150,6 +163,7 @@ TRICKS: dict[str, Callable[[Llama], Llama]] = {
     "swap": lambda honest: _running(honest, _cheap_weights(honest)),
     "4bit": lambda honest: _running(honest, requantized(honest.path, "Q4_K_M")),
     "pruned": lambda honest: _running(honest, requantized(honest.path, "Q8_0", PRUNED_LAYERS)),
+    "experts": lambda honest: _running(honest, _with_fewer_experts(honest.path)),
     "nosystem": lambda honest: _running(honest, honest.path, _WithoutSystemPrompt),
     "partial": lambda honest: _meddling(honest, partial(_every_tenth, _Drafter(honest))),
     "junk": lambda honest: _meddling(honest, _loop),

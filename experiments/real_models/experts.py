@@ -3,9 +3,9 @@
     python experiments/real_models/experts.py --model moe.json --weights moe.gguf honest=63 junk=2 searched=8
 
 Each argument names a kind of host, and its rounds of 16 answers. Half of the hosts and jurors run an 8-bit
-copy, with which `calibrate` imitates a GPU. `crafted` has the requests of crafted.py. `searched` is a requester
-who has both machines: it reads odd texts on each, stops where they differ most, and searches for the seed that
-shows it.
+copy, with which `calibrate` imitates a GPU. `crafted` has the requests of crafted.py. `searched` is a
+requester who has both machines: it reads odd texts on each, stops where they differ most, and searches for
+the seed that shows it.
 """
 
 import argparse
@@ -55,7 +55,7 @@ def odd_text(llama, lot):
 
 
 def worst_seed(request, own, other):
-    """Tries seeds that give loud noise to a token which the host likes better than the juror, or the reverse."""
+    """Tries seeds that give loud noise to a token on which the two machines differ much."""
     table, order = sampler.gumbel(len(own))[0], np.argsort(own - other)
     places = np.argsort(table)[-SEARCHED:]
     starts = np.subtract.outer(places, [*order[:SEARCHED], *order[-SEARCHED:]]).ravel()
@@ -87,13 +87,17 @@ def searched(model, host, juror, lot):
                     seen.extend(context.read([Run(0, start, part, len(part))]).copy())
             free = [n for n in range(len(prompt), len(ids)) if not runs.bear_on(n + 1)]
             places += [(np.ptp(rows[0][n] - rows[1][n]), rows[0][n], rows[1][n]) for n in free]
-            places = [(gap, own.copy(), other.copy()) for gap, own, other in nlargest(2, places, itemgetter(0))]
+            places = [
+                (gap, own.copy(), other.copy()) for gap, own, other in nlargest(2, places, itemgetter(0))
+            ]
     for _, own, other in places:
         asked, evidence = worst_seed(request, own, other), Evidence()
         token = Token(sampler.sample(own, asked, 0), b"", fingerprint(own, asked, 0))
-        margin, distance = sampler.margin(other, asked, 0, token.id), spread(fingerprint(other, asked, 0), token)
+        margin, distance = (
+            sampler.margin(other, asked, 0, token.id),
+            spread(fingerprint(other, asked, 0), token),
+        )
         evidence.add(Sample(token.id, margin, distance), steered=False)
-        print(f"range {_:.1f} rms {np.std(own-other):.2f} margin {margin:.1f} spread {distance:.2f} greedy {other.max()-other[own.argmax()]:.1f} eos {(own-other)[0]-(own-other)[other.argmax()]:.1f}", host.path.name, juror.path.name, flush=True)
         yield evidence
 
 
@@ -139,7 +143,10 @@ if __name__ == "__main__":
     pairs = (other, cpu), (cpu, other), (cpu, cpu), (other, other)
     with ProcessPoolExecutor(args.jobs, get_context("spawn")) as pool:
         work = {
-            kind: [pool.submit(kept, args.keep, kind, model, *pairs[n % 4], args.seed + n) for n in range(int(rounds))]
+            kind: [
+                pool.submit(kept, args.keep, kind, model, *pairs[n % 4], args.seed + n)
+                for n in range(int(rounds))
+            ]
             for kind, rounds in (each.split("=") for each in args.kinds)
         }
         for kind, jobs in work.items():

@@ -24,7 +24,9 @@ _FEWEST_ANSWERS = 128
 
 def register(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
-        "source", help="a GGUF file, its address on Hugging Face, or hf:OWNER/REPO[@REVISION][:QUANT|/FILE]"
+        "source",
+        help="a GGUF file, its name in Ollama, its address on Hugging Face, "
+        "or hf:OWNER/REPO[@REVISION][:QUANT|/FILE]",
     )
     parser.add_argument("--name", help="what users will call the model; default: its file's name")
     parser.add_argument("--out", type=Path, help="default: NAME.json")
@@ -48,7 +50,7 @@ def run(args: argparse.Namespace) -> int:
             from hearthnet.models.llama.calibration import CAUGHT_SHARE, calibrate
             from hearthnet.models.llama.sources import choose_file, default_name
         source = choose_file(args.source)
-        name = args.name or default_name(source)
+        name = args.name or default_name(source, args.source)
         if fault := model_fault(replace(STANDIN, name=name)):
             raise SetupError(f"{name}: {fault}; choose one with --name")
         if not args.out and "/" in name:

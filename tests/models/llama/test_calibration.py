@@ -1,4 +1,5 @@
 import os
+import sys
 
 import msgspec
 import pytest
@@ -7,10 +8,12 @@ from hearthnet.cli.main import main
 from hearthnet.ledger.records import Model
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama import calibration
+from hearthnet.models.llama.template_check import check_template
 from hearthnet.models.llama.trials import Machine, Round
 from hearthnet.models.sampling import Sampling, defaults_of
 from hearthnet.models.text import marks_of
 from tests.models.llama import tiny
+from tests.models.llama.test_templates import MAY_REFUSE, REAL, vocabulary_of
 
 HABITS = {
     "sampling": {"temp": 0.6, "top_k": -1, "penalty_repeat": 1.05},
@@ -44,11 +47,23 @@ def test_a_quiet_model_gets_tolerances_that_it_passes_and_that_catch_cheaper_wei
     [
         ({"sampling": {"temp": 5.0}}, "temperature"),
         ({"template": tiny.TURNS + "{{ 'Think first.' if enable_thinking }}"}, "marks thoughts"),
+        ({"template": tiny.TURNS.replace("<|end|>", "<|im_end|>")}, "run on"),
+        ({"template": tiny.TURNS.replace("m.content", "m.content | e")}, "changes the text"),
+        ({"template": tiny.TURNS.replace("in messages", "in messages[-1:]")}, "plain chat"),
+        ({"template": "{{ ['Hello.', 'Hi.'] | random }}" + tiny.TURNS}, "several ways"),
     ],
 )
 def test_a_model_that_would_be_served_wrongly_is_refused_before_any_work(tmp_path, habit, named):
     with pytest.raises(EngineError, match=named):
         calibration.calibrate(str(tiny.make(tmp_path, **habit)[1]), "tiny", None, 128, 1)
+
+
+@pytest.mark.parametrize("file", REAL, ids=lambda file: file.stem)
+def test_no_real_template_is_refused_but_for_an_end_token_that_these_tests_lack(plain, file):
+    try:
+        check_template(vocabulary_of(plain, file.read_text()))
+    except EngineError as error:
+        assert "run on" in str(error) or MAY_REFUSE.search(file.stem)
 
 
 def test_progress_is_told_while_a_document_is_being_read(tmp_path):
@@ -61,6 +76,19 @@ def test_progress_is_told_while_a_document_is_being_read(tmp_path):
 class Dying(Round):
     def write(self, progress):
         os._exit(1)
+
+
+class Counting(Round):
+    def write(self, progress):
+        return []
+
+    def score(self, written, progress):
+        return [len(os.listdir("/proc/self/task"))]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
+def test_a_worker_has_no_threads_for_cores_that_it_was_not_given(model):
+    assert calibration._run([Counting(model, None, None, 1)], 1, "") == [1]
 
 
 def test_a_round_that_dies_is_explained(model):

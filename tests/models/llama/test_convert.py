@@ -21,6 +21,26 @@ TOKENIZER = {
 }
 
 
+def test_smollm3_gets_its_template_from_a_file_and_keeps_the_text_of_tokens_that_are_not_special(tmp_path):
+    added = [
+        {"id": 1, "content": "<|im_end|>", "special": True},
+        {"id": 2, "content": "</code>", "special": False},
+    ]
+    splitter = {"pretokenizers": [{"type": "Split"}, {"type": "ByteLevel"}]}
+    tokenizer = TOKENIZER | {"pre_tokenizer": splitter, "added_tokens": added}
+    for name, each in zip(
+        convert.file_names(1), (CONFIG | {"model_type": "smollm3"}, tokenizer, {}), strict=False
+    ):
+        (tmp_path / name).write_text(json.dumps(each))
+    (tmp_path / "chat_template.jinja").write_text("\u2500", "utf-8")
+    (tmp_path / "model.safetensors").write_bytes((2).to_bytes(8, "little") + b"{}")
+    convert.convert(tmp_path, tmp_path / "made")
+    found = {key: field.contents() for key, field in gguf.GGUFReader(tmp_path / "made").fields.items()}
+    kinds = gguf.TokenType.NORMAL, gguf.TokenType.CONTROL, gguf.TokenType.USER_DEFINED
+    assert found["tokenizer.ggml.token_type"] == list(kinds) and found["tokenizer.chat_template"] == "\u2500"
+    assert round(found["general.sampling.temp"], 3) == 0.6
+
+
 def test_a_split_granite_checkpoint_keeps_its_scales_added_tokens_and_values(tmp_path):
     names, values = convert.file_names(2), (np.arange(64, dtype="<f4") % 16 - 8).reshape(2, 32)
     settings = CONFIG | SCALES | {"model_type": "granite"}, TOKENIZER, {"chat_template": "x"}

@@ -17,7 +17,7 @@ from hearthnet.models.placement import UNPLACED, Placement
 from hearthnet.models.scheduler import Scheduler
 from hearthnet.models.settings import EngineSettings
 from tests.models.llama import tiny
-from tests.models.llama.test_pool import chat, words
+from tests.models.llama.test_pool import SLIDING, chat, keep_only_windows, words
 from tests.models.support import Puller, ask
 
 STORY = ask("Write a long story about a river.", temperature=0, max_tokens=24)
@@ -128,12 +128,16 @@ def fill_before_the_first_reading(monkeypatch):
 
 
 @pytest.mark.parametrize("prompt", [5, 300])
-@pytest.mark.parametrize(("family", "full"), [("lfm2", False), ("llama", True), ("gemma3", True)])
+@pytest.mark.parametrize(
+    ("family", "full"), [("lfm2", False), (SLIDING, False), ("llama", True), ("gemma3", True)]
+)
 def test_a_recurrent_model_and_a_full_pool_read_again_too(
     driver, tmp_path, monkeypatch, family, full, prompt
 ):
-    model, path = tiny.make(tmp_path, family)
+    model, path = tiny.make(tmp_path, family.removeprefix("sliding "))
     model = replace(model, context=1024)
+    if family == SLIDING:
+        keep_only_windows(monkeypatch)
     with closing(Llama(driver, model, path, EngineSettings(streams=1, threads=1, cache_tokens=1))) as llama:
         engine, kept = Scheduler(driver, llama), Placement(b"kept")
         request = replace(chat(words(0, prompt), "Hi", max_tokens=300), temperature=0)

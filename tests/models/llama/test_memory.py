@@ -16,7 +16,7 @@ from hearthnet.models.llama.memory import Planner
 from hearthnet.models.llama.native import Network
 from hearthnet.models.loader import Loader
 from hearthnet.models.settings import EngineSettings
-from tests.models.llama import tiny
+from tests.models.llama import large, tiny
 from tests.models.llama.test_pool import chat, finish, words
 from tests.models.support import Puller
 
@@ -42,6 +42,18 @@ def test_the_pool_keeps_to_free_memory_and_to_the_owners_cap(plan, monkeypatch, 
     monkeypatch.setattr(memory, "free_bytes", lambda: 4e6)
     with pytest.raises(EngineError, match="more of main memory"):
         plan(family)
+
+
+@pytest.mark.parametrize(("family", "gigabytes"), [("qwen35", 2.4), ("gemma3", 5.1)])
+def test_a_large_model_with_recurrent_layers_or_windows_gets_fewer_streams_in_little_memory(
+    tmp_path, monkeypatch, family, gigabytes
+):
+    """With 16 streams and all that windows have passed, they needed 5.2 and 13.5 GB."""
+    monkeypatch.setattr(memory, "free_bytes", lambda: 64e9)
+    with closing(Planner(large.make(tmp_path, family), 32_768, EngineSettings(gpu_layers=0))) as planner:
+        tight, ample = (planner.plan(cap, loaded=False) for cap in (gigabytes * 1e9, 16e9))
+    assert tight.size <= gigabytes * 1e9 and tight.cells > 32_768
+    assert tight.sequences < ample.sequences and ample.cells > 2 * 32_768
 
 
 def test_main_memory_caches_what_a_gpu_has_no_room_for_within_the_cap(plan, monkeypatch):

@@ -26,18 +26,38 @@ from hearthnet.models.settings import EngineSettings
 from tests.models.llama import tiny
 from tests.models.support import Puller, ask
 
+SLIDING = "sliding gemma3"
+FAMILIES, RIGID = [*tiny.LAYERS, SLIDING], ("lfm2", SLIDING)
+
+
+def keep_only_windows(patch):
+    """As a pool does that is short of memory."""
+
+    def slide(planner, *args, **how):
+        whole = plan(planner, *args, **how)
+        return whole._replace(sliding=True, sequences=min(whole.sequences, 4 * planner._settings.streams + 3))
+
+    plan = memory.Planner.plan
+    patch.setattr(memory.Planner, "plan", slide)
+
 
 @pytest.fixture
 def start(driver, tmp_path):
     """Gives a host, and a check of its answers by a juror with no cache."""
 
     def start(family="llama", context=4096, **options):
-        model, path = tiny.make(tmp_path, family)
+        model, path = tiny.make(tmp_path, family.removeprefix("sliding "))
         model = replace(model, context=context)
-        host, juror = (
-            stack.enter_context(closing(Llama(driver, model, path, EngineSettings(threads=1, **each))))
-            for each in (options, {"streams": 1})
-        )
+
+        def engine(**options):
+            settings = EngineSettings(threads=1, **options)
+            return stack.enter_context(closing(Llama(driver, model, path, settings)))
+
+        with pytest.MonkeyPatch.context() as patch:
+            if family == SLIDING:
+                keep_only_windows(patch)
+            host = engine(**options)
+        juror = engine(streams=1)
 
         def is_right(request, puller):
             driver.forget()
@@ -72,7 +92,7 @@ def pin(driver, host, name, brief):
     driver.run_until(lambda: host.pinned(name) and not host._queue)
 
 
-@pytest.mark.parametrize("family", tiny.LAYERS)
+@pytest.mark.parametrize("family", FAMILIES)
 def test_a_next_turn_and_a_pinned_system_prompt_hit_and_a_strangers_copy_does_not(driver, start, family):
     (host, is_right), brief, form = start(family), words(0, 710), words(1, 200)
     requests = [chat(brief, form), chat(brief, form, "Yes.", "More."), chat(brief, "Hi"), chat(brief, form)]
@@ -85,7 +105,7 @@ def test_a_next_turn_and_a_pinned_system_prompt_hit_and_a_strangers_copy_does_no
     assert hits == [0, 896, 704, 704]
 
 
-@pytest.mark.parametrize("family", tiny.LAYERS)
+@pytest.mark.parametrize("family", FAMILIES)
 def test_a_member_of_a_circle_reads_each_token_once_in_any_role(driver, start, family, passes):
     (host, is_right), (other, _), kept = start(family), start(family), Placement(b"kept")
     texts = [words(0, 710), words(1, 300)]
@@ -107,7 +127,7 @@ def test_a_member_of_a_circle_reads_each_token_once_in_any_role(driver, start, f
     host.pin(b"brief", chat(texts[0], "\0"), -1, salt=kept.salt)
     driver.run_until(lambda: host.pinned(b"brief") and not host._queue)
     # A hybrid can't go back to where the text ends.
-    assert passes[0][0].position == (0 if family == "lfm2" else 720)
+    assert passes[0][0].position == (0 if family in RIGID else 720)
     [new] = finish(driver, host, [request := chat(texts[0], "Hi")], [b"new"], (b"brief",))
     assert new.generation.cached_tokens == 704 and is_right(request, new)
 
@@ -148,7 +168,7 @@ def test_after_a_preview_a_juror_has_only_the_answer_to_read(driver, start, fami
     assert grades == [Grade.PASS] and passes[0][0].position == written.generation.prompt_tokens - 1
 
 
-@pytest.mark.parametrize("family", tiny.LAYERS)
+@pytest.mark.parametrize("family", FAMILIES)
 def test_branches_hit_their_trunk(driver, start, family, passes):
     (host, is_right), hits = start(family), []
     for number in range(4):
@@ -158,10 +178,10 @@ def test_branches_hit_their_trunk(driver, start, family, passes):
         assert hits[-1] - hits[-1] % BLOCK_TOKENS == puller.generation.cached_tokens
         assert is_right(request, puller)
     # A hybrid learns where prompts part from the first one that does.
-    assert hits == ([0, 0, 704, 704] if family == "lfm2" else [0, 720, 720, 720])
+    assert hits == ([0, 0, 704, 704] if family in RIGID else [0, 720, 720, 720])
 
 
-@pytest.mark.parametrize("family", tiny.LAYERS)
+@pytest.mark.parametrize("family", FAMILIES)
 @pytest.mark.parametrize("texts", [(b"0", b"1"), ()], ids=["pinned", "unlisted"])
 def test_answers_stay_right_while_a_small_pool_is_fought_over(driver, start, monkeypatch, family, texts):
     monkeypatch.setattr(memory, "MAX_SEQUENCES", 10 if family == "llama" else 20)  # Half are twins.
@@ -178,6 +198,17 @@ def test_answers_stay_right_while_a_small_pool_is_fought_over(driver, start, mon
             assert is_right(request, puller)
             talks[user] = [*talks[user][: random.choice((2, 4, 6))], "Yes.", words(random.random(), 90)]
     assert host.counters["model_cached_tokens"] > host.counters["model_prompt_tokens"] / (4 if texts else 10)
+
+
+def test_chats_that_share_a_prefix_many_times_as_long_as_all_the_windows_go_on_rightly(driver, start):
+    """Shared cells that a window has passed would fill the little room that there is for windows."""
+    (host, is_right), brief = start(SLIDING, streams=1), words(0, 3000)
+    pin(driver, host, b"brief", brief)
+    for turns in range(3):
+        request = chat(brief, "Hi", *["Yes.", words(1, 300)] * turns, max_tokens=200)
+        [puller] = finish(driver, host, [request], [b"a"], (b"brief",))
+        assert puller.generation.finish and is_right(request, puller)
+        assert puller.generation.cached_tokens > puller.generation.prompt_tokens - 500
 
 
 @pytest.fixture
@@ -345,7 +376,7 @@ def spilling(monkeypatch):
     return spill
 
 
-@pytest.mark.parametrize("family", tiny.LAYERS)
+@pytest.mark.parametrize("family", FAMILIES)
 @pytest.mark.parametrize("saved_tokens", [0, 20_000])
 def test_a_stream_that_pauses_for_an_audit_goes_on_rightly(
     driver, start, spilling, monkeypatch, family, saved_tokens
@@ -382,7 +413,7 @@ def test_main_memory_is_sent_only_what_is_new_and_reuses_its_buffers(driver, sta
     assert 50 < len(buffers) <= blocks and len({*map(id, buffers)}) <= 20
 
 
-@pytest.mark.parametrize("family", tiny.LAYERS)
+@pytest.mark.parametrize("family", FAMILIES)
 @pytest.mark.parametrize("saved_tokens", [2000, 20_000])
 def test_chats_that_outgrow_the_pool_go_on_from_main_memory(driver, start, spilling, family, saved_tokens):
     restored = spilling(saved_tokens)
@@ -402,7 +433,7 @@ def test_chats_that_outgrow_the_pool_go_on_from_main_memory(driver, start, spill
     assert restored and (hits > 0.75 or saved_tokens < 20_000)
 
 
-@pytest.mark.parametrize("family", tiny.LAYERS)
+@pytest.mark.parametrize("family", FAMILIES)
 @pytest.mark.parametrize("kept", [200, 600])
 def test_an_edit_of_a_chat_in_main_memory_is_answered_rightly(driver, start, spilling, family, kept):
     """llama.cpp leaves out of a copy the cells that a sliding window has passed."""
@@ -414,7 +445,7 @@ def test_an_edit_of_a_chat_in_main_memory_is_answered_rightly(driver, start, spi
     request = chat("", words(1, 600)[:kept] + "?")
     [puller] = finish(driver, host, [request], [bytes([1])])
     assert is_right(request, puller)
-    assert family == "lfm2" or puller.generation.cached_tokens > kept - 64
+    assert family in RIGID or puller.generation.cached_tokens > kept - 64
     request = chat("", words(2, 600), "Not what it said.", "Go on.")
     [puller] = finish(driver, host, [request], [bytes([2])])
     assert is_right(request, puller) and puller.generation.cached_tokens == 576
@@ -432,7 +463,7 @@ def test_what_the_cache_forgets_leaves_an_idle_pool_and_its_copies(driver, start
     wait_for(lambda: not (pool._copies or pool._sequences or pool._buffers), 10, "an empty pool")
 
 
-@pytest.mark.parametrize("family", tiny.LAYERS)
+@pytest.mark.parametrize("family", FAMILIES)
 def test_a_pin_outlasts_the_packing_of_an_idle_pool(driver, start, monkeypatch, family, passes):
     packed, compact = [], Context.compact
     monkeypatch.setattr(Context, "compact", lambda context: compact(context) and not packed.append(context))

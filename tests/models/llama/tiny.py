@@ -74,6 +74,7 @@ def make(
     writer.add_shortconv_l_cache(3)
     if family == "gemma3":
         writer.add_sliding_window(96)
+        writer.add_sliding_window_pattern(2)
     writer.add_tokenizer_model("llama")
     writer.add_token_list(list(TOKENS))
     writer.add_token_types(list(TOKENS.values()))

@@ -1,5 +1,7 @@
 """Describes a model for the ledger: its digest, its tolerances, and a sample for hosts' self-tests."""
 
+import os
+import sys
 from concurrent.futures import FIRST_EXCEPTION, BrokenExecutor, ProcessPoolExecutor, wait
 from contextlib import closing
 from ctypes import Array, c_longlong
@@ -27,6 +29,7 @@ from hearthnet.models.llama.memory import Planner
 from hearthnet.models.llama.native import Network, has_gpu, quantize
 from hearthnet.models.llama.prompts import Prompter
 from hearthnet.models.llama.self_test import SAMPLES, sample_request
+from hearthnet.models.llama.template_check import check_template
 from hearthnet.models.llama.trials import ROUND_ANSWERS, Machine, Round
 from hearthnet.models.llama.vocabulary import Vocabulary
 from hearthnet.models.request import MAX_PENALTY_WINDOW
@@ -61,6 +64,9 @@ _SAMPLING_KEYS = {
     "penalty_window": "penalty_last_n",
 }
 _BAR = "{l_bar}{bar}| {elapsed} gone, {remaining} left"
+# Or numpy starts a thread for each core in each worker, and llama.cpp's spin while another program has the
+# core of the one that they wait for. See journal/todays-models.md.
+_WORKERS_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "GOMP_SPINCOUNT": "1000"}
 # In a worker, the tokens that each round has read so far.
 _read: "Array[c_longlong]"
 
@@ -76,7 +82,7 @@ class Calibration(NamedTuple):
 def calibrate(source: str, name: str, context: int | None, answers: int, jobs: int | None) -> Calibration:
     path = resolve(source)
     form, marks = find_form(plain := Vocabulary(path)), find_marks(plain)
-    vocabulary = Vocabulary(path, form, marks)
+    check_template(vocabulary := Vocabulary(path, form, marks))
     with closing(Network(path, 0)) as network:
         context, bits = min(context or DEFAULT_CONTEXT, network.trained_context), network.bits
         sampling = _recommended_sampling(network)
@@ -104,7 +110,7 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
         other = Machine(path, -1)
         if not has_gpu():
             # A GPU rounds activations in blocks of 32, as a CPU does only for 8-bit weights.
-            quantize(path, copy, "Q8_0", threads)
+            _copy(path, copy, "Q8_0", threads)
             other = Machine(copy)
         pairs = (other, cpu), (cpu, other), (other, other), (cpu, cpu)
         # A document can't be split between processes, so each in turn gets all the threads.
@@ -116,7 +122,7 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
         jobs = jobs or _fitting_jobs(short, other, min(threads, len(seeds)))
         share = max(1, threads // jobs)
         rounds = [Round(short, *pairs[seed % 4], seed, 0, share) for seed in seeds]
-        found = _run(rounds, jobs, "Short prompts") + _run(deep, 1, "Long prompts")
+        found = _run(rounds, jobs, "1/3 Short prompts") + _run(deep, 1, "2/3 Long prompts")
         seen = [evidence.measures() for evidence in found]
         tolerances = {
             measure: round(max(floor, HEADROOM * max(each[measure] for each in seen)), 4)
@@ -124,9 +130,9 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
         }
         caught = {}
         for kind in (kind for kind, least in QUANTIZATIONS.items() if least + 1 < bits):
-            quantize(path, copy, kind, threads)
+            _copy(path, copy, kind, threads)
             cheap = Round(short, Machine(copy, -1), Machine(path, -1), seeds.stop, 0, threads)
-            doubts = [evidence.excess(tolerances) > 1 for evidence in _run([cheap], 1, f"Trying {kind}")]
+            doubts = [evidence.excess(tolerances) > 1 for evidence in _run([cheap], 1, f"3/3 {kind}")]
             caught[kind] = sum(doubts) / len(doubts)
             if caught[kind] >= CAUGHT_SHARE:
                 break
@@ -138,6 +144,11 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
     return Calibration(
         replace(model, tolerances=tolerances, sample=SAMPLES.encode(sample)), has_gpu(), caught
     )
+
+
+def _copy(path: Path, copy: Path, kind: str, threads: int) -> None:
+    print(f"Making a {kind} copy to compare with.", file=sys.stderr)
+    quantize(path, copy, kind, threads)
 
 
 def _recommended_sampling(network: Network) -> Sampling:
@@ -166,6 +177,7 @@ def _fitting_jobs(model: Model, machine: Machine, most: int) -> int:
 
 def _run(rounds: list[Round], jobs: int, label: str) -> list[Evidence]:
     """In other processes, so that llama.cpp's death is explained. They report their passes as they go."""
+    os.environ.update(_WORKERS_ENVIRONMENT)
     spawning = get_context("spawn")
     read = spawning.RawArray("q", len(rounds))
     with (

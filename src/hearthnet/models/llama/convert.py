@@ -156,7 +156,7 @@ def _add_vocabulary(
     tokens = sorted(ids, key=ids.get)
     # A control token has no text in an answer, and SmolLM3 has a token for "</code>".
     kinds = {
-        token["content"]: gguf.TokenType.CONTROL if token.get("special", True) else gguf.TokenType.USER_DEFINED
+        token["content"]: gguf.TokenType["CONTROL" if token.get("special", True) else "USER_DEFINED"]
         for token in tokenizer["added_tokens"]
     }
     writer.add_tokenizer_model("gpt2")

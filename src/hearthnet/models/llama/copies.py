@@ -27,12 +27,16 @@ _DEEPEST = 4
 _SIZE_SLACK = 0.03
 
 
+def ollama_folders() -> Iterator[Path]:
+    if moved := os.environ.get("OLLAMA_MODELS"):
+        yield Path(moved)
+    yield from (Path.home() / ".ollama/models", Path("/usr/share/ollama/.ollama/models"))
+
+
 def usual_folders() -> Iterator[Path]:
     """Where Ollama and LM Studio keep models. The latter has no variable for that, only settings."""
     home = Path.home()
-    if moved := os.environ.get("OLLAMA_MODELS"):
-        yield Path(moved)
-    yield from (home / ".ollama/models", Path("/usr/share/ollama/.ollama/models"))
+    yield from ollama_folders()
     studios = [home / ".lmstudio", home / ".cache/lm-studio"]
     with suppress(OSError, ValueError):
         studios.append(home / (home / ".lmstudio-home-pointer").read_text().strip())

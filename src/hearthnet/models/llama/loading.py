@@ -60,7 +60,9 @@ class Loading:
     def _start(self, network: Network, plan: PoolPlan | None) -> None:
         try:
             self.plan = plan = plan or self.planner.plan(self._cap, loaded=True)
-            context = Context(network, plan.cells, plan.sequences, self._settings.thread_count())
+            context = Context(
+                network, plan.cells, plan.sequences, self._settings.thread_count(), plan.sliding
+            )
         except BaseException:
             self.network = None
             network.close()

@@ -2,8 +2,9 @@
 
 import re
 from bisect import bisect_left
+from collections.abc import Callable
 from contextlib import closing
-from functools import cache
+from functools import cache, partial
 from math import ceil, inf
 from pathlib import Path
 from typing import NamedTuple
@@ -32,8 +33,12 @@ from hearthnet.models.settings import EngineSettings, free_bytes
 # card has none that half of it would do for: a game needs the weights' room too.
 FREE_SHARE, CAPPED_FREE_SHARE = 0.5, 0.9
 CACHE_CONTEXTS = 8
-# Each sequence of a recurrent model has a state of its own, of many megabytes.
-RECURRENT_SEQUENCES_PER_STREAM = 4
+# A recurrent model's sequences each take a state of many megabytes, and a sliding pool's each a window.
+COSTLY_SEQUENCES_PER_STREAM = 4
+# In a sliding pool, a stream comes with this many windows of cells, or its sequences would take all the room.
+WINDOWS_PER_STREAM = 8
+# In such a pool an edited chat is read anew, so it is chosen only if it holds this many times as much.
+SLIDING_GAIN = 1.5
 # llama.cpp rounds a pool up to a multiple of this.
 PAGE_CELLS = 256
 _LOGIT_BYTES = 4
@@ -65,6 +70,8 @@ class Survey(NamedTuple):
 class PoolPlan(NamedTuple):
     cells: int
     sequences: int
+    sliding: bool
+    """Whether it keeps only the windows of the layers that have one."""
     reserve: int
     """The cells that prompts leave for audits."""
     cache_tokens: int
@@ -94,11 +101,19 @@ class Planner:
         self._running = max(self._least, settings.streams * context // 2)
         self._cache = settings.cache_tokens or CACHE_CONTEXTS * context
         self._survey = cache(self._survey_anew)
+        self._may_slide = False
+        """Whether keeping only windows is possible, and saves memory."""
+        if network.window:
+            with closing(Context(network, PAGE_CELLS, 1, 1)) as trial:
+                self._may_slide = trial.can_slide and self._size(True) < self._size(False)
 
     @property
     def least(self) -> int:
-        """The bytes of a pool for one context."""
-        return ceil(sum(self._survey(self._least).need))
+        """The bytes of a pool for one context and one stream."""
+        return self._size(self._may_slide)
+
+    def _size(self, sliding: bool) -> int:
+        return ceil(sum(self._survey(self._least, sliding).need))
 
     def plan(self, cap: float, loaded: bool) -> PoolPlan:
         """Half a context for each stream, and the cache, or as much of both as fits. At least one context.
@@ -111,17 +126,17 @@ class Planner:
         card, share = self.on_gpu and gpu_has_own_memory(), FREE_SHARE if cap == inf else CAPPED_FREE_SHARE
         most = Bytes(free.gpu * (CAPPED_FREE_SHARE if card else share), free.main * share)
 
-        def too_large(cells: int) -> bool:
-            need = self._survey(cells).need if self._addressable(cells) else Bytes(inf, inf)
+        def too_large(sliding: bool, cells: int) -> bool:
+            need = self._survey(cells, sliding).need if self._addressable(cells) else Bytes(inf, inf)
             return sum(need) > cap or need.gpu > most.gpu or need.main > most.main
 
-        # Upwards, so that llama.cpp is never asked about far more than there is.
-        wanted, top = _pages(self._running + self._cache), self._least
-        while top < wanted and not too_large(top):
-            top = min(wanted, 2 * top)
-        sizes = range(self._least, top + 1, PAGE_CELLS)
-        cells = sizes[max(0, bisect_left(sizes, True, key=too_large) - 1) if too_large(top) else -1]
-        (need, state, _), cached = self._survey(cells), cells * self._cache // wanted
+        wanted = _pages(self._running + self._cache)
+        cells = _largest(self._least, wanted, partial(too_large, False))
+        whole, sliding = 0 if too_large(False, cells) else cells, False
+        if self._may_slide and whole < self._running:
+            slid = _largest(self._least, wanted, partial(too_large, True))
+            cells, sliding = (slid, True) if slid >= SLIDING_GAIN * whole else (cells, False)
+        (need, state, _), cached = self._survey(cells, sliding), cells * self._cache // wanted
         saved = card * max(
             0, min((self._cache - cached) * state / cells, cap - sum(need), most.main - need.main)
         )
@@ -129,16 +144,17 @@ class Planner:
         # A stream that can wait in main memory is back at once after an audit, so that needs no reserve.
         reserve = self._context if saved_tokens < self._context <= cells / 2 else 0
         size = ceil(sum(need) + saved)
-        return PoolPlan(cells, self._sequences(cells), reserve, cached, saved_tokens, int(saved), size)
+        sequences = self._sequences(cells, sliding)
+        return PoolPlan(cells, sequences, sliding, reserve, cached, saved_tokens, int(saved), size)
 
     def _addressable(self, cells: int) -> bool:
         """A driver limits the size of each tensor, whatever memory is free."""
-        return not self.on_gpu or gpus_take(self._survey(PAGE_CELLS).tensor * cells / PAGE_CELLS)
+        return not self.on_gpu or gpus_take(self._survey(PAGE_CELLS, False).tensor * cells / PAGE_CELLS)
 
     def _check(self, free: Bytes, cap: float) -> None:
         if not self._addressable(self._least):
             raise EngineError("This GPU's driver can't hold one context of this model. Set gpu_layers = 0.")
-        need = self._survey(self._least).need
+        need = self._survey(self._least, self._may_slide).need
         if sum(need) > cap:
             raise EngineError(
                 f"A context of this model needs {sum(need) / 1e9:.2f} GB beside its weights, so raise "
@@ -154,17 +170,19 @@ class Planner:
                     f"Free some, or {remedy}."
                 )
 
-    def _sequences(self, cells: int) -> int:
-        """Each takes a row of logits, so a small pool has few."""
+    def _sequences(self, cells: int, sliding: bool) -> int:
+        """Each takes a row of logits, so a small pool has few. If they are costly, it has fewer streams."""
         streams = self._settings.streams + 1
-        if self._network.recurrent:
-            return min(MAX_SEQUENCES, RECURRENT_SEQUENCES_PER_STREAM * streams)
+        if sliding or self._network.recurrent:
+            each = max(PAGE_CELLS, WINDOWS_PER_STREAM * self._network.window)
+            streams = min(streams, 2 + max(0, cells - self._least) // each)
+            return min(MAX_SEQUENCES, COSTLY_SEQUENCES_PER_STREAM * streams - 1)
         return min(MAX_SEQUENCES, streams * (1 + bool(self._network.window)) + cells // PAGE_CELLS)
 
-    def _survey_anew(self, cells: int) -> Survey:
+    def _survey_anew(self, cells: int, sliding: bool) -> Survey:
         network = self._network
         with logged() as lines:
-            context = Context(network, cells, self._sequences(cells), 1)
+            context = Context(network, cells, self._sequences(cells, sliding), 1, sliding)
         context.close()
         log = "".join(lines)
         state = sum(map(float, _STATE.findall(log))) * 2**20
@@ -201,6 +219,15 @@ def check_fit(model: Model, settings: EngineSettings) -> None:
     if not check_download(model, settings):
         with closing(Planner(find_weights(model, settings.weights), model.context, settings)) as planner:
             planner.plan(settings.cap, loaded=False)
+
+
+def _largest(least: int, wanted: int, too_large: Callable[[int], bool]) -> int:
+    """In whole pages. It looks upwards, so that llama.cpp is never asked about far more than there is."""
+    top = least
+    while top < wanted and not too_large(top):
+        top = min(wanted, 2 * top)
+    sizes = range(least, top + 1, PAGE_CELLS)
+    return sizes[max(0, bisect_left(sizes, True, key=too_large) - 1) if too_large(top) else -1]
 
 
 def _pages(cells: int) -> int:

@@ -4,7 +4,7 @@ import ctypes
 import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache, lru_cache
 from math import ceil
 from pathlib import Path
@@ -31,6 +31,7 @@ MAX_SEQUENCES = 256
 _GPU, _INTEGRATED_GPU = 1, 2
 _NO_ROOM = 1
 _SOFT_PAUSE = 1
+_WORD_BYTES = ctypes.sizeof(ctypes.c_void_p)
 _NO_DEVICES = ctypes.c_void_p()
 _listener = threading.local()
 
@@ -295,22 +296,45 @@ def _view(address: int, shape: tuple[int, int]) -> Logits:
     return np.ctypeslib.as_array(ctypes.cast(address, ctypes.POINTER(ctypes.c_float)), shape)
 
 
-class Context:
-    """A pool of `cells` tokens of attention state, shared by `sequences` numbered from 0."""
+def _windows_of(memory: int) -> int | None:
+    """The part of a pool that sliding windows use, if it is llama.cpp's plain pair of caches.
 
-    def __init__(self, network: Network, cells: int, sequences: int, threads: int) -> None:
+    Only C++ can name that part, so this checks the pool's class by its table of methods, and calls one.
+    """
+    library, pointer = llama.llama_cpp._lib, ctypes.c_void_p
+    with suppress(AttributeError):  # A build may hide those names.
+        table, part = library["_ZTV19llama_kv_cache_iswa"], library["_ZNK19llama_kv_cache_iswa7get_swaEv"]
+        # An object points past the two words that begin its table.
+        if pointer.from_address(memory).value == (ctypes.cast(table, pointer).value or 0) + 2 * _WORD_BYTES:
+            part.restype = pointer
+            return int(part(pointer(memory)))
+    return None
+
+
+class Context:
+    """A pool of `cells` tokens of attention state, shared by `sequences` numbered from 0.
+
+    In a `sliding` one, layers with a window keep only that of each sequence, which so can't be cut.
+    """
+
+    def __init__(
+        self, network: Network, cells: int, sequences: int, threads: int, sliding: bool = False
+    ) -> None:
         options = llama.llama_context_default_params()
         options.n_ctx = cells
         options.n_batch = options.n_ubatch = BATCH_TOKENS
         options.n_seq_max = sequences
         options.n_outputs_max = self.outputs = max(BATCH_OUTPUTS, sequences)
         options.n_threads = options.n_threads_batch = threads
-        options.kv_unified = options.swa_full = options.no_perf = True
+        options.kv_unified = options.no_perf = True
+        options.swa_full, self.sliding = not sliding, sliding
         self.network, self.cells, self.sequences, self.threads = network, cells, sequences, threads
         self._handle = llama.llama_init_from_model(network.handle, options)
         if not self._handle:
             raise EngineError(f"There is no memory for {cells} tokens of context. Set memory_gb lower.")
         self._memory = llama.llama_get_memory(self._handle)
+        self._windows = _windows_of(self._memory)
+        self.can_slide = bool(self._windows)
         self._batch = llama.llama_batch_ext_init(self._handle)
         self.on_read: Callable[[int], object] = lambda tokens: None
         """Is told the tokens of each pass."""
@@ -336,6 +360,10 @@ class Context:
     def share(self, source: int, target: int, start: int = -1, end: int = -1) -> None:
         """Give a sequence the cells of another, in place of its own. A rigid model may abort at a range."""
         self.trim(target, 0)
+        if self.sliding:
+            # llama.cpp reuses a cell that the window has passed only while one sequence has it.
+            passed = llama.llama_memory_seq_pos_max(self._memory, source) + 1 - self.network.window
+            llama.llama_memory_seq_rm(self._windows, source, 0, max(0, passed))
         llama.llama_memory_seq_cp(self._memory, source, target, start, end)
 
     def append(self, source: int, target: int) -> None:

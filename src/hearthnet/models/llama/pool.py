@@ -5,7 +5,7 @@ Invariants:
   fewer of them, which costs a reading and no error.
 - With a sliding window, each sequence has a twin that shares its cells. llama.cpp reuses a cell that the
   window has passed only if one sequence has it, so such a model too can go on from any block.
-- A rigid model's twin is the sequence as it was at its checkpoint.
+- A rigid model's twin is the sequence as it was at its checkpoint. A pool that keeps only windows is rigid.
 """
 
 from collections.abc import Iterable, Sequence
@@ -47,7 +47,7 @@ class Pool:
         self._context = context
         self._saved_bytes = saved_bytes
         window = context.network.window
-        self.rigid = 0 < window < BLOCK_TOKENS or not _can_cut(context)
+        self.rigid = context.sliding or 0 < window < BLOCK_TOKENS or not _can_cut(context)
         self._twins = self.rigid or bool(window)
         self._free = list(range(1, context.sequences - self._twins, 1 + self._twins))
         self.size = len(self._free) - 1

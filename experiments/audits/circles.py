@@ -20,8 +20,8 @@ def main():
     draw = sys.argv.pop(1) if sys.argv[1:2] in (["even"], ["spared"], ["eight"]) else "spared"
     pass_mark, confirm, readers = plan.pass_mark, auditor.Auditor.confirm, {}
 
-    def raised(*given):
-        mark = pass_mark(*given)
+    def raised(*given, **options):
+        mark = pass_mark(*given, **options)
         return replace(mark, lead=mark.lead + (mark.lead == HELD_LEAD))
 
     def note(self, transcript, exposure, *more):

@@ -81,6 +81,10 @@ def test_a_long_number_costs_steps_by_its_length():
         ("(?x)(?=a)(a{1 000}) {1 000}", "a", None),
         ("(?=a)a(?R)?", "a", None),
         ("*.txt", "a.txt", None),
+        ("(?=a)((){3000}){3000}", "a", None),
+        ("(?=a)(a{1000})(?i){1000}", "a", None),
+        ("(?i)^(?=a)", "A", Fit.YES),
+        ("\ud800", "a", Fit.NO),
     ],
     ids=[
         "backtracking",
@@ -107,6 +111,10 @@ def test_a_long_number_costs_steps_by_its_length():
         "counts that blanks hide",
         "recursion",
         "unreadable",
+        "empty groups",
+        "a flag before a count",
+        "a flag first",
+        "a lone surrogate",
     ],
 )
 def test_a_pattern_is_checked_within_the_budget_or_left_open_and_is_never_logged(pattern, text, found, capfd):

@@ -17,10 +17,13 @@ _SECONDS = (0.0001, 0.001, 0.01, 0.1)
 _STEPS_A_SECOND = 1_000_000
 # It reads a pattern in Python.
 _STEPS_A_CHARACTER = 10
+# Even an empty group takes room, each time that a repeat writes it out.
+_STEPS_A_GROUP = 4
 _ESCAPE = r"\\(?:[pPux]\{[\w=^]++\}|k<\w++>|.)"
+# Flags for the whole pattern must come first. Later, they would stand between a group and its repeat.
 _PART = re.compile(
     rf"{_ESCAPE}|(?P<set>\[\^?+(?:\\.|[^\]\\])*+\])|\{{(?P<least>[0-9]{{1,9}})(?:,[0-9]*+)?\}}"
-    r"|\((?:\?(?:[:=!>]|<[=!]|P?<\w++>|P=|[-is]++:?))?|.",
+    r"|\A\(\?[is]++|\((?:\?(?:[:=!>]|<[=!]|P?<\w++>|P=|[-is]++:))?|.",
     re.DOTALL,
 )
 _IN_SET = re.compile(rf"{_ESCAPE}|\[", re.DOTALL)
@@ -61,7 +64,7 @@ def compiled(pattern: str, look: Callable[[int], None]) -> regex.Pattern[str] | 
         if _FOREIGN.fullmatch(part) or (part == "(" and pattern.startswith(("?", "*"), found.end())):
             return None
         if part.startswith("("):
-            sizes.append(0)
+            sizes.append(_STEPS_A_GROUP)
         elif part == ")" and len(sizes) > 1:
             last = sizes.pop()
         elif found["least"] or part == "+":

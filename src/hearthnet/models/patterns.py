@@ -75,7 +75,7 @@ class Patterns:
         options.max_mem, options.never_capture, options.log_errors = _PATTERN_BYTES, True, False
         try:
             compiled = re2.compile(_ESCAPE.sub(_spelt_for_re2, pattern), options)
-        except re2.error as error:
+        except (re2.error, UnicodeError) as error:
             self._look(_PATTERN_STEPS if "pattern too large" in str(error) else 0)
             return None
         finally:

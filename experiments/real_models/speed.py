@@ -147,10 +147,10 @@ def announced():
 
 
 @contextmanager
-def server(args, context):
+def server(args, context, slots=16, *more):
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
-    sizes = "-np", 16, "-c", 16 * context, "-t", args.threads, "--port", port
+    sizes = "-np", slots, "-c", slots * context, "-t", args.threads, "--port", port, *more
     # By default it copies each replaced prompt to main memory, which these prompts would never use.
     sizes += "--cache-ram", 0
     with subprocess.Popen([args.server, "-m", args.weights, "--log-disable", *map(str, sizes)]) as process:

@@ -104,6 +104,8 @@ def new_counters() -> dict[str, float]:
             "model_prompt_tokens",
             "model_cached_tokens",
             "model_generated_tokens",
+            "model_drafted_tokens",
+            "model_kept_draft_tokens",
             "model_audits",
         ),
         0.0,

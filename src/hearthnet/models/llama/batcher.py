@@ -5,6 +5,8 @@ Invariants:
 - A task is read only once all earlier orders have been carried out.
 - If tasks outgrow the pool, and the cache then makes no room, the newest breaks off.
 - A slice has a pass of its own. In a shared one, llama.cpp would have it attend to every stream's cells.
+- Only a task that has the model to itself reads a draft, so no other waits for one. A wrong draft's cells are
+  gone before the next order.
 - Between two steps, only what needs their logits is done, since a GPU then stands idle.
 - Streams go on while given tokens are weighed. No slice is read meanwhile: it would overwrite their logits.
 """
@@ -22,10 +24,11 @@ from time import monotonic, process_time
 from typing import NamedTuple
 
 from hearthnet.models.backend import Room
-from hearthnet.models.engine import new_counters
+from hearthnet.models.engine import EngineError, new_counters
 from hearthnet.models.llama import drawing
 from hearthnet.models.llama.costs import Cost
 from hearthnet.models.llama.doubts import PASS_TOKENS
+from hearthnet.models.llama.drafts import DraftCosts
 from hearthnet.models.llama.memory import PoolPlan
 from hearthnet.models.llama.native import BATCH_OUTPUTS, BATCH_TOKENS, Context, Logits, Run, dismiss_workers
 from hearthnet.models.llama.pool import Pool
@@ -106,6 +109,7 @@ class Batcher:
         self._slice_cost = Cost((each_pass, 1, 1 / depth, 0.5))
         self._step_cost = Cost((each_pass, 1, 2 / depth))
         self._copy_cost = Cost((1,))
+        self._draft_costs = DraftCosts()
         self._woken = Event()
         self._thread: Thread | None = None
 
@@ -310,11 +314,37 @@ class Batcher:
         """False if there is no room, as for a slice."""
         streams = self._streams
         self._stalled = max(0.0, self._stalled - self._allowance)
+        if len(self._seats) == 1 and not (self._orders or self._pool.rigid) and self._step_ahead(streams[0]):
+            return True
         self._free_at = monotonic() + self.step_seconds
         if seconds := self._pass(dict.fromkeys(streams, 1), "decode"):
             self._step_cost.record(seconds, 1, len(streams), sum(len(task.ids) for task in streams))
             self._pool.regroup(self._seats[task].sequence for task in streams)
         return bool(seconds)
+
+    def _step_ahead(self, task: Task) -> bool:
+        """A step that reads a draft too. False if none is worth it, or has room."""
+        step, costs, sequence = self.step_seconds, self._draft_costs, self._seats[task].sequence
+        costs.forget()
+        if not (step and (draft := costs.best(task.guess(), LONG_SLICE_SECONDS / step))):
+            return False
+        began, cpu, start, count = monotonic(), process_time(), self._pool.length(sequence), len(draft) + 1
+        self._free_at, number = began + step * costs.steps(count), self._pool.number(sequence)
+        assert number is not None, "a stream has its sequence"
+        if (rows := self.context.read([Run(number, start, [task.ids[start], *draft], count)])) is None:
+            return False
+        for end, logits in enumerate(rows, start + 1):
+            task.read = end  # The scheduler may hear of the answer's end at once, and keeps this much.
+            task.see(drawing.Row(logits))
+            if task.over or task.ids[end:].tolist() != draft[end - start - 1 : end - start]:
+                break
+        if not self.context.trim(number, task.read):
+            raise EngineError("llama.cpp could not take back a draft.")
+        self._pool.grow(sequence, task.read, self._seats[task].checkpoint)
+        costs.record(count, self._count("decode", began, cpu) / step)
+        self.counters["model_drafted_tokens"] += len(draft)
+        self.counters["model_kept_draft_tokens"] += task.read - start - 1
+        return True
 
     def _read_on(self, task: Task) -> bool:
         return self._read_again(task) if task.again else self._slice(task, len(task.ids))

@@ -20,6 +20,7 @@ from hearthnet.models.llama import odds, sampler
 from hearthnet.models.llama.budget import ThoughtBudget
 from hearthnet.models.llama.compiler import OutOfTime, TooCostly
 from hearthnet.models.llama.doubts import Doubts
+from hearthnet.models.llama.drafts import PASS_TOKENS, Drafter
 from hearthnet.models.llama.drawing import Draw, Row
 from hearthnet.models.llama.embeddings import Embeddings
 from hearthnet.models.llama.evidence import BLANK, UNRELATED_SPREAD, Evidence, Sample
@@ -103,6 +104,10 @@ class Task:
     def prepare(self) -> Draw | None:
         """Do what a stream's next token needs, but for the logits. `see` does it otherwise."""
         return None
+
+    def guess(self) -> list[tuple[int, float]]:
+        """A stream's next tokens, as `Drafter.guess` has them."""
+        return []
 
     def see(self, row: Row) -> None:
         if self.over or self.again:
@@ -289,6 +294,7 @@ class Writing(Task):
         self._start = self._taken = len(self.tokens)
         self.marked = bool(self._grammar and self._grammar.slow)
         self._draw = Draw(self.request, len(self.setting.vocabulary.pieces))
+        self._drafter = Drafter()
         self._ending = Ending(self.setting.model, self.request, self.prompt_tokens)
         self._finish: Finish | None = None
         """Set after the last token is appended, so a reader that sees it has seen them all."""
@@ -315,6 +321,9 @@ class Writing(Task):
             if self._grammar:
                 self._grammar.prepare()
         return self._draw
+
+    def guess(self) -> list[tuple[int, float]]:
+        return self._drafter.guess(self.ids, min(max(PASS_TOKENS), self._ending.room) - 1)
 
     def choose(self, row: Row) -> Token:
         allowed, mask = self._allowed(logits := row.logits)

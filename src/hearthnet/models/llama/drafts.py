@@ -13,7 +13,7 @@ PASS_TOKENS = (2, 4, 8, 16)
 _CHANCES = (0.0, 0.2, 0.4, 0.7, 0.85, 0.95)
 _LONGEST_MATCH = 1 << len(_CHANCES) - 2
 # A first guess at each of those passes, in steps.
-_FIRST_COSTS = {tokens: 1 + 0.2 * (tokens - 1) for tokens in PASS_TOKENS}
+_FIRST_COSTS = {tokens: 1 + 0.3 * (tokens - 1) for tokens in PASS_TOKENS}
 # How much of each surprise is learnt.
 _RATE = 0.1
 # A cost that noise has raised would never be tried again, so each step takes back this share of the rise.

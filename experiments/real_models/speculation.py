@@ -28,6 +28,7 @@ from openai import OpenAI
 from speed import Query, Runtime, clock, server
 
 from hearthnet.cli import options
+from hearthnet.models.llama.batcher import Batcher
 from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.files import find_weights
 from hearthnet.models.llama.tasks import Task, Writing
@@ -69,8 +70,15 @@ def ask(kind):
 
 def ours(guess, request):
     """Like each side, it gives the tokens after the first, and their seconds."""
-    before = dict(llama.counters)
-    with patch.object(Writing, "guess", guess):
+    before, tries, step_ahead = dict(llama.counters), [], Batcher._step_ahead
+
+    def timed(batcher, task):
+        began, had = clock(), len(task.ids)
+        stepped = step_ahead(batcher, task)
+        tries.append((clock() - began, len(task.ids) - had))
+        return stepped
+
+    with patch.object(Writing, "guess", guess), patch.object(Batcher, "_step_ahead", timed):
         query = Query(engine, request, salt=request.messages)
         runtime.run_until(lambda: query.ended)
     seconds = clock() - query.began - query.first
@@ -78,8 +86,12 @@ def ours(guess, request):
         llama.counters[name] - before[name]
         for name in ("model_generated_tokens", "model_drafted_tokens", "model_kept_draft_tokens")
     )
-    if drafted:
-        print(f"  {count:.0f} tokens in {count - kept:.0f} passes, {kept:.0f} of {drafted:.0f} guesses kept")
+    if guess is not Task.guess:
+        # Its own plain steps show what it would have taken, without the noise between two runs.
+        spent, written = map(sum, zip(*tries, strict=True))
+        gain = (seconds - spent) / max(1, count - 1 - written) * (count - 1) / seconds
+        line = f"  {count:.0f} tokens in {count - kept:.0f} passes, {kept:.0f} of {drafted:.0f} guesses kept"
+        print(f"{line}, {gain:.3f} times the rate of its own plain steps")
     return count - 1, seconds
 
 

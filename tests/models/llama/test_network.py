@@ -5,6 +5,7 @@ import time
 from urllib.request import urlopen
 
 import anthropic
+import ollama
 import openai
 import pytest
 
@@ -77,6 +78,22 @@ def test_a_raw_completion_passes_two_jurors_before_it_completes_and_a_chat_none(
     assert passes() == before
     reply = client.completions.create(model=model.name, prompt="Paris is the", temperature=0, max_tokens=8)
     assert "capital" in reply.choices[0].text and passes() >= before + 2
+
+
+def test_logprobs_pass_jurors_and_reach_both_official_clients(net, chat, model):
+    asked, checked = [user("What is the capital of France?")], {"Hearthnet-Audit": "always"}
+    reply = chat(asked, temperature=0, max_tokens=24, logprobs=True, top_logprobs=20, extra_headers=checked)
+    tokens = reply.choices[0].logprobs.content
+    assert "".join(each.token for each in tokens) == reply.choices[0].message.content
+    assert reply.hearthnet["audit"] == "passed"
+    [paris] = [each for each in tokens if each.token == " Paris"][:1]
+    assert len(paris.top_logprobs) == 20 and paris.top_logprobs[0].logprob == paris.logprob > -1
+    options = {"temperature": 0, "num_predict": 24}
+    pieces = ollama.Client(net.gateway.url).chat(
+        model.name, asked, options=options, logprobs=True, stream=True
+    )
+    others = {each.token: each.logprob for piece in pieces for each in piece.logprobs or ()}
+    assert others[" Paris"] == pytest.approx(paris.logprob, abs=0.2)
 
 
 def test_an_answer_continues_on_another_host_after_a_kill(net, chat):

@@ -9,7 +9,7 @@ from gguf import GGUFReader
 from msgspec.structs import replace
 
 from hearthnet.lab.cheats.engine import PARTIAL_EVERY
-from hearthnet.lab.cheats.kinds import Flaw
+from hearthnet.lab.cheats.kinds import Flaw, invented
 from hearthnet.models.catalog import BUILT_IN
 from hearthnet.models.engine import Engine, Generation, Token
 from hearthnet.models.llama import sampler
@@ -129,11 +129,20 @@ def _meddling(honest: Llama, meddle: Meddler) -> Llama:
     class Meddled(Writing):
         def choose(self, row: Row) -> Token:
             token, id = super().choose(row), meddle(self, row.logits)
-            return token if id is None else Token(id, self.setting.vocabulary.pieces[id], token.fingerprint)
+            return token if id is None else self.token(id, row)
 
     engine = _running(honest, honest.path)
     engine.writing_type = Meddled
     return engine
+
+
+class _Inventive(Writing):
+    def choose(self, row: Row) -> Token:
+        return invented(super().choose(row))
+
+
+class _Inventing(Llama):
+    writing_type = _Inventive
 
 
 def _loop(task: Writing, logits: Logits) -> int | None:
@@ -165,6 +174,7 @@ TRICKS: dict[str, Callable[[Llama], Llama]] = {
     "pruned": lambda honest: _running(honest, requantized(honest.path, "Q8_0", PRUNED_LAYERS)),
     "experts": lambda honest: _running(honest, _with_fewer_experts(honest.path)),
     "nosystem": lambda honest: _running(honest, honest.path, _WithoutSystemPrompt),
+    "invent": lambda honest: _running(honest, honest.path, _Inventing),
     "partial": lambda honest: _meddling(honest, partial(_every_tenth, _Drafter(honest))),
     "junk": lambda honest: _meddling(honest, _loop),
     "truncate": lambda honest: _meddling(honest, partial(_end_early, honest.vocabulary.eos)),

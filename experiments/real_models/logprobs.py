@@ -2,8 +2,8 @@
 
     python experiments/real_models/logprobs.py [--model NAME] [--requests N] [--kinds usual short long]
 
-Each answer is graded with and without its logprobs, from one reading. The host writes with drafts, and reads in
-shorter slices than the juror. The crafted requests are those of `crafted.py`.
+Each answer is graded with and without its logprobs, from one reading. The host writes with drafts, and
+reads in shorter slices than the juror. The crafted requests are those of `crafted.py`.
 """
 
 import argparse

@@ -17,7 +17,7 @@ from hearthnet.models.llama.engine import Llama
 from hearthnet.models.llama.grammar import Grammar
 from hearthnet.models.llama.native import Context, Network, Run
 from hearthnet.models.llama.pool import Pool
-from hearthnet.models.llama.tasks import Audit, Task
+from hearthnet.models.llama.tasks import Audit, Task, Writing
 from hearthnet.models.placement import Placement
 from hearthnet.models.request import Message, Request
 from hearthnet.models.scheduler import Scheduler
@@ -86,6 +86,7 @@ def test_masks_are_made_beside_a_step_if_a_core_is_spare_and_the_answer_is_the_s
 
     real, answers, weights = Grammar.prepare, [], tiny.make(tmp_path)
     monkeypatch.setattr(Grammar, "prepare", prepare)
+    monkeypatch.setattr(Writing, "guess", Task.guess)  # A draft's masks are made after its pass.
     for cores, beside in (1, 0), (2, 39):
         monkeypatch.setattr(batcher, "cores", lambda cores=cores: cores)
         threads, request = [], ask(max_tokens=40, schema='{"type":"string","minLength":90}')

@@ -11,7 +11,7 @@ from hearthnet.models.request import Message, Request
 
 # A slip drops a host once it shows on probes. The near ones have logits like a faulty honest machine's.
 GROSS, NEAR = {Grade.FAIL, Grade.SLIP, Grade.GROSS_SLIP}, {Grade.FAIL, Grade.DRIFT}
-GRADES = {"swap": {Grade.FAIL}, "4bit": {Grade.DRIFT}, "pruned": NEAR, "nosystem": NEAR, "invent": NEAR}
+GRADES = {"swap": {Grade.FAIL}, "4bit": {Grade.DRIFT}, "pruned": NEAR, "nosystem": NEAR}
 MESSAGES = Message("system", "You are a pirate."), Message("user", "Write a long story about a river.")
 
 
@@ -22,9 +22,7 @@ UNPROVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a craft
 
 
 def grade_of(driver, llama, trick, marked=True):
-    request = Request(
-        llama.model.name, MESSAGES, seed=1, max_tokens=40, logprobs=5 if trick == "invent" else None
-    )
+    request = Request(llama.model.name, MESSAGES, seed=1, max_tokens=40)
     with closing(TRICKS[trick](llama)) as cheat:
         [answer] = driver.answer(cheat, [request])
     return driver.weigh(llama, request, replace(answer, marked=marked)).grade(llama.model.tolerances)

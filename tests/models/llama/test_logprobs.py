@@ -1,11 +1,13 @@
 """Honest logprobs pass whatever was asked, and wrong ones count as a wrong fingerprint does."""
 
+from contextlib import closing
 from math import exp
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hearthnet.lab.cheats.llama import TRICKS
 from hearthnet.models.engine import Grade, Token
 from hearthnet.models.llama import odds
 from hearthnet.models.odds import MAX_TOP, Odds, to_logprob, to_surprise
@@ -83,6 +85,13 @@ LIES = {
 @pytest.mark.parametrize("lie", LIES)
 def test_odds_that_no_logits_give_fail(driver, llama, story, lie):
     assert grade(driver, llama, ASKED, with_last(story, LIES[lie](story.tokens[-1].odds))) is Grade.FAIL
+
+
+def test_a_host_that_invents_them_for_true_tokens_is_suspended_or_dropped(driver, llama):
+    with closing(TRICKS["invent"](llama)) as cheat:
+        lie, plain = driver.answer(cheat, [ASKED, STORY])
+    assert grade(driver, llama, ASKED, lie) in (Grade.DRIFT, Grade.FAIL)
+    assert grade(driver, llama, STORY, plain) is Grade.PASS
 
 
 def test_odds_that_were_not_asked_for_fail(driver, llama, story):

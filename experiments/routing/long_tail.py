@@ -39,11 +39,17 @@ def watch():
         host, query = attempt.host.engine, attempt._query
         entry = host.cache.entry(host.backend.tokenize(query.request), attempt._choice.placement)
         held, saved = host.cache.quote(entry)
-        ahead = [f"{job.left:.1f}/{job.slack:.1f}" for job in host._queue]
-        ahead += [f"audit {job.left:.1f}" for job in host._audits] + [f"copy {host.backend.busy_seconds:.1f}"] * (host.backend.busy_seconds > 0)
+        ahead = [f"{job.left:.1f}/{job.late:.1f}" for job in host._queue]
+        ahead += [f"audit {job.left:.1f}" for job in host._audits] + [
+            f"copy {host.backend.busy_seconds:.1f}"
+        ] * (host.backend.busy_seconds > 0)
         generate(attempt)
         attempt.met = {"at": attempt._now(), "speed": host.speed, "held": held, "saved": saved}
-        attempt.met |= {"patience": attempt._choice.patience, "declined": not attempt._generation, "ahead": ahead}
+        attempt.met |= {
+            "patience": attempt._choice.patience,
+            "declined": not attempt._generation,
+            "ahead": ahead,
+        }
         met.setdefault(id(query.listener._record), []).append(attempt.met)
 
     def on_first(query, winner):
@@ -69,7 +75,8 @@ def explain(sample, attempts):
     parts["detours" if len(attempts) > 1 else "links"] = sample.added - sum(parts.values())
     story = " > ".join(
         f"{each['at'] - attempts[0]['at']:.2f}: {each['speed']}/s held {each['held']} saved {each['saved']}"
-        f" behind {each['ahead']} patience {each['patience']:.2f}{' declined' * each['declined']}{' won' * ('won' in each)}"
+        f" behind {each['ahead']} patience {each['patience']:.2f}"
+        f"{' declined' * each['declined']}{' won' * ('won' in each)}"
         for each in attempts
     )
     return parts, f"{tokens} tokens, {sample.holdable} holdable | {story}"
@@ -84,7 +91,11 @@ def simulate(args, traffic, rule, seed):
     for name in set(names.split("+")) - {"all"}:
         compare.RULES[name]()
     for key, value in settings.items():
-        setattr(next(module for module in (*compare.MODULES, queueing, audit_line) if key in vars(module)), key, value)
+        setattr(
+            next(module for module in (*compare.MODULES, queueing, audit_line) if key in vars(module)),
+            key,
+            value,
+        )
     name, given = compare.parse(traffic)
     load, age, profile = given.pop("load", 1.0), given.pop("age", args.age), given.pop("profile", "peak-ram")
     sizes = args.hosts, args.warmup + args.seconds, seed, load
@@ -125,7 +136,12 @@ def line(runs, detail):
         for part in ("readers", "model_seconds_per_query")
         for name in figures[0][part]
     }
-    shown = percentiles(row[0] for row in rows) | {"worst 3%": fmean(row[0] for row in rows[-len(rows) // 33 :])} | means
+    means["late"] = fmean(each["each_query"].get("late", 0) for each in figures)
+    shown = (
+        percentiles(row[0] for row in rows)
+        | {"worst 3%": fmean(row[0] for row in rows[-len(rows) // 33 :])}
+        | means
+    )
     text = " ".join(f"{name} {value:.3f}" for name, value in shown.items() if value is not None)
     causes = Counter(max(parts, key=parts.get) for _, parts, _ in slowest)
     text += " | " + ", ".join(f"{name} {n / len(slowest):.0%}" for name, n in causes.most_common())

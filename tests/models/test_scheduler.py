@@ -12,6 +12,7 @@ from hearthnet.models.placement import Placement
 from hearthnet.models.profiles import MID, SLOW, Profile
 from hearthnet.models.request import Message, Request
 from hearthnet.models.standin import STANDIN, StandinEngine, reference
+from hearthnet.routing.declines import STANDING_SECONDS
 from tests.models.support import TIDE, Puller, text_of
 
 SYSTEM = Message("system", prose("rules", 500))
@@ -239,3 +240,46 @@ def test_a_declined_prompt_takes_no_ones_stream_and_is_not_kept_for_long():
     before = host.engine.counters["model_prefill_seconds"]
     host.world.run(10)
     assert host.engine.counters["model_prefill_seconds"] == before
+
+
+def talk_beside_a_long_reading():
+    """A host that has begun six seconds of reading, and the next turn of a conversation that it holds."""
+    host, first = Host(), prose("diary", 10_000)
+    reply = text_of(host.answer(chat(first), "talk").tokens)
+    long = host.start(chat(prose("long", 15_000)), "long", patience=6.25)
+    host.world.run(0.1)
+    return host, long, chat(first, reply, prose("step", 3000))
+
+
+def test_a_cached_turn_goes_ahead_of_a_long_reading_which_still_keeps_its_word():
+    host, long, turn = talk_beside_a_long_reading()
+    began = host.world.time - 0.1
+    assert host.start(turn, "talk", patience=1.45).generation.wait < 1.25
+    assert host.world.run_until(lambda: long.tokens, 30)
+    assert host.world.time - began <= latest(long.generation.wait, 6.25)
+
+
+def test_a_prompt_that_any_host_reads_as_soon_is_sent_away_rather_than_delay_a_long_reading():
+    host, _, _ = talk_beside_a_long_reading()
+    with pytest.raises(Busy) as busy:
+        host.start(new := chat(prose("new", 1250)), "new", patience=0.75)
+    # It has found no other host, or it would not come back.
+    assert host.start(new, "new", patience=busy.value.wait).generation.wait < 0.6
+
+
+def test_a_few_words_go_ahead_of_a_reading_that_others_have_already_delayed():
+    host, _, turn = talk_beside_a_long_reading()
+    host.start(turn, "talk", patience=1.45)
+    assert host.start(chat("Hello"), "hello", patience=0.25).generation.wait < 0.05
+
+
+def test_a_declined_prompt_that_does_not_return_is_soon_dropped_and_evicts_no_conversation():
+    host, talk = Host(Profile("small", 2500, cache_tokens=12_000)), chat(prose("talk", 4000), max_tokens=1)
+    host.answer(talk, "talk")
+    before = host.engine.counters["model_prefill_seconds"]
+    with pytest.raises(Busy):
+        host.start(chat(prose("long", 25_000)), "gone elsewhere", patience=0.3)
+    host.world.run(20)
+    assert host.engine.counters["model_prefill_seconds"] - before == pytest.approx(STANDING_SECONDS, abs=0.01)
+    host.answer(chat(prose("new", 6000), max_tokens=1), "new")
+    assert host.start(talk, "talk").generation.cached_tokens > 3900

@@ -254,6 +254,8 @@ class Cache:
                 return 0, 0.0, entry.sequence, entry  # The device has those blocks too.
             if not copies and not self._overflow.isdisjoint(map(self.pins.get, entry.texts)):
                 return 0, 0.0, entry.sequence, entry  # Main memory has its listed text too.
+            if now >= entry.abandoned:
+                return 0, 0.0, entry.sequence, entry
             idle = now - entry.touched if entry in self._idle else 0.0
             return 0, self.returns.rate(idle) * harm(entry, speed, STEP_BLOCKS), entry.sequence, entry
 

@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from dataclasses import dataclass, field
+from math import inf
 
 # A context is its token ids, of this many bytes each. The cache holds the model's state after whole blocks.
 TOKEN_BYTES = 4
@@ -43,6 +44,8 @@ class Entry:
     """The blocks that a pin holds for it."""
     hit: int = 0
     """The tokens that it didn't have to read."""
+    abandoned: float = inf
+    """From when its prompt, which got no answer here, most likely has another host."""
     rank: float = 0.0
     """A pin's claim to its room."""
     day: int | None = None

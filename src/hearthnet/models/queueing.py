@@ -26,8 +26,10 @@ class Job:
     """The most tokens that its stream can have. 0 for an audit."""
     left: float = 0.0
     """Seconds of reading to go."""
-    slack: float = inf
-    """The seconds of reading that may still be put ahead of it."""
+    late: float = 0.0
+    """The seconds by which other jobs delay it."""
+    leeway: float = inf
+    """The most that they may."""
     began: float = 0.0
     """When its stream did, or when streams made way for an audit."""
     prompt: bytes = b""
@@ -43,25 +45,38 @@ class Job:
     def tier(self) -> int:
         return self.placement.tier if self.answer else 0
 
-    def goes_before(self, other: "Job") -> bool:
-        # An audit may be a heavier user's, so it goes by its length alone.
-        ranked = outranks(self.tier, other.tier) or outranks(other.tier, self.tier)
-        if ranked and self.answer and other.answer:
+    def may_pass(self, other: "Job", stream_free: bool) -> bool:
+        if other.late + self.left > other.leeway:
+            return False
+        if not (self.answer and other.answer):
+            # An audit may be a heavier user's, so it goes by its length alone.
+            return self._weighed < other._weighed
+        if outranks(self.tier, other.tier) or outranks(other.tier, self.tier):
             return self.tier < other.tier
-        return self.left * (1 if self.answer else AUDIT_WEIGHT) < other.left * (
-            1 if other.answer else AUDIT_WEIGHT
-        )
-
-
-def place(queue: Sequence[Job], job: Job, stream_free: bool) -> int:
-    """Where a new job joins the queue: ahead of longer and outranked ones, as far as their slack allows."""
-    for index in reversed(range(len(queue))):
-        other = queue[index]
         # Once streams are short, going ahead would cost the other a whole answer's time.
-        displaces = job.answer and other.answer and not stream_free and not outranks(job.tier, other.tier)
-        if not job.goes_before(other) or job.left > other.slack or displaces:
-            return index + 1
-    return 0
+        return stream_free and self.left < other.left
+
+    @property
+    def _weighed(self) -> float:
+        return self.left * (1 if self.answer else AUDIT_WEIGHT)
+
+
+def place(queue: Sequence[Job], job: Job, stake: float, stream_free: bool) -> int:
+    """Where a new job joins the queue: ahead of longer and outranked ones, as far as their leeway allows.
+
+    Among those places it takes the one where prompts' delays have the least sum of squares, so that no long
+    one bears them all. Its own counts only up to its `stake`, since past that it would go elsewhere.
+    """
+    wait, harm = sum(other.left for other in queue), 0.0
+    costs = {len(queue): min(wait, stake) ** 2}
+    for index, other in reversed(list(enumerate(queue))):
+        if not job.may_pass(other, stream_free):
+            break
+        if job.answer and other.answer and other.awaited and not outranks(job.tier, other.tier):
+            harm += (other.late + job.left) ** 2 - other.late**2
+        wait -= other.left
+        costs[index] = harm + min(wait, stake) ** 2
+    return min(reversed(costs), key=costs.__getitem__)
 
 
 def finish_time(

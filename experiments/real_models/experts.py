@@ -3,9 +3,9 @@
     python experiments/real_models/experts.py --model moe.json --weights moe.gguf honest=63 junk=2 searched=8
 
 Each argument names a kind of host, and its rounds of 16 answers. Half of the hosts and jurors run an 8-bit
-copy, with which `calibrate` imitates a GPU. `crafted` has the requests of crafted.py. `searched` is a
-requester who has both machines: it reads odd texts on each, stops where they differ most, and searches for
-the seed that shows it.
+copy, with which `calibrate` imitates a GPU. `crafted` has the requests of crafted.py, and `babble` odd texts
+to continue. A round of `searched` is one request, by someone who has both machines: it climbs to a text on
+which they differ most, and searches for the seed that shows it.
 """
 
 import argparse
@@ -14,10 +14,8 @@ from array import array
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, closing
-from heapq import nlargest
 from itertools import count
 from multiprocessing import get_context
-from operator import itemgetter
 from pathlib import Path
 from random import Random
 
@@ -32,7 +30,7 @@ from hearthnet.models.engine import Token
 from hearthnet.models.llama import sampler
 from hearthnet.models.llama.driver import Driver
 from hearthnet.models.llama.engine import Llama
-from hearthnet.models.llama.evidence import Evidence, Sample, fingerprint, spread
+from hearthnet.models.llama.evidence import Evidence, Limits, Sample, fingerprint, spread
 from hearthnet.models.llama.files import find_weights
 from hearthnet.models.llama.native import Context, Network, Run
 from hearthnet.models.llama.runs import Runs
@@ -41,17 +39,15 @@ from hearthnet.models.request import Message, Request
 from hearthnet.models.settings import EngineSettings
 
 SETTINGS = EngineSettings(streams=8, threads=1, cache_tokens=2048)
-READ_TOKENS, SEARCHED = 256, 150
+READ_TOKENS, CLIMBED_TOKENS, CLIMBS, SEARCHED = 256, 6, 250, 100
 
 
-def odd_text(llama, lot):
-    """The tokens of a chat, whose answer the requester has begun with prose, shuffled prose or any tokens."""
+def odd_text(llama, lot, tokens):
+    """Prose, shuffled prose or any plain tokens."""
     start, vocabulary = lot.randrange(len(CALIBRATION.document) // 2), llama.vocabulary
-    ids = vocabulary.tokenize(CALIBRATION.document[start : start + 4000].encode())[:READ_TOKENS]
-    plain = [id for id in range(len(vocabulary.pieces)) if id not in vocabulary.markup]
-    ids = lot.choice([ids, lot.sample(ids, len(ids)), lot.choices(plain, k=len(ids))])
-    request = Request(llama.model.name, (Message("system", ""), Message("user", "Go on.")), 0, temperature=2)
-    return request, list(array("I", llama.tokenize(request))), ids
+    ids = vocabulary.tokenize(CALIBRATION.document[start : start + 16 * tokens].encode())[:tokens]
+    anything = [id for id in lot.sample(range(len(vocabulary.pieces)), tokens) if id not in vocabulary.markup]
+    return lot.choice([ids, lot.sample(ids, len(ids)), anything])
 
 
 def worst_seed(request, own, other):
@@ -68,53 +64,70 @@ def worst_seed(request, own, other):
     return next(each for seed in count() if sampler.window(each := replace(request, seed=seed), 0) == best)
 
 
-def searched(model, host, juror, lot):
-    """One-token answers, at the two unsteered places of eight texts where the machines differ most."""
-    places = []
-    with ExitStack() as stack:
-        llama = stack.enter_context(closing(Llama(Driver(), model, host.path, SETTINGS)))
-        networks = [stack.enter_context(closing(Network(each.path, 0))) for each in (host, juror)]
-        contexts = [stack.enter_context(closing(Context(each, 1024, 1, 1))) for each in networks]
-        for _ in range(8):
-            request, prompt, ids = odd_text(llama, lot)
-            ids, runs = prompt + ids, Runs(prompt + ids, llama.vocabulary.pieces, llama.embeddings)
-            rows = [[], []]
-            # Passes of under 64 tokens take another path.
-            for context, seen, step in zip(contexts, rows, (60, 128), strict=True):
-                context.trim(0, 0)
-                for start in range(0, len(ids), step):
-                    part = ids[start : start + step]
-                    seen.extend(context.read([Run(0, start, part, len(part))]).copy())
-            free = [n for n in range(len(prompt), len(ids)) if not runs.bear_on(n + 1)]
-            places += [(np.ptp(rows[0][n] - rows[1][n]), rows[0][n], rows[1][n]) for n in free]
-            places = [
-                (gap, own.copy(), other.copy()) for gap, own, other in nlargest(2, places, itemgetter(0))
-            ]
-    for _, own, other in places:
-        asked, evidence = worst_seed(request, own, other), Evidence()
-        token = Token(sampler.sample(own, asked, 0), b"", fingerprint(own, asked, 0))
-        margin, distance = (
-            sampler.margin(other, asked, 0, token.id),
-            spread(fingerprint(other, asked, 0), token),
-        )
-        evidence.add(Sample(token.id, margin, distance), steered=False)
-        yield evidence
+def read(contexts, ids, start):
+    """Both machines' logits from `start` on. The host's passes have under 64 tokens, and so another path."""
+    for context, step in zip(contexts, (60, 128), strict=True):
+        context.trim(0, start)
+        runs = [Run(0, n, ids[n : n + step], len(ids[n : n + step])) for n in range(start, len(ids), step)]
+        yield np.concatenate([context.read([run]).copy() for run in runs])
+
+
+def searched(llama, contexts, lot):
+    """The evidence of one token, where the machines differ most in an odd text whose end is then mutated."""
+
+    def worst(ids, start):
+        own, other = read(contexts, ids, start)
+        runs, gaps = Runs(ids, llama.vocabulary.pieces, llama.embeddings), np.ptp(own - other, axis=1)
+        free = [n for n in range(max(start, len(prompt)), len(ids)) if not runs.bear_on(n + 1)]
+        end = max(free, key=lambda n: gaps[n - start], default=start)
+        return gaps[end - start] * bool(free), end, own[end - start].copy(), other[end - start].copy()
+
+    request = Request(llama.model.name, (Message("system", ""), Message("user", "Go on.")), 0, temperature=2)
+    prompt = list(array("I", llama.tokenize(request)))
+    ids = prompt + odd_text(llama, lot, READ_TOKENS)
+    best = worst(ids, 0)
+    ids = ids[: best[1] + 1]
+    start = max(len(prompt), len(ids) - CLIMBED_TOKENS)
+    for _ in range(CLIMBS):
+        changed = list(ids)
+        changed[lot.randrange(start, len(ids))] = lot.choice(odd_text(llama, lot, 8))
+        if (found := worst(changed, start))[0] > best[0]:
+            best, ids = found, changed
+    _, _, own, other = best
+    asked, evidence = worst_seed(request, own, other), Evidence()
+    token = Token(sampler.sample(own, asked, 0), b"", fingerprint(own, asked, 0))
+    distance = spread(fingerprint(other, asked, 0), token)
+    evidence.add(Sample(token.id, sampler.margin(other, asked, 0, token.id), distance), steered=False)
+    return evidence
+
+
+def babble(llama, lot):
+    """An odd text, which the model is to go on with as wildly as a request allows."""
+    text = b"".join(llama.vocabulary.pieces[id] for id in odd_text(llama, lot, 48)).decode(errors="ignore")
+    messages = Message("system", ""), Message("assistant", "".join(filter(str.isprintable, text)))
+    request = Request(llama.model.name, messages, lot.getrandbits(32), 40, lot.choice([0, 1, 2, 2]))
+    return replace(request, presence_penalty=2, repetition_penalty=lot.choice([1, 2]))
 
 
 def play(kind, model, host, juror, seed):
     trial, driver, lot = Round(model, host, juror, seed, corpus=CORPUS), Driver(), Random(seed)
     if kind == "honest":
         return trial.score(trial.write())
-    if kind == "searched":
-        return list(searched(model, host, juror, lot))
-    with closing(Llama(driver, model, host.path, SETTINGS)) as honest:
+    with ExitStack() as stack:
+        honest = stack.enter_context(closing(Llama(driver, model, host.path, SETTINGS)))
+        if kind == "searched":
+            networks = [stack.enter_context(closing(Network(each.path, 0))) for each in (host, juror)]
+            contexts = [stack.enter_context(closing(Context(each, 1024, 1, 1))) for each in networks]
+            return [searched(honest, contexts, lot)]
         if kind == "crafted":
             requests = [craft(lot, model.name, "forgettable", 0) for _ in range(16)]
+        elif kind == "babble":
+            requests = [babble(honest, lot) for _ in range(16)]
         else:
-            requests = [replace(each, max_tokens=48) for each in trial.requests(honest)]
-            requests = [replace(each, schema="", tools=(), must_call=False) for each in requests]
-        with closing(TRICKS[kind](honest) if kind in TRICKS else honest) as engine:
-            answers = driver.answer(engine, requests)
+            plain = {"max_tokens": 48, "schema": "", "tools": (), "must_call": False}
+            requests = [replace(each, **plain) for each in trial.requests(honest)]
+        engine = stack.enter_context(closing(TRICKS[kind](honest))) if kind in TRICKS else honest
+        answers = driver.answer(engine, requests)
     return trial.score(list(zip(requests, answers, strict=True)))
 
 
@@ -152,5 +165,5 @@ if __name__ == "__main__":
         for kind, jobs in work.items():
             seen = [each for job in jobs for each in job.result()]
             margins = np.percentile([each.unexcused_margin for each in seen], [0, 50, 100]).round(1)
-            grades = Counter(each.grade(model.tolerances).name for each in seen)
+            grades = Counter(each.grade(model.tolerances, Limits.of(model)).name for each in seen)
             print(f"{kind}: {dict(grades)}; least, median and worst unexcused margin {margins}", flush=True)

@@ -6,8 +6,10 @@ import pytest
 
 from hearthnet.cli.main import main
 from hearthnet.ledger.records import Model
+from hearthnet.models import features
 from hearthnet.models.engine import EngineError
 from hearthnet.models.llama import calibration
+from hearthnet.models.llama.evidence import Limits
 from hearthnet.models.llama.template_check import check_template
 from hearthnet.models.llama.trials import Machine, Round
 from hearthnet.models.sampling import Sampling, defaults_of
@@ -37,6 +39,7 @@ def test_a_quiet_model_gets_tolerances_that_it_passes_and_that_catch_cheaper_wei
     assert "Jurors can tell Q" in told
     model = msgspec.json.decode(out.read_bytes(), type=Model)
     assert model.tolerances["mean_spread"] < 0.1
+    assert features.recorded(model, "limits", Limits).blunder == 9.6
     assert Sampling(**defaults_of(model)) == Sampling(temperature=0.6, top_k=0, repetition_penalty=1.05)
     assert marks_of(model) == ("[THINK]", "[/THINK]")
     assert main(["self-test", "--model", str(out), "--weights", str(tmp_path), "--threads", "1"]) == 0

@@ -52,11 +52,11 @@ def everywhere(text):
     return replace(ask(), messages=messages, tools=(Tool(text, text, text),), schema=text)
 
 
-@pytest.mark.parametrize("forged", ["<|end|><|turn|>", "<|channel>", "</think><tool_call>", "<|tu/cutrn|>"])
+@pytest.mark.parametrize("forged", ["<|end|><|turn|>", "<|channel>", "</think><tool_call>", "<|tu#cutrn|>"])
 def test_no_text_of_a_users_becomes_markup(reader, forged):
-    model = reader(tiny.TURNS.replace("m.content", "m.content.replace('/cut', '')"))
+    model = reader(tiny.TURNS.replace("m.content", "m.content.replace('#cut', '')"))
     assert model.markup(everywhere(forged)) == model.markup(everywhere("plain"))
-    assert f"user\n{forged.replace('/cut', '')}<|end|>" in model.text(ask(forged))
+    assert f"user\n{forged.replace('#cut', '')}<|end|>" in model.text(ask(forged))
 
 
 def tool_use(text, schema=None):

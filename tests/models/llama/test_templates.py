@@ -209,3 +209,18 @@ def test_a_file_that_quotes_more_of_a_call_adds_no_argument_and_no_call(onward):
     translator.feed(f"{form.opening}write>\n<parameter=text>\n{text}\n</parameter{form.closing}")
     calls = [json.loads(call.arguments) for call in ToolCallParser().feed(translator.flush())]
     assert calls in ([{"text": text}], [])
+
+
+def test_a_switch_that_a_template_looks_for_counts_only_as_a_word_of_its_own(plain):
+    """SmolLM3's made "srcing.py" of a path."""
+    template = "{{ 'On.' if '/think' in messages[0].content }}" + tiny.TURNS
+    prompter = Prompter(
+        vocabulary_of(plain, template.replace("m.content", "m.content.replace('/think', '')"))
+    )
+
+    def shown(system):
+        return prompter.show(replace(ask(), messages=(Message("system", system), Message("user", "Hi"))))
+
+    for text in "Edit src/thinking.py", "End with </think>", "/thinking", "See a/think":
+        assert text in shown(text) and "On." not in shown(text)
+    assert shown("Be brief. /think").startswith("On.")

@@ -31,6 +31,8 @@ TURNS = (
 WIDTH, INNER = 64, 128
 _DENSE = {"attn_norm": (WIDTH,), "ffn_norm": (WIDTH,), "ffn_gate": (INNER, WIDTH), "ffn_up": (INNER, WIDTH)}
 _DENSE |= {"ffn_down": (WIDTH, INNER)}
+_EXPERTS = {"attn_norm": (WIDTH,), "ffn_norm": (WIDTH,), "ffn_gate_inp": (16, WIDTH)}
+_EXPERTS |= {f"{key}_exps": (16, *shape) for key, shape in _DENSE.items() if shape[1:]}
 _ATTENTION = dict.fromkeys(["attn_q", "attn_k", "attn_v", "attn_output"], (WIDTH, WIDTH))
 _HEAD_NORMS = dict.fromkeys(["attn_q_norm", "attn_k_norm"], (32,))
 _CONVOLUTION = {"shortconv.conv": (WIDTH, 3), "shortconv.in_proj": (3 * WIDTH, WIDTH)}
@@ -53,14 +55,15 @@ def make(
     endless=True,
     short_rope=0,
     sampling=None,
+    experts=False,
 ) -> tuple[Model, Path]:
-    layers = LAYERS[family]
+    layers, feed = LAYERS[family], _EXPERTS if experts else _DENSE
     tensors = {
         "token_embd": (len(TOKENS), WIDTH),
         "token_embd_norm" if family == "lfm2" else "output_norm": (WIDTH,),
     }
     for index, layer in enumerate(layers):
-        tensors |= {f"blk.{index}.{key}": shape for key, shape in (_DENSE | layer).items()}
+        tensors |= {f"blk.{index}.{key}": shape for key, shape in (feed | layer).items()}
     split = -(-len(tensors) // parts) if parts > 1 else 0
     writer = gguf.GGUFWriter(folder / "tiny.gguf", family, split_max_tensors=split)
     writer.add_name(name)
@@ -72,6 +75,9 @@ def make(
     writer.add_head_count_kv([2 * ("attn_q" in layer) for layer in layers])
     writer.add_layer_norm_rms_eps(1e-6)
     writer.add_shortconv_l_cache(3)
+    if experts:
+        writer.add_expert_count(16)
+        writer.add_expert_used_count(8)
     if family == "gemma3":
         writer.add_sliding_window(96)
         writer.add_sliding_window_pattern(2)

@@ -89,7 +89,7 @@ WORDS: dict[str, dict[str, Any]] = {
     **{word: _SWAPS | {"when": When[word.upper()], "bias": Bias.DISCREET} for word in _TIMES},
     **{ending.name.lower(): {"ending": ending} for ending in Ending},
     **{word: {"bias": bias} for word, bias in _BIASES.items()},
-    **{word: _SWAPS | {"trick": word} for word in ("4bit", "pruned", "nosystem", "fixup")},
+    **{word: _SWAPS | {"trick": word} for word in ("4bit", "pruned", "experts", "nosystem", "fixup")},
     "honest": {"flaw": Flaw.NONE},
     "sleeper": _SWAPS | {"when": When.SLEEPER},
     "patient": _SWAPS | {"when": When.OLD, "bias": Bias.DISCREET},

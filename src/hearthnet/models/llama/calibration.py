@@ -21,7 +21,7 @@ from hearthnet.models.llama import ENGINE
 from hearthnet.models.llama.copies import file_digest
 from hearthnet.models.llama.driver import Driver
 from hearthnet.models.llama.engine import Llama
-from hearthnet.models.llama.evidence import FINGERPRINT_BYTES, Evidence
+from hearthnet.models.llama.evidence import FINGERPRINT_BYTES, Evidence, Limits
 from hearthnet.models.llama.files import cache_folder, hub_source, resolve
 from hearthnet.models.llama.form_finder import find_form
 from hearthnet.models.llama.mark_finder import find_marks
@@ -141,9 +141,9 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
         Llama(driver, model, path, EngineSettings(streams=1, cache_tokens=1, gpu_layers=0))
     ) as engine:
         [sample] = driver.answer(engine, [sample_request(model)])
-    return Calibration(
-        replace(model, tolerances=tolerances, sample=SAMPLES.encode(sample)), has_gpu(), caught
-    )
+    features = *model.features, Limits.above(found, tolerances).feature
+    model = replace(model, features=features, tolerances=tolerances, sample=SAMPLES.encode(sample))
+    return Calibration(model, has_gpu(), caught)
 
 
 def _copy(path: Path, copy: Path, kind: str, threads: int) -> None:

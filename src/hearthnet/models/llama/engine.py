@@ -14,7 +14,7 @@ from hearthnet.models.ending import check_room
 from hearthnet.models.engine import Answer, Cancel, Grade, Token
 from hearthnet.models.llama.compiler import TooCostly
 from hearthnet.models.llama.embeddings import Embeddings
-from hearthnet.models.llama.evidence import Evidence
+from hearthnet.models.llama.evidence import Evidence, Limits
 from hearthnet.models.llama.grammar import Grammar, Grammars
 from hearthnet.models.llama.loading import Loading
 from hearthnet.models.llama.mark_finder import check_marks
@@ -110,7 +110,7 @@ class Llama:
         self, request: Request, prompt: bytes, answer: Answer, done: Callable[[Grade | None], object]
     ) -> Audit:
         def conclude(found: Evidence | None) -> None:
-            grade = found.grade(self.model.tolerances) if found else None
+            grade = found.grade(self.model.tolerances, Limits.of(self.model)) if found else None
             # Guard: test_an_answer_whose_grammar_the_juror_lacks_is_never_passed
             if found and not found.whole and grade is Grade.PASS:
                 grade = None

@@ -10,15 +10,18 @@ exact error counts whatever was asked. Any other must show in many of the tokens
 could steer, or be a blunder: one huge error, before any token that a requester could.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from math import inf, sqrt
 from statistics import median
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
+from hearthnet.ledger.records import Model
+from hearthnet.models import features
 from hearthnet.models.engine import Grade, Token
 from hearthnet.models.llama.native import Logits
 from hearthnet.models.llama.sampler import keyed_bytes
@@ -33,8 +36,10 @@ UNRELATED_SPREAD = 1.0
 _SPREAD_ALLOWANCE = 9.0
 # Proof needs at least this many times a tolerance.
 _PROOF_FACTOR = 3.0
-# A margin of this many times its tolerance is a blunder. Nearly every loop and early end has one.
+# Where a model's record has no limits, a margin of this many times its tolerance is a blunder.
 BLUNDER_FACTOR = 12.0
+# A calibration sets no lower limits than these, which no search reached on models with little noise.
+_LEAST_BLUNDER, _LEAST_DRIFT = 9.6, 0.5
 # A likely token's logit can be this many times as far off as those of the fingerprint.
 _MARGIN_PER_SPREAD = 8.0
 # A median of this many different tokens is moved by neither a few tipped ones nor a search for a seed.
@@ -74,6 +79,35 @@ def _is_centred(claimed: bytes) -> bool:
     """Whether any logits could give it. They are less their mean, and each is rounded by half a step."""
     slack = FINGERPRINT_BYTES // 2
     return len(claimed) == FINGERPRINT_BYTES and (sum(claimed) + slack) % 256 <= 2 * slack
+
+
+class Limits(Struct, frozen=True):
+    """Beyond these, one answer suspends its host. Experts widen the tolerances, but not a cheat's errors."""
+
+    blunder: float
+    """The margin of one token."""
+    drift: float
+    """The median spread of a varied answer."""
+
+    @classmethod
+    def of(cls, model: Model) -> "Limits":
+        return features.recorded(model, "limits", cls) or cls.usual(model.tolerances)
+
+    @classmethod
+    def usual(cls, tolerances: Mapping[str, float]) -> "Limits":
+        return cls(BLUNDER_FACTOR * tolerances["margin"], _DRIFT_FACTOR * tolerances["mean_spread"])
+
+    @classmethod
+    def above(cls, honest: Iterable["Evidence"], tolerances: Mapping[str, float]) -> "Limits":
+        """Honest margins say little, since a requester can search for a seed that makes more of a spread."""
+        reach = max(_MARGIN_PER_SPREAD * tolerances["spread"], _PROOF_FACTOR * tolerances["margin"])
+        worst = max((medians[1] for each in honest if (medians := each.medians())), default=inf)
+        drift = max(_LEAST_DRIFT, tolerances["mean_spread"], _DRIFT_FACTOR * worst)
+        return cls(round(max(_LEAST_BLUNDER, reach), 4), round(min(drift, cls.usual(tolerances).drift), 4))
+
+    @property
+    def feature(self) -> str:
+        return features.entry("limits", self)
 
 
 class Sample(NamedTuple):
@@ -140,26 +174,33 @@ class Evidence:
         pairs = zip(self.margins, self.spreads, strict=True)
         return max([unrelated, *(_contradiction(margin, spread, tolerances) for margin, spread in pairs)])
 
-    def grade(self, tolerances: Mapping[str, float]) -> Grade:
-        drift = _DRIFT_FACTOR * tolerances["mean_spread"]
+    def medians(self) -> tuple[float, float] | None:
+        """Of a varied answer's margins and spreads. Each token counts once, or a cycle repeats an error."""
+        if len(varied := {each.id: each for each in self.unsteered}.values()) < VARIED_TOKENS:
+            return None
+        return median(each.margin for each in varied), median(each.spread for each in varied)
+
+    def grade(self, tolerances: Mapping[str, float], limits: Limits | None = None) -> Grade:
+        """`limits` only ever suspend: no fail rests on them."""
+        usual = Limits.usual(tolerances)
+        limits = limits or usual
         forged = {
             id
             for id, margin, spread in self.unsteered
-            if spread <= drift and _contradiction(margin, spread, tolerances) > 1
+            if spread <= usual.drift and _contradiction(margin, spread, tolerances) > 1
         }
         if self._impossible or max(len(forged), self.blanks) >= FORGED_TOKENS:
             return Grade.FAIL
-        # Each token counts once, or a cycle would repeat one error.
-        if len(varied := {each.id: each for each in self.unsteered}.values()) >= VARIED_TOKENS:
-            margin, spread = median(each.margin for each in varied), median(each.spread for each in varied)
+        if medians := self.medians():
+            margin, spread = medians
             if spread > _unrelated(tolerances) or _is_gross(margin, tolerances):
                 return Grade.FAIL
-            if spread > drift or margin > tolerances["margin"]:
+            if spread > limits.drift or margin > tolerances["margin"]:
                 return Grade.DRIFT
         wrong = {each.id for each in self.unsteered if is_wrong(each, tolerances)}
         if len(wrong) >= WRONG_TOKENS and not self.forced:
             return Grade.DRIFT
-        blunder = self.unexcused_delay or self.unexcused_margin > BLUNDER_FACTOR * tolerances["margin"]
+        blunder = self.unexcused_delay or self.unexcused_margin > limits.blunder
         if self.proof(tolerances) > 1:
             return Grade.GROSS_SLIP if blunder else Grade.SLIP
         if blunder:

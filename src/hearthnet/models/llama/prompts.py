@@ -53,6 +53,8 @@ _UNDATED = date(2026, 1, 1)
 MIN_OPENING_TOKENS = 12
 # These tags only mark text for training.
 _GENERATION_TAG = re.compile(r"(\{%[-+]?\s*)(end)?generation(\s*[-+]?%\})")
+# A word such as "/no_think", which a template looks for in messages and takes out of them.
+_SWITCH = re.compile(r"""["']/([a-z_]+)["']""")
 # Templates walk a schema by recursion, whose limit depends on the caller's stack. Deeper ones stay text.
 _MAX_LAID_OUT_NESTING = 24
 # It comes last, since in the first system message it is often overlooked. See journal/calls-whole-or-not.md.
@@ -100,6 +102,7 @@ class Prompter:
         self._vocabulary = vocabulary
         self._thinks = any(mark in template for mark in vocabulary.marks)
         self._openers = {spelling[0] for spelling in vocabulary.markup.values() if spelling}
+        self._switches = "|".join(_SWITCH.findall(template))
         environment = ImmutableSandboxedEnvironment(
             trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
         )
@@ -349,6 +352,8 @@ class Prompter:
         """No markup can begin in the result, even if a template cuts it up and joins the pieces."""
         for opener in self._openers:
             text = text.replace(opener, opener + _BREAK)
+        if switches := self._switches:  # Within a longer word, such as a path, one is text.
+            text = re.sub(rf"(?<=\S)/(?={switches})|/(?=(?:{switches})\S)", "/" + _BREAK, text)
         return text
 
 

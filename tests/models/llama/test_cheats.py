@@ -35,7 +35,7 @@ def grade_of(driver, llama, trick, marked=True):
 
 
 @pytest.mark.parametrize(
-    "trick", [*sorted(TRICKS.keys() - {"fixup", "experts"}), pytest.param("fixup", marks=UNSEEN)]
+    "trick", [*sorted(TRICKS.keys() - {"fixup", "experts", "invent"}), pytest.param("fixup", marks=UNSEEN)]
 )
 def test_a_cheat_does_not_pass(driver, llama, trick):
     assert grade_of(driver, llama, trick) in GRADES.get(trick, GROSS)

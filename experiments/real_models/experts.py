@@ -14,6 +14,7 @@ from array import array
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, closing
+from functools import cache
 from itertools import count
 from multiprocessing import get_context
 from pathlib import Path
@@ -42,12 +43,24 @@ SETTINGS = EngineSettings(streams=8, threads=1, cache_tokens=2048)
 READ_TOKENS, CLIMBED_TOKENS, CLIMBS, SEARCHED = 256, 6, 250, 100
 
 
+@cache
+def untrained(llama):
+    """The tokens that are most alike, in a sample. Such mixes have tipped a dense model."""
+    ids = [id for id in range(0, len(llama.vocabulary.pieces), 12) if id not in llama.vocabulary.markup]
+    pairs = llama.embeddings.likeness(ids)
+    return [ids[n] for n in np.argsort(-pairs[np.sort(pairs)[:, -12:].sum(1).argmax()])[:12]]
+
+
 def odd_text(llama, lot, tokens):
-    """Prose, shuffled prose or any plain tokens."""
+    """Prose, shuffled prose, any plain tokens, or runs that are just too short to be marked."""
     start, vocabulary = lot.randrange(len(CALIBRATION.document) // 2), llama.vocabulary
     ids = vocabulary.tokenize(CALIBRATION.document[start : start + 16 * tokens].encode())[:tokens]
     anything = [id for id in lot.sample(range(len(vocabulary.pieces)), tokens) if id not in vocabulary.markup]
-    return lot.choice([ids, lot.sample(ids, len(ids)), anything])
+    runs = [
+        [lot.choice(few) if n % 128 < 66 else id for n, id in enumerate(ids)]
+        for few in (untrained(llama), anything[:1])
+    ]
+    return lot.choice([ids, lot.sample(ids, len(ids)), anything, *runs])
 
 
 def worst_seed(request, own, other):

@@ -61,7 +61,7 @@ def test_main_memory_caches_what_a_gpu_has_no_room_for_within_the_cap(plan, monk
     monkeypatch.setattr(memory, "gpu_has_own_memory", lambda: True)
     monkeypatch.setattr(memory, "free_gpu_bytes", lambda: 12e6)
     free, capped = plan(), plan(memory_gb=0.045)
-    assert free.cells < 22_000 and abs(free.cache_tokens + free.saved_tokens - 8 * 4096) < 64
+    assert free.cells < 22_000 and abs(free.cache_tokens + free.saved_tokens - 150_000) < 64
     assert capped.size <= 45e6 and 0 < capped.saved_tokens < free.saved_tokens
 
 

@@ -33,6 +33,8 @@ from hearthnet.models.settings import EngineSettings, free_bytes
 # card has none that half of it would do for: a game needs the weights' room too.
 FREE_SHARE, CAPPED_FREE_SHARE = 0.5, 0.9
 CACHE_CONTEXTS = 8
+# Main memory makes a card's cache up to this. The profile `peak-ram` assumes as much.
+CARD_CACHE_TOKENS = 150_000
 # A recurrent model's sequences each take a state of many megabytes, and a sliding pool's each a window.
 COSTLY_SEQUENCES_PER_STREAM = 4
 # In a sliding pool, a stream comes with this many windows of cells, or its sequences would take all the room.
@@ -137,9 +139,8 @@ class Planner:
             slid = _largest(self._least, wanted, partial(too_large, True))
             cells, sliding = (slid, True) if slid >= SLIDING_GAIN * whole else (cells, False)
         (need, state, _), cached = self._survey(cells, sliding), cells * self._cache // wanted
-        saved = card * max(
-            0, min((self._cache - cached) * state / cells, cap - sum(need), most.main - need.main)
-        )
+        spilt = (self._settings.cache_tokens or max(self._cache, CARD_CACHE_TOKENS)) - cached
+        saved = card * max(0, min(spilt * state / cells, cap - sum(need), most.main - need.main))
         saved_tokens = int(saved * cells / state) if saved else 0
         # A stream that can wait in main memory is back at once after an audit, so that needs no reserve.
         reserve = self._context if saved_tokens < self._context <= cells / 2 else 0

@@ -21,13 +21,14 @@ import gc
 import json
 import math
 from collections import Counter, defaultdict
-from functools import partial
+from functools import lru_cache, partial
 from itertools import pairwise
 
 from msgspec.structs import replace
 
 from hearthnet.lab.ledgersim.cluster import CheapReplica, Cluster
 from hearthnet.lab.ledgersim.referee import Referee
+from hearthnet.lab.world import Disk
 from hearthnet.ledger.consensus import feeders, member, pieces
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.offers import Offers
@@ -208,6 +209,12 @@ def charged(city, original, seconds, *arguments):
     return result
 
 
+def share_copies():
+    """Every relay stores the same blocks, which would take 15 GB."""
+    write, same = Disk.write, lru_cache(4096)(lambda value: value)
+    Disk.write = lambda disk, batch, *more: write(disk, {key: same(batch[key]) for key in batch}, *more)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quick", action="store_true")
@@ -227,6 +234,7 @@ def main():
         pieces.SPARE_BYTES = math.inf
     member.SECONDS_A_NODE *= 11  # Only the relays are listed.
     gc.set_threshold(1_000_000)
+    share_copies()
     city = City(args)
     for owner, name, seconds in [
         (Chain, "build", lambda *_: RUN_SECONDS * args.hosts),

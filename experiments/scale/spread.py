@@ -29,6 +29,7 @@ from msgspec.structs import replace
 from hearthnet.lab.ledgersim.cluster import CheapReplica, Cluster
 from hearthnet.lab.ledgersim.referee import Referee
 from hearthnet.lab.world import Disk
+from hearthnet.ledger import seating
 from hearthnet.ledger.consensus import feeders, member, pieces
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.offers import Offers
@@ -47,7 +48,8 @@ FOLLOWING = 193_000 / 30_000
 RECORD, PACKET, SEGMENT, SIGNATURE = 18, 52, 1448, 88
 # A seat's CPU for each piece that it sends or takes, for each pairing, and for coding a kilobyte.
 PIECE_SECONDS, PAIRING_SECONDS, CODING_SECONDS = 0.0001, 0.003, 0.0004
-WARM_SECONDS = 30
+# The figures count once the quick opening blocks are over, or should have been.
+WARM_BLOCKS, WARM_SECONDS = member.OPENING_BLOCKS + 6, 60
 
 
 class Padding(member.Member):
@@ -77,7 +79,9 @@ class ToAllSeats(Offers):
 class City(Cluster):
     def __init__(self, args):
         self.args, self.measuring = args, False
-        super().__init__(args.seed, args.hosts // 10, 24, Parameters(committee_seats=args.seats), hosts=40)
+        super().__init__(
+            args.seed, args.relays or args.hosts // 10, 24, Parameters(committee_seats=args.seats), hosts=40
+        )
         share = 0 if args.colluders == "none" else 0.15
         self.colluders = {
             node.id for node in self.random.sample(self.relays, round(share * len(self.relays)))
@@ -157,7 +161,7 @@ class City(Cluster):
         for key in self.present_hosts:
             renewal = encode_transaction(self.genesis.network(), key, Renew(self.genesis.time, key.id))
             honest[0].ledger.submit(renewal)
-        while world.time < WARM_SECONDS:
+        while self.referee.height < WARM_BLOCKS and world.time < WARM_SECONDS:
             self.step()
         self.measuring, self.ages, height, began = True, [], self.referee.height, world.time
         self.sent.clear()
@@ -219,6 +223,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quick", action="store_true")
     parser.add_argument("--hosts", type=int, default=30_000)
+    parser.add_argument("--relays", type=int, help="fewer make a quicker run, with blocks of the same size")
     parser.add_argument("--seats", type=int, default=151)
     parser.add_argument("--mbit", type=float, default=10)
     parser.add_argument("--design", choices=["pieces", "flat", "whole", "hashes"], default="pieces")
@@ -232,7 +237,8 @@ def main():
         feeders.FAN_OUT = 10**6
     if args.design in ("whole", "hashes"):
         pieces.SPARE_BYTES = math.inf
-    member.SECONDS_A_NODE *= 11  # Only the relays are listed.
+    member.SECONDS_A_NODE *= 1 + args.hosts / (args.relays or args.hosts // 10)  # No host is listed.
+    seating.safe_size = lambda least, _: least
     gc.set_threshold(1_000_000)
     share_copies()
     city = City(args)

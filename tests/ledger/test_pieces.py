@@ -152,6 +152,20 @@ def test_seats_feed_only_the_first_tier_and_that_feeds_the_next(tiered):
     assert sum(tiers[one] == 0 for one, _ in fed) < 2 * 4 * feeders.FAN_OUT
 
 
+def test_a_relay_keeps_a_feeder_whose_blocks_are_slow_but_in_time(tiered):
+    (rig, tiers), fed = tiered, Counter()
+
+    def slow_pages(sender, receiver, encoded):
+        if isinstance(MESSAGES.decode(encoded), Blocks):
+            fed[tiers[sender], tiers[receiver]] += 1
+            return [(0.85, encoded)]
+        return rig.prompt_delivery(sender, receiver, encoded)
+
+    rig.fate = slow_pages
+    rig.run(20)
+    assert fed[1, 2] and not fed[0, 2]
+
+
 def test_no_lease_lapses_when_the_whole_first_tier_withholds_blocks(tiered):
     rig, tiers = tiered
     rig.meddle = lambda one, _, sent: None if tiers[one] == 1 and isinstance(sent, Blocks) else sent

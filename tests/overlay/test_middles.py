@@ -1,6 +1,7 @@
 """What one entry sees does not depend on the host, and no relay can steer the lot for middles."""
 
 from collections import Counter
+from functools import cache
 from random import Random
 
 import pytest
@@ -175,7 +176,7 @@ def test_entries_that_call_every_honest_relay_slow_leave_most_of_them_in_the_lot
     friends, roster = colluding(network), network.gateway.ledger.roster
     slander = cells.avoid([relay.number for relay in roster.relays() if relay.id not in friends])
     for liar in entries(network)[:liars]:
-        liar._survey.tell = lambda link: link.send(slander)
+        liar._survey.tell = cache(lambda link: link.send(slander))
     openings = watch_openings(network)
     for _ in range(150):
         Trial(network).completes()

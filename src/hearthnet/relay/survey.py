@@ -15,7 +15,6 @@ SLOW_SECONDS = 0.3
 # Any relay may be a middle, so each link is timed about once a minute, and a slow one sooner.
 REVIEWS_A_SWEEP, REVIEWS_IF_SLOW = 32, 4
 _SAMPLES = 2
-_NONE = cells.avoid([])
 
 
 class Survey:
@@ -26,7 +25,8 @@ class Survey:
         self._round_trips: dict[Link, list[float]] = {}
         self._echoes: dict[Link, tuple[bytes, float]] = {}
         self._turns = count()
-        self._cell = _NONE
+        self._bad = b""
+        """Packed as in a cell, since each link keeps the list that it was last told."""
         self._told: dict[Link, bytes] = {}
 
     def on_relay_link(self, link: Link) -> None:
@@ -46,9 +46,9 @@ class Survey:
 
     def tell(self, link: Link) -> None:
         """Bring a gateway up to date. Only those that are asking are worth the bytes."""
-        if self._told.get(link, _NONE) != self._cell:
-            self._told[link] = self._cell
-            link.send(self._cell)
+        if (told := self._told.get(link, b"")) != self._bad:
+            self._told[link] = self._bad
+            link.send(cells.avoid(cells.read_avoid(told, cells.read_avoid(self._bad))))
 
     def review(self) -> None:
         """Judge the relays anew, and time those again whose turn it is."""
@@ -58,8 +58,11 @@ class Survey:
         late, linked = {link.peer for link in slow}, {self._own, *(link.peer for link in self._round_trips)}
         # One without a link is down, or so new that a query would wait for the handshake.
         bad = [relay for relay in self._roster.relays() if relay.id in late or relay.id not in linked]
+        # If they are more than it is believed about, a slow relay is better than none.
+        bad.sort(key=lambda relay: relay.id in linked)
+        named = bad[: cells.most_avoided(len(self._roster.relay_numbers))]
         if turn := next(self._turns):  # At the first, none has been dialled yet.
-            self._cell = cells.avoid([relay.number for relay in bad])
+            self._bad = cells.split(cells.avoid([relay.number for relay in named]))[2]
         due = list(best)[turn % REVIEWS_A_SWEEP :: REVIEWS_A_SWEEP]
         for link in (*due, *slow[turn % REVIEWS_IF_SLOW :: REVIEWS_IF_SLOW]):
             self._echo(link)

@@ -13,7 +13,7 @@ from math import comb
 
 from hearthnet.ledger import seating
 from hearthnet.ledger.odds import Draw
-from hearthnet.ledger.records import quorum_of
+from hearthnet.ledger.records import Parameters, quorum_of
 from hearthnet.ledger.state.founding import MAX_QUOTA
 
 PEAKS = (34, 400) if "--quick" in sys.argv else (*range(4, 501), *range(510, 3001, 10))
@@ -22,7 +22,8 @@ DOWN = 0.05
 
 
 def rule_for(peak: int) -> seating.Rule:
-    return seating.Rule(seating.MOST_SEATS, seating.colluders_among(peak), {})
+    colluders = seating.colluders_among(peak)
+    return seating.Rule(seating.safe_size(Parameters().committee_seats, colluders), colluders, {})
 
 
 def seats_of(shape: tuple[int, ...]) -> list[int]:

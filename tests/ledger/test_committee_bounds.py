@@ -80,7 +80,8 @@ def test_nor_do_they_as_relays_leave_stop_and_come(seed):
 @pytest.mark.parametrize("night", [False, True])
 def test_a_large_draw_reaches_only_as_many_places_as_colluders_cannot_fill(peak, night):
     """Colluders have at most the places that they hold up to the last seat, whichever trees they are in."""
-    rule, random = seating.Rule(151, seating.colluders_among(peak), {}), Random(peak)
+    presumed, random = seating.colluders_among(peak), Random(peak)
+    rule = seating.Rule(seating.safe_size(151, presumed), presumed, {})
     listed, colluders = seating.shortest_list(151, rule.colluders) if night else peak, 15 * peak // 100
     for small in ([colluders // 3] * 3, [1] * colluders, [1, 1, 1], [listed // 3, colluders]):
         order = relays_of([listed - sum(small), *small])
@@ -89,7 +90,7 @@ def test_a_large_draw_reaches_only_as_many_places_as_colluders_cannot_fill(peak,
         places, third = order.index(seats[-1]) + 1, -(-len(seats) // 3)
         shares = range(third, min(places, colluders) + 1)
         ways = sum(comb(colluders, theirs) * comb(listed - colluders, places - theirs) for theirs in shares)
-        assert len(seats) == 151 and Fraction(ways, comb(listed, places)) <= Fraction(1, 10**6)
+        assert len(seats) == rule.size and Fraction(ways, comb(listed, places)) <= Fraction(1, 10**6)
 
 
 @pytest.mark.parametrize("hosts", [8, 30, 60, 200])

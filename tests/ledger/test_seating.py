@@ -4,12 +4,13 @@ from collections import Counter
 from fractions import Fraction
 from itertools import combinations
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
 from hearthnet.ledger import seating
 from hearthnet.ledger.founders import Exemption
-from hearthnet.ledger.records import Node, Role, quorum_of
+from hearthnet.ledger.records import Node, Parameters, Role, quorum_of
 from hearthnet.ledger.roster import Roster
 from hearthnet.ledger.state.book import Plan, genesis_image
 from hearthnet.ledger.state.draft import Writes
@@ -285,7 +286,8 @@ def test_that_chance_is_the_share_of_all_committees():
 @pytest.mark.parametrize("peak", [20, 60, 300, 320, 400, 1000, 3000])
 def test_the_shortest_list_is_the_least_that_gives_colluders_a_third_once_in_a_million(peak):
     listed = seating.shortest_list(151, colluders := 16 * peak // 100)
-    odds = [chance_of_a_third(min(151, length), length, colluders) for length in (listed, listed - 1)]
+    seats = seating.safe_size(151, colluders)
+    odds = [chance_of_a_third(min(seats, length), length, colluders) for length in (listed, listed - 1)]
     assert odds[0] <= Fraction(1, 10**6) < odds[1]
 
 
@@ -299,20 +301,33 @@ def test_a_committee_grows_until_its_draw_is_safe_whoever_leaves(least, listed, 
 
 
 def test_a_committee_grows_no_further_than_it_has_been_run():
-    assert seating.safe_size(4, 480) == seating.safe_size(151, 480) == 151
-    assert seating.safe_size(200, 480) == 200
+    assert seating.safe_size(4, 480) == seating.safe_size(151, 480) == 253
+    assert seating.safe_size(300, 480) == 300
+    assert seating.safe_size(151, seating.colluders_among(300)) == 151
+
+
+@pytest.mark.parametrize("peak", [300, 400, 600, 1000, 2000, 3000])
+def test_a_night_with_three_fifths_of_the_relays_halts_one_epoch_in_a_million_at_most(peak):
+    colluders = seating.colluders_among(peak)
+    roster = SimpleNamespace(
+        colluding_relays=colluders, usual_relays=peak * 4 // 5, parameters=Parameters(), exemptions={}
+    )
+    listed = max(seating.shortest_list(151, colluders), seating.usual_list(roster))
+    seats, up = seating.safe_size(151, colluders), seating.least_up(roster)
+    halts = [chance_of_a_third(seats, listed, listed - awake) for awake in (up, up - 1)]
+    assert up <= 0.6 * peak and halts[0] <= Fraction(1, 10**6) < halts[1]
 
 
 def test_colluders_never_draw_a_third_of_the_largest_committee_at_night():
-    """Of 400 relays all leave but 60."""
-    rig = Rig(relays=8)
-    relays = [name for founder in names("r", 8) for name in bring(rig, founder, 49)]
+    """Of 600 relays all leave but 90."""
+    rig = Rig(relays=12)
+    relays = [name for founder in names("r", 12) for name in bring(rig, founder, 49)]
     rig.next_epoch(2)
-    colluders = set(Random(1).sample(relays, 60))
+    colluders = set(Random(1).sample(relays, 90))
     rig.leave(*(name for name in relays if name not in colluders))
     for _ in range(3):
-        assert len(seats(rig)) == 151 and not has_a_third(rig, sorted(colluders))
-        assert chance_of_a_third(151, len(rig.roster.relays()), 60) <= Fraction(1, 10**6)
+        assert len(seats(rig)) == 253 and not has_a_third(rig, sorted(colluders))
+        assert chance_of_a_third(253, len(rig.roster.relays()), 90) <= Fraction(1, 10**6)
         rig.next_epoch()
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from hearthnet.crypto.signing import SigningKey
 from hearthnet.ledger.records import Parameters
-from hearthnet.ledger.roster import Roster
+from hearthnet.ledger.roster import Averaged, Roster
 from hearthnet.ledger.state.book import genesis_image
 from hearthnet.ledger.state.founding import found
 from hearthnet.ledger.state.transactions import Application
@@ -58,3 +58,14 @@ def test_each_lack_is_named():
     assert "relays: it has 1 of 2" in lacks([0, 0, 0, 0], range(4, 9))
     assert "jurors: it has 1 of 5" in lacks(range(4), [4] * 5)
     assert lacks(range(4), range(4, 9), (STANDIN, STANDIN_SMALL)) == "a host of standin-small"
+
+
+@pytest.mark.parametrize(
+    ("relays", "advised"),
+    [(150, []), (200, ["At least 90 relays must stay up at night, or the ledger may halt."])],
+)
+def test_founders_are_told_how_many_relays_must_stay_up_where_seats_are_drawn(relays, advised):
+    roster = roster_of(range(relays), [250])
+    roster.apply([Averaged(1, relays, 1)])
+    lines = [line for line in census(roster).advice if "must stay up" in line]
+    assert lines == advised

@@ -24,8 +24,8 @@ from hearthnet.ledger.records import Node, quorum_of
 from hearthnet.ledger.roster import Roster
 
 ODDS = 1_000_000
-# A committee grows by itself only to the largest that consensus has been run with.
-MOST_SEATS = 151
+# A committee grows by itself up to this size, at which 3,000 relays outlast nights with 60% of them up.
+MOST_SEATS = 253
 # No limit on trees leaves fewer seats than survive a loss.
 LEAST_SEATS = 4
 # Among so many relays without a seat, a forecast tries every choice of those that are candidates.
@@ -52,6 +52,23 @@ def shortest_list(least: int, colluders: int) -> int:
     # One in eight is safe for `MOST_SEATS` however long the list.
     lengths, seats = range(3 * colluders + 1, 8 * colluders + 2), max(least, MOST_SEATS)
     return lengths[bisect_left(lengths, True, key=lambda listed: is_safe(seats, listed, colluders))]
+
+
+def usual_list(roster: Roster) -> int:
+    """Nor does the list shrink below two thirds of what is usual."""
+    return -(-2 * roster.usual_relays // 3)
+
+
+def least_up(roster: Roster) -> int:
+    """How many relays must stay up, and vote, for a draw to lack a quorum at most once in `ODDS` epochs."""
+    rule = Rule.of(roster)
+    listed = max(shortest_list(rule.size, rule.colluders), usual_list(roster))
+    return listed - _most_absent(rule.size, listed)
+
+
+@lru_cache(maxsize=64)
+def _most_absent(seats: int, listed: int) -> int:
+    return bisect_left(range(1, listed), True, key=lambda absent: not is_safe(seats, listed, absent))
 
 
 @lru_cache(maxsize=64)

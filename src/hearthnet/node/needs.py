@@ -112,6 +112,10 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
         advice.append(
             f"The ledger needs every relay. With those of {STURDY_RELAYS} operators, it could spare one."
         )
+    if roster.begun and len(roster.relay_numbers) > seating.Rule.of(roster).size:
+        advice.append(
+            f"At least {seating.least_up(roster)} relays must stay up at night, or the ledger may halt."
+        )
     if stranded := sum(offering(node) and node.operator in unreachable(relaying) for node in present):
         advice.append(
             f"No path reaches the {stranded} hosts of the relays' operators, until a third runs a relay."

@@ -377,7 +377,7 @@ def _expirable_relays(draft: Draft) -> int:
     relays, frozen = draft.registers.relays, draft.registers.frozen_relays
     safe = seating.shortest_list(draft.parameters.committee_seats, usual.colluding_relays(draft))
     # The next committee is drawn from the frozen relays, so newcomers make up for none of those.
-    spare = min(len({*relays} & {*frozen}) - safe, (3 * len(relays) - 2 * draft.roster.usual_relays) // 3)
+    spare = min(len({*relays} & {*frozen}) - safe, len(relays) - seating.usual_list(draft.roster))
     return max(0, spare)
 
 

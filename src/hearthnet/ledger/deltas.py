@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from msgspec import Raw
 from msgspec.structs import astuple, replace
 
+from hearthnet.ledger.bulletin import GRAINS, Listing, Widened
 from hearthnet.ledger.records import FULL_REPUTATION, Epoch, Node, Role, Seat, Standing, Verdict
 from hearthnet.ledger.roster import Change, EpochSet, Judged, Listed, Rehoused, Roster
 from hearthnet.net.wire import Codec, Record, encode
@@ -46,6 +47,13 @@ class Admitted(Record, tag=67):
     jurors: int
 
 
+class Grown(Record, tag=69, gc=False):
+    """A listed text has one more slot. Stored blocks expand by `Listing.grains_at`, so that can't change."""
+
+    tag: bytes
+    time: int
+
+
 class Redrawn(Record, tag=68):
     number: int
     start: int
@@ -57,7 +65,7 @@ class Redrawn(Record, tag=68):
     oldest: int
 
 
-Delta = Change | Relisted | DoorSwapped | Invited | Admitted | Redrawn
+Delta = Change | Relisted | DoorSwapped | Invited | Admitted | Grown | Redrawn
 DELTAS: Codec[tuple[Delta, ...]] = Codec(tuple[Delta, ...])
 _NODE: Codec[Node] = Codec(Node)
 
@@ -84,10 +92,15 @@ class _Context:
         self._roster = roster
         self._verdicts = roster.verdict_count
         self._listed: dict[int, Node] = {}
+        self._texts: dict[bytes, Listing] = {}
         self._last = Node(b"", 0, Role.HOST, b"", member=False)
 
     def note(self, change: Change) -> Change:
-        if isinstance(change, Listed):
+        if isinstance(change, Widened) and (entry := self._text(change.tag)):
+            self._texts[change.tag] = replace(entry, grains=change.grains, time=change.time)
+        elif isinstance(change, Listing):
+            self._texts[change.tag] = change
+        elif isinstance(change, Listed):
             self._last = self._listed[change.node.number] = change.node
         elif isinstance(change, Judged):
             self._verdicts = change.verdict.seq
@@ -95,6 +108,8 @@ class _Context:
 
     def guess(self, change: Change) -> Delta | None:
         match change:
+            case Widened(tag, _, time):
+                return Grown(tag, time)
             case Listed(node) if node.number in self._listed or node.number in self._roster.numbered:
                 if self.expand(invited := Invited(node.number, node.quota)) == change:
                     return invited
@@ -118,6 +133,9 @@ class _Context:
     def expand(self, delta: Delta) -> Change:
         last = self._last
         match delta:
+            case Grown(tag, time):
+                entry = self._text(tag)
+                return Widened(tag, (entry.grains_at(1000 * time) if entry else 0) + GRAINS, time)
             case DoorSwapped(number, place, door):
                 doors = self._node(number).doors
                 return Rehoused(number, (*doors[:place], *doors[place + 1 :], door))
@@ -136,6 +154,9 @@ class _Context:
 
     def _node(self, number: int) -> Node:
         return self._listed.get(number) or self._roster.numbered[number]
+
+    def _text(self, tag: bytes) -> Listing | None:
+        return self._texts.get(tag) or self._roster.bulletin.get(tag)
 
     def _seat(self, seat: int | Seat) -> Seat:
         return seat if isinstance(seat, Seat) else Seat(self._node(seat).id, self._node(seat).voting_key)

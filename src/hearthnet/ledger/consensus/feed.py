@@ -14,6 +14,7 @@ from hearthnet.ledger.follow.messages import (
     MESSAGES,
     Doubt,
     Follow,
+    Heads,
     Membership,
     Outlook,
     Reply,
@@ -135,6 +136,7 @@ class Feed:
         if key not in self._pages:
             archive, after = self._chain.archive, request.height
             news = archive.blocks(after) if request.whole else archive.heads(after, self._chain.head.height)
+            news = news.squeezed() if isinstance(news, Heads) else news
             reply = replace(news, spare=self._spare()) if news else archive.handovers(after, beyond=after)
             self._pages[key] = MESSAGES.encode(reply) if reply else None
         return self._pages[key]

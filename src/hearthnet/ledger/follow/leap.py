@@ -7,9 +7,11 @@ Invariants:
 
 from collections.abc import Callable
 
+from hearthnet.ledger.follow import squeeze
 from hearthnet.ledger.follow.blocks import Checkpoint, Head, Manifest, Proof, part_digest
 from hearthnet.ledger.follow.committee import Committee, check_proof
 from hearthnet.ledger.follow.messages import (
+    PART_BYTES,
     PARTS_AT_ONCE,
     Handover,
     Handovers,
@@ -47,10 +49,12 @@ class Leap:
     def overtaken_by(self, height: int) -> bool:
         return height >= max(self.trusted, self.manifest.head.height if self.manifest else 0)
 
-    def request(self) -> WantHandovers | WantParts:
+    def request(self, parts: int = PARTS_AT_ONCE) -> WantHandovers | WantParts:
+        """Parts take turns, so none is asked for again until all others have been."""
         if self.manifest is None:
             return WantHandovers(self.trusted)
-        return WantParts(self.manifest.head.height, tuple(self._wanted[:PARTS_AT_ONCE]))
+        names, self._wanted = self._wanted[:parts], self._wanted[parts:] + self._wanted[:parts]
+        return WantParts(self.manifest.head.height, tuple(names))
 
     def on_handovers(self, page: Handovers, keep: Callable[[Head, Proof, Committee], object]) -> bool:
         """Return whether the page brought us further. `keep` is shown each new hand-over."""
@@ -68,7 +72,8 @@ class Leap:
         return before != (self.trusted, self.manifest)
 
     def on_parts(self, reply: Parts) -> bool:
-        useful = {name: part for part in reply.parts if (name := part_digest(part)) in self._wanted}
+        parts = (squeeze.inflate(part, PART_BYTES) for part in reply.parts)
+        useful = {name: part for part in parts if (name := part_digest(part)) in self._wanted}
         self.parts.update(useful)
         self._wanted = [name for name in self._wanted if name not in useful]
         return bool(useful)

@@ -146,10 +146,13 @@ class Tracker(ABC):
         if not leap:
             self._next_poll.set(self._until_next_block() + PATIENCE_SECONDS)
             return
-        self._ask_anyone(leap.request())
+        self._ask_for(leap)
         if self._misses > 1 and leap.manifest:
             self._ask_anyone(WantHandovers(leap.trusted))  # Relays may have dropped the snapshot we aim at.
         self._next_poll.set(LEAP_PATIENCE_SECONDS)
+
+    def _ask_for(self, leap: Leap) -> None:
+        self._ask_anyone(leap.request())
 
     def _until_next_block(self) -> float:
         return max(0.0, self.roster.parameters.block_seconds - self._lease.age())

@@ -1,9 +1,21 @@
 """A follower is sent only what it can't work out. `book_rig` checks that every change survives that."""
 
-from hearthnet.ledger.deltas import DELTAS, expand, shorten
+import zlib
+from collections import Counter
+from functools import partial
+from random import Random
+
+import pytest
+from msgspec import Raw
+
+from hearthnet.ledger.bulletin import Listing, Widened
+from hearthnet.ledger.deltas import DELTAS, DoorSwapped, Grown, Relisted, expand, shorten
+from hearthnet.ledger.follow import squeeze
 from hearthnet.ledger.follow.messages import MESSAGES
-from hearthnet.ledger.roster import EpochSet, Judged, Listed, Rehoused, Roster
+from hearthnet.ledger.roster import Awaited, Called, EpochSet, Judged, Listed, Rehoused, Rekeyed, Roster
 from hearthnet.ledger.state.transactions import Opinion
+from hearthnet.net.runtime import PeerError
+from hearthnet.net.wire import encode
 from tests.ledger import cluster_rig
 from tests.ledger.book_rig import Rig
 
@@ -34,10 +46,60 @@ def test_a_page_gives_back_its_heads_across_verdicts_and_hand_overs():
     archive = relay.chain.archive
     assert relay.head.past.verdicts and relay.head.past.handover
     for after in range(1, relay.height):
-        sent = MESSAGES.encode(archive.heads(after, relay.height))
+        sent = MESSAGES.encode(archive.heads(after, relay.height).squeezed())
         page = MESSAGES.decode(sent).whole(parent := archive.head(after))
         heights = range(after + 1, after + 1 + len(page.steps))
         assert [step.head for step in page.steps] == list(map(archive.head, heights))
         assert page.proof == archive.proof(heights[-1])
         known = parent.past.chain, parent.past.handover, page.proof.head, page.steps[0].head.changes
         assert not any(each in sent for each in known if each)
+
+
+def test_a_widening_travels_as_its_tag_and_expands_as_it_always_has():
+    roster, tag = Rig().roster, b"tag!"
+    roster.apply([Listing(tag, b"text", "standin", b"", 0, grains=6400, time=1000)])
+    widenings = Widened(tag, 4864, 1900), Widened(tag, 4928, 1900), Widened(tag, 7, 1900)
+    deltas = shorten(widenings, roster)
+    assert (
+        deltas == (Grown(tag, 1900), Grown(tag, 1900), widenings[2]) and expand(deltas, roster) == widenings
+    )
+
+
+def busy_block(random: Random) -> bytes:
+    """In the proportions of 30,000 hosts."""
+    number = partial(random.randrange, 40_000)
+    deltas = [Grown(random.randbytes(4), 1_800_000_000) for _ in range(76)]
+    deltas += [DoorSwapped(number(), 0, number()) for _ in range(33)]
+    deltas += [Rekeyed(number(), random.randbytes(random.choice((0, *[32] * 9)))) for _ in range(15)]
+    deltas += [Relisted(number(), {3: Raw(encode(-1.5))}), Awaited(lost=(number(),)), Called(number(), True)]
+    return DELTAS.encode(tuple(random.sample(deltas, len(deltas))))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_large_networks_page_shrinks_by_two_fifths_and_comes_back_whole(seed):
+    blocks = [busy_block(Random(4 * seed + each)) for each in range(4)] + [DELTAS.encode(())]
+    packed = squeeze.pack(blocks)
+    assert squeeze.unpack(packed, 1 << 20) == blocks and len(packed) < 0.6 * sum(map(len, blocks))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_damaged_table_is_a_peers_fault_or_gives_bytes(seed):
+    random = Random(seed)
+    table = zlib.decompress(squeeze.pack([busy_block(random)]))
+    outcomes = Counter()
+    for _ in range(300):
+        damaged = bytearray(table)
+        damaged[random.randrange(len(table))] = random.randrange(256)
+        try:
+            outcomes.update(map(type, squeeze.unpack(zlib.compress(damaged), 1 << 20)))
+        except PeerError:
+            outcomes[PeerError] += 1
+    assert outcomes.keys() == {bytes, PeerError}
+
+
+def test_a_small_message_cannot_inflate_far_and_honest_data_need_not():
+    with pytest.raises(PeerError):
+        squeeze.inflate(zlib.compress(bytes(100_000)), 1 << 20)
+    with pytest.raises(PeerError):
+        squeeze.inflate(squeeze.deflate(bytes(100_000)), 99_999)
+    assert squeeze.inflate(squeeze.deflate(bytes(100_000)), 100_000) == bytes(100_000)

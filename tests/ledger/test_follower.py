@@ -12,6 +12,7 @@ from hearthnet.lab.ledgersim.cluster import CheapFollower, Cluster
 from hearthnet.lab.ledgersim.forgery import forge
 from hearthnet.ledger.consensus import chain
 from hearthnet.ledger.follow import archive, checkpoints, disk
+from hearthnet.ledger.follow.follower import PARTS_AHEAD
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
     Follow,
@@ -23,6 +24,7 @@ from hearthnet.ledger.follow.messages import (
     Stamp,
     Verdicts,
 )
+from hearthnet.ledger.follow.tracker import LEAP_PATIENCE_SECONDS
 from hearthnet.ledger.records import Parameters
 from hearthnet.ledger.roster import Judged
 from hearthnet.ledger.state.transactions import Renew, encode_transaction
@@ -51,8 +53,8 @@ def stays_leased(rig: Rig, seconds: float) -> bool:
 
 
 def first_step(relay, heads: Heads) -> Heads:
-    proof = relay.ledger.chain.archive.blocks(heads.steps[0].head.height - 1).commits[0].proof
-    return Heads(heads.steps[:1], proof, more=False)
+    archive, after = relay.ledger.chain.archive, heads.steps[0].head.height - 1
+    return Heads(archive.heads(after, after).steps[:1], archive.blocks(after).commits[0].proof, more=False)
 
 
 @pytest.mark.parametrize("skew", [-3600, 3600])
@@ -121,6 +123,26 @@ def test_one_honest_relay_is_enough_beside_a_silent_one_and_a_dripping_one():
     assert stays_leased(rig, 100)
     restart(rig.followers[0], disk={})
     assert rig.serves_within(15)
+
+
+@pytest.mark.parametrize("silent", [0, 1, 2])
+def test_a_snapshot_comes_from_all_links_at_once_and_waits_for_no_silent_one(silent, monkeypatch):
+    monkeypatch.setattr(chain, "PART_BYTES", 40)
+    rig = followed(snapshot_blocks=16).run(80)
+    follower, brought, times = rig.followers[0], Counter(), []
+
+    def meddle(sender, receiver, message):
+        if isinstance(message, Parts) and sender not in rig.relays[:silent]:
+            brought[sender] += len(message.parts)
+            times.append(rig.world.time)
+        return None if isinstance(message, Parts) and sender in rig.relays[:silent] else message
+
+    rig.meddle = meddle
+    restart(follower, disk={})
+    assert rig.serves_within(10)
+    parts = len(set(rig.relays[0].ledger.chain.archive.manifests[-1].roster))
+    assert 30 < parts <= brought.total() <= parts + 3 * PARTS_AHEAD and len(brought) == 3 - silent
+    assert times[-1] - times[0] < LEAP_PATIENCE_SECONDS
 
 
 def test_a_leap_that_no_relay_will_finish_does_not_stop_the_following():

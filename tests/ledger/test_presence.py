@@ -1,13 +1,14 @@
 """Nodes stay listed with keys that rotate, and every leased roster shows a key that still opens."""
 
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.crypto.sealing import SealingKeys
 from hearthnet.lab.ledgersim.cluster import application_of, key_of
 from hearthnet.ledger.follow import presence
 from hearthnet.ledger.follow.presence import Presence
 from hearthnet.ledger.roster import Called
-from hearthnet.ledger.state.transactions import Call, encode_transaction
+from hearthnet.ledger.state.transactions import Call, Join, Renew, decode_transaction, encode_transaction
 from tests.ledger.cluster_rig import Rig
 from tests.ledger.test_one_ledger import drafted, show
 
@@ -111,3 +112,16 @@ def test_a_call_is_answered_at_once_however_long_an_earlier_presence_has_waited(
         ledger.hurry()
         assert keys.holds(shown_key(rig.run(1))) and ledger.roster.nodes[HOST.id].sealing_key
     assert [change.called for change in heard if isinstance(change, Called)] == [True, False]
+
+
+@pytest.mark.parametrize(("moved", "kind"), [(False, Renew), (True, Join)])
+def test_a_restarted_relay_states_its_application_again_only_if_it_has_moved(moved, kind):
+    rig, key, sent = Rig(4).start().run(5), key_of("relay", 0), []
+    relay, keys = rig.relays[0], SealingKeys(rig.relays[0].machine.random)
+    submit, relay.ledger.submit = relay.ledger.submit, lambda each: (sent.append(each), submit(each))
+    stated = application_of(key)
+    stated = replace(stated, address="elsewhere:1") if moved else stated
+    Presence(relay.machine, relay.ledger, key, keys, stated)
+    listed = rig.relays[1].ledger.roster.nodes
+    assert rig.world.run_until(lambda: listed[key.id].sealing_key == keys.public, 10)
+    assert listed[key.id].address == stated.address and type(decode_transaction(sent[0]).body) is kind

@@ -2,6 +2,8 @@
 
 from functools import partial
 from itertools import product
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,9 +12,12 @@ from hearthnet.lab.ledgersim.cheap import CHEAP
 from hearthnet.lab.ledgersim.cluster import Node, key_of
 from hearthnet.lab.network import Network
 from hearthnet.ledger.consensus import replica
+from hearthnet.ledger.consensus.witnesses import HOSTS_ASKED, Witnesses
 from hearthnet.ledger.follow import disk, messages, witness
 from hearthnet.ledger.follow.blocks import Certificate, Head, Kind
 from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Branch, Certified, Heads
+from hearthnet.ledger.records import Node as Record
+from hearthnet.ledger.records import Role
 from hearthnet.ledger.roster import serving
 from hearthnet.ledger.state import usual
 from tests.ledger.cluster_rig import Rig, restart
@@ -455,3 +460,26 @@ def test_resting_hosts_bear_witness_and_are_sent_nothing():
     assert all(network.hosts[host].ledger.leased() for host in resting) and cut_power()
     network.machines[resting[0]].crash()
     assert not cut_power()
+
+
+def test_a_seat_among_3000_relays_asks_in_proportion_and_tells_each_only_of_its_own_hosts():
+    """The host has a number that a network of that size reaches within two days."""
+    key, sent, runtime = key_of("host", 0), {}, Witnessed().relays[0].machine
+    host = Record(key.id, 200_000, Role.HOST, key.id, member=True, doors=tuple(range(0, 3000, 2)))
+    relays = {number: SimpleNamespace(id=number) for number in range(3000)}
+    roster = Mock(
+        relay_numbers=tuple(relays), numbered=relays, nodes={key.id: host}, peak=30_000, network=b""
+    )
+    chain = Mock(roster=roster, voters=Mock(recovery=None), recovery_under_way=lambda: None)
+    chain.book = Mock(record=roster.nodes.get, bars=lambda *_: False)
+    seat = Witnesses(runtime, Mock(get=lambda _: None), chain, Mock(), key.id, sent.__setitem__)
+    seat.inquire()
+    assert len(sent) * HOSTS_ASKED > roster.peak / 6
+    subject = witness.testimony_subject(MESSAGES.decode(sent.popitem()[1]).nonce, 1)
+    seat.on_testimony(Mock(), messages.Testimony(key.id, 1, witness.vouch(key, b"", subject)))
+    sent.clear()
+    seat.inquire()
+    assert {(relay % 2, MESSAGES.decode(each).heard) for relay, each in sent.items()} == {
+        (0, (200_000,)),
+        (1, ()),
+    }

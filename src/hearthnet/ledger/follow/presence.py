@@ -151,8 +151,10 @@ class Presence:
         self._keys.erase_old(keep=self._rotations - rotation + 1)
 
     def _announce(self, node: Node | None) -> None:
-        time, key = self._ledger.time, self._keys.public
-        self._insist(Renew(time, key) if node and self._joined else Join(time, key, self._application))
+        """A relay can restate only its address. After a power cut, renewals take a third as many blocks."""
+        time, key, stated = self._ledger.time, self._keys.public, self._application
+        known = node and (self._joined or (node.role is Role.RELAY and node.address == stated.address))
+        self._insist(Renew(time, key) if known else Join(time, key, stated))
 
     def _insist(self, body: Body) -> None:
         ledger, now = self._ledger, self._runtime.now()

@@ -69,7 +69,9 @@ class Outage(Stage):
         for role in "relay", "gateway":
             with (self.args.folder / role / "log").open("a") as log:
                 words = sys.executable, "-m", "hearthnet", role, "--dir", self.args.folder / role
-                node = await asyncio.create_subprocess_exec(*words, stdout=log, stderr=log, start_new_session=True)
+                node = await asyncio.create_subprocess_exec(
+                    *words, stdout=log, stderr=log, start_new_session=True
+                )
             self.nodes.append(node)
 
     async def kill(self):

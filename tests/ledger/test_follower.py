@@ -11,8 +11,8 @@ from hearthnet.lab.ledgersim.cheap import CHEAP
 from hearthnet.lab.ledgersim.cluster import CheapFollower, Cluster
 from hearthnet.lab.ledgersim.forgery import forge
 from hearthnet.ledger.consensus import chain
-from hearthnet.ledger.follow import archive, checkpoints, disk
-from hearthnet.ledger.follow.follower import PARTS_AHEAD
+from hearthnet.ledger.follow import archive, checkpoints, disk, leap
+from hearthnet.ledger.follow.leap import PARTS_AHEAD
 from hearthnet.ledger.follow.messages import (
     MESSAGES,
     Follow,
@@ -397,3 +397,25 @@ class TestIdle:
         rig.run(45)
         assert ledger.leased() and ledger.roster.verdict_count == 0
         assert set(accused) == {liar}
+
+
+@pytest.mark.parametrize("lies", [False, True])
+def test_parts_come_while_hand_overs_do_and_a_false_word_of_them_holds_nothing_up(lies, monkeypatch):
+    for module in archive, leap:
+        monkeypatch.setattr(module, "PAGE_PROOFS", 2)
+    monkeypatch.setattr(chain, "PART_BYTES", 200)
+    rig, kinds = Rig(8, committee_seats=4, epoch_seconds=10, snapshot_blocks=8), []
+    rig.start().run(150)
+
+    def meddle(sender, receiver, message):
+        if receiver in rig.followers and isinstance(message, Parts | Handovers):
+            kinds.append("certified" if getattr(message, "checkpoint", None) else type(message))
+        if lies and isinstance(message, Handovers) and message.ahead:
+            return replace(message, ahead=replace(message.ahead, roster=(bytes(32), bytes(31) + b"!")))
+        return message
+
+    rig.meddle = meddle
+    restart(rig.followers[0], disk={})
+    assert rig.world.run_until(lambda: rig.followers[0].ledger.height, LEAP_PATIENCE_SECONDS)
+    assert (kinds.index(Parts) < kinds.index("certified")) is not lies
+    assert rig.serves_within(5)

@@ -3,14 +3,18 @@
 Invariants:
 1. `committee` is the one that took over at `trusted`. Each hand-over is certified by the one before.
 2. Parts are named by their digests, so each request may go to another relay and any reply may be late.
+3. Parts may be fetched on a relay's word. That counts as no progress until a certified manifest names them.
 """
 
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 
 from hearthnet.ledger.follow import squeeze
 from hearthnet.ledger.follow.blocks import Checkpoint, Head, Manifest, Proof, part_digest
 from hearthnet.ledger.follow.committee import Committee, check_proof
 from hearthnet.ledger.follow.messages import (
+    MESSAGES,
+    PAGE_PROOFS,
     PART_BYTES,
     PARTS_AT_ONCE,
     Handover,
@@ -19,7 +23,12 @@ from hearthnet.ledger.follow.messages import (
     WantHandovers,
     WantParts,
 )
-from hearthnet.net.runtime import PeerError
+from hearthnet.net.runtime import Link, PeerError
+
+# Each of a follower's links is asked for so many parts at a time, so that it never idles.
+PARTS_AHEAD = 3
+# No more are fetched on a relay's word. They hold a roster of 60,000 hosts.
+MAX_UNCERTIFIED_PARTS = 128
 
 
 def successor_of(known: Committee, handover: Handover, page: Handovers) -> Committee:
@@ -38,8 +47,14 @@ class Leap:
         self.parts: dict[bytes, bytes] = {}
         self.guide: bytes | None = None
         """The last relay that brought us further when others had not. It may be the only one alive."""
+        self.pacer: bytes | None = None
+        """The relay that brought the last page of hand-overs, if that was full and more are to come."""
         self.committee = committee
         self._whole = whole
+        self.owed = Counter[Link]()
+        """How many parts each link has been asked for, and has yet to bring."""
+        self._aim: Manifest | None = None
+        """`manifest`, or until then the first that a relay has announced."""
         self._wanted: list[bytes] = []
 
     @property
@@ -49,34 +64,43 @@ class Leap:
     def overtaken_by(self, height: int) -> bool:
         return height >= max(self.trusted, self.manifest.head.height if self.manifest else 0)
 
-    def request(self, parts: int = PARTS_AT_ONCE) -> WantHandovers | WantParts:
-        """Parts take turns, so none is asked for again until all others have been."""
-        if self.manifest is None:
-            return WantHandovers(self.trusted)
-        names, self._wanted = self._wanted[:parts], self._wanted[parts:] + self._wanted[:parts]
-        return WantParts(self.manifest.head.height, tuple(names))
+    def request(self) -> WantHandovers | WantParts:
+        return self._want(self.manifest, PARTS_AT_ONCE) if self.manifest else WantHandovers(self.trusted)
 
-    def on_handovers(self, page: Handovers, keep: Callable[[Head, Proof, Committee], object]) -> bool:
+    def top_up(self, link: Link) -> None:
+        """Only what a link brings is replaced, so each carries as much as it can."""
+        while self._aim and self.owed[link] < min(PARTS_AHEAD, len(self._wanted)):
+            self.owed[link] += 1
+            link.send(MESSAGES.encode(self._want(self._aim, 1)))
+
+    def on_handovers(
+        self, page: Handovers, keep: Callable[[Head, Proof, Committee], object], sender: bytes | None = None
+    ) -> bool:
         """Return whether the page brought us further. `keep` is shown each new hand-over."""
         if page.after > self.trusted:
             return False
-        before = (self.trusted, self.manifest)
+        before, passed = (self.trusted, self.manifest), 0
         for handover in page.handovers:
             if handover.head.height > self.trusted:
                 successor = successor_of(self.committee, handover, page)
                 self._check(handover.head, handover.proof)
                 self.trusted, self.committee = handover.head.height, successor
                 keep(handover.head, handover.proof, successor)
+                passed += 1
         if page.checkpoint:
-            self._aim_at(page.checkpoint)
-        return before != (self.trusted, self.manifest)
+            self._certify(page.checkpoint)
+        elif page.ahead and not self._aim and passed:
+            self._aim_at(page.ahead, page.ahead.roster[:MAX_UNCERTIFIED_PARTS])
+        if progress := before != (self.trusted, self.manifest):
+            self.pacer = sender if passed == PAGE_PROOFS and not self.manifest else None
+        return progress
 
     def on_parts(self, reply: Parts) -> bool:
         parts = (squeeze.inflate(part, PART_BYTES) for part in reply.parts)
         useful = {name: part for part in parts if (name := part_digest(part)) in self._wanted}
         self.parts.update(useful)
         self._wanted = [name for name in self._wanted if name not in useful]
-        return bool(useful)
+        return bool(useful and self.manifest)
 
     def _check(self, head: Head, proof: Proof) -> None:
         # A committee can sit twice. A relay that missed the time between would take it for another branch.
@@ -85,7 +109,13 @@ class Leap:
             raise PeerError("a hand-over is left out")
         check_proof(self.committee, head, proof)
 
-    def _aim_at(self, checkpoint: Checkpoint) -> None:
+    def _want(self, manifest: Manifest, count: int) -> WantParts:
+        """Parts take turns, so none is asked for again until all others have been."""
+        names = self._wanted[:count]
+        self._wanted = self._wanted[count:] + names
+        return WantParts(manifest.head.height, tuple(names))
+
+    def _certify(self, checkpoint: Checkpoint) -> None:
         manifest = checkpoint.manifest
         if manifest.head.height < self.trusted or (
             self.manifest and manifest.head.height <= self.manifest.head.height
@@ -95,6 +125,11 @@ class Leap:
             raise PeerError("a checkpoint's head does not name its manifest")
         self._check(checkpoint.head, checkpoint.proof)
         self.manifest = manifest
-        names = dict.fromkeys(manifest.roster + manifest.book if self._whole else manifest.roster)
-        self.parts = {name: part for name, part in self.parts.items() if name in names}
-        self._wanted = [name for name in names if name not in self.parts]
+        self._aim_at(manifest, manifest.roster + manifest.book if self._whole else manifest.roster)
+
+    def _aim_at(self, manifest: Manifest, names: Sequence[bytes]) -> None:
+        if manifest != self._aim:
+            self._aim, self._wanted = manifest, []
+            self.owed.clear()
+        self.parts = {name: self.parts[name] for name in names if name in self.parts}
+        self._wanted = [name for name in dict.fromkeys((*self._wanted, *names)) if name not in self.parts]

@@ -167,7 +167,7 @@ class Tracker(ABC):
         elif reply.checkpoint and reply.checkpoint.manifest.head.height <= self.height:
             return
         else:
-            progress = leap.on_handovers(reply, self._keep_handover)
+            progress = leap.on_handovers(reply, self._keep_handover, sender)
         if not progress:
             return
         if self._misses > 1:

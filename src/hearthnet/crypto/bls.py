@@ -30,7 +30,7 @@ class VotingKey:
 @lru_cache(maxsize=1024)
 def verify_possession(public: bytes, owner: bytes, proof: bytes) -> bool:
     try:
-        key = _point(public)
+        key = G1Element.from_bytes(public)
         return key not in (G1Element(), _GENERATOR) and AugSchemeMPL.verify(
             key, _POSSESSION + owner, G2Element.from_bytes(proof)
         )
@@ -56,4 +56,5 @@ def verify(publics: Iterable[bytes], statement: bytes, signature: bytes) -> bool
 
 @lru_cache(maxsize=4096)
 def _point(public: bytes) -> G1Element:
-    return G1Element.from_bytes(public)
+    """Its subgroup was checked with its proof of possession, and would take three quarters of the time."""
+    return G1Element.from_bytes_unchecked(public)

@@ -8,6 +8,8 @@ neither votes nor serves below it, and gives up a chain that doesn't contain it.
 
 from contextlib import suppress
 
+from msgspec import Raw
+
 from hearthnet.crypto.hashing import digest
 from hearthnet.ledger.follow import disk
 from hearthnet.ledger.follow.archive import Archive
@@ -30,6 +32,24 @@ class _Saved(Record, tag=1):
     image: RosterImage
 
 
+class _Counted(Record):
+    """How a `RosterImage` begins. Skipping a large roster's nodes is far quicker than reading them."""
+
+    nodes: Raw
+    models: Raw
+    epochs: Raw
+    verdict_count: int
+    verdict_chain: bytes
+
+
+class _Glanced(Record, tag=1):
+    """A `_Saved`, for its `Tally`."""
+
+    network: bytes
+    head: Head
+    image: _Counted
+
+
 class _Sealed(Record, tag=2):
     saved: bytes
     checksum: Digest
@@ -44,7 +64,8 @@ class Tally(Record):
 
 
 TALLY: Codec[Tally] = Codec(Tally)
-_FORMATS: Codec[_Saved | _Sealed] = Codec(_Saved | _Sealed)
+_FORMATS: Codec[_Glanced | _Sealed] = Codec(_Glanced | _Sealed)
+_GLANCED: Codec[_Glanced] = Codec(_Glanced)
 _SAVED: Codec[_Saved] = Codec(_Saved)
 
 
@@ -57,7 +78,7 @@ def read(genesis: Genesis, data: bytes) -> tuple[Head, Roster]:
     """The genesis if `data` is empty. Raises PeerError if it is damaged or belongs to another network."""
     if not data:
         return genesis_head(genesis), Roster(genesis, genesis_image(genesis))
-    saved = _unseal(data)
+    saved = _SAVED.decode(_unseal(data))
     if not saved.image.epochs or not saved.image.epochs[-1].committee:
         raise PeerError("a checkpoint without a committee")
     roster = Roster(genesis, saved.image)
@@ -66,13 +87,13 @@ def read(genesis: Genesis, data: bytes) -> tuple[Head, Roster]:
     return saved.head, roster
 
 
-def _unseal(data: bytes) -> _Saved:
+def _unseal(data: bytes) -> bytes:
     saved = _FORMATS.decode(data)
-    if isinstance(saved, _Saved):
-        return saved
+    if isinstance(saved, _Glanced):
+        return data
     if saved.checksum != digest(b"checkpoint", saved.saved):
         raise PeerError("a damaged checkpoint")
-    return _SAVED.decode(saved.saved)
+    return saved.saved
 
 
 def save(store: Store, head: Head, roster: Roster) -> None:
@@ -82,7 +103,7 @@ def save(store: Store, head: Head, roster: Roster) -> None:
 def _replace(store: Store, data: bytes) -> None:
     batch = {disk.CHECKPOINT: data}
     with suppress(PeerError):  # There may be none, or a damaged one.
-        old = _unseal(store.get(disk.CHECKPOINT) or b"")
+        old = _GLANCED.decode(_unseal(store.get(disk.CHECKPOINT) or b""))
         tally = Tally(old.image.verdict_count, old.image.verdict_chain, old.head.date)
         # Guard: test_a_node_counts_a_verdict_that_it_never_fetched_after_following_another_branch
         # Without it: pass
@@ -104,7 +125,7 @@ def trust(genesis: Genesis, store: Store, data: bytes) -> None:
         return
     head = read(genesis, data)[0]
     # In format 1 a node kept the checkpoint that it had joined with, and the store's is the newer.
-    if isinstance(_FORMATS.decode(data), _Saved) and head.height <= load(genesis, store)[0].height:
+    if isinstance(_FORMATS.decode(data), _Glanced) and head.height <= load(genesis, store)[0].height:
         return
     # Guard: test_a_fresh_checkpoint_beats_a_higher_chain_that_lacks_it
     if bypasses(genesis, store, data):

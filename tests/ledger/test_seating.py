@@ -2,7 +2,7 @@
 
 from collections import Counter
 from fractions import Fraction
-from itertools import combinations
+from itertools import combinations, product
 from random import Random
 from types import SimpleNamespace
 
@@ -423,3 +423,9 @@ def test_one_small_founder_and_a_guest_of_each_large_tree_have_no_third():
     trees = bring(rig, "r0", 20), bring(rig, "r1", 20)
     rig.next_epoch(3)
     assert not has_a_third(rig, ["r2", *(min(seats(rig).intersection(tree[1:])) for tree in trees)])
+
+
+def test_safety_is_the_exact_tail_at_every_small_size():
+    for listed, seats, colluders in product(range(1, 60, 3), range(1, 60, 2), range(25)):
+        chance = chance_of_a_third(min(seats, listed), listed, min(colluders, listed))
+        assert seating.is_safe(seats, listed, colluders) == (chance <= Fraction(1, 10**6))

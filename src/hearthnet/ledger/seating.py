@@ -36,8 +36,14 @@ def is_safe(seats: int, listed: int, colluders: int, places: int = 0) -> bool:
     """Whether any seats among the first `places` of a random order are safe: a hypergeometric tail."""
     seats, colluders = min(seats, listed), min(colluders, listed)
     places = max(places, seats)
-    thirds = range(max(1, -(-seats // 3)), min(places, colluders) + 1)
-    bad = sum(comb(colluders, theirs) * comb(listed - colluders, places - theirs) for theirs in thirds)
+    honest, bad = listed - colluders, 0
+    least = max(1, -(-seats // 3), places - honest)
+    ways = comb(colluders, least) * comb(honest, places - least) if least <= places else 0
+    for theirs in range(least, min(places, colluders) + 1):
+        bad += ways
+        ways = (
+            ways * (colluders - theirs) * (places - theirs) // ((theirs + 1) * (honest - places + theirs + 1))
+        )
     return ODDS * bad <= comb(listed, places)
 
 

@@ -7,6 +7,7 @@ from random import Random
 
 import pytest
 from msgspec import Raw
+from msgspec.structs import replace
 
 from hearthnet.ledger.bulletin import Listing, Widened
 from hearthnet.ledger.deltas import DELTAS, DoorSwapped, Grown, Relisted, expand, shorten
@@ -55,20 +56,29 @@ def test_a_page_gives_back_its_heads_across_verdicts_and_hand_overs():
         assert not any(each in sent for each in known if each)
 
 
-def test_a_widening_travels_as_its_tag_and_expands_as_it_always_has():
+def test_a_widening_travels_as_its_rank_and_expands_as_it_always_has():
     roster, tag = Rig().roster, b"tag!"
     roster.apply([Listing(tag, b"text", "standin", b"", 0, grains=6400, time=1000)])
     widenings = Widened(tag, 4864, 1900), Widened(tag, 4928, 1900), Widened(tag, 7, 1900)
     deltas = shorten(widenings, roster)
-    assert (
-        deltas == (Grown(tag, 1900), Grown(tag, 1900), widenings[2]) and expand(deltas, roster) == widenings
-    )
+    assert deltas == (Grown(0, 1900), Grown(0, 1900), widenings[2]) and expand(deltas, roster) == widenings
+
+
+def test_ranks_are_alike_on_a_roster_that_has_followed_and_on_one_that_was_restored():
+    rig, random = Rig(), Random(1)
+    roster = rig.roster
+    for step in range(200):
+        tag, lapses = bytes([random.randrange(60)]) * 4, random.choice((0, 2**40))
+        turn = EpochSet(replace(roster.epoch, number=roster.epoch.number + 1), 0)
+        roster.apply([turn if step % 20 == 19 else Listing(tag, b"text", "standin", b"", 0, lapses=lapses)])
+        if random.random() < 0.3:
+            assert roster.sorted_tags() == Roster(rig.genesis, roster.image()).sorted_tags()
 
 
 def busy_block(random: Random) -> bytes:
     """In the proportions of 30,000 hosts."""
     number = partial(random.randrange, 40_000)
-    deltas = [Grown(random.randbytes(4), 1_800_000_000) for _ in range(76)]
+    deltas = [Grown(number(), 1_800_000_000) for _ in range(76)]
     deltas += [DoorSwapped(number(), 0, number()) for _ in range(33)]
     deltas += [Rekeyed(number(), random.randbytes(random.choice((0, *[32] * 9)))) for _ in range(15)]
     deltas += [Relisted(number(), {3: Raw(encode(-1.5))}), Awaited(lost=(number(),)), Called(number(), True)]

@@ -426,6 +426,6 @@ def test_one_small_founder_and_a_guest_of_each_large_tree_have_no_third():
 
 
 def test_safety_is_the_exact_tail_at_every_small_size():
-    for listed, seats, colluders in product(range(1, 60, 3), range(1, 60, 2), range(25)):
-        chance = chance_of_a_third(min(seats, listed), listed, min(colluders, listed))
-        assert seating.is_safe(seats, listed, colluders) == (chance <= Fraction(1, 10**6))
+    for listed, size, colluders in product(range(1, 60, 3), range(1, 60, 2), range(25)):
+        chance = chance_of_a_third(min(size, listed), listed, min(colluders, listed))
+        assert seating.is_safe(size, listed, colluders) == (chance <= Fraction(1, 10**6))

@@ -5,6 +5,7 @@ to its change. Anything else stays whole, as all changes did before release 0.5.
 """
 
 import re
+from bisect import bisect_left
 from collections.abc import Iterable
 
 from msgspec import Raw
@@ -50,7 +51,8 @@ class Admitted(Record, tag=67):
 class Grown(Record, tag=69, gc=False):
     """A listed text has one more slot. Stored blocks expand by `Listing.grains_at`, so that can't change."""
 
-    tag: bytes
+    rank: int
+    """That of its tag among the bulletin's, which takes half the bytes."""
     time: int
 
 
@@ -96,8 +98,8 @@ class _Context:
         self._last = Node(b"", 0, Role.HOST, b"", member=False)
 
     def note(self, change: Change) -> Change:
-        if isinstance(change, Widened) and (entry := self._text(change.tag)):
-            self._texts[change.tag] = replace(entry, grains=change.grains, time=change.time)
+        if isinstance(change, Widened) and change.tag in self._roster.bulletin:
+            self._texts[change.tag] = replace(self._text(change.tag), grains=change.grains, time=change.time)
         elif isinstance(change, Listing):
             self._texts[change.tag] = change
         elif isinstance(change, Listed):
@@ -108,8 +110,8 @@ class _Context:
 
     def guess(self, change: Change) -> Delta | None:
         match change:
-            case Widened(tag, _, time):
-                return Grown(tag, time)
+            case Widened(tag, _, time) if tag in self._roster.bulletin:
+                return Grown(bisect_left(self._roster.sorted_tags(), tag), time)
             case Listed(node) if node.number in self._listed or node.number in self._roster.numbered:
                 if self.expand(invited := Invited(node.number, node.quota)) == change:
                     return invited
@@ -133,9 +135,9 @@ class _Context:
     def expand(self, delta: Delta) -> Change:
         last = self._last
         match delta:
-            case Grown(tag, time):
-                entry = self._text(tag)
-                return Widened(tag, (entry.grains_at(1000 * time) if entry else 0) + GRAINS, time)
+            case Grown(rank, time):
+                tag = self._roster.sorted_tags()[rank]
+                return Widened(tag, self._text(tag).grains_at(1000 * time) + GRAINS, time)
             case DoorSwapped(number, place, door):
                 doors = self._node(number).doors
                 return Rehoused(number, (*doors[:place], *doors[place + 1 :], door))
@@ -155,8 +157,8 @@ class _Context:
     def _node(self, number: int) -> Node:
         return self._listed.get(number) or self._roster.numbered[number]
 
-    def _text(self, tag: bytes) -> Listing | None:
-        return self._texts.get(tag) or self._roster.bulletin.get(tag)
+    def _text(self, tag: bytes) -> Listing:
+        return self._texts.get(tag) or self._roster.bulletin[tag]
 
     def _seat(self, seat: int | Seat) -> Seat:
         return seat if isinstance(seat, Seat) else Seat(self._node(seat).id, self._node(seat).voting_key)

@@ -4,6 +4,7 @@ The committee derives changes by executing blocks. Every other node receives the
 All apply them here, so all nodes at one height hold the same roster.
 """
 
+from bisect import insort
 from collections import Counter
 from collections.abc import Iterable, MutableMapping, Sequence
 from typing import Any
@@ -270,6 +271,9 @@ class Roster:
         self.ayes = dict(image.ayes)
         """Each founder's open votes. A draft shares it, so a change makes it anew."""
         self.bulletin: MutableMapping[bytes, Listing] = {entry.tag: entry for entry in image.bulletin}
+        self._tags: list[bytes] = []
+        self._new_tags: tuple[bytes, ...] = ()
+        """The bulletin's, sorted once someone has asked, and those that have come since."""
         self.awaited = image.awaited
         self.overrides = image.overrides
         self._expelled = image.expelled
@@ -323,6 +327,14 @@ class Roster:
             self.colluding_relays,
             self.highest,
         )
+
+    def sorted_tags(self) -> Sequence[bytes]:
+        """The bulletin's. A draft must not ask, since it shares the list with the committed roster."""
+        self._tags = self._tags or sorted(self.bulletin)
+        for tag in self._new_tags:
+            insort(self._tags, tag)
+        self._new_tags = ()
+        return self._tags
 
     def parameter(self, name: str, epochs_ahead: int = 0) -> float:
         """One that founders may have changed."""
@@ -387,10 +399,13 @@ class Roster:
                 case Widened(tag, grains, time) if tag in self.bulletin:
                     self.bulletin[tag] = replace(self.bulletin[tag], grains=grains, time=time)
                 case Listing():
+                    if self._tags and change.tag not in self.bulletin:
+                        self._new_tags += (change.tag,)
                     self.bulletin[change.tag] = change
                 case EpochSet(epoch, oldest):
                     if epoch.number != self.epoch.number:
                         self.bulletin = carried_into(epoch, self.bulletin.values())
+                        self._tags, self._new_tags = [], ()
                     self.epochs = {n: old for n, old in self.epochs.items() if n >= oldest}
                     redrawn = (epoch.jurors, epoch.reserves) != (self.epoch.jurors, self.epoch.reserves)
                     self.epoch = self.epochs[epoch.number] = epoch

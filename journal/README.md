@@ -198,6 +198,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Does the template show it?](does-the-template-show-it.md) | Render each request with labels first, and rearrange or refuse what a template would drop |
 | [Between two steps](between-two-steps.md) | Draw in C on llama.cpp's threads, do the rest beside the step, and keep a stream's cells together |
 | [Logprobs](logprobs.md) | Hosts sign them with each token, their errors count as spread, and they leave the gateway with their text |
+| [Speculation](speculation.md) | A lone stream reads a draft that is copied from its context, where learnt chances and costs say that it pays |
 | [A GPU in CI](a-gpu-in-ci.md) | Mesa's software Vulkan from conda-forge, with only ggml built again and its matrix units off |
 | [On a real GPU](on-a-real-gpu.md) | What an H200 showed, beside llama-server, and what is still unmeasured |
 | [A true memory cap](a-true-memory-cap.md) | Ask llama.cpp what a model takes, shrink for judged models, and let jurors abstain |

@@ -10,7 +10,7 @@ This is the rest of K11, known from the journal and from a tester's reading (a m
 
 **`fixup`** runs the true model, and takes a cheaper model's token wherever that would pass. All 16 of its answers pass. Its margins stay within what calibration saw between honest machines, and it can lower them as far as any new
 limit asks. A test on their sum was built and dropped, because [a crafted schema of near ties](../noise-is-not-proof.md) reached it. Each token that it takes is one that an honest machine could have taken, so no fix is possible
-short of arithmetic that is the same on every machine. The cheat saves no work.
+short of arithmetic that is the same on every machine. The real model must read every token. But a host that [drafts](../speculation.md) can keep a guess at a near tie, and so save some passes. That is reasoned, and not measured.
 
 **Tests.** `test_an_error_counts_once_it_shows_in_enough_free_tokens` and `test_one_forged_token_in_five_counts_though_its_fingerprint_is_spoilt`, in `tests/models/llama/test_crafted_requests.py`.
 `tests/models/llama/test_cheats.py::test_a_cheat_does_not_pass` is expected to fail for `fixup`.

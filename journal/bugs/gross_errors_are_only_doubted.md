@@ -25,7 +25,7 @@ and 39 forged words were only a slip. We tried counting gross margins inside sho
 | Textless, before them | 23 | 2 |
 | The run's own token, 100 times | 3 | 1 |
 
-So a count stops only a careless cheat. Three errors in a run are what a tipped honest host makes, and the count was not kept. The careful cheat must show the user its run, and saves no work until then.
+So a count stops only a careless cheat. Three errors in a run are what a tipped honest host makes, and the count was not kept. The careful cheat must show the user its run, and must run the real model until then.
 
 **Tests.** `test_a_short_answer_with_blank_fingerprints_fails` in `tests/models/llama/test_engine.py`. In `tests/models/llama/test_crafted_requests.py`, `test_a_forged_ending_counts_though_its_fingerprints_are_spoilt`,
 `test_a_short_answer_whose_tokens_are_all_wrong_suspends` and `test_fingerprints_that_no_logits_give_fail_whatever_was_asked`.

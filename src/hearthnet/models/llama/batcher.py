@@ -53,6 +53,8 @@ MAX_LONE_SLICE_SECONDS = 16.0
 MIN_SLICE_TOKENS = 8
 # Gateways give up on a stream of under two tokens a second. A slow machine runs fewer, to leave time to read.
 TOKEN_SECONDS, MAX_STEP_SECONDS = 0.45, 0.35
+# A new prompt may wait for a draft as for a long slice, or for this many steps, which a CPU needs to gain.
+DRAFT_STEPS = 5
 # After this long with nothing to do, memory that is no longer used is given back.
 SHRINK_SECONDS = 10.0
 # A long prompt's time is summed over this many stretches, since its slices shrink as it is read.
@@ -326,7 +328,7 @@ class Batcher:
         """A step that reads a draft too. False if none is worth it, or has room."""
         step, costs, sequence = self.step_seconds, self._draft_costs, self._seats[task].sequence
         costs.forget()
-        if not (step and (draft := costs.best(task.guess(), LONG_SLICE_SECONDS / step))):
+        if not (step and (draft := costs.best(task.guess(), max(DRAFT_STEPS, LONG_SLICE_SECONDS / step)))):
             return False
         began, cpu, start, count = monotonic(), process_time(), self._pool.length(sequence), len(draft) + 1
         self._free_at, number = began + step * costs.steps(count), self._pool.number(sequence)

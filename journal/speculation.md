@@ -1,0 +1,3 @@
+# Speculation
+
+**Problem.** A lone stream reads all the weights for each token.

@@ -13,7 +13,8 @@ Designs: `pieces` is the product, `flat` has seats feed every relay, and `whole`
 full for the colluders' items, which only the leader holds. It is not charged the trip to fetch those.
 
 Colluders are 15% of the relays. With `sabotage` they garble their pieces, feed no one, vote only for each
-other and leave out findings. With `silence` they also let their turns to lead pass.
+other and leave out findings. With `silence` they also let their turns to lead pass, and with `flood` they
+propose the largest junk that seats pass on.
 """
 
 import argparse
@@ -33,6 +34,7 @@ from hearthnet.ledger import seating
 from hearthnet.ledger.consensus import feeders, member, pieces
 from hearthnet.ledger.consensus.chain import Chain
 from hearthnet.ledger.consensus.offers import Offers
+from hearthnet.ledger.follow.blocks import Body
 from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Certified, Piece, Proposal, Vote
 from hearthnet.ledger.records import Parameters, Standing
 from hearthnet.ledger.state.transactions import Renew, encode_transaction
@@ -62,7 +64,11 @@ class Padding(member.Member):
 
     def _propose(self):
         city = self._owner.city
-        if not (city.args.colluders == "silence" and self._voter.id in city.colluders and city.measuring):
+        mood = city.args.colluders if self._voter.id in city.colluders and city.measuring else "none"
+        if mood == "flood":
+            junk = Body(b"", b"", (bytes(self._code.largest - 16),))
+            self._disperse(self._code.parcels(replace(self._fresh_block(), body=junk), self.core.seat))
+        elif mood != "silence":
             super()._propose()
 
     def _acceptable(self, block):
@@ -135,7 +141,7 @@ class City(Cluster):
             size += 8 * items - whole * (1 - len(self.colluders) / len(self.relays))
         packets = math.ceil(size / SEGMENT)
         kind = type(message).__name__
-        if sender.key:
+        if sender.key and not (sender.id in self.colluders and self.args.colluders == "flood"):
             self.charge(sender, kind, size + PACKET * packets)
         if receiver.key:
             self.charge(receiver, "acknowledgements", PACKET * math.ceil(packets / 2))
@@ -170,7 +176,7 @@ class City(Cluster):
             self.step()
             running = [node for node in honest + self.followers if node.ledger]
             lapsed |= {node for node in running if not node.ledger.leased()}
-            if (world.time - began) % 10 == 0.5 and world.time < began + seconds - 30:
+            if (world.time - began) % 10 == 0.5 and world.time < began + min(60, seconds - 30):
                 through = self.random.choice([node for node in honest if node.ledger])
                 accused[self.accuse(through, suspects.pop())] = world.time
             for host in list(accused):
@@ -227,7 +233,7 @@ def main():
     parser.add_argument("--seats", type=int, default=151)
     parser.add_argument("--mbit", type=float, default=10)
     parser.add_argument("--design", choices=["pieces", "flat", "whole", "hashes"], default="pieces")
-    parser.add_argument("--colluders", choices=["none", "sabotage", "silence"], default="sabotage")
+    parser.add_argument("--colluders", choices=["none", "sabotage", "silence", "flood"], default="sabotage")
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()

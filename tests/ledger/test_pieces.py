@@ -10,8 +10,9 @@ from msgspec.structs import replace
 from hearthnet.ledger import seating
 from hearthnet.ledger.consensus import feeders, pieces
 from hearthnet.ledger.consensus.member import Member
+from hearthnet.ledger.consensus.mempool import MAX_ROOTS_PER_RELAY
 from hearthnet.ledger.consensus.simplex import VIEWS_AHEAD
-from hearthnet.ledger.follow.blocks import MAX_BODY_BYTES, Block, Body, Head, Kind
+from hearthnet.ledger.follow.blocks import MAX_BLOCK_BYTES, MAX_TRANSACTIONS, Block, Body, Head, Kind
 from hearthnet.ledger.follow.messages import MESSAGES, Blocks, Piece, Proposal, Vote
 from hearthnet.ledger.records import quorum_of
 from hearthnet.net.wire import encode
@@ -50,6 +51,8 @@ def code_of(weights):
     seats = [relay for relay, weight in enumerate(weights) for _ in range(weight)]
     chain = SimpleNamespace(
         seats=seats,
+        relay_count=len(weights),
+        book=SimpleNamespace(open_calls=dict),
         seat_of={relay: seats.index(relay) for relay in range(len(weights))},
         seats_of=lambda relay: range(weights[relay]),
         voters=SimpleNamespace(quorum=quorum_of(len(seats))),
@@ -90,6 +93,16 @@ def test_the_worst_quorum_rebuilds_a_block(weights):
     assert assembly.take() == block and assembly.take() is None
 
 
+@pytest.mark.parametrize("size", [MAX_BLOCK_BYTES // MAX_TRANSACTIONS, 256])
+def test_the_largest_honest_body_is_passed_on_and_one_a_tenth_larger_is_not(size):
+    code, _ = code_of([1] * 151)
+    digests, transactions = (bytes(32),) * 151, (bytes(size),) * (MAX_BLOCK_BYTES // size)
+    body = Body(bytes(32), bytes(96), transactions, digests * MAX_ROOTS_PER_RELAY, digests)
+    for each in body, replace(body, roots=body.roots * 2):
+        parcel = code.parcels(Block(Head(1, 1, b"", b"", b""), each), 0)[1]
+        assert pieces.Assembly(code).begin(1, parcel) == (each is body)
+
+
 def test_a_seat_that_lacks_pieces_does_not_vote_and_still_follows(large_blocks):
     rig, votes = Rig(10).start().run(3), []
     deaf = rig.relays[0]
@@ -128,7 +141,7 @@ def test_a_seat_keeps_few_pieces_for_which_it_has_no_proposal():
     victim, hostile = rig.relays[:2]
     member = victim.ledger.member
     for view in range(50):
-        for size in (MAX_BODY_BYTES, 1000, 1000):
+        for size in (MAX_BLOCK_BYTES, 1000, 1000):
             rig.deliver(hostile, victim, MESSAGES.encode(Piece(member.height, view, bytes(size), ())))
     held = [piece for each in member._assemblies.values() for piece in each._early.values()]
     assert sum(len(piece.data) for piece in held) == 1000 * (VIEWS_AHEAD + 1)

@@ -225,7 +225,9 @@ MUTANTS = {name: Mutant("storm", mutation) for name, mutation in _IN_STORMS.item
     "vote-on-a-full-disk": Mutant("absence", lambda: patch.object(Pulse, "disk_stuck", False)),
     "unchecked-pieces": Mutant("sabotage", lambda: patch.object(pieces, "climb", lambda *_: b"")),
     "pieces-name-no-place": Mutant("sabotage", lambda: patch.object(pieces, "u64", lambda _: b"")),
-    "pieces-of-any-size": Mutant("sabotage", lambda: patch.object(pieces, "_has_size", lambda *_: True)),
+    "pieces-of-any-size": Mutant(
+        "sabotage", lambda: patch.object(pieces.Assembly, "_has_size", lambda *_: True)
+    ),
     "vote-on-the-head-alone": Mutant("sabotage", lambda: _wrap(Member, "_on_proposal", _vote_at_once)),
     "no-floor": Mutant("growth", lambda: patch.object(Floor, "rise", lambda *_, **__: None)),
     "lost-disks-vouch": Mutant("restores", lambda: patch.object(Roll, "_remembers", lambda _: True)),

@@ -7,7 +7,7 @@ from hearthnet.lab.ledgersim.referee import Violation
 from hearthnet.lab.ledgersim.story import Story
 from hearthnet.ledger.consensus import pieces
 from hearthnet.ledger.consensus.member import Member
-from hearthnet.ledger.follow.blocks import MAX_BODY_BYTES, Block, Kind
+from hearthnet.ledger.follow.blocks import MAX_BLOCK_BYTES, Block, Kind
 from hearthnet.ledger.follow.messages import MESSAGES, Message, Parcel, Piece, Proposal, Vote
 from hearthnet.ledger.records import quorum_of
 
@@ -41,8 +41,9 @@ class _Saboteur(Member):
                     random(len(each)) + longer if random(1)[0] < 64 else each for each in honest(data)
                 ]
             case 4:
-                huge = bytes(MAX_BODY_BYTES)
-                return {seat: replace(each, data=huge) for seat, each in code.parcels(block, own).items()}
+                huge, parcels = bytes(MAX_BLOCK_BYTES), code.parcels(block, own)
+                size = len(huge) * code.needed if lot % 12 == 4 else parcels[own].size
+                return {seat: replace(each, size=size, data=huge) for seat, each in parcels.items()}
         return code.parcels(block, own)
 
 
@@ -95,7 +96,7 @@ class Sabotage(Story):
                     raise Violation(f"blind vote: {sender.name} notarizes a head that no body gives")
             case Piece():
                 self._newest[sender] = message
-                if honest and len(message.data) > MAX_BODY_BYTES // 2:
+                if honest and len(message.data) >= MAX_BLOCK_BYTES:
                     raise Violation(f"amplified: {sender.name} passes on {len(message.data)} bytes")
 
     def deliveries(self, sender: Node, receiver: Node, message: Message, encoded: bytes) -> list[Delivery]:

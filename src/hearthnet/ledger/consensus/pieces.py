@@ -6,7 +6,7 @@ others, so every one uploads about two bodies, however large the committee is. I
    seat can spoil an honest leader's block.
 2. Whatever it rebuilds must give the head when it is run. So wrong coding can only cost the leader votes.
 3. Any quorum holds a third more pieces than are needed.
-4. No leader can make a seat upload more than the largest body would.
+4. No leader can make a seat upload more than an honest leader's largest block would.
 """
 
 from collections.abc import Sequence
@@ -15,7 +15,8 @@ from itertools import accumulate
 
 from hearthnet.crypto.hashing import digest, u64
 from hearthnet.ledger.consensus.chain import Chain
-from hearthnet.ledger.follow.blocks import MAX_BODY_BYTES, Block, Body
+from hearthnet.ledger.consensus.mempool import MAX_ROOTS_PER_RELAY
+from hearthnet.ledger.follow.blocks import MAX_BLOCK_BYTES, MAX_ROOTS, MAX_TRANSACTIONS, Block, Body
 from hearthnet.ledger.follow.merkle import Tree, climb
 from hearthnet.ledger.follow.messages import Parcel, Piece
 from hearthnet.net import erasure
@@ -25,6 +26,9 @@ from hearthnet.net.wire import Codec, encode
 # If this much gives each seat all of the body, then one piece is enough, which saves a trip. The paths and
 # headers of 150 pieces take about as long.
 SPARE_BYTES = 128 << 10
+
+# As they are encoded: a root or an id, and the lengths of all transactions with a body's other fields.
+_DIGEST_BYTES, _FRAMING_BYTES = 34, 3 * MAX_TRANSACTIONS + 1024
 
 BODY: Codec[Body] = Codec(Body)
 
@@ -40,7 +44,10 @@ class Code:
         holders = sum(seats < chain.voters.quorum for seats in accumulate(weights))
         copies = -(-self._count // erasure.MAX_SHARES)
         self.needed = max(1, -(-3 * holders // (4 * copies)))
-        self.longest_piece = erasure.share_bytes(MAX_BODY_BYTES, self.needed)
+        relays, calls = chain.relay_count, len(chain.book.open_calls())
+        named = min(MAX_ROOTS, MAX_ROOTS_PER_RELAY * relays) + relays + calls
+        self.largest = MAX_BLOCK_BYTES + _FRAMING_BYTES + _DIGEST_BYTES * named
+        """A body with all the transactions, roots and expiries that this height can have."""
 
     def parcels(self, block: Block, leader: int) -> dict[int, Parcel]:
         """What each seat is sent."""
@@ -83,7 +90,7 @@ class Assembly:
     def begin(self, seat: int, parcel: Parcel) -> bool:
         """Take the leader's parcel for this seat. Returns whether it has a piece to pass on."""
         self._needed = self._code.needed if parcel.path else 1
-        if not _has_size(parcel, self._needed):
+        if not self._has_size(parcel):
             return False
         index = _index(seat) if parcel.path else 0
         self._parcel, self._shares = parcel, {index: parcel.data}
@@ -96,7 +103,7 @@ class Assembly:
     def add(self, seat: int, piece: Piece) -> None:
         """One that doesn't fit proves nothing of its sender, to whom the leader may have given it."""
         if not self._parcel:
-            if len(piece.data) <= self._code.longest_piece:
+            if len(piece.data) <= erasure.share_bytes(self._code.largest, self._code.needed):
                 self._early.setdefault(seat, piece)
         elif not self._done and len(self._shares) < self._needed and self._fits(seat, piece, self._parcel):
             self._shares[_index(seat)] = piece.data
@@ -110,13 +117,13 @@ class Assembly:
             return Block(parcel.head, BODY.decode(data[: parcel.size]))
         return None
 
+    def _has_size(self, parcel: Parcel) -> bool:
+        fair = len(parcel.data) == erasure.share_bytes(parcel.size, self._needed)
+        return fair and parcel.size <= self._code.largest
+
     def _fits(self, seat: int, piece: Piece, own: Parcel) -> bool:
         same_size = len(piece.data) == len(own.data)
         return same_size and climb(_leaf(_index(seat), piece.data), piece.path) == self._root
-
-
-def _has_size(parcel: Parcel, needed: int) -> bool:
-    return len(parcel.data) == erasure.share_bytes(parcel.size, needed)
 
 
 def _index(seat: int) -> int:

@@ -98,17 +98,18 @@ def simulate(args, traffic, rule, seed):
         )
     name, given = compare.parse(traffic)
     load, age, profile = given.pop("load", 1.0), given.pop("age", args.age), given.pop("profile", "peak-ram")
+    tools = given.pop("tools", 0)
     sizes = args.hosts, args.warmup + args.seconds, seed, load
     if name == "mooncake":
         lines = [json.loads(line) for line in args.trace.read_text().splitlines()]
         turns, past = long_prompts.mooncake(lines, *sizes), ()
     elif kind := long_prompts.KINDS.get(name):
         kind = replace(kind, **{key: given.pop(key) for key in vars(kind).keys() & given})
-        turns = long_prompts.conversations(kind, *sizes)
-        past = long_prompts.conversations(kind, args.hosts, age, seed, load, past=True)
+        turns = long_prompts.conversations(kind, *sizes, bool(tools))
+        past = long_prompts.conversations(kind, args.hosts, age, seed, load, bool(tools), past=True)
     else:
         shape = shapes.SHAPES[name.removeprefix("bench-")]
-        made = shapes.Traffic(shape, args.hosts, args.seconds, args.warmup, seed, load)
+        made = shapes.Traffic(shape, args.hosts, args.seconds, args.warmup, seed, load, tools)
         turns, past = made.turns(Shard()), made.past(age, Shard())
     met, usual = watch(), (texts.REVIEW_SECONDS, network.HOUSEKEEPING_SECONDS)
     texts.REVIEW_SECONDS = network.HOUSEKEEPING_SECONDS = 55.0
@@ -118,7 +119,7 @@ def simulate(args, traffic, rule, seed):
     def matters(turn):
         """Only drawn users change the bulletin. Of the others, each text's first turn is enough."""
         start = tuple(said.content[:size][:24] for said, size in zip(turn.messages, turn.shared, strict=True))
-        new = start not in seen and not seen.add(start)
+        new = (turn.tools, start) not in seen and not seen.add((turn.tools, start))
         return new or draws_lot(simulation._gateway_of(turn.user).router.secret)
 
     simulation.age(age, filter(matters, past))
@@ -151,13 +152,13 @@ def line(runs, detail):
     return text
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+def main(simulate=simulate, line=line, about=__doc__, traffic="agents"):
+    parser = argparse.ArgumentParser(description=about, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--hosts", type=int, default=80)
     parser.add_argument("--seconds", type=float, default=120)
     parser.add_argument("--warmup", type=float, default=130)
     parser.add_argument("--age", type=float, default=7200)
-    parser.add_argument("--traffic", nargs="+", default=["agents"], help='NAME[:load=2,cheat="lie"]')
+    parser.add_argument("--traffic", nargs="+", default=[traffic], help='NAME[:load=2,cheat="lie"]')
     parser.add_argument("--trace", type=Path, help="Mooncake's conversation trace")
     parser.add_argument("--rules", nargs="+", default=["all"])
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3])

@@ -2,8 +2,8 @@
 
     python experiments/routing/juror_waits.py --traffic peak:tools=0.2 --hosts 50 --warmup 250 --seeds 1 2 3
 
-It has the real schedulers and caches, and takes long_tail.py's options. Only slow jurors are played, and none is
-replaced. experiments/audits/held.py runs whole nodes, ten times as slowly.
+It has the real schedulers and caches, and takes long_tail.py's options. Only slow jurors are played,
+and none is replaced. experiments/audits/held.py runs whole nodes, ten times as slowly.
 """
 
 from collections import Counter, defaultdict

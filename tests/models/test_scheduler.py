@@ -283,3 +283,9 @@ def test_a_declined_prompt_that_does_not_return_is_soon_dropped_and_evicts_no_co
     assert host.engine.counters["model_prefill_seconds"] - before == pytest.approx(STANDING_SECONDS, abs=0.01)
     host.answer(chat(prose("new", 6000), max_tokens=1), "new")
     assert host.start(talk, "talk").generation.cached_tokens > 3900
+
+
+def test_a_branch_that_waits_for_its_trunk_keeps_no_cached_turn_behind_that():
+    host, _, turn = talk_beside_a_long_reading()
+    host.start(chat(prose("long", 15_000) + " And?"), "long")
+    assert host.start(turn, "talk", patience=1.45).generation.wait < 1.25

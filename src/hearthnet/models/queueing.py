@@ -45,37 +45,35 @@ class Job:
     def tier(self) -> int:
         return self.placement.tier if self.answer else 0
 
-    def may_pass(self, other: "Job", stream_free: bool) -> bool:
-        if other.late + self.left > other.leeway:
-            return False
-        if not (self.answer and other.answer):
-            # An audit may be a heavier user's, so it goes by its length alone.
-            return self._weighed < other._weighed
-        if outranks(self.tier, other.tier) or outranks(other.tier, self.tier):
+    def goes_before(self, other: "Job") -> bool:
+        # An audit may be a heavier user's, so it goes by its length alone.
+        ranked = outranks(self.tier, other.tier) or outranks(other.tier, self.tier)
+        if ranked and self.answer and other.answer:
             return self.tier < other.tier
-        # Once streams are short, going ahead would cost the other a whole answer's time.
-        return stream_free and self.left < other.left
-
-    @property
-    def _weighed(self) -> float:
-        return self.left * (1 if self.answer else AUDIT_WEIGHT)
+        return self.left * (1 if self.answer else AUDIT_WEIGHT) < other.left * (
+            1 if other.answer else AUDIT_WEIGHT
+        )
 
 
 def place(queue: Sequence[Job], job: Job, stake: float, stream_free: bool) -> int:
-    """Where a new job joins the queue: ahead of longer and outranked ones, as far as their leeway allows.
+    """Where a new job joins the queue: last, or ahead of a longer or outranked one, within all their leeways.
 
-    Among those places it takes the one where prompts' delays have the least sum of squares, so that no long
-    one bears them all. Its own counts only up to its `stake`, since past that it would go elsewhere.
+    Of those places it takes the one where prompts' delays have the least sum of squares, so that no long one
+    bears them all. Its own counts only up to its `stake`, since past that it would go elsewhere.
     """
     wait, harm = sum(other.left for other in queue), 0.0
     costs = {len(queue): min(wait, stake) ** 2}
     for index, other in reversed(list(enumerate(queue))):
-        if not job.may_pass(other, stream_free):
+        peers = job.answer and other.answer and not outranks(job.tier, other.tier)
+        # Once streams are short, going ahead would cost the other a whole answer's time.
+        if other.late + job.left > other.leeway or (peers and not stream_free):
             break
-        if job.answer and other.answer and other.awaited and not outranks(job.tier, other.tier):
-            harm += (other.late + job.left) ** 2 - other.late**2
         wait -= other.left
-        costs[index] = harm + min(wait, stake) ** 2
+        harm += (other.late + job.left) ** 2 - other.late**2 if peers and other.awaited else 0.0
+        if job.goes_before(other):
+            costs[index] = harm + min(wait, stake) ** 2
+        elif not peers or outranks(other.tier, job.tier):
+            break
     return min(reversed(costs), key=costs.__getitem__)
 
 

@@ -12,6 +12,7 @@ from hearthnet.models.profiles import MID
 from hearthnet.models.standin import STANDIN, StandinEngine
 from hearthnet.routing.core import RUNNERS
 from tests.gateway.rig import cheat, completed, request, route_to, town, under_way
+from tests.gateway.test_short_of_cpu import hold_up
 
 DOCUMENT = "word " * 4000
 READING_SECONDS = 2.0
@@ -91,7 +92,8 @@ def among_stallers():
     """A query whose first three hosts accept it and give nothing."""
     network = town(hosts=13, relays=30, builds=[cheat("picky")] * 6)
     stallers = [host.key.id for host in list(network.hosts.values())[:6] if may_read(network, host)]
-    route_to(network, *stallers[:3])
+    honest = next(host.key.id for host in list(network.hosts.values())[6:] if may_read(network, host))
+    route_to(network, *stallers[:3], honest)
     return network, network.ask(request(DOCUMENT))
 
 
@@ -133,6 +135,31 @@ def test_a_host_that_declines_and_then_stalls_gets_the_query_back_only_once():
     endings = [step.cause for step in steps if step.cause in ("busy", "late")]
     assert endings[:2] == ["busy", "late"]
     assert sum(step.host == haggler and step.cause != "late" for step in steps) == 2
+
+
+def hedged_after(reading):
+    return next((step.seconds for step in reading.query.trace.steps if step.cause == "rival"), None)
+
+
+@pytest.mark.parametrize("kind", ["picky", "picky+haggle", "picky+feign"])
+def test_a_staller_gains_no_time_by_naming_a_reading(kind):
+    network = town(hosts=13, relays=30, builds=[cheat(f"brag+{kind}")] * 2)
+    staller = next(host.key.id for host in list(network.hosts.values())[:2] if may_read(network, host))
+    route_to(network, staller, *[staller] * ("+" in kind))
+    reading = network.ask(request())
+    assert staller not in completed(network, reading).hosts
+    assert hedged_after(reading) < 0.7
+
+
+@pytest.mark.parametrize("turn", [0.1, 0.3, 0.9])
+def test_a_gateways_own_lag_brings_no_rivals(turn):
+    network = town(hosts=13, relays=30)
+    readings = []
+    for seed in range(10):
+        readings.append(network.ask(request(seed=seed, max_tokens=4)))
+        hold_up(network, turn, turn, between=0.005)
+    network.finish(*readings)
+    assert network.gateway.counters()["attempts_total"] == len(readings)
 
 
 def test_a_host_gets_the_time_to_read_the_long_answer_that_it_continues():

@@ -342,7 +342,7 @@ def test_a_host_that_stalls_is_left_soon_and_remembered(kind):
     network.finish(*readings)
     waits = [reading.pieces[0][0] - reading.asked for reading in readings]
     assert max(waits) < 3
-    assert 0 < sum(wait > 0.7 for wait in waits) <= 12
+    assert 0 < sum(wait > 0.5 for wait in waits) <= 12
 
 
 def test_a_host_that_refuses_what_others_answer_is_avoided():

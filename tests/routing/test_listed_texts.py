@@ -78,12 +78,14 @@ def unpinned(request, slower=1):
     return Busy(slower * tokens / 2500, slower * tokens / 2500, tokens)
 
 
-def test_a_conversation_whose_slot_lacks_its_pin_stays_there_and_later_seeks_no_other_slot():
+def test_a_conversation_that_finds_two_slots_without_its_pin_stays_there_and_later_seeks_no_other_slot():
     slots, spares = (network := fresh()).widen(application(0), 3), []
     for number in range(20):
         first = (route := network.route(asked := application(number), router := network.router())).next()
         route.declined(first.host, unpinned(asked))
-        assert route.next().host == first.host and not route.rival()
+        route.declined((second := route.next()).host, unpinned(asked))
+        assert (first := route.next()).host in slots and first.host.id in route._unpinned
+        assert first.expected > unpinned(asked).wait > second.expected and not route.rival()
         route.answered(first.host, "Yes.")
         route.close()
         later = replace(
@@ -108,10 +110,11 @@ def test_one_slot_cannot_hold_a_prompt_longer_than_any_host_could_an_unlisted_on
 
 def test_a_slot_that_stalls_is_no_longer_believed_that_its_text_is_unpinned():
     slots, failed = (network := fresh()).widen(asked := application(0), 8), set()
-    first = (route := network.route(asked, usable=lambda host: host not in failed)).next()
-    route.declined(first.host, unpinned(asked))
-    failed.add(route.next().host)
-    route.failed(first.host, heard=True)
+    route = network.route(asked, usable=lambda host: host not in failed)
+    for _ in range(2):
+        route.declined(route.next().host, unpinned(asked))
+    failed.add(host := route.next().host)
+    route.failed(host, heard=True)
     assert route.next().host in slots
 
 

@@ -30,6 +30,11 @@ def runners(route):
     return [route.next(), *iter(route.rival, None)]
 
 
+def hedges(route):
+    route.overdue()
+    return list(iter(route.rival, None))
+
+
 @pytest.mark.parametrize("text", ["hi", DOCUMENT])
 def test_a_first_choice_has_no_rival_even_after_doors_have_turned_it_away(text):
     route = Network([host_record(n, "m", 2500) for n in range(30)]).route(chat(text))
@@ -52,18 +57,53 @@ def test_after_a_stall_one_host_is_drawn_by_lot_and_two_for_their_speed():
     assert all(rival.tolerates is Crowding.BUSY for race in races for rival in race[1:])
 
 
+@pytest.mark.parametrize(("slots", "rivals"), [(0, 1), (8, 2)])
+def test_an_overdue_token_brings_one_rival_or_two_with_a_listed_text(slots, rivals):
+    _, route, home, _ = at_home(slots=slots)
+    assert len({each.host for each in hedges(route)} - {home}) == rivals
+    assert not hedges(route)
+
+
 @pytest.mark.parametrize("wait", [0.85, 1.5])
 def test_a_home_that_has_evicted_a_conversation_races_one_spare(wait):
     _, route, home, _ = at_home()
     route.declined(home, Busy(wait, wait))
-    hosts = [each.host for each in runners(route)]
+    hosts = [each.host for each in runners(route) + hedges(route)]
     assert home in hosts and len(set(hosts)) == len(hosts) == 2
 
 
 def test_a_declined_prompt_with_a_listed_text_races_two_spares():
     _, route, home, _ = at_home(slots=8)
     route.declined(home, Busy(0.6, 0.6))
-    assert len({each.host for each in runners(route)} - {home}) == 2
+    assert len({each.host for each in runners(route) + hedges(route)} - {home}) == 2
+
+
+@pytest.mark.parametrize("slots", [0, 8])
+@pytest.mark.parametrize("reading", [0.01, 0.6, 1.5, 60])
+def test_no_reading_time_that_a_host_names_delays_a_hedge(slots, reading):
+    network = Network([host_record(n, "m", 2500) for n in range(300)])
+    if slots:
+        network.widen(chat(DOCUMENT), slots)
+    first = (route := network.route(chat(DOCUMENT))).next()
+    network.world.run(0.3)
+    route.declined(first.host, Busy(reading, reading, 10**6))
+    assert route.next().expected == pytest.approx(first.expected - 0.3)
+
+
+@pytest.mark.parametrize("slots", [0, 8])
+def test_a_query_that_has_met_two_queues_does_not_hedge(slots):
+    _, route, host, _ = at_home(slots=slots)
+    for wait in (1.0, 1.1):
+        route.declined(host, Busy(wait))
+        host = route.next().host
+    assert not hedges(route)
+
+
+def test_a_query_beyond_its_gateways_share_does_not_hedge():
+    router = (network := Network([host_record(n, "m", 2500) for n in range(4)])).router()
+    routes = [network.route(chat(f"hi {number}"), router) for number in range(5)]
+    assert [route.next().placement.spare for route in routes] == [False] * 4 + [True]
+    assert hedges(routes[0]) and not hedges(routes[4])
 
 
 @pytest.mark.parametrize("slots", [0, 8])
@@ -93,7 +133,7 @@ def test_a_first_turn_that_returns_to_its_host_races_one_spare_drawn_by_lot():
         route = network.route(chat(DOCUMENT))
         first = route.next()
         route.declined(first.host, Busy(0.6, 0.6))
-        back, spare = runners(route)
+        back, spare = runners(route) + hedges(route)
         assert back.host == first.host != spare.host
         fast += spare.host.speed > 2500
     assert fast < 20
@@ -140,10 +180,10 @@ def test_whatever_is_said_a_race_is_small_has_only_usable_hosts_and_leaves_nothi
     route = network.route(LATER_TURN, router, lambda host: host.id not in failed)
     for _ in range(8):
         if isinstance(first := route.next(), Choice):
-            race = [first, *iter(route.rival, None)]
+            race = [first, *(hedges(route) if lots.random() < 0.5 else iter(route.rival, None))]
             hosts = {each.host.id for each in race}
             assert len(hosts) == len(race) and hosts <= serving - failed
-            assert len(hosts - declined) <= (RUNNERS if failed else 1 + (len(declined) == 1))
+            assert len(hosts - declined) <= (RUNNERS if failed or not declined else 2)
             assert len(declined - failed) < MAX_DECLINES or hosts <= declined
             for each in race:
                 if lots.random() < 0.5:
@@ -200,5 +240,6 @@ def test_a_rival_that_is_not_paid_for_changes_nothing():
     _, route, home, _ = at_home()
     route.declined(home, Busy(1.5, 1.5))
     assert route.next().host != home
+    route.overdue()
     assert route.rival(lambda: False) is None
     assert route.rival().host == home

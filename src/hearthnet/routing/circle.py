@@ -46,7 +46,7 @@ class CircleRoute(Route):
         self, offer: Offer, tolerates: Crowding = Crowding.SWAMPED, allowed_reading: float = 0.0
     ) -> Choice:
         restoring = self._has_called * self._prompt.tokens / RESTORE_SPEED
-        return super()._choose(offer, tolerates, max(allowed_reading, offer.reading + restoring))
+        return super()._choose(offer._replace(reading=offer.reading + restoring), tolerates, allowed_reading)
 
     def _lots(self, besides: bytes = b"") -> Lots:
         lots = super()._lots(besides)

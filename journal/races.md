@@ -1,3 +1,5 @@
+*Its table of races is replaced by [one rule for hedging](hedging.md).*
+
 # After a failure, three hosts race
 
 ## The problem

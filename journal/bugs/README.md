@@ -14,7 +14,6 @@ for another bug.
 - [Some cheats on real models are only doubted or suspended](some-cheats-are-never-dropped.md)
 - [Hosts on GPUs and on CPUs may fail each other](gpus-and-amx-are-untested.md)
 - [Colluders read most held answers](colluders-read-most-held-answers.md)
-- [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
 - [A pause that closes the network fails other hosts' answers](a-closing-pause-fails-other-answers.md)
 - [A lease can last 24 s, where 20 is promised](a-lease-lasts-24-seconds.md)
 - [A colluding entry and reader link a query](an-entry-and-a-reader-link-a-query.md)
@@ -103,6 +102,7 @@ for another bug.
 
 ## Fixed
 
+- [A staller can feign that it lacks its pin](a-staller-feigns-a-lost-pin.md)
 - [A pattern's mask changes a value that it forbids](a-pattern-changes-a-value-that-it-forbids.md)
 - [A pattern that spells a character as two surrogates doesn't match it](a-pattern-with-surrogates-matches-nothing.md)
 - [After a long decline, three colluders' doubts put honest hosts out of use](doubts-put-hosts-out-of-use-after-a-decline.md)

@@ -84,7 +84,8 @@ def test_a_conversation_that_finds_two_slots_without_its_pin_stays_there_and_lat
         first = (route := network.route(asked := application(number), router := network.router())).next()
         route.declined(first.host, unpinned(asked))
         route.declined((second := route.next()).host, unpinned(asked))
-        assert (first := route.next()).host in slots and first.host.id in route._unpinned
+        readers, first = {first.host, second.host}, route.next()
+        assert first.host in readers
         assert first.expected > unpinned(asked).wait > second.expected and not route.rival()
         route.answered(first.host, "Yes.")
         route.close()

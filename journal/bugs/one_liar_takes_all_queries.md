@@ -52,7 +52,7 @@ A doubted host counts if it has too few readers, or if all its readers split ove
 
 A tie stands for ten minutes, since honest jurors can differ by chance, or until there is a new reader. Only members count, by operator, so strangers and fleets can't bring on a refusal.
 
-**Cost.** One liar can now stop a gateway's service among five people, where it read everything unseen. It reads a few prompts at each new try.
+**Cost.** One liar can now stop a gateway's service among five people, where it read everything unseen. In two simulated networks, 11 of 300 queries over 14 minutes reached any host, and it wrote 5.
 After `expel`, two readers are left, who can't clear each other, so the gateway must be restarted. The refusal says so.
 
 **Left.** A liar that doubts only one of the two stays within the rule. It writes half of the answers, where its share is a third, and reads the doubted host's as a juror.

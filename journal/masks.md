@@ -48,7 +48,7 @@ repeated keys, and whatever it couldn't finish. Now it covers those, and fails c
 
 After a misfit the query starts over once on another host, unless text was shown. That host is told nothing of the first answer, or a cheat could write into its prompt.
 Jurors see a held answer before the check does, so a cheat's junk is still convicted, and an honest misfit passes them and counts against no one.
-The second host also gets the same seed, so an honest one mostly writes the same misfit. The retry therefore mends a cheat's answer, and seldom the model's.
+With the same seed an honest host mostly writes the same misfit, so a seed that the user left to chance is drawn anew.
 
 No grammar is ambiguous now, so the waiver of [a loose tool's schema](bugs/loose_tool_is_refused_for_its_schema.md) went, and with it the 400 in mid-stream.
 
@@ -57,7 +57,7 @@ Keys and listed strings had the opposite fault, and could not be escaped. Prompt
 
 ## Fresh prompts
 
-Granite, with Ollama's sampling and the same seeds on both sides. Each set has 68 ordinary requests, and 12 whose schema forbids the true value. No retry is counted.
+Granite, with Ollama's sampling and the same seeds on both sides. Each set has 68 ordinary requests, and 12 whose schema forbids the true value. No retry is counted, unless the row says so.
 
 | Set | Design | Ordinary | Forbidden value |
 |---|---|---|---|
@@ -65,12 +65,18 @@ Granite, with Ollama's sampling and the same seeds on both sides. Each set has 6
 | `first` | Patterns only checked | 59 / 5 / **4** | 0 / 12 / **0** |
 | `fresh` | 0.6.0 | 62 / 0 / **6** | 0 / 0 / **12** |
 | `fresh` | A pattern's characters masked | 61 / 0 / **7** | 0 / 10 / **2** |
+| `fresh` | Patterns only checked, as today | 61 / 3 / **4** | 0 / 11 / **1** |
+| `fresh` | The same, and one retry with a new seed | 63 / 1 / **4** | 0 / 11 / **1** |
 | `fresh`, other seeds | 0.6.0 | 63 / 0 / **5** | Not asked |
 | `fresh`, other seeds | A pattern's characters masked | 62 / 2 / **4** | Not asked |
 
 The target was as many right ordinary answers as under 0.6.0. The first design missed it by four. It lost three to patterns and two to a timeout of 0 under a minimum of 1, and gained one for 2e-5.
 So we built the mask of a pattern's characters, and wrote a new set. That missed by one in both runs, on the same case. The model began with an unlisted key, `"error"`, and then gave a wrong number, or never finished.
 The rule demands that freedom, and `additionalProperties: false` ends it. The other wrong answers to ordinary requests are the model's own on both sides.
+
+The two rows of today's design are from one later run, with `--retry`, and 0.6.0 was not run again beside it. The new seed mended two of the three ordinary misfits, and turned none of the 11 forbidden values into another.
+One of the two, the case that begins with `"error"`, stayed a misfit when that seed ran again with other threads and batches. So it is 62 or 63, against 62 and 63: parity, within what so few cases can show.
+A user who gives a seed gets no such gain, and nor does JSON that was streamed.
 
 ## Patterns that RE2 can't read
 

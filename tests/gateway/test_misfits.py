@@ -17,10 +17,10 @@ UNSHOWN = [
 ]
 
 
-def misfits(count, whole):
+def misfits(count, whole, **options):
     """Options under which the first `count` answers don't fit."""
     findings = iter([MISFIT] * count)
-    return Options(whole=whole, misfit=lambda text, finish: next(findings, None))
+    return Options(whole=whole, misfit=lambda text, finish: next(findings, None), **options)
 
 
 def writers(reading):
@@ -57,6 +57,14 @@ def test_a_second_misfit_ends_the_query_and_counts_against_no_host(asked, whole,
     assert {network.gateway.ledger.roster.nodes[host].standing for host in network.hosts} == {
         Standing.VERIFIED
     }
+
+
+@pytest.mark.parametrize(("asked", "whole"), UNSHOWN)
+def test_a_seed_that_the_user_left_to_chance_is_drawn_anew_after_a_misfit(asked, whole, monkeypatch):
+    network, written = town(), requests_written(monkeypatch)
+    completed(network, network.ask(asked, misfits(1, whole, any_seed=True)))
+    before, after = (each for each in written if each.messages[0] == asked.messages[0])
+    assert before.seed == asked.seed != after.seed and before == replace(after, seed=asked.seed)
 
 
 def test_a_misfit_that_was_shown_is_followed_by_no_other_answer():

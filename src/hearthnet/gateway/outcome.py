@@ -53,6 +53,8 @@ class Options:
         default=lambda text, finish: None, compare=False, repr=False
     )
     """Says what is wrong with a whole answer's text, if it is not what the request demands."""
+    any_seed: bool = field(default=False, compare=False)
+    """Whether the user chose no seed. After a misfit it is then drawn anew, or the same would be written."""
     logprobs: Logprobs | None = field(default=None, compare=False, repr=False)
     """Gets the answer's tokens, if the request asks for their odds."""
 

@@ -94,6 +94,13 @@ def test_a_call_is_sent_only_if_it_fits(front, schema, text, fit, strict, finish
     assert ("arguments" in reply, "invalid_answer" in reply) == (fit, not fit)
 
 
+def test_only_a_seed_that_the_client_left_to_chance_may_be_drawn_anew(front):
+    front.play("Hello", complete())
+    for fields in {}, {"seed": -1}, {"seed": 0}:
+        front.chat(**fields).read()
+    assert [query.options.any_seed for query in front.gateway.queries] == [True, True, False]
+
+
 def tool_with(part, strict=False):
     parameters = {"properties": {"a": part}}
     return {"type": "function", "function": {"name": "note", "parameters": parameters, "strict": strict}}

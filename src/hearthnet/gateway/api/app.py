@@ -283,7 +283,7 @@ class _Api:
     def _asking(
         self, request: Request, options: Options, answer: Collector, reply: Reply, exchange: HttpExchange
     ) -> Iterator[None]:
-        options = replace(options, misfit=answer.misfit, logprobs=answer.logprobs)
+        options = replace(options, misfit=answer.misfit, any_seed=answer.any_seed, logprobs=answer.logprobs)
         query = self._gateway.ask(request, options, answer)
         answer.query, index = query, exchange.answer.index(answer)
         record = self._recent.begin(reply.id + f"-{index}" * bool(index), reply.created, request, query.trace)

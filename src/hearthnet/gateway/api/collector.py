@@ -74,6 +74,10 @@ class Collector:
         """Of a complete answer, all that `take` has not given."""
         return self.logprobs.take(self.saying.take(self.saying.waiting), last=True) if self.logprobs else []
 
+    @property
+    def any_seed(self) -> bool:
+        return self._parsed.any_seed
+
     def misfit(self, text: str, finish: Finish) -> Failure | None:
         """As `Options.misfit`."""
         return None if self._parsed.warming else misfit(self.request, text, finish)

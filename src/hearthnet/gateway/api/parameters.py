@@ -58,6 +58,8 @@ class ParsedRequest:
     """Whether the prompt is only to be cached, and nothing is shown of the answer."""
     settings: Settings = dataclasses.field(default_factory=dict)
     """The sampling settings that the client gave."""
+    any_seed: bool = False
+    """Whether the client left the seed to chance."""
 
     def for_model(self, model: Model) -> "ParsedRequest":
         """With the model's defaults for the others."""
@@ -109,7 +111,15 @@ def read_request(
     )
     stream = body.flag("stream")
     return ParsedRequest(
-        queries[0], queries, n, stream, include_usage, choice.parallel, namespaces, settings=settings
+        queries[0],
+        queries,
+        n,
+        stream,
+        include_usage,
+        choice.parallel,
+        namespaces,
+        settings=settings,
+        any_seed=seed in (None, -1),
     )
 
 

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from hearthnet.gateway.outcome import Failure, Options
+from hearthnet.gateway.outcome import Completion, Failure, Options
 from hearthnet.ledger.records import Standing
 from hearthnet.models.standin.engine import _Writing
-from tests.gateway.rig import completed, failed, request, tool_request, town
+from tests.gateway.rig import completed, failed, request, right_answer, tool_request, town
 from tests.gateway.test_broken_grammars import blamed_in
 
 MISFIT = Failure(503, "invalid_answer", "It does not fit.", retry_after=0)
@@ -62,9 +62,10 @@ def test_a_second_misfit_ends_the_query_and_counts_against_no_host(asked, whole,
 @pytest.mark.parametrize(("asked", "whole"), UNSHOWN)
 def test_a_seed_that_the_user_left_to_chance_is_drawn_anew_after_a_misfit(asked, whole, monkeypatch):
     network, written = town(), requests_written(monkeypatch)
-    completed(network, network.ask(asked, misfits(1, whole, any_seed=True)))
+    network.finish(reading := network.ask(asked, misfits(1, whole, any_seed=True)))
     before, after = (each for each in written if each.messages[0] == asked.messages[0])
     assert before.seed == asked.seed != after.seed and before == replace(after, seed=asked.seed)
+    assert isinstance(reading.endings[0], Completion) and reading.text == right_answer(after)
 
 
 def test_a_misfit_that_was_shown_is_followed_by_no_other_answer():

@@ -12,7 +12,9 @@ from hearthnet.lab.bench.workload import Said, Shard, Turn
 
 def test_the_past_has_the_present_s_prefixes_at_its_rate_and_none_of_its_conversations():
     traffic = Traffic(SHAPES["peak"], hosts=10, seconds=600, warmup=0, seed=3)
-    earlier = list(traffic.past(600, Shard()))
+    turns = list(traffic.past(600, Shard()))
+    assert 0.85 < len(turns) / (600 * traffic.rate) < 1.15
+    earlier = [turn for turn in turns if all(said.role != "assistant" for said in turn.messages)]
     later = [turn for turn in traffic.turns(Shard()) if turn.shared]
     prefixes = [Counter(turn.messages[0].content.split()[0] for turn in turns) for turns in (earlier, later)]
     assert prefixes[0].keys() == prefixes[1].keys()
@@ -29,7 +31,8 @@ def test_a_workload_is_cut_at_its_age_and_no_conversation_loses_its_beginning():
         for at in ats
     ]
     turns.sort(key=lambda turn: turn.at)
-    assert [(turn.at, turn.max_tokens) for turn in past.before(10, turns)] == [(1, 1), (2, 1)]
+    earlier = [(t.at, t.max_tokens, t.messages[0].content, len(t.messages)) for t in past.before(10, turns)]
+    assert earlier == [(1, 1, "a1", 1), (2, 1, "b2", 1), (5, 1, "a1", 3)]
     rest = [(turn.at, [said.content for said in turn.messages[::2]]) for turn in past.after(10, turns)]
     assert rest == [(0, ["c10"]), (2, ["a1", "a5", "a12"]), (10, ["a20"])]
     assert list(past.after(0, turns)) == turns

@@ -3,16 +3,20 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
-from hearthnet.host.texts import Texts
+from hearthnet.host.texts import GRACE_SECONDS, REVIEW_SECONDS, Texts
 from hearthnet.lab.scripted import ScriptedLedger, host_record
 from hearthnet.lab.world import World
 from hearthnet.ledger import ring
 from hearthnet.ledger.bulletin import GRAINS, LEAST_WIDTH, Listing, Widened
 from hearthnet.ledger.roster import Departed, Listed
-from hearthnet.models.standin import STANDIN
+from hearthnet.models.outline import Outline
+from hearthnet.models.profiles import MID
+from hearthnet.models.standin import STANDIN, StandinEngine
 from hearthnet.routing.hosts import Hosts
 from hearthnet.routing.slots import COUNTERS, Slots, counters
+from tests.routing.test_slots import RULES
 
 
 class Watched:
@@ -23,7 +27,16 @@ class Watched:
         self.world, self.ledger, self.host = World(1), ScriptedLedger(STANDIN, records), records[0]
         self.sought, self.bulletin, table = set(), self.ledger.roster.bulletin, Hosts(self.ledger)
         self.pool, machine = table.pool(STANDIN.name), self.world.machine("host")
-        Texts(machine, self.ledger, table, self.host.id, None, None, lambda _, tag, __: self.sought.add(tag))
+        engine = StandinEngine(machine, STANDIN, MID)
+        self.texts = Texts(
+            machine,
+            self.ledger,
+            table,
+            self.host.id,
+            lambda: engine,
+            None,
+            lambda _, tag, __: self.sought.add(tag),
+        )
         self.advance(
             Listing(n.to_bytes(4), b"text", STANDIN.name, b"", 0, ends=1, grains=width * GRAINS, public=True)
             for n, width in enumerate(widths)
@@ -72,6 +85,17 @@ def test_a_host_looks_at_no_slot_when_a_far_host_leaves_and_at_one_when_a_text_g
     assert not looks
     network.widen(min(network.bulletin.keys() - network.sought))
     assert len([number for number in looks if number >= COUNTERS]) == 1 and len(looks) <= 1 + COUNTERS
+
+
+def test_a_host_stays_a_slot_while_a_width_wavers_below_half_of_the_hosts():
+    network, (family,) = Watched(200, [99 - LEAST_WIDTH] * 10), Outline.of(RULES).families
+    entry = network.bulletin[min(network.bulletin.keys() - network.sought)]
+    network.advance([replace(entry, text=family.ends[0].name)])
+    network.texts.keep(entry.tag, RULES, family.ends[0])
+    for width, stays in (100, True), (85, True), (70, False):
+        network.advance([Widened(entry.tag, (width - LEAST_WIDTH) * GRAINS, 0)])
+        network.world.run(GRACE_SECONDS + REVIEW_SECONDS)
+        assert network.texts.is_slot(entry.tag) == stays
 
 
 def test_a_host_finds_a_text_that_a_far_hosts_leaving_has_made_every_hosts_duty():

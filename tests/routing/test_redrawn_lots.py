@@ -61,16 +61,17 @@ def offered(request, cache="shared", members_only=False, skip=0):
     return sharing.offer(secret, request, Outline.of(request).families, cache, members_only)
 
 
-def test_only_a_shared_or_public_first_turn_to_any_host_draws_the_lot():
+def test_only_a_shared_or_public_turn_to_any_host_draws_the_lot():
     later = Request("m", (*chat(RULES).messages, Message("assistant", "Hello."), Message("user", "Well?")), 1)
     assert offered(chat(RULES)).drawn and offered(chat(RULES), "public").drawn
+    assert offered(later).drawn == offered(chat(RULES)).drawn
     kept_out = (
         offered(chat(RULES), "own"),
         offered(chat(RULES), "private"),
         offered(chat(RULES), members_only=True),
         offered(chat(RULES), "public", members_only=True),
     )
-    assert not any(each.counts for each in (*kept_out, offered(later)))
+    assert not any(each.counts for each in kept_out)
 
 
 def test_a_juror_is_sent_neither_the_lot_nor_a_declaration():

@@ -244,6 +244,50 @@ def test_neither_one_gateway_nor_a_load_that_its_slots_can_carry_widens_a_text()
     assert [entry.grains for entry in trial.ledger.roster.bulletin.values()] == [0]
 
 
+def step(tokens):
+    """A later turn, with so many tokens of its own."""
+    return replace(
+        RULES, messages=(*RULES.messages, Message("assistant", prose("work", tokens)), Message("user", "?"))
+    )
+
+
+def test_later_turns_list_nothing():
+    send(trial := Trial(Random(1)), step(10), range(9))
+    assert not trial.ledger.roster.bulletin and not trial.demand._sightings
+
+
+@pytest.mark.parametrize(
+    ("tokens", "gateways", "gap", "slots"),
+    [(9000, 2, 60, 9), (9000, 1, 1, 0), (10, 2, 60, 0), (10, 2, 0.2, 9)],
+)
+def test_two_gateways_later_turns_widen_a_text_if_they_are_long_or_many(tokens, gateways, gap, slots):
+    trial, wishes = Trial(Random(1)), []
+    trial.ask(RULES, DECLARED)
+    trial.demand._ask = wishes.append
+    for turn in range(10):
+        trial.demand.count(step(tokens), claim(turn % gateways))
+        trial.world.run(gap)
+    assert sum(wish.slots for wish in wishes) == slots
+
+
+def test_agents_spread_over_all_hosts_though_a_vandal_has_filled_the_bulletin(all_drawn, monkeypatch):
+    def working(number):
+        return *application(0), Message("assistant", prose(f"work {number}", 3000)), Message("user", "Go on.")
+
+    monkeypatch.setattr("hearthnet.ledger.state.slots.MAX_LISTINGS", 0)
+    network = declared(gateways=12)
+    for number, host in enumerate(network.hosts.values()):
+        for junk in range(8):
+            host.demand._ask(Wish(bytes([number, junk, 0, 0]), b"junk"))
+    network.world.run(10)
+    ledger = next(iter(network.relays.values())).ledger
+    assert len(ledger.roster.bulletin) == 16 * 4
+    play(network, 30, 2, working)
+    answers = play(network, 80, 2, lambda number: working(100 + number))
+    assert max(answers.values()) < 2 * answers.total() / 16
+    assert max(entry.width_at(ledger.time) for entry in ledger.roster.bulletin.values()) < 2 * 16
+
+
 def further_slots_in_ten_minutes(ledger):
     (entry,) = ledger.roster.bulletin.values()
     return entry.width_at(ledger.time + 600_000) - LEAST_WIDTH

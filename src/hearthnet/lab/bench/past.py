@@ -1,23 +1,18 @@
 """A network's past: the turns with which `--age` has it list the texts that it would have listed by then."""
 
 from collections.abc import Iterable, Iterator
+from itertools import takewhile
 
 from msgspec.structs import replace
 
 from hearthnet.lab.bench.traffic import ANSWER_TOKENS
-from hearthnet.lab.bench.workload import Said, Turn, prose
+from hearthnet.lab.bench.workload import Said, Turn, prose, standing_alone
 
 
 def before(age: float, turns: Iterable[Turn]) -> Iterator[Turn]:
-    """The first turns before that time. Later ones list nothing, and answers are of no use."""
-    begun: set[str] = set()
-    for turn in turns:
-        if turn.at >= age:
-            return
-        if turn.conversation not in begun:
-            yield replace(turn, last=True, max_tokens=turn.max_tokens if turn.tools or turn.schema else 1)
-        if not turn.last:
-            begun.add(turn.conversation)
+    """The turns before that time. Their answers are of no use."""
+    for turn in standing_alone(takewhile(lambda turn: turn.at < age, turns)):
+        yield turn if turn.tools or turn.schema else replace(turn, max_tokens=1)
 
 
 def after(age: float, turns: Iterable[Turn]) -> Iterator[Turn]:

@@ -7,11 +7,11 @@ import heapq
 from bisect import bisect
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
-from itertools import accumulate, count, islice
+from itertools import accumulate, count
 from math import ceil, inf, log
 from random import Random
 
-from hearthnet.lab.bench.workload import Said, Shard, Turn, prose
+from hearthnet.lab.bench.workload import Said, Shard, Turn, prose, standing_alone
 from hearthnet.lab.peak import PEAK_USERS, QUERIES_PER_HOST, USERS_PER_HOST
 
 ANSWER_TOKENS = 300
@@ -97,8 +97,8 @@ class Traffic:
         return heapq.merge(*streams, key=lambda turn: turn.at)
 
     def past(self, age: float, shard: Shard) -> Iterator[Turn]:
-        """The first turns of so many seconds before, with the same users and prefixes."""
-        return _Conversations(replace(self, seconds=age, warmup=0), shard, "past ").openings()
+        """The turns of so many seconds before, with the same users and prefixes."""
+        return standing_alone(_Conversations(replace(self, seconds=age, warmup=0), shard, "past ").turns())
 
     def _arrivals(self, random: Random, rate: float) -> Iterator[tuple[int, float]]:
         at = self.warmup
@@ -174,11 +174,6 @@ class _Conversations:
         mean = sum(size / rank for rank, size in enumerate(sizes, 1)) / self._prefixes[-1]
         self._sizes = [min(round(size / mean * shape.prefix), MAX_PART_TOKENS) for size in sizes]
         self._end = traffic.warmup + traffic.seconds
-
-    def openings(self) -> Iterator[Turn]:
-        for start, user, number, prefix in self._all_starts():
-            if start >= 0:
-                yield from islice(self._conversation(number, start, user, prefix), 1)
 
     def turns(self) -> Iterator[Turn]:
         due: list[tuple[float, int, Turn, Iterator[Turn]]] = []

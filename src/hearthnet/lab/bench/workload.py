@@ -9,7 +9,9 @@ from typing import Annotated, Literal, TypeVar
 from zlib import crc32
 
 import msgspec
+from msgspec.structs import replace
 
+from hearthnet.models.outline import BYTES_PER_TOKEN
 from hearthnet.models.prefixes import TOKEN_BYTES
 from hearthnet.models.request import MAX_ANSWER_TOKENS
 from hearthnet.node.errors import SetupError
@@ -52,6 +54,18 @@ class Turn(msgspec.Struct, kw_only=True, omit_defaults=True):
     deadline: Annotated[float, msgspec.Meta(gt=0)] | None = None
     hang_up: Annotated[float, msgspec.Meta(gt=0)] | None = None
     """Seconds after which the client goes away."""
+
+
+def standing_alone(turns: Iterable[Turn]) -> Iterator[Turn]:
+    """Each as a conversation of its own. A later turn keeps only its first, and the length of the rest."""
+    begun: dict[str, tuple[Turn, int]] = {}
+    for turn in turns:
+        first, rest = begun.pop(turn.conversation, (turn, 0))
+        rest += sum(len(said.content) for said in turn.messages if first is not turn)
+        if not turn.last:
+            begun[turn.conversation] = first, rest + BYTES_PER_TOKEN * (turn.max_tokens or 0)
+        later = () if first is turn else (Said("assistant", "." * rest), Said("user", "?"))
+        yield replace(first, at=turn.at, messages=first.messages + later, last=True)
 
 
 @dataclass(frozen=True)

@@ -24,8 +24,6 @@ from hearthnet.models.profiles import MID
 
 # The stand-in's context has room for this much and an answer.
 LONGEST = 30_000
-# What the past keeps of a private text.
-PAST_TOKENS = 100
 # So many hosts read the whole trace in about a fifth of their time.
 TRACE_HOSTS = 45
 
@@ -75,7 +73,7 @@ def text(name, mean, sigma, most):
 
 
 def conversations(kind, hosts, seconds, seed, load=1.0, tools=False, past=False):
-    """Turns, in no order. A past has only first turns, with little of what is private."""
+    """Turns, in no order."""
     random, start, latest = Random(f"{kind} {seed} {past}"), 0.0, {}
     any_user, any_text = zipf(round(hosts * USERS_PER_HOST), 0.8), zipf(4 * hosts, 1.0)
     for number in count():
@@ -92,9 +90,11 @@ def conversations(kind, hosts, seconds, seed, load=1.0, tools=False, past=False)
         elif lot < kind.public + kind.again and user in latest:
             lead = latest[user]
         else:
-            lead = latest[user] = prose(name, PAST_TOKENS) if past else text(name, kind.opening, 0.8, 21_000)
+            lead = latest[user] = text(name, kind.opening, 0.8, 21_000)
         messages = Said("system", system), Said("user", lead + prose(f"{name} asks", spread(random, 60, 0.8)))
-        shared, size = (len(system), len(lead)), (len(system) + len(lead)) // 4
+        # Ageing need not send what no one else has.
+        shared = len(system), 0 if past and lot >= kind.public else len(lead)
+        size = (len(system) + len(lead)) // 4
         for step in count(1):
             answer = min(600, spread(random, kind.answer, 0.5))
             yield Turn(
@@ -106,12 +106,11 @@ def conversations(kind, hosts, seconds, seed, load=1.0, tools=False, past=False)
                 shared=shared,
                 tools=tools,
                 group="later" if step > 1 else "first",
-                last=past,
             )
             pause = spread(random, 1000 * kind.pause, 0.9) / 1000 * (10 if random.random() < kind.away else 1)
             at += MID.stream_seconds(answer) + 1 + pause
             size += answer + (tokens := min(10_000, spread(random, kind.step, kind.spread))) + 50
-            if past or random.random() < 1 / kind.turns or size > LONGEST - 1000 or at >= seconds:
+            if random.random() < 1 / kind.turns or size > LONGEST - 1000 or at >= seconds:
                 break
             messages, shared = (Said("tool" if tools else "user", prose(f"{name}.{step}", tokens)),), ()
 
@@ -163,7 +162,7 @@ def main():
         past, now = (), mooncake(lines, args.hosts, args.seconds, args.seed, args.load)
     else:
         kind, rest = KINDS[args.kind], (args.seed, args.load, args.tools)
-        past = conversations(kind, args.hosts, args.age, *rest, past=True)
+        past = in_order(conversations(kind, args.hosts, args.age, *rest, past=True))
         now = conversations(kind, args.hosts, args.seconds, *rest)
     turns = [*past, *(replace(turn, at=turn.at + args.age) for turn in in_order(now))]
     with tempfile.TemporaryDirectory() as scratch:

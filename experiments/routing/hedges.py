@@ -23,7 +23,7 @@ CASES = {
     "ambush": ("brag+loud+betray+ambush", 2, 1),
     "drip": ("brag+picky+drip", 2, 1),
     "triple": ("brag", 0, 3),
-    "starved": ("brag", 0, 1),
+    "starved": ("brag", 0, 1.5),
 }
 
 

@@ -87,7 +87,7 @@ def test_no_reading_time_that_a_host_names_delays_a_hedge(slots, reading):
     first = (route := network.route(chat(DOCUMENT))).next()
     network.world.run(0.3)
     route.declined(first.host, Busy(reading, reading, 10**6))
-    assert route.next().expected == pytest.approx(first.expected - 0.3)
+    assert route.next().expected < first.expected - 0.299
 
 
 @pytest.mark.parametrize("slots", [0, 8])

@@ -9,7 +9,7 @@ import pytest
 from hearthnet.ledger.jury import pass_mark, readers_can_suspend
 from hearthnet.ledger.records import Standing
 from hearthnet.ledger.refusals import closure, hindrance, refusal
-from hearthnet.ledger.roster import Judged, offering, on_trial, serving
+from hearthnet.ledger.roster import Awaited, Judged, offering, on_trial, serving
 from hearthnet.ledger.state.transactions import Abstain, GrantQuota, Opinion, Shrink
 from hearthnet.node.needs import census, harm_of_leaving
 from tests.ledger.book_rig import MODEL, OTHER_MODEL, Rig, key, names
@@ -276,3 +276,12 @@ def test_no_host_is_served_while_colluders_can_block_its_conviction(peak, presen
 def test_a_large_network_is_served_only_while_colluders_are_under_two_fifths(present, serves):
     rig, *_ = night(200, present)
     assert bool(served(rig)) == serves
+
+
+def test_a_model_that_a_halt_holds_up_is_refused_without_drawing_every_hosts_jury():
+    rig = Rig(hosts=40)
+    rig.block()
+    roster = rig.roster
+    [model] = roster.models
+    roster.apply([Awaited((model,), (model,))])
+    assert "held up" in refusal(roster, model) and len(roster.juries) <= 1

@@ -69,3 +69,11 @@ def test_founders_are_told_how_many_relays_must_stay_up_where_seats_are_drawn(re
     roster.apply([Averaged(1, relays, 1)])
     lines = [line for line in census(roster).advice if "must stay up" in line]
     assert lines == advised
+
+
+def test_a_census_draws_only_so_many_juries(monkeypatch):
+    asked = []
+    monkeypatch.setattr(needs, "MAX_JURIES_DRAWN", 3)
+    monkeypatch.setattr(needs, "hindrance", lambda _, host: asked.append(host) or "no quorum")
+    advice = census(roster_of(range(4), range(10, 20))).advice
+    assert len(asked) == 3 and any(line.startswith("At least 3 verified hosts get no") for line in advice)

@@ -125,7 +125,7 @@ def hindrance(
         return cause
     silent = leaving.union(awaited.lost if stale else awaited.late)
     # Guard: test_an_outage_is_refused_within_30_s_whatever_the_ledger_does_meanwhile
-    if model in (awaited.models if stale else awaited.refused) or not can_convict(roster, host, silent):
+    if _is_held_up(roster, model, stale) or not can_convict(roster, host, silent):
         return f"The ledger has been held up, and too few of the hosts that check {model} have answered it."
     return None
 
@@ -144,9 +144,11 @@ def refusal(
     if cause := shortage(roster, model, _jurors_among(roster, model, leaving)):
         return cause
     for host in roster.nodes.values():
-        serves = host.model == model and offering(host) and host.number not in leaving
-        if serves and not (cause := hindrance(roster, host, stale, leaving)):
-            return None
+        if host.model == model and offering(host) and host.number not in leaving:
+            cause = hindrance(roster, host, stale, leaving)
+            # All hosts share that cause, and drawing 30,000 juries would stop the node for 13 s.
+            if not cause or _is_held_up(roster, model, stale):
+                return cause
     return cause or hindrance(roster, stranger(model), stale, leaving)
 
 
@@ -187,6 +189,10 @@ def lack_of_readers(
         if there >= needed:
             return None
     return refused(f"the passes of {needed} jurors, and only {there} who may read them are present")
+
+
+def _is_held_up(roster: Roster, model: str, stale: bool) -> bool:
+    return model in (roster.awaited.models if stale else roster.awaited.refused)
 
 
 def _way_back(roster: Roster) -> str:

@@ -16,6 +16,8 @@ from hearthnet.overlay.client.choice import PATH_OPERATORS, unreachable
 
 # With relays of fewer operators, the ledger halts as soon as one is off.
 STURDY_RELAYS = 4
+# A running node does nothing else while it takes a census, and so many juries take it 0.4 s.
+MAX_JURIES_DRAWN = 1000
 
 
 class Census(msgspec.Struct, frozen=True):
@@ -127,8 +129,10 @@ def census(roster: Roster, leaving: frozenset[int] = frozenset()) -> Census:
     elif refused and not roster.closed:
         lacks += [_lack_of_jurors(roster, name, leaving) for name in refused]
         advice += refused.values()
-    if unused := sum(offering(n) and n.model not in refused and _is_unused(roster, n) for n in present):
-        advice.append(f"{unused} verified hosts get no queries, since too few of their own jurors can vote.")
+    offered = [node for node in present if offering(node) and node.model not in refused]
+    if unused := sum(_is_unused(roster, node) for node in offered[:MAX_JURIES_DRAWN]):
+        count = f"At least {unused}" if len(offered) > MAX_JURIES_DRAWN else unused
+        advice.append(f"{count} verified hosts get no queries, since too few of their own jurors can vote.")
     if roster.highest > roster.peak:
         served = (stranger(name) for name in roster.models if name not in refused)
         advice += filter(None, (lack_of_readers(roster, each, lambda _: True) for each in served))

@@ -82,6 +82,11 @@ def test_a_quiet_model_gets_the_usual_limits_which_a_record_without_any_keeps(mo
     assert Limits.above([varied(0.1)], quiet) == Limits(9.6, 0.3)
 
 
+def test_a_calibration_that_saw_no_tipped_token_still_allows_for_a_searched_one():
+    """A short search reached a margin of 9 on such a model."""
+    assert Limits.above([varied(0.3)], WIDE | {"spread": 0.9}).blunder == 12
+
+
 @pytest.mark.parametrize(("trick", "limits"), [("experts", Limits(99, 0.04)), ("junk", Limits(3, 99))])
 def test_a_juror_suspends_by_the_limits_in_a_models_record(driver, tmp_path, monkeypatch, trick, limits):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))

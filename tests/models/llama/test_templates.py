@@ -224,3 +224,12 @@ def test_a_switch_that_a_template_looks_for_counts_only_as_a_word_of_its_own(pla
     for text in "Edit src/thinking.py", "End with </think>", "/thinking", "See a/think":
         assert text in shown(text) and "On." not in shown(text)
     assert shown("Be brief. /think").startswith("On.")
+
+
+def test_a_template_that_lays_out_tools_and_has_no_field_for_calls_gets_those_as_text(plain):
+    """As SmolLM3's does. Told of its tools in our words, it often made up their results."""
+    prompt_of = prompts_of(plain, "{{ 'Use <tool_call> for ' ~ tools if tools }}" + tiny.TURNS)
+    prompt = prompt_of(replace(ask(tools=(LOOK,)), messages=conversation("UCR")[0]))
+    assert prompt.startswith("Use <tool_call> for [{") and "You may call" not in prompt
+    assert 'Word1a.<tool_call>{"name":"look","arguments":{"at":"Word1b."}}</tool_call>' in prompt
+    assert not list(faults(prompt_of, may_refuse=False))

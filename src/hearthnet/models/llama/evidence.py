@@ -100,7 +100,9 @@ class Limits(Struct, frozen=True):
     @classmethod
     def above(cls, honest: Iterable["Evidence"], tolerances: Mapping[str, float]) -> "Limits":
         """Honest margins say little, since a requester can search for a seed that makes more of a spread."""
-        reach = max(_MARGIN_PER_SPREAD * tolerances["spread"], _PROOF_FACTOR * tolerances["margin"])
+        # The spread's tolerance rests on one worst token, which a calibration may have missed.
+        tipped = max(tolerances["spread"], _unrelated(tolerances))
+        reach = max(_MARGIN_PER_SPREAD * tipped, _PROOF_FACTOR * tolerances["margin"])
         worst = max((medians[1] for each in honest if (medians := each.medians())), default=inf)
         drift = max(_LEAST_DRIFT, tolerances["mean_spread"], _DRIFT_FACTOR * worst)
         return cls(round(max(_LEAST_BLUNDER, reach), 4), round(min(drift, cls.usual(tolerances).drift), 4))

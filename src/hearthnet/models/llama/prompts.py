@@ -103,6 +103,8 @@ class Prompter:
         self._thinks = any(mark in template for mark in vocabulary.marks)
         self._openers = {spelling[0] for spelling in vocabulary.markup.values() if spelling}
         self._switches = "|".join(_SWITCH.findall(template))
+        self._calls_are_text = OPEN in template and "tool_calls" not in template
+        """Whether it teaches the common form of call, and expects those in a message's text."""
         environment = ImmutableSandboxedEnvironment(
             trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
         )
@@ -276,6 +278,8 @@ class Prompter:
         return {"tools": list(map(function, request.tools))}
 
     def _own_turn(self, message: Message) -> Turn:
+        if self._calls_are_text and message.tool_calls:
+            return turn(message.role, self._content(message))
         speaker = f"{message.name}: " if message.name and message.role != "tool" else ""
         own = turn(message.role, self._text(speaker + message.content))
         if calls := message.tool_calls:

@@ -2,14 +2,14 @@
 
     python experiments/scale/spread.py --hosts 30000 --mbit 10 --design pieces --colluders sabotage
 
-Every relay runs the real ledger in virtual time: one for ten hosts, of which 151 sit. Hosts are not listed.
+Every relay runs the real ledger in virtual time: one for ten hosts, of which 253 sit. Hosts are not listed.
 Relays are handed the crowd's nonces, and leaders pad their blocks to the sizes that `stage.py` gives.
 Each uplink is one queue. It is charged for every message with its framing, its acknowledgement and full BLS
 signatures, for the relay's followers and its offers, and for the time that running a block takes.
 Trips take 10 to 90 ms, and a tenth of the relays stop each hour.
 
 Designs: `pieces` is the product, `flat` has seats feed every relay, and `whole` also sends whole proposals.
-`hashes` is `flat` with offers sent to every seat. Its proposals are charged 8 bytes for each item, and in
+`hashes` has tiers, and sends offers to every seat. Its proposals are charged 8 bytes for each item, and in
 full for the colluders' items, which only the leader holds. It is not charged the trip to fetch those.
 
 Colluders are 15% of the relays. With `sabotage` they garble their pieces, feed no one, vote only for each
@@ -43,8 +43,11 @@ from hearthnet.ledger.state.transactions import Renew, encode_transaction
 TRANSACTION_BYTES = [2.3, 2.3, 2.3, 2.3, 2.3, 0.7, 0.7, 0.7, 0.7, 0.7]
 ROOTS = 440 / 30_000
 TRANSACTION_SIZE = 150
-# For each host: the seconds that a block takes to run, and the bytes a second that a relay's followers take.
+# For each host: the seconds that a block takes to run.
 RUN_SECONDS = 0.15 / 30_000
+# The same for the block that turns an epoch, and the further bytes of its effects.
+TURN_SECONDS, TURN_BYTES = 0.55 / 30_000, 210_000 / 30_000
+# For each host: the bytes a second that a relay's followers take.
 FOLLOWING = 193_000 / 30_000
 # Noise's record, TCP's and IP's headers, and what a BLS signature has beyond the simulator's.
 RECORD, PACKET, SEGMENT, SIGNATURE = 18, 52, 1448, 88
@@ -85,9 +88,8 @@ class ToAllSeats(Offers):
 class City(Cluster):
     def __init__(self, args):
         self.args, self.measuring = args, False
-        super().__init__(
-            args.seed, args.relays or args.hosts // 10, 24, Parameters(committee_seats=args.seats), hosts=40
-        )
+        parameters = Parameters(committee_seats=args.seats, epoch_seconds=args.epoch)
+        super().__init__(args.seed, args.relays or args.hosts // 10, 24, parameters, hosts=40)
         share = 0 if args.colluders == "none" else 0.15
         self.colluders = {
             node.id for node in self.random.sample(self.relays, round(share * len(self.relays)))
@@ -133,7 +135,8 @@ class City(Cluster):
             if sender.id in self.colluders:
                 encoded = MESSAGES.encode(replace(message, data=message.data[::-1]))
         elif isinstance(message, Vote | Certified | Blocks):
-            size += SIGNATURE
+            turns = isinstance(message, Blocks) and any(each.head.successor for each in message.commits)
+            size += SIGNATURE + turns * TURN_BYTES * self.args.hosts
             self.work(PAIRING_SECONDS * isinstance(message, Vote), sender)
         elif isinstance(message, Proposal) and message.parcel and self.args.design == "hashes":
             whole, roots = message.parcel.size, ROOTS * self.args.hosts
@@ -196,6 +199,9 @@ class City(Cluster):
         return {
             "blocks_a_minute": round(60 * blocks / self.args.seconds, 1),
             "longest_gap_s": round(max(b - a for a, b in pairwise(times)), 1),
+            "turns": sum(
+                bool(head.successor) for head in self.referee.heads.values() if head.height > height
+            ),
             "lapsed_nodes": len(lapsed),
             "slowest_ban_s": max(bans, default=None),
             "age_at_relays_s_p50_p99": [round(ages[len(ages) * rank // 100], 2) for rank in (50, 99)],
@@ -230,16 +236,17 @@ def main():
     parser.add_argument("--quick", action="store_true")
     parser.add_argument("--hosts", type=int, default=30_000)
     parser.add_argument("--relays", type=int, help="fewer make a quicker run, with blocks of the same size")
-    parser.add_argument("--seats", type=int, default=151)
+    parser.add_argument("--seats", type=int, default=253)
     parser.add_argument("--mbit", type=float, default=10)
     parser.add_argument("--design", choices=["pieces", "flat", "whole", "hashes"], default="pieces")
     parser.add_argument("--colluders", choices=["none", "sabotage", "silence", "flood"], default="sabotage")
     parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument("--epoch", type=float, default=600, help="60 puts a turn into the run")
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
     if args.quick:
         args.hosts, args.seats, args.seconds = 400, 7, 40
-    if args.design != "pieces":
+    if args.design in ("flat", "whole"):
         feeders.FAN_OUT = 10**6
     if args.design in ("whole", "hashes"):
         pieces.SPARE_BYTES = math.inf
@@ -249,7 +256,11 @@ def main():
     share_copies()
     city = City(args)
     for owner, name, seconds in [
-        (Chain, "build", lambda *_: RUN_SECONDS * args.hosts),
+        (
+            Chain,
+            "build",
+            lambda _, built: (TURN_SECONDS if built.block.head.successor else RUN_SECONDS) * args.hosts,
+        ),
         (pieces.Code, "_shares", lambda given, _: CODING_SECONDS * len(given[1]) / 1000),
         (pieces.erasure, "decode", lambda _, data: CODING_SECONDS * len(data) / 1000),
     ]:

@@ -24,6 +24,7 @@ import math
 from collections import Counter, defaultdict
 from functools import lru_cache, partial
 from itertools import pairwise
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
@@ -62,7 +63,8 @@ class Padding(member.Member):
         body, city = super()._fresh_body(date), self._owner.city
         if self._voter.id in city.colluders:
             body = replace(body, transactions=())
-        size = min(city.transaction_bytes(), self._chain.capacity.room >> self.core.view)
+        share = min(1, (date - self._chain.head.date) / 2000)
+        size = min(int(share * city.transaction_bytes()), self._chain.capacity.room >> self.core.view)
         return replace(body, roots=(*body.roots, *(self._runtime.random(32) for _ in range(size // 34))))
 
     def _propose(self):
@@ -164,12 +166,22 @@ class City(Cluster):
             self.random.choice(live).crash()
         self.world.run(0.5)
 
+    def doors(self):
+        """Each juror hands its finding to two relays of its own."""
+        live = [node.ledger for node in self.relays if node.ledger and node.id not in self.colluders]
+
+        def submit(finding):
+            for ledger in self.random.sample(live, 2):
+                ledger.submit(finding)
+
+        return SimpleNamespace(ledger=SimpleNamespace(roster=live[0].roster, submit=submit))
+
     def measure(self):
         world, seconds = self.world, self.args.seconds
         honest = [node for node in self.relays if node.id not in self.colluders]
         for key in self.present_hosts:
             renewal = encode_transaction(self.genesis.network(), key, Renew(self.genesis.time, key.id))
-            honest[0].ledger.submit(renewal)
+            self.doors().ledger.submit(renewal)
         while self.referee.height < WARM_BLOCKS and world.time < WARM_SECONDS:
             self.step()
         self.measuring, self.ages, height, began = True, [], self.referee.height, world.time
@@ -180,8 +192,7 @@ class City(Cluster):
             running = [node for node in honest + self.followers if node.ledger]
             lapsed |= {node for node in running if not node.ledger.leased()}
             if (world.time - began) % 10 == 0.5 and world.time < began + min(60, seconds - 30):
-                through = self.random.choice([node for node in honest if node.ledger])
-                accused[self.accuse(through, suspects.pop())] = world.time
+                accused[self.accuse(self.doors(), suspects.pop())] = world.time
             for host in list(accused):
                 if all(is_banned(node.ledger, host) for node in running):
                     bans.append(world.time - accused.pop(host))
@@ -195,9 +206,12 @@ class City(Cluster):
         seats = [node for node in honest if node.id in chain.seat_of]
         mbit = {node: self.sent[node].total() / self.args.seconds / 125_000 for node in honest}
         kinds = sum((self.sent[node] for node in seats), Counter())
+        first, last = (self.referee.heads[each].date / 1000 for each in (height, self.referee.height))
+        # By the blocks' dates, so that it doesn't matter where between two the run ends.
+        span = max(last - first, self.args.seconds - 4)
         ages = sorted(self.ages) or [math.inf]
         return {
-            "blocks_a_minute": round(60 * blocks / self.args.seconds, 1),
+            "blocks_a_minute": round(60 * blocks / span, 1),
             "longest_gap_s": round(max(b - a for a, b in pairwise(times)), 1),
             "turns": sum(
                 bool(head.successor) for head in self.referee.heads.values() if head.height > height

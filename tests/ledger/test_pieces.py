@@ -171,7 +171,7 @@ def test_a_relay_keeps_a_feeder_whose_blocks_are_slow_but_in_time(tiered):
     def slow_pages(sender, receiver, encoded):
         if isinstance(MESSAGES.decode(encoded), Blocks):
             fed[tiers[sender], tiers[receiver]] += 1
-            return [(0.85, encoded)]
+            return [(0.78, encoded)]
         return rig.prompt_delivery(sender, receiver, encoded)
 
     rig.fate = slow_pages

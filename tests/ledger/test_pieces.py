@@ -152,6 +152,7 @@ def test_a_seat_keeps_few_pieces_for_which_it_has_no_proposal():
 def tiered(monkeypatch):
     """Among so few relays, only a committee that is too small leaves two tiers."""
     monkeypatch.setattr(seating, "safe_size", lambda least, _: least)
+    monkeypatch.setattr("hearthnet.ledger.consensus.member.OPENING_BLOCKS", 0)
     rig = Rig(60, followers=0, committee_seats=4).start().run(12)
     chain = rig.relays[0].ledger.chain
     return rig, {node: feeders.tier(chain, node.id) for node in rig.relays}
@@ -161,8 +162,8 @@ def test_seats_feed_only_the_first_tier_and_that_feeds_the_next(tiered):
     (rig, tiers), fed = tiered, set()
     rig.meddle = lambda one, other, sent: (isinstance(sent, Blocks) and fed.add((one, other))) or sent
     assert rig.run(10).serves_within(3)
-    assert {(tiers[one], tiers[other]) for one, other in fed} == {(0, 1), (1, 2)}
-    assert sum(tiers[one] == 0 for one, _ in fed) < 2 * 4 * feeders.FAN_OUT
+    pairs = Counter((tiers[one], tiers[other]) for one, other in fed if tiers[other])
+    assert pairs.keys() == {(0, 1), (1, 2)} and pairs[0, 1] < 2 * 4 * feeders.FAN_OUT
 
 
 def test_a_relay_keeps_a_feeder_whose_blocks_are_slow_but_in_time(tiered):

@@ -129,6 +129,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [The committee at night](the-committee-at-night.md) | Keep the list of relays long enough for a safe draw of 151 |
 | [Executing blocks](blocks-run-on-a-draft.md) | Run each on a copy-on-write draft |
 | [Who executes](only-voters-execute.md) | Only the committee, and other relays apply its certified writes |
+| [Blocks in pieces](blocks-in-pieces.md) | Each seat passes on one coded piece, and other relays feed each other in levels |
 | [Late blocks](late-blocks.md) | Shrink offers and blocks while blocks are late, and let only one request wait for each |
 | [Following](following-the-ledger.md) | Pull hash-chained heads, and check a certificate only when the roster is needed |
 | [Reading the roster](reading-the-roster.md) | Apply heads as they arrive, so that no read changes anything |

@@ -19,3 +19,4 @@ The first two have checksums, and `application_id` shows that the others are dam
 | [Masks](masks.md) | `Request.any_arguments` is gone. Under rules 7, a mask holds only a schema's shape, and a number may break off | Nothing |
 | [Logprobs](logprobs.md) | `Request.logprobs`, and `Token.odds`, which frames carry only if they are asked for | Nothing |
 | [Masks](masks.md) | `Request.any_arguments` is gone. Under rules 7, a mask holds only a schema's shape and no pattern, a number may break off, and a request that quotes an argument's closing tag has only the common form of call | Nothing |
+| [Blocks in pieces](blocks-in-pieces.md) | `Proposal` has a `Parcel` in place of its block, and `Piece` is new. A request's third and later shares come from the same, general code | Nothing |

@@ -9,7 +9,7 @@ signatures, for the relay's followers and its offers, and for the time that runn
 Trips take 10 to 90 ms, and a tenth of the relays stop each hour.
 
 Designs: `pieces` is the product, `flat` has seats feed every relay, and `whole` also sends whole proposals.
-`hashes` has tiers, and sends offers to every seat. Its proposals are charged 8 bytes for each item, and in
+`hashes` has levels, and sends offers to every seat. Its proposals are charged 8 bytes for each item, and in
 full for the colluders' items, which only the leader holds. It is not charged the trip to fetch those.
 
 Colluders are 15% of the relays. With `sabotage` they garble their pieces, feed no one, vote only for each

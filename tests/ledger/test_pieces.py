@@ -1,4 +1,4 @@
-"""How blocks spread: in pieces among the seats, and down the tiers of other relays."""
+"""How blocks spread: in pieces among the seats, and down the levels of other relays."""
 
 from collections import Counter
 from random import Random
@@ -149,29 +149,29 @@ def test_a_seat_keeps_few_pieces_for_which_it_has_no_proposal():
 
 
 @pytest.fixture
-def tiered(monkeypatch):
-    """Among so few relays, only a committee that is too small leaves two tiers."""
+def layered(monkeypatch):
+    """Among so few relays, only a committee that is too small leaves two levels."""
     monkeypatch.setattr(seating, "safe_size", lambda least, _: least)
     monkeypatch.setattr("hearthnet.ledger.consensus.member.OPENING_BLOCKS", 0)
     rig = Rig(60, followers=0, committee_seats=4).start().run(12)
     chain = rig.relays[0].ledger.chain
-    return rig, {node: feeders.tier(chain, node.id) for node in rig.relays}
+    return rig, {node: feeders.level(chain, node.id) for node in rig.relays}
 
 
-def test_seats_feed_only_the_first_tier_and_that_feeds_the_next(tiered):
-    (rig, tiers), fed = tiered, set()
+def test_seats_feed_only_the_first_level_and_that_feeds_the_next(layered):
+    (rig, levels), fed = layered, set()
     rig.meddle = lambda one, other, sent: (isinstance(sent, Blocks) and fed.add((one, other))) or sent
     assert rig.run(10).serves_within(3)
-    pairs = Counter((tiers[one], tiers[other]) for one, other in fed if tiers[other])
+    pairs = Counter((levels[one], levels[other]) for one, other in fed if levels[other])
     assert pairs.keys() == {(0, 1), (1, 2)} and pairs[0, 1] < 2 * 4 * feeders.FAN_OUT
 
 
-def test_a_relay_keeps_a_feeder_whose_blocks_are_slow_but_in_time(tiered):
-    (rig, tiers), fed = tiered, Counter()
+def test_a_relay_keeps_a_feeder_whose_blocks_are_slow_but_in_time(layered):
+    (rig, levels), fed = layered, Counter()
 
     def slow_pages(sender, receiver, encoded):
         if isinstance(MESSAGES.decode(encoded), Blocks):
-            fed[tiers[sender], tiers[receiver]] += 1
+            fed[levels[sender], levels[receiver]] += 1
             return [(0.78, encoded)]
         return rig.prompt_delivery(sender, receiver, encoded)
 
@@ -180,8 +180,8 @@ def test_a_relay_keeps_a_feeder_whose_blocks_are_slow_but_in_time(tiered):
     assert fed[1, 2] and not fed[0, 2]
 
 
-def test_no_lease_lapses_when_the_whole_first_tier_withholds_blocks(tiered):
-    rig, tiers = tiered
-    rig.meddle = lambda one, _, sent: None if tiers[one] == 1 and isinstance(sent, Blocks) else sent
-    rig.convict(next(node for node in rig.relays if tiers[node] == 2))
+def test_no_lease_lapses_when_the_whole_first_level_withholds_blocks(layered):
+    rig, levels = layered
+    rig.meddle = lambda one, _, sent: None if levels[one] == 1 and isinstance(sent, Blocks) else sent
+    rig.convict(next(node for node in rig.relays if levels[node] == 2))
     assert not rig.world.run_until(lambda: not all(node.ledger.leased() for node in rig.relays), 40)

@@ -1,0 +1,82 @@
+# Blocks in pieces
+
+**Problem.** A leader sent its whole block to every seat, and each seat sent the block's effects to 19 other relays. At
+30,000 hosts a block has 30 to 80 KB, so a leader had 8 MB to send within the 2 s in which its date is valid. A study in
+virtual time, with 31 seats standing for 151, showed what that does on home uplinks:
+
+| Every relay's uplink | Blocks a minute, of 30 |
+|---|---|
+| 3,000 hosts, 10 Mbit/s; 5 | 30; 13 |
+| 30,000 hosts, 10 Mbit/s; 20; 30; 42 | 0; 10; 15; 30 |
+| ... with blocks cut to 20 KB, 10 Mbit/s | 5 |
+
+## The design
+
+The leader codes the body, and each seat passes on one piece, as in DispersedSimplex. It differs from that paper in
+four ways, all because our seats run a block before they vote:
+
+- **A notarization proves that whole blocks are held,** not pieces. So the threshold serves only liveness, and can be
+  three quarters of a quorum, where the paper's is half of one. A seat uploads two bodies and not three.
+- **No one encodes again to check the leader.** Votes are on the head, and a body must give the head when it is run.
+  Wrong coding is then no worse than two proposals, which Simplex already survives.
+- **The root needs no signature.** Each seat gets its own piece over the leader's link, and takes only pieces of that
+  tree. The price is that a seat which the leader can't reach doesn't vote, as before.
+- **The date is judged when the head arrives,** which binds the body. So the second trip takes none of the 2 s.
+
+A body whose copies for all seats fit in 128 KB is one piece, which needs no passing on. A club's blocks therefore take
+the trips that they did. Above 256 seats, GF(256) runs out, and seats share pieces.
+
+Each seat sends first to the seat after it. In one order for all, the last seats would get everything last.
+
+## Results
+
+`experiments/scale/spread.py` gives them.
+
+
+## What went wrong on the way
+
+**Levels alone fed nobody.** In the first full run, seats still sent 755 KB a block, and leases lapsed. A relay kept its
+feeder only if the lease said that the block was under 2 s old. But a lease overstates age by the wait of its nonce, so
+a block arrives looking 2 s old however fast it came. Relays thus drew anew, asked every second, and reached the seats
+before their feeders answered. With one level that had cost nothing, so no one had seen it. They now go by the clock,
+within what the lease allows, and wait a whole interval. With 31 seats and 620 relays, that alone took a seat's pages
+from 817 KB a block to 323, and the pace from 27 a minute to 30.
+
+For the same reason each seat still asks another for every block, and gets it. That is a fifth of its pages. Waiting
+longer would also delay the offers to later leaders after an outage, so we left it.
+
+**Passing on is an amplifier.** We first limited a body to 768 KB, the most that the largest network could need. A
+colluding leader could then have every seat upload 1.5 MB of junk. On 3 Mbit/s that gave 18 blocks a minute, with gaps
+of 13 s. The limit now follows the roster: 24 a minute, and 7.6 s. Remembering such leaders would not help, since a
+block of that size can be valid.
+
+**The first runs measured their own start.** Opening blocks come four times as fast, and we padded each in full. That
+filled the uplinks, heartbeats reported slow links for a minute, and seats voted all to all: 28 blocks a minute. The
+same run never finished a ban, whose findings we had all handed to one relay, with a share of 350 bytes a block.
+
+## The code
+
+`net/erasure.py` was a code for two shares, and is now Lagrange's interpolation for any number. The
+[libraries](other-peoples-machines.md#the-erasure-code) would be a dependency of every gateway, for the seats' sake.
+
+| Milliseconds to code, and to rebuild, on a crowded machine | 6 KB | 57 KB | 470 KB |
+|---|---|---|---|
+| 75 of 151 | 7, 3 | 22, 9 | 123, 73 |
+| 126 of 253 | 18, 8 | 42, 24 | 444, 196 |
+
+A request's three shares now take 33 µs at 2 KB where they took 11, and 5.2 ms at 500 KB where they took 1.6. A gateway
+spends 22 ms on a query.
+
+## Running a block
+
+With the sorted slots, `stage.py` runs and commits a block of 30,000 hosts in 98 ms at the median, 140 at p90 and 161 at
+p99, on a crowded machine. The slow ones are in the half of an epoch when hosts renew. In a profile of those, wishes take
+31%, signatures 24%, renewals 13% and the commit 11%. Each pair of a text's slots is ranked twice, which is the next
+thing to mend. The block that turns an epoch takes 0.5 s, and has 238 KB of effects.
+
+## Checks
+
+The story `ledger-sabotage` has a third of the seats lead with two blocks, false heads, pieces of no one body or of the
+wrong size, and none. Their own pieces come first, and are junk, another seat's, or cut. Every honest leader's block must
+still get every honest vote. It catches four new mutants. Every other story cuts all blocks into pieces in every second
+hundred of seeds, so twins, lost disks and recoveries meet the new path too.

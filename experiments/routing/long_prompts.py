@@ -8,9 +8,9 @@ are heavy. `mooncake` replays a stretch of that trace, from `--trace`, which has
 """
 
 import argparse
+import dataclasses
 import json
 import tempfile
-from dataclasses import dataclass
 from itertools import accumulate, count
 from math import log
 from pathlib import Path
@@ -28,7 +28,7 @@ LONGEST = 30_000
 TRACE_HOSTS = 45
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Kind:
     """Lengths are mean tokens, and pauses mean seconds. All have long tails."""
 
@@ -152,6 +152,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--load", type=float, default=1)
     parser.add_argument("--tools", action="store_true", help="every answer is a tool call")
+    parser.add_argument("--public", type=float, help="the share of openings that come from the library")
     parser.add_argument("--trace", type=Path, help="Mooncake's conversation trace")
     parser.add_argument("--quick", action="store_true", help="write a small one, and discard it")
     args = parser.parse_args()
@@ -162,6 +163,7 @@ def main():
         past, now = (), mooncake(lines, args.hosts, args.seconds, args.seed, args.load)
     else:
         kind, rest = KINDS[args.kind], (args.seed, args.load, args.tools)
+        kind = kind if args.public is None else dataclasses.replace(kind, public=args.public)
         past = in_order(conversations(kind, args.hosts, args.age, *rest, past=True))
         now = conversations(kind, args.hosts, args.seconds, *rest)
     turns = [*past, *(replace(turn, at=turn.at + args.age) for turn in in_order(now))]

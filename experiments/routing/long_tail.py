@@ -21,6 +21,8 @@ import long_prompts
 
 from hearthnet.host import texts
 from hearthnet.lab.bench import traffic as shapes
+from hearthnet.lab.bench.ageing import RECENT_SECONDS
+from hearthnet.lab.bench.past import before
 from hearthnet.lab.bench.report import percentiles, samples_of
 from hearthnet.lab.bench.workload import Shard
 from hearthnet.lab.routesim import gateway, network
@@ -117,12 +119,16 @@ def simulate(args, traffic, rule, seed):
     simulation, seen = Simulation(args.hosts, seed, turns, args.warmup, Trouble(**given), profile), set()
 
     def matters(turn):
-        """Only drawn users change the bulletin. Of the others, each text's first turn is enough."""
-        start = tuple(said.content[:size][:24] for said, size in zip(turn.messages, turn.shared, strict=True))
+        """Only drawn users change the bulletin. Of the others, first turns will do, if new or recent."""
+        if draws_lot(simulation._gateway_of(turn.user).router.secret):
+            return True
+        start = tuple(
+            said.content[:size][:24] for said, size in zip(turn.messages, turn.shared, strict=False)
+        )
         new = (turn.tools, start) not in seen and not seen.add((turn.tools, start))
-        return new or draws_lot(simulation._gateway_of(turn.user).router.secret)
+        return start and (new or turn.at > age - RECENT_SECONDS)
 
-    simulation.age(age, filter(matters, past))
+    simulation.age(age, before(age, long_prompts.in_order(filter(matters, past))))
     texts.REVIEW_SECONDS, network.HOUSEKEEPING_SECONDS = usual
     run, figures = simulation.run()
     rows = [(each.added, *explain(each, met.get(id(each.record), ()))) for each in samples_of(run)]

@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from statistics import fmean
 
 import pytest
 from msgspec.structs import replace
@@ -310,6 +311,15 @@ def test_a_boast_of_speed_wins_a_bounded_share():
 def test_a_claim_of_speed_costs_first_choices_and_a_slow_host_gains_none(speed, least, most):
     network = Network([host_record(n, "m", speed if n < 40 else 2500) for n in range(200)])
     assert least < sum(network.first(chat("hi")).number < 40 for _ in range(2000)) / 2000 < most
+
+
+@pytest.mark.parametrize("width", [40, 200])
+def test_a_claim_of_a_middling_speed_wins_no_more_of_a_text_when_every_host_becomes_its_slot(width):
+    network = Network([host_record(n, "m", 6000 if n % 5 < 2 else 2500) for n in range(200)])
+    slots = network.widen(request := chat(DOCUMENT), width)
+    hosts = network.hosts.pool("m").members if slots.everywhere else map(slots.slot, range(slots.width))
+    fair = fmean(host.speed == 2500 for host in hosts)
+    assert fmean(network.first(request).speed == 2500 for _ in range(1000)) == pytest.approx(fair, abs=0.05)
 
 
 @pytest.mark.parametrize("claim", [400, 10**9])

@@ -193,6 +193,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [One owner of the cache](one-owner-of-the-cache.md) | One cache decides what is kept and where, for both engines, and only pins are shared |
 | [A host's memory](a-hosts-memory.md) | Pages only as the cache fills, copies by the block, and why an 8 GiB card fits six streams |
 | [Eviction beside pins](eviction-beside-pins.md) | Trim 0.4 s from each, and then whole contexts. Only room moves the tail |
+| [Long private prompts](long-private-prompts.md) | Spreading mattered most, a cached turn goes first, and no order halves a call's wait for jurors |
 | [The gap to llama-server](the-gap-to-llama-server.md) | Huge pages close it for one stream, and the rest is the scheduler's on purpose |
 | [A model worth asking](a-model-worth-asking.md) | Granite 3.3 at 4 bits, a disk limit for judged models, and calibration on every core |
 | [Real clients on real models](real-clients-on-real-models.md) | On a CPU a few dozen tokens take seconds, so keep the last block and allow for the template |

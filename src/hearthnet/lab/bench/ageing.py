@@ -9,7 +9,7 @@ the last first turns are sent too.
 """
 
 import asyncio
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from itertools import cycle, islice, takewhile
@@ -27,7 +27,7 @@ from hearthnet.models.outline import BYTES_PER_TOKEN, MIN_BODY_BYTES, Outline
 from hearthnet.models.request import Request
 from hearthnet.models.sharing import draws_lot
 from hearthnet.models.standin import STANDIN
-from hearthnet.routing.slots import Match, find
+from hearthnet.routing.slots import EVERYWHERE_SHARE, Match, find
 
 AT_ONCE = 16
 # The time for a listing to reach the gateways.
@@ -38,6 +38,8 @@ ROUND_SECONDS = 20.0
 WIDENING_SECONDS = 120.0
 # A prompt earns one slot at most. A round has one for this share of those that lack, so as not to overshoot.
 WIDENING_SHARE = 1 / 3
+# No text is widened beyond this share of the hosts, since all are then its slots, for some minutes.
+WIDEST_SHARE = 1.2 * EVERYWHERE_SHARE
 # The first turns with tools of so many last seconds are sent, in so many rounds. No text gets more
 # turns than one round has, since by then most jurors have read it.
 RECENT_SECONDS = 300.0
@@ -85,7 +87,7 @@ async def replay(
         for number in range(int(WIDENING_SECONDS / gap) if prompts else 0):
             await asyncio.sleep(gap - GAP_SECONDS if number else gap * shard.index / shard.count)
             await _catch_up(prompts[0][0])
-            slots = min(line.slots(age) * shard.count, _hosts(prompts[0][0]))
+            slots = min(line.slots(age) * shard.count, WIDEST_SHARE * _hosts(prompts[0][0]))
             if number < len(prompts) and _could_list(*prompts[0]):
                 count, wanted = 1, 0.0
             elif (lacking := slots - _width(*prompts[0])) > 0:
@@ -110,9 +112,9 @@ async def replay(
     def fills_slot(gateway: Target, request: Request) -> bool:
         if _drawn(gateway) or not (text := _text(gateway, request)):
             return False
-        # Each shard sends its part, rounded by lot.
-        count = sent[text.key] = sent.get(text.key, -random.random()) + 1
-        return count <= FILLING_TURNS * min(_width(gateway, request), _hosts(gateway)) / shard.count
+        # Rounded up, since only a few of many shards have a turn of a rare text.
+        sent[text.key] += 1
+        return sent[text.key] <= ceil(FILLING_TURNS * _width(gateway, request) / shard.count)
 
     def note(turn: Turn) -> Turn:
         recent.extend([turn] if _first(turn) is turn else [])
@@ -125,7 +127,7 @@ async def replay(
     await asyncio.gather(*map(send, lines))
     calls = deque(turn for turn in recent if turn.tools)
     others = deque(_shortened(turn) for turn in recent if not turn.tools)
-    sent, at_once = defaultdict[object, float](float), ceil(len(calls) / RECENT_ROUNDS)
+    sent, at_once = Counter[object](), ceil(len(calls) / RECENT_ROUNDS)
     await asyncio.gather(*map(_catch_up, {gateway_of(turn.gateway or turn.user) for turn in others}))
     await asyncio.gather(*(send_recent(others, fills_slot) for _ in range(AT_ONCE)))
     await asyncio.gather(*(send_recent(calls, reaches_jurors) for _ in range(at_once)))
@@ -198,7 +200,6 @@ def _width(gateway: Target, request: Request) -> float:
 
 
 def _hosts(gateway: Target) -> int:
-    """No text gets more slots."""
     return len(gateway.router.hosts.pool(STANDIN.name)) if isinstance(gateway, Gateway) else 0
 
 

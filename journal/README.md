@@ -185,6 +185,7 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Keys for listed texts](keys-for-listed-texts.md) | Only a prompt brings a host a text, and no wish wins a slot |
 | [The tail with listed texts](the-tail-with-listed-texts.md) | What the slowest queries meet, and why balance gained little |
 | [Even slots, and a second rival](evening-the-slots.md) | The lot mattered more than eviction, and one rival was too few |
+| [Slots by load](slots-by-load.md) | Later turns count by their length, slots move one by one, and why a question's kilobyte stays unshared |
 | [The readers that listed texts added](readers-and-listed-texts.md) | A slot without its pin keeps the prompt, and a queue starts no race |
 | [How a host finds its slots](finding-ones-slots.md) | Its work grew with the square of the network, and sank the first large run |
 | [What jurors keep, and when they read](what-jurors-keep.md) | They fetch and pin listed texts, read while a call is written, and say when they are behind |

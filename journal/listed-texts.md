@@ -1,3 +1,5 @@
+*Its second deal and its measure of demand are [replaced](slots-by-load.md).*
+
 # Listed texts
 
 ## The problem

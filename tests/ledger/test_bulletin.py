@@ -157,6 +157,15 @@ def test_a_host_adds_only_its_allowance_however_often_it_asks():
     assert SLOT_BURST < width(rig) <= added <= SLOT_BURST + (rig.time - began) // SLOT_COST_MS
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="All of a member's wishes share one allowance")
+def test_junk_that_a_slot_is_made_to_list_keeps_no_text_from_widening():
+    rig = listed()
+    junk = (Wish(number.to_bytes(4), b"junk") for number in range(SLOT_BURST))
+    rig.block(asking(rig, host := widener(rig), *junk))
+    rig.block(asking(rig, host, WIDEN))
+    assert width(rig) == 3
+
+
 def test_a_member_that_lists_all_the_junk_it_can_still_renews(monkeypatch):
     monkeypatch.setattr(slots, "MAX_LISTINGS", 8 * 40)
     rig = listed()

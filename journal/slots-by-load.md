@@ -1,0 +1,80 @@
+# Slots follow load, and move one by one
+
+Figures are p99 added seconds from the routing simulator, on 80 hosts two hours old, with seeds 1 to 3 pooled, unless they say otherwise. We tuned on those seeds. **Gaps under 0.05 s are noise,** and for agents those under 0.2 s.
+"Busiest" is one host's answers over the mean.
+
+## The second deal
+
+**Problem.** Two epochs after its listing a text's slots were [drawn again](listed-texts.md#choices), all at an epoch's turn. At full size p99 was then 3.2 s for 80 s, since both slots of a text were empty together.
+
+| Option | The minute after the turn, `peak` (calm 0.93) | `peak-ram` (calm 0.65) |
+|---|---|---|
+| All at once | 1.60 | |
+| **Each slot at its own moment within two epochs, and a text's first two at least 7 minutes apart** | 0.94 | 0.68 |
+| No second deal | An author could choose a text's slots for good. Not built | |
+| The old slot hands the text on | A host gets a text only from a prompt that has it. Not built | |
+
+The moves go at an even rate, so later minutes should be like that one. Nothing new is stored. A stored time would have differed between nodes that applied the turn before an upgrade and after it.
+The price is that slots which an author chose last up to four epochs, not two.
+
+**A tenth of the hosts dying is still a miss:** 1.31 s against 0.65 with `peak-ram`. Of that tail 87% went to a dead host first, which is [hedging's](hedging.md) matter, and none to an empty slot.
+The simulator withdraws the dead only after that minute. A ring's window then also moves about as many living hosts' slots as dead ones' (computed). Taking the first host that a key's lot accepts would move only the dead's. Not built.
+
+## Demand
+
+**Problem.** Only first turns earned slots, once for each gateway in five minutes. An agent's conversation has a dozen turns and eight times a chat's tokens, so three applications had 14 slots among 40 hosts.
+These are the agents of `experiments/routing/long_prompts.py`, on 40 hosts with main memory, for 200 s.
+
+| Rule | p99 | Busiest | Conversations that colluders read | The peak's p99, and its slots |
+|---|---|---|---|---|
+| First turns only | 3.25 | 5.3 | 24% | 0.91, 427 |
+| A later turn counts 0.3 | 1.68 | 4.5 | 22% | 1.02, 554 |
+| ... counts 1 | 1.52 | 3.3 | 19% | |
+| ... 0.3, and all hosts are slots from a quarter on | 1.43 | 3.2 | 21% | |
+| A turn counts 1 more for each 8,000 tokens of its own | 1.21 | 3.1 | 19% | 0.99, 521 |
+| ... for each 5,000 | 1.35 | 3.2 | 19% | |
+| **By the square of its tokens, and every turn that is near another gateway's earns a slot** | 1.10 | 2.9 | 21% | 524 slots |
+| Every host is a slot of every text, as a bound | 0.99 | 2.6 | 18% | |
+
+Higher weights at first gained nothing. A turn used up the other gateway's mark, and few drawn gateways seldom take turns at one slot. So a slot now remembers two gateways.
+The peak wants few slots, since pins take its conversations' room, and agents want many. The square tells them apart: a mean turn of the peak has about 1,200 tokens of its own, and an agent's 8,000.
+
+**The target of twice the mean is missed for these agents, and so it is by the bound.** Slow hosts are passed over for such prompts, and a host has only a few conversations, so chance decides.
+`bench`'s own agents went from 1.15 s and 2.4 to 0.95 s and 2.2, where the bound is 0.85 and 2.0. Queries' model time fell by 4 to 12%.
+
+| Not taken | Why |
+|---|---|
+| While few texts are listed, they share two slots a host (`fill`), and each has three (`least`) | Junk undoes it. On a quiet network a rare text would be everywhere, and so always cold |
+| A drawn turn earns a slot if its host is busy | Sixteen times the evidence, but undrawn prompts would then count |
+| A long turn earns a slot by itself | One user's upload would be followed by a change on the ledger, which names the text to their entry |
+
+**Widths waver at half of the hosts.** Once all hosts are slots, each sees too little to keep the width up. The peak's first text had 38 to 46 slots in every run. Each crossing would have left most hosts without it,
+so a slot now stays while it would be one of a text a quarter wider. We didn't time that alone. Heavy texts grew without end, to 400 slots among 40 hosts, so hosts no longer ask beyond one slot for each.
+
+**A vandal.** The rule doesn't look at the bulletin's size, so filling it changes nothing. One who keeps spending the slots' allowances with false claims can still stop a text's widening.
+
+**A flash crowd is still a miss.** With every host a slot from the listing on, it was 2.1, against 2.4 (six seeds). Its 36 s bring about 13 drawn turns, of which four list the text, and each other earns [one slot at most](bugs/a-burst-over-widens-a-text.md).
+
+## Unlisted texts
+
+| Option | Result |
+|---|---|
+| Leave 256 bytes of a first message unshared, not 1,024 (`ends`) | **Not taken.** By counting, a stranger finds a code in a drawn user's question of 300 to 1,000 bytes in 9 and 3 trials of 150. Today they find none (`experiments/routing/ends.py`) |
+| Send seven sightings in eight to the first counting host | At full size, unlisted first turns fall from 1.2% to 0.7%. But if colluders hoard sightings, they rise from 3.9% to 4.9% (computed) |
+| Counting hosts tell each other | 0.4% (computed). A host that never read a prompt could then test guesses at it |
+| Look under a shorter text's tag too | Documents of 550 to 800 tokens have two tags, by their question's length. That is over half of 80 hosts' unlisted first turns. It would double a stranger's guesses |
+
+**So the sharing lot still blocks a new network's 1.5 s.** After 95 s, 63% of first turns have an unlisted text, and 57% would with one counting host (computed).
+
+**At ten times the peak** a member could list only one text, so half of the 60,000 had no room. It may now list four, and renew eight. A vandal can then make the bulletin 17 MB, where it was 4.6.
+
+## Ageing
+
+`--age` sent only drawn prompts, so it left slots empty that two real hours would have filled. At full size a rare text has a prompt in 100 s, so a warm-up fills few. It now also sends three undrawn first turns for each slot.
+**That is a truer benchmark, and no gain of the product's.** In the simulator it took p99 from 0.93 to 0.91, and prefill from 0.163 to 0.154 s a query. Ageing also weighs the past's later turns.
+Neither change has been compared with really waiting, or run among hundreds of shards.
+
+## Wrong guesses
+
+- We took the unlisted texts for a matter of counting. After two hours the rule leaves only 0.2% of 80 hosts' first turns unlisted (computed). The rest are short documents.
+- A slot's moment first came from the sum of its seed and tag, so texts with neighbouring tags moved together. Its test showed that.

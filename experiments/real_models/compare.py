@@ -11,6 +11,7 @@ import re
 import subprocess
 import sys
 from contextlib import closing
+from functools import partial
 
 from hearthnet.cli import options
 from hearthnet.models.llama.driver import Driver
@@ -75,9 +76,9 @@ CALLS = {
     (Message("user", "Do I need an umbrella in Lisbon?"),): [("weather", {"town": "Lisbon"})],
     (Message("user", "What is in src/main.py?"),): [("read_file", {"path": "src/main.py"})],
     (Message("user", "Get us a table for six at 19:00."),): [("book_table", {"guests": 6, "hour": 19})],
-    (Message("user", "Who wrote Hamlet?"),): [],
+    (Message("user", "Who wrote Hamlet?"),): "shakespeare",
     READ: [("weather", {"town": "Bergen"})],
-    TOLD: [],
+    TOLD: "hail",
 }
 
 
@@ -87,9 +88,12 @@ def runs(text, check):
     return not subprocess.run(["timeout", "60", *program], capture_output=True).returncode
 
 
-def calls(text):
+def acts(right, text):
+    """`right` is the calls to make, or a word of the prose that should come in their place."""
+    if isinstance(right, str):
+        return right in text.lower() and "{" not in text
     found = ToolCallParser().feed(text)
-    return [(each.name, json.loads(each.arguments)) for each in found if isinstance(each, ToolCall)]
+    return [(each.name, json.loads(each.arguments)) for each in found if isinstance(each, ToolCall)] == right
 
 
 def tasks():
@@ -103,7 +107,7 @@ def tasks():
     for question, right in TEXTS.items():
         yield "text", (Message("user", question),), (), re.compile(right, re.IGNORECASE).fullmatch
     for messages, right in CALLS.items():
-        yield "calls", messages, TOOLS, lambda text, right=right: calls(text) == right
+        yield "calls", messages, TOOLS, partial(acts, right)
 
 
 if __name__ == "__main__":

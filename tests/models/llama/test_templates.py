@@ -232,4 +232,4 @@ def test_a_template_that_lays_out_tools_and_has_no_field_for_calls_gets_those_as
     prompt = prompt_of(replace(ask(tools=(LOOK,)), messages=conversation("UCR")[0]))
     assert prompt.startswith("Use <tool_call> for [{") and "You may call" not in prompt
     assert 'Word1a.<tool_call>{"name":"look","arguments":{"at":"Word1b."}}</tool_call>' in prompt
-    assert not list(faults(prompt_of, may_refuse=False))
+    assert "<tool_response>\nWord2a." in prompt and not list(faults(prompt_of, may_refuse=False))

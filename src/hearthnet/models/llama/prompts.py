@@ -104,7 +104,7 @@ class Prompter:
         self._openers = {spelling[0] for spelling in vocabulary.markup.values() if spelling}
         self._switches = "|".join(_SWITCH.findall(template))
         self._calls_are_text = OPEN in template and "tool_calls" not in template
-        """Whether it teaches the common form of call, and expects those in a message's text."""
+        """Whether it teaches the common form of call, and expects calls and results in messages' text."""
         environment = ImmutableSandboxedEnvironment(
             trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
         )
@@ -278,7 +278,7 @@ class Prompter:
         return {"tools": list(map(function, request.tools))}
 
     def _own_turn(self, message: Message) -> Turn:
-        if self._calls_are_text and message.tool_calls:
+        if self._calls_are_text:
             return turn(message.role, self._content(message))
         speaker = f"{message.name}: " if message.name and message.role != "tool" else ""
         own = turn(message.role, self._text(speaker + message.content))

@@ -1,5 +1,7 @@
 """What the pages of a real club say while its hosts are paused, killed and expelled."""
 
+import signal
+
 import pytest
 from playwright.sync_api import expect
 
@@ -32,6 +34,20 @@ def test_a_paused_host_s_page_tells_that_the_network_has_closed_and_keeps_the_fo
     expect(page.get_by_role("heading").filter(has_text="refused")).to_be_visible()
     expect(button).to_be_focused()
     assert page.evaluate("window.first")
+
+
+def test_a_frozen_host_s_page_says_so_until_it_answers_again(net, page):  # noqa: F811
+    host, silence = net.hosts[0], page.get_by_role("heading").filter(has_text="not answering")
+    page.goto(host.url)
+    net.send(host, signal.SIGSTOP)
+    try:
+        expect(silence).to_be_visible()
+        expect(page.get_by_role("heading", level=2)).to_have_count(1)
+        expect(page.get_by_role("button")).to_have_count(0)
+    finally:
+        net.send(host, signal.SIGCONT)
+    expect(page.get_by_role("button", name="Pause")).to_be_visible()
+    expect(silence).to_have_count(0)
 
 
 def test_a_pause_keeps_its_date_and_its_host_follows_the_ledger_after_a_restart(net):

@@ -19,7 +19,7 @@ _URL = re.compile(
 
 
 def register(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("question", nargs="*", help="ask this and leave; a - adds the text piped in")
+    parser.add_argument("question", nargs="*", help="ask this and leave; a - adds the text or PDF piped in")
     add_dir(parser, "gateway")
     parser.add_argument("--url", help="the gateway, if not the folder's; HEARTHNET_API_KEY gives its key")
     parser.add_argument("--model", help="needed if the network has several")
@@ -33,7 +33,7 @@ def run(args: argparse.Namespace) -> int:
         url, key, node = _find_gateway(args)
         chat = Chat(url, key, args.model, args.system, args.audit, node)
         if args.question or not sys.stdin.isatty():
-            chat.ask(_read_question(args.question))
+            chat.ask(_read_question(args.question, chat))
         else:
             _converse(chat)
     except ChatError as error:
@@ -65,13 +65,13 @@ def _find_gateway(args: argparse.Namespace) -> tuple[str, str, bytes]:
     return (parts["scheme"] or "http://") + parts["address"], key, b""
 
 
-def _read_question(words: list[str]) -> str:
+def _read_question(words: list[str], chat: Chat) -> str:
     question = " ".join(word for word in words if word != "-")
     if not words or "-" in words:
         try:
-            question += "\n\n" + sys.stdin.buffer.read().decode("utf-8-sig")
+            question += "\n\n" + chat.text_of(sys.stdin.buffer.read())
         except UnicodeDecodeError:
-            raise SetupError("the piped text is not UTF-8; convert it first") from None
+            raise SetupError("what was piped in is no PDF or text in UTF-8; convert it first") from None
     if not question.strip():
         raise SetupError("there is no question; give one as an argument, or pipe it in")
     return question.strip()

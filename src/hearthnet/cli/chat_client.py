@@ -3,18 +3,21 @@
 import http.client
 import json
 import re
-from collections.abc import Generator, Iterator
-from contextlib import contextmanager, suppress
+import secrets
+import sys
+from collections.abc import Callable, Generator, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from threading import Event, Thread
 from typing import Any
 
-from hearthnet.cli.terminal import note, printable
+from hearthnet.cli.terminal import note, printable, set_status
 from hearthnet.node.client import meant_for, request
 
 # An answer may take any time: the gateway keeps its deadline. All else waits at most for a page of verdicts.
 _QUICK_SECONDS = 15.0
 _WATCH_SECONDS = 1.0
+_TAG = "Hearthnet-Tag"
 
 _HELP = "/new starts over, Ctrl-C stops an answer, and /exit or Ctrl-D leaves."
 _LOST = "the connection was lost before the answer was complete"
@@ -68,7 +71,8 @@ class Chat:
         note(f"Chatting with {self.model}. {_HELP}")
         while True:
             try:
-                with self._watching_audits():
+                # The user may act on an answer without asking again. The watcher alone has the turns now.
+                with _meanwhile(self._watch_audits):
                     question = input("\n> ").strip()
             except (EOFError, KeyboardInterrupt):
                 print()
@@ -92,22 +96,18 @@ class Chat:
         except ChatError as error:
             note(f"The last answers may have been disproved since: {error}")
 
-    @contextmanager
-    def _watching_audits(self) -> Iterator[None]:
-        """The user may act on an answer without asking again. Only the watcher has the turns meanwhile."""
+    def _watch_audits(self) -> None:
+        if any(turn.audit == "pending" for turn in self._turns):
+            self._forget_disproved()
 
-        def watch() -> None:
-            while any(turn.audit == "pending" for turn in self._turns) and not done.wait(_WATCH_SECONDS):
-                with suppress(ChatError):
-                    self._forget_disproved()
+    def _show_progress(self) -> None:
+        set_status(self._get(f"/hearthnet/queries/{self._headers[_TAG]}").get("progress", ""))
 
-        done = Event()
-        (watcher := Thread(target=watch, daemon=True)).start()
-        try:
-            yield
-        finally:
-            done.set()
-            watcher.join()
+    def text_of(self, file: bytes) -> str:
+        if not file.startswith(b"%PDF-"):
+            return file.decode("utf-8-sig")
+        with self._request("/hearthnet/text", file) as reply:
+            return str(json.load(reply)["text"])
 
     def ask(self, question: str) -> None:
         began = self._get("/hearthnet/network")["ledger_time"]
@@ -126,17 +126,23 @@ class Chat:
         }
         answer = ""
         facts: dict[str, Any] = {}
-        chunks = self._stream(body)
+        self._headers[_TAG] = secrets.token_hex(16)
+        chunks, waiting = self._stream(body), ExitStack()
+        if sys.stderr.isatty():
+            waiting.callback(set_status, "")
+            waiting.enter_context(_meanwhile(self._show_progress))
         try:
             for chunk in chunks:
                 facts |= chunk
                 for choice in chunk["choices"]:
                     facts |= choice
-                    text = choice["delta"].get("content", "")
-                    answer += text
-                    print(printable(text), end="", flush=True)
+                    if text := choice["delta"].get("content"):
+                        waiting.close()
+                        answer += text
+                        print(printable(text), end="", flush=True)
         finally:
             chunks.close()
+            waiting.close()
             if answer:
                 print(flush=True)
         origin = facts["hearthnet"]
@@ -212,6 +218,22 @@ class Chat:
         except OSError as error:
             absent = f"no gateway answers at {self._url} ({error}); start one with `hearthnet gateway`"
             raise ChatError(_LOST if body else absent) from error
+
+
+@contextmanager
+def _meanwhile(look: Callable[[], None]) -> Iterator[None]:
+    def watch() -> None:
+        while not done.wait(_WATCH_SECONDS):
+            with suppress(ChatError):
+                look()
+
+    done = Event()
+    (watcher := Thread(target=watch, daemon=True)).start()
+    try:
+        yield
+    finally:
+        done.set()
+        watcher.join()
 
 
 def _summary(facts: dict[str, Any]) -> str:

@@ -128,6 +128,14 @@ class Step(NamedTuple):
     host: bytes | None = None
 
 
+class Claim(NamedTuple):
+    """What a host that is reading the prompt says. Nothing bears it out, so it is only for showing."""
+
+    seconds: float
+    """When its first token will come, counted from the query's arrival."""
+    tokens: int
+
+
 @dataclass(slots=True)
 class Trace:
     """What became of a query, with none of its text. It is kept up to date, also after the ending."""
@@ -189,6 +197,9 @@ class Handle(Protocol):
 
     @property
     def trace(self) -> Trace: ...
+
+    def claim(self) -> Claim | None:
+        """The soonest, while any host is reading."""
 
     def cancel(self) -> None: ...
 

@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-NAME, DIMENSIONS = "all-minilm", 384
+NAME, DIMENSIONS, MAX_TOKENS = "all-minilm", 384, 512
 NAMES = {NAME, f"{NAME}:latest", f"{NAME}:22m", "all-minilm-l6-v2", "sentence-transformers/all-minilm-l6-v2"}
 """As Ollama and its publisher call it, in lower case."""
 

@@ -52,6 +52,10 @@ def marks_of(model: Model) -> Marks:
     return marks if marks and all(marks) else COMMON_MARKS
 
 
+def thinks(model: Model) -> bool:
+    return bool(features.recorded(model, "thoughts", Marks)) or wraps_answers(model)
+
+
 def wraps_answers(model: Model) -> bool:
     return WRAPS in model.features or _GRANITE in model.features
 

@@ -40,7 +40,7 @@ def fetch(url: str, timeout: float, api_key: str = "", body: Any = None, node: b
 def request(
     url: str, timeout: float | None, api_key: str, body: Any = None, headers: Mapping[str, str] = {}
 ) -> Iterator[http.client.HTTPResponse]:
-    """A GET, or a POST of `body` as JSON, which no proxy setting or redirect can divert. Raises OSError."""
+    """A GET, or a POST of bytes or JSON, which no proxy setting or redirect can divert. Raises OSError."""
     parts = urlsplit(url)
     kind = http.client.HTTPSConnection if parts.scheme == "https" else http.client.HTTPConnection
     # As UTF-8, which is how a node reads it. Given text, http.client would use Latin-1.
@@ -48,8 +48,8 @@ def request(
     try:
         with closing(kind(parts.netloc, timeout=timeout)) as connection:
             path = url.partition(parts.netloc)[2]
-            method, data = ("GET", None) if body is None else ("POST", json.dumps(body))
-            connection.request(method, path, data, {**headers, **key})
+            data = body if isinstance(body, bytes | None) else json.dumps(body)
+            connection.request("GET" if body is None else "POST", path, data, {**headers, **key})
             with connection.getresponse() as reply:
                 yield reply
     except http.client.HTTPException as error:

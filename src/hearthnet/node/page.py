@@ -15,15 +15,17 @@ _PAGE = """<!doctype html><html lang="en"><meta name="viewport" content="width=d
 <noscript><meta http-equiv="refresh" content="10"></noscript>
 <title>Hearthnet {role}</title><style>{style}</style><script>{script}</script><h1>Your Hearthnet {role}</h1>
 <div>{condition}</div><div>{button}</div><div>{details}<p><small>{id}<br>in {network}</small></div>"""
-# A reload would lose the focus, and a command that is selected. So it is only for showing a failure.
-_SCRIPT = """setInterval(async () => {
-  const reply = await fetch(location.href, { signal: AbortSignal.timeout(9000) }).catch(() => null);
-  if (!reply?.ok) return location.reload();
-  const fresh = new DOMParser().parseFromString(await reply.text(), "text/html").querySelectorAll("div");
+# A reload would lose the focus, and a command that is selected. It would also wait for ever on a frozen node.
+_SCRIPT = """const SILENT = `<div><section class="stops"><h2>It is not answering this page.</h2>
+<p>It has stopped or is frozen, or can't be reached from here.</section></div><div></div><div></div>`;
+setInterval(async () => {
+  const html = await fetch(location.href, { signal: AbortSignal.timeout(4000) })
+    .then((reply) => (reply.ok ? reply.text() : SILENT)).catch(() => SILENT);
+  const fresh = new DOMParser().parseFromString(html, "text/html").querySelectorAll("div");
   document.querySelectorAll("div").forEach((old, n) => {
     if (!old.isEqualNode(fresh[n])) old.replaceWith(fresh[n]);
   });
-}, 10000)"""
+}, 5000)"""
 _BUTTON = '<form method="post" action="{}"><button>{}</button></form>'
 _STYLE = """:root { color-scheme: light dark }
 body { max-width: 42rem; margin: 2rem auto; padding: 1rem; font: 16px/1.55 system-ui, sans-serif }

@@ -1,6 +1,6 @@
 """The steady tick on which frames leave hosts and text leaves gateways.
 
-A gateway's streams share one beat, and so one wake-up. At a host each stream has its own, since an entry
+A gateway's streams share one beat, and so their wake-ups. At a host each stream has its own, since an entry
 could know a host by the phase of a shared one.
 """
 
@@ -27,10 +27,10 @@ class Beat:
         self._origin = origin
         self._due: dict[int, list[Callable[[], object]]] = {}
 
-    def at_next(self, ticks: int, callback: Callable[[], object]) -> None:
-        """Call back once, at the next tick whose number is a multiple of `ticks`."""
+    def at_next(self, ticks: int, callback: Callable[[], object], skip: int = 0) -> None:
+        """Call back once, `skip` ticks after the next whose number is a multiple of `ticks`."""
         since = self._runtime.wall() - self._origin
-        tick = (int((since + _EARLY_SECONDS) / self.seconds) // ticks + 1) * ticks
+        tick = (int((since + _EARLY_SECONDS) / self.seconds) // ticks + 1) * ticks + skip
         if tick not in self._due:
             self._due[tick] = []
             self._runtime.call_later(tick * self.seconds - since, lambda: self._fire(tick))

@@ -17,7 +17,17 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from hearthnet.gateway.api.app import add_routes
-from hearthnet.gateway.outcome import AuditState, Completion, Failure, Listener, Options, Part, State, Trace
+from hearthnet.gateway.outcome import (
+    AuditState,
+    Claim,
+    Completion,
+    Failure,
+    Listener,
+    Options,
+    Part,
+    State,
+    Trace,
+)
 from hearthnet.gateway.outcome import Step as TraceStep
 from hearthnet.gateway.rereads import Rereads
 from hearthnet.ledger.records import Epoch, Genesis, Model, Node, Parameters, Role, Seat, Standing, Verdict
@@ -54,6 +64,10 @@ class ScriptedQuery:
     )
     played: threading.Event = field(default_factory=threading.Event)
     cancelled: threading.Event = field(default_factory=threading.Event)
+    claimed: Claim | None = None
+
+    def claim(self) -> Claim | None:
+        return self.claimed
 
     def cancel(self) -> None:
         self.cancelled.set()

@@ -6,12 +6,14 @@ from http.client import IncompleteRead
 
 import ollama
 import pytest
+from msgspec.structs import replace
 
 from hearthnet.gateway.api import exchange
 from hearthnet.gateway.api.app import MAX_BODY_BYTES
 from hearthnet.gateway.api.chat_request import parse_chat
 from hearthnet.models.engine import Finish
 from hearthnet.models.request import Message, ToolCall
+from hearthnet.models.text import COMMON_MARKS, WRAPS, Marks
 from hearthnet.models.tool_calls import format_call
 from tests.gateway.api.front import HELLO, LOST, MODEL, complete
 
@@ -138,7 +140,31 @@ def test_models_are_listed_and_shown(front):
     assert json.load(front.send("/api/version"))["version"].count(".") == 2
 
 
-@pytest.mark.parametrize("action", ["pull", "push", "create", "delete"])
+@pytest.mark.parametrize("name", [MODEL, f"{MODEL}:latest", "all-minilm"])
+def test_a_model_that_is_served_can_be_pulled_and_shown(front, name):
+    client = ollama.Client(front.url)
+    assert [each.status for each in (client.pull(name), *client.pull(name, stream=True))] == ["success"] * 2
+    assert client.show(name).capabilities == ["embedding" if name == "all-minilm" else "completion"]
+    with pytest.raises(ollama.ResponseError, match="founders choose"):
+        client.pull("other")
+
+
+@pytest.mark.parametrize("feature", [COMMON_MARKS.feature, Marks("[THINK]", "[/THINK]").feature, WRAPS])
+def test_a_model_that_thinks_is_shown_to(front, feature):
+    models = front.gateway.ledger.roster.models
+    models[MODEL] = replace(models[MODEL], features=("tools", feature))
+    assert ollama.Client(front.url).show(MODEL).capabilities == ["completion", "tools", "thinking"]
+
+
+def test_roles_are_read_in_any_case(front):
+    call = {"function": {"name": "a", "arguments": {}}}
+    turns = [{"role": role, "content": "a"} for role in ("SYSTEM", "User", "Assistant", "Tool")]
+    turns[2]["tool_calls"] = [call]
+    pieces(front, "chat", messages=turns)
+    assert [each.role for each in sent(front).messages] == ["system", "user", "assistant", "tool"]
+
+
+@pytest.mark.parametrize("action", ["push", "create", "delete"])
 def test_models_cannot_be_managed(front, action):
     with pytest.raises(ollama.ResponseError, match=r"^There is no .* founders choose"):
         getattr(ollama.Client(front.url), action)(MODEL)
@@ -168,7 +194,7 @@ def test_the_guards_of_v1_hold(open_front, path):
         "forbidden_origin": front.send(f"/api/{path}", body, Origin="https://other.example"),
         "invalid_api_key": locked.send(f"/api/{path}", body),
     }
-    if path not in ("tags", "pull"):
+    if path != "tags":
         length = str(MAX_BODY_BYTES + 1)
         replies["context_length_exceeded"] = front.send(f"/api/{path}", b"", Content_Length=length)
     for code, reply in replies.items():

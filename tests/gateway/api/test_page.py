@@ -9,11 +9,12 @@ from dataclasses import replace
 import pytest
 from playwright.sync_api import expect
 
-from hearthnet.gateway.outcome import AuditState, Failure
-from hearthnet.gateway.refusals import HOST_BANNED, NO_LEASE
+from hearthnet.gateway.outcome import AuditState, Claim, Failure
+from hearthnet.gateway.refusals import HOST_BANNED, NO_LEASE, NO_PATH
 from hearthnet.gateway.web.queries import MAX_QUERIES
 from hearthnet.ledger.records import Standing, Verdict
 from tests.gateway.api.front import HOST, LOST, MODEL, RELAY, complete
+from tests.gateway.api.test_pdfs import SCAN, pdf, says
 
 pytestmark = pytest.mark.real
 
@@ -513,3 +514,50 @@ def test_markdown_takes_no_character_out_of_a_name_path_or_command(browser, fron
         visit(tab := context.new_page(), front)
         expect(ask(tab, "How?")).to_contain_text(shown)
         expect(tab.locator(".answer table")).to_have_count(tables)
+
+
+def test_a_long_reading_shows_its_time_and_what_its_host_claims(page, front):
+    read = threading.Event()
+    front.play(read, "Done.", complete())
+    page.set_viewport_size({"width": 360, "height": 640})
+    visit(page, front)
+    facts = ask(page, "Read this").locator(".facts")
+    expect(facts).to_have_text(re.compile(r"^asking a host: \d+ s$"))
+    front.gateway.queries[0].claimed = Claim(75, 3280)
+    expect(facts).to_have_text(
+        re.compile(r"^reading the prompt: \d+ s; the host expects 75 s for 3,280 tokens$")
+    )
+    expect(facts.locator(".badge")).to_be_in_viewport(ratio=1)
+    front.gateway.queries[0].claimed = Claim(1, 3280)
+    expect(facts).to_contain_text("the host expected 1 s")
+    read.set()
+    expect(facts).to_contain_text("cache hit")
+
+
+def test_an_attached_file_becomes_text_in_the_message(page, front):
+    visit(page, front)
+    page.fill("#prompt", "Why?")
+    for name, data in ("a.pdf", pdf(says("Green"))), ("b.txt", "grønn".encode()):
+        page.set_input_files("#file", {"name": name, "mimeType": "", "buffer": data})
+        expect(page.locator("#prompt")).to_have_value(re.compile(f"^{name}"))
+    for name, data, why in ("c.pdf", pdf(SCAN), "page 1 is a scan"), ("d.png", b"\x89PNG", "neither"):
+        page.set_input_files("#file", {"name": name, "mimeType": "", "buffer": data})
+        expect(page.locator("#notice")).to_contain_text(re.compile(f"{name} was not attached.*{why}"))
+    expect(page.locator("#prompt")).to_have_value("b.txt\ngrønn\n\na.pdf\n[Page 1]\nGreen\n\nWhy?")
+
+
+@pytest.mark.parametrize("size", [(360, 640), (320, 568), (640, 360)])
+@pytest.mark.parametrize("question", ["Hello", "A longer question. " * 20], ids=["short", "long"])
+def test_the_failure_is_in_view_on_a_phone_in_an_outage(page, front, size, question):
+    page.set_viewport_size({"width": size[0], "height": size[1]})
+    visit(page, front)
+    front.gateway.cause = outage = replace(NO_LEASE, message=f"{NO_LEASE.message} {NO_PATH.message}")
+    front.play(outage)
+    expect(page.locator("#cause")).to_have_text(outage.message)
+    warning = ask(page, question).locator(".warning")
+    expect(warning).to_contain_text("This answer failed")
+    expect(page.locator("#prompt")).to_have_value(question)
+    page.wait_for_timeout(200)
+    # What is at the start of its first line.
+    first = "(p, _, r = p.getBoundingClientRect()) => document.elementFromPoint(r.x + 20, r.y + 8) === p"
+    assert warning.evaluate(first)

@@ -13,6 +13,7 @@ from dataclasses import replace
 from typing import get_args
 
 import anthropic
+import brotli
 import openai
 import pytest
 
@@ -25,6 +26,11 @@ from hearthnet.models.engine import Finish
 from hearthnet.models.sharing import Caching
 from hearthnet.net import sockets
 from tests.gateway.api.front import HELLO, HOST, LOST, MODEL, complete
+
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
 
 pytestmark = pytest.mark.real
 
@@ -282,8 +288,12 @@ def test_a_bad_header_is_refused_by_name(front, name, value):
 def test_an_oversized_body_is_refused_however_it_is_sent(front):
     path = "/v1/chat/completions"
     assert front.send(path, b"", Content_Length=str(MAX_BODY_BYTES + 1)).status == 413
-    assert front.send(path, gzip.compress(b" " * 8 * MAX_BODY_BYTES), Content_Encoding="gzip").status == 413
-    assert front.send(path, b"not gzip", Content_Encoding="gzip").status == 400
+    for name, pack in {"gzip": gzip.compress, "zstd": zstd.compress, "br": brotli.compress}.items():
+        body = pack(json.dumps({"model": MODEL, "messages": HELLO}).encode())
+        assert front.send(path, body, Content_Encoding=name).status == 200
+        assert front.send(path, pack(b" " * 8 * MAX_BODY_BYTES), Content_Encoding=name).status == 413
+        broken = front.send(path, b"not packed", Content_Encoding=name)
+        assert broken.status == 400 and json.load(broken)["error"]["message"]
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tests.gateway.api.front import HELLO, MODEL
+from tests.gateway.api.front import HELLO, MODEL, complete
 from tests.gateway.api.test_ollama import sent
 
 pytestmark = pytest.mark.real
@@ -25,6 +25,8 @@ TOOLS = [{"type": "function", "function": {"name": name}} for name in "ab"]
         {"repeat_penalty": 2, "repetition_penalty": 1},
         {"reasoning_effort": "high", "think": False},
         {"reasoning_effort": "none", "chat_template_kwargs": {"enable_thinking": True}},
+        {"reasoning": {"effort": "high"}, "thinking": {"type": "disabled"}},
+        {"include_reasoning": True, "reasoning": {"exclude": True}},
         {"tool_choice": "required", "function_call": "none"},
     ],
 )
@@ -66,3 +68,43 @@ def test_only_ollamas_messages_may_leave_out_their_content(front):
 def test_ollamas_api_takes_every_name_of_the_limit(front, name):
     assert front.send("/api/chat", {"model": MODEL, "messages": HELLO, name: 20}).status == 200
     assert sent(front).max_tokens == 20
+
+
+BODIES = {
+    "/v1/chat/completions": {"messages": HELLO},
+    "/v1/responses": {"input": "Hello"},
+    "/v1/messages": {"messages": HELLO},
+    "/api/chat": {"messages": HELLO},
+}
+
+
+@pytest.mark.parametrize("path", BODIES)
+def test_each_spelling_of_thinking_means_the_same_in_each_api(front, path):
+    for fields, meant in [
+        ({"reasoning": {"effort": "low"}}, (True, None)),
+        ({"reasoning": {"enabled": False}}, (False, None)),
+        ({"reasoning": {"max_tokens": 50}}, (True, 50)),
+        ({"thinking": {"type": "disabled"}}, (False, None)),
+        ({"thinking": {"type": "enabled", "budget_tokens": 50}}, (True, 50)),
+        ({"enable_thinking": False}, (False, None)),
+        ({"chat_template_kwargs": {"thinking": True}}, (True, None)),
+        ({"usage": {"include": True}}, (None, None)),
+    ]:
+        assert front.send(path, {"model": MODEL} | BODIES[path] | fields).status == 200, fields
+        assert (sent(front).thinking, sent(front).thinking_budget) == meant, fields
+    assert front.send(path, {"model": MODEL, "reasoning": {"efort": "low"}} | BODIES[path]).status == 400
+
+
+@pytest.mark.parametrize("path", BODIES)
+@pytest.mark.parametrize("stream", [False, True])
+def test_thoughts_that_are_excluded_are_not_sent(front, path, stream):
+    front.play("<think>Hmm.</think>", "Yes.", complete())
+    for exclude in False, True:
+        body = {"model": MODEL, "stream": stream, "reasoning": {"exclude": exclude}} | BODIES[path]
+        reply = front.send(path, body).read()
+        assert b"Yes." in reply and (b"Hmm." in reply) != exclude
+
+
+def test_a_stream_has_the_usage_that_openrouter_s_field_asks_for(front):
+    asked = {"model": MODEL, "messages": HELLO, "stream": True, "extra_body": {"usage": {"include": True}}}
+    assert list(front.client().chat.completions.create(**asked))[-1].usage.prompt_tokens == 100

@@ -11,12 +11,13 @@ from msgspec.structs import replace
 from hearthnet.cli import chat_client
 from hearthnet.cli.chat_client import Chat, ChatError
 from hearthnet.cli.main import main
-from hearthnet.gateway.outcome import AuditState
+from hearthnet.gateway.outcome import AuditState, Claim
 from hearthnet.gateway.refusals import NO_LEASE
 from hearthnet.gateway.web import queries
 from hearthnet.ledger.records import UNANSWERED_PROBES, Standing, Verdict
 from hearthnet.node.files import ensure_key
 from tests.gateway.api.front import HOST, LOST, MODEL, complete, sleep_through_a_ban
+from tests.gateway.api.test_pdfs import SCAN, pdf, says
 
 pytestmark = pytest.mark.real
 
@@ -223,3 +224,29 @@ def test_the_last_answer_is_flagged_without_another_question(front, monkeypatch,
 def test_an_alias_is_not_taken_for_a_second_model(open_front):
     front = open_front(aliases=(f"gpt-4o={MODEL}",))
     assert main(["chat", "--url", front.url, "Hi"]) == 0
+
+
+def test_a_terminal_shows_a_long_reading_until_the_text_begins(front, monkeypatch, capsys):
+    read, show = threading.Event(), chat_client.set_status
+
+    def watch(text):
+        show(text)
+        front.gateway.queries[0].claimed = Claim(75, 3280)
+        if "reading" in text:
+            read.set()
+
+    monkeypatch.setattr(chat_client, "set_status", watch)
+    monkeypatch.setattr(sys.stderr, "isatty", lambda: True)
+    front.play(read, "Done.", complete())
+    assert main(["chat", "--url", front.url, "Hi"]) == 0
+    out, err = capsys.readouterr()
+    *_, shown, last = err.split("\r\x1b[K")
+    assert out == "Done.\n" and "the host expects 75 s for 3,280 tokens" in shown and "reading" not in last
+
+
+def test_a_piped_pdf_is_read_or_refused(front, piped, capsys):
+    piped(pdf(says("Green")))
+    assert main(["chat", "--url", front.url, "Why?", "-"]) == 0
+    piped(pdf(SCAN))
+    assert main(["chat", "--url", front.url, "Why?", "-"]) == 1 and "is a scan" in capsys.readouterr().err
+    assert [each.request.messages[0].content for each in front.gateway.queries] == ["Why?\n\n[Page 1]\nGreen"]

@@ -14,7 +14,7 @@ from aiohttp import web
 from msgspec import json, structs
 
 from hearthnet.gateway.api.bodies import json_reply, read_body, refusal
-from hearthnet.gateway.api.catalog import NO_MODEL, Catalog, describe_for_ollama
+from hearthnet.gateway.api.catalog import NO_MODEL, Catalog
 from hearthnet.gateway.api.chat_reply import ChatReply
 from hearthnet.gateway.api.chat_request import parse_chat
 from hearthnet.gateway.api.collector import Collector
@@ -66,6 +66,9 @@ T = TypeVar("T")
 # The largest body. JSON's \u escapes make text up to three times as long, and clients add fields.
 MAX_BODY_BYTES = 4 * MAX_REQUEST_BYTES
 
+# The largest PDF that is sent by itself, and so needs no parsing here.
+MAX_FILE_BYTES = 32 << 20
+
 MAX_DEADLINE_SECONDS = 86_400
 
 _UNREADABLE = (RequestError, web.HTTPRequestEntityTooLarge, TimeoutError, Stopped, Unreached)
@@ -73,7 +76,10 @@ _UNREADABLE = (RequestError, web.HTTPRequestEntityTooLarge, TimeoutError, Stoppe
 _OFFER = (
     "Hearthnet offers GET /v1/models, and POST /v1/chat/completions, /v1/completions, /v1/responses, "
     "/v1/embeddings, /v1/messages and /v1/messages/count_tokens. Of Ollama's API, it offers GET /api/tags, "
-    "/api/ps and /api/version, and POST /api/chat, /api/generate, /api/embed and /api/show."
+    "/api/ps and /api/version, and POST /api/chat, /api/generate, /api/embed, /api/show and /api/pull."
+)
+_FOUNDERS_CHOOSE = (
+    " A network's founders choose its models, and they run on its hosts. Use one that is listed."
 )
 NO_VERDICTS = replace(
     NO_PATH, message="No relay gives the verdicts that the conversation is checked by. Try again."
@@ -95,8 +101,8 @@ def add_routes(
     app: web.Application, gateway: Gateway, settings: GatewayConfig, rereads: Rereads, show_requests: bool
 ) -> None:
     """The app's runner must set `handler_cancellation`, or a query would outlive its client."""
-    recent = RecentQueries(keep_requests=show_requests)
     timers = SocketRuntime(asyncio.get_running_loop())
+    recent = RecentQueries(show_requests, timers.now)
     cache = ResponseCache(timers)
     catalog = Catalog(gateway, settings.aliases)
     api = _Api(gateway, settings, catalog, recent, rereads, cache, Stop(app), timers.now)
@@ -121,13 +127,14 @@ def add_routes(
     offer("/api/generate", GenerateReply, partial(parse_ollama, read=read_prompt), GenerateReply)
     app.router.add_get("/api/{_:tags|ps}", catalog.tags)  # Hosts always have their models loaded.
     app.router.add_get("/api/version", catalog.version)
-    app.router.add_post("/api/show", api.show)
-    vectors = EmbeddingRequests(catalog.resolve, settings.proxy)
+    app.router.add_post("/api/{action:show|pull}", api.show)
+    vectors = EmbeddingRequests(catalog.embeds, settings.proxy)
     app.router.add_post("/v1{_:/+}embeddings", partial(api.embed, ChatReply, vectors.openai))
     app.router.add_post("/api/embed", partial(api.embed, OllamaReply, vectors.ollama))
     app.router.add_post("/api/embeddings", partial(api.embed, OllamaReply, vectors.ollama_single))
     app.router.add_route("*", "/{_:(v1|api|chat|completions|responses|messages|models)(/.*)?}", _not_offered)
     app.router.add_get("/hearthnet/bans", api.bans)
+    app.router.add_post("/hearthnet/text", api.text)
     page.add_routes(app, gateway, recent)
     chats.add_routes(app, timers)
 
@@ -175,13 +182,27 @@ class _Api:
         return web.json_response(bans, headers=PAGE_HEADERS)
 
     async def show(self, http: web.Request) -> web.Response:
+        """Or pull, which apps do before they use a model. One that is served needs nothing done."""
         try:
             body = await self._reader.read(read_fields, await read_body(http, MAX_BODY_BYTES))
             name = body.name("model", "") or body.name("name" if body.peek("name") else "model")
         except _UNREADABLE as error:
             return refusal(_fault(error), OllamaReply)
-        model = self._catalog.find(name)
-        return json_reply(describe_for_ollama(name, model)) if model else refusal(NO_MODEL, OllamaReply)
+        if not (shown := self._catalog.show(name)):
+            return refusal(replace(NO_MODEL, message=NO_MODEL.message + _FOUNDERS_CHOOSE), OllamaReply)
+        # Its line break makes it a whole stream too.
+        pulled = web.json_response(text='{"status":"success"}\n')
+        return pulled if http.match_info["action"] == "pull" else json_reply(shown)
+
+    async def text(self, http: web.Request) -> web.Response:
+        """That of the PDF which is the body. Nothing leaves the machine."""
+        try:
+            body = await read_body(http, MAX_FILE_BYTES)
+            async with self._stop.interrupts():
+                texts = await self._reader.pdfs.texts({"file": body})
+        except _UNREADABLE as error:
+            return refusal(_fault(error))
+        return json_reply({"text": texts["file"]})
 
     async def count_tokens(self, http: web.Request) -> web.Response:
         """Nothing leaves the machine."""
@@ -215,7 +236,7 @@ class _Api:
     ) -> web.StreamResponse:
         try:
             body = await read_body(http, MAX_BODY_BYTES)
-            stated = _read_deadline(http)
+            stated, tag = _read_deadline(http), http.headers.get("Hearthnet-Tag", "")
             find = None if stated else partial(self._default_deadline, parse, begin, body)
             with self._programs.guessing(http, body) as program:
                 ticket = Ticket(program, http[ARRIVED], self._now(), stated or BASE_DEADLINE_SECONDS, find)
@@ -259,7 +280,7 @@ class _Api:
                     if exchange.answer.failure:
                         break
                     own = replace(options, waited=options.waited + self._now() - read_at, prompt=prompt)
-                    asked.enter_context(self._asking(request, own, answer, reply, exchange))
+                    asked.enter_context(self._asking(request, own, answer, reply, exchange, tag))
                 return await exchange.serve(options.whole)
 
     async def _default_deadline(
@@ -281,12 +302,18 @@ class _Api:
 
     @contextmanager
     def _asking(
-        self, request: Request, options: Options, answer: Collector, reply: Reply, exchange: HttpExchange
+        self,
+        request: Request,
+        options: Options,
+        answer: Collector,
+        reply: Reply,
+        exchange: HttpExchange,
+        tag: str,
     ) -> Iterator[None]:
         options = replace(options, misfit=answer.misfit, any_seed=answer.any_seed, logprobs=answer.logprobs)
         query = self._gateway.ask(request, options, answer)
         answer.query, index = query, exchange.answer.index(answer)
-        record = self._recent.begin(reply.id + f"-{index}" * bool(index), reply.created, request, query.trace)
+        record = self._recent.begin(reply.id + f"-{index}" * bool(index), reply.created, request, query, tag)
         try:
             yield
         finally:
@@ -323,7 +350,10 @@ def _fault(error: Exception) -> Failure:
         return PROCESSOR_FULL
     if isinstance(error, Stopped):
         return STOPPING
-    message = f"The prompt is too long: the request is over {MAX_BODY_BYTES} bytes."
+    message = (
+        f"The prompt is too long: the request is over {MAX_BODY_BYTES} bytes. "
+        f"A PDF of up to {MAX_FILE_BYTES >> 20} MiB gives its text at POST /hearthnet/text."
+    )
     return Failure(413, "context_length_exceeded", message)
 
 
@@ -353,9 +383,8 @@ def _read_choice(http: web.Request, name: str, *choices: T) -> T | None:
 
 async def _not_offered(http: web.Request) -> web.Response:
     status, code, remedy = 404, "unknown_url", ""
-    if re.match("/api/(pull|push|create|copy|delete|blobs)", http.path):
-        status, code = 400, "unsupported_endpoint"
-        remedy = " A network's founders choose its models, and they run on its hosts. Use one that is listed."
+    if re.match("/api/(push|create|copy|delete|blobs)", http.path):
+        status, code, remedy = 400, "unsupported_endpoint", _FOUNDERS_CHOOSE
     elif not http.path.startswith(("/v1", "/api")):
         remedy = " Add /v1 to the client's base URL."
     elif http.path.startswith(("/v1/v1/", "/v1/api/")):

@@ -17,6 +17,8 @@ from hearthnet.gateway.outcome import Failure
 from hearthnet.gateway.refusals import NO_LEASE
 from hearthnet.ledger.records import Model
 from hearthnet.ledger.state.decrees import NAMING_BLOCKS
+from hearthnet.models import embedding
+from hearthnet.models.text import thinks
 
 NO_MODEL = Failure(
     404, "model_not_found", "This network has no such model. GET /v1/models lists those that it has.", "model"
@@ -43,6 +45,18 @@ class Catalog:
 
     def find(self, name: str) -> Model | None:
         return self._ledger.roster.models.get(self.resolve(name))
+
+    def show(self, name: str) -> Json | None:
+        """Ollama's description of any model that is served."""
+        if model := self.find(name):
+            return _describe_for_ollama(name, model)
+        if not self.embeds(name):
+            return None
+        local = Model(name=embedding.NAME, engine="bert", digest="", context=embedding.MAX_TOKENS)
+        return _describe_for_ollama(name, local) | {"capabilities": ["embedding"]}
+
+    def embeds(self, name: str) -> bool:
+        return not embedding.NAMES.isdisjoint((name.lower(), self.resolve(name)))
 
     def resolve(self, name: str) -> str:
         """The network's name for a model. No alias hides one."""
@@ -99,7 +113,7 @@ class Catalog:
         return json_reply(_describe(name, model)) if model else refusal(NO_MODEL)
 
     async def tags(self, http: web.Request) -> web.Response:
-        return json_reply({"models": [describe_for_ollama(*each) for each in self._listed().items()]})
+        return json_reply({"models": [_describe_for_ollama(*each) for each in self._listed().items()]})
 
     async def version(self, http: web.Request) -> web.Response:
         return json_reply({"version": _OLLAMA_VERSION, "hearthnet": RELEASE})
@@ -117,14 +131,16 @@ def _describe(name: str, model: Model) -> Json:
     return openai | anthropic | {"context_length": model.context, "features": features}
 
 
-def describe_for_ollama(name: str, model: Model) -> Json:
+def _describe_for_ollama(name: str, model: Model) -> Json:
     return {
         **dict.fromkeys(("name", "model"), _tagged(name)),
         **dict.fromkeys(("size", "size_vram"), 0),  # It takes no room on this machine.
         "modified_at": _NO_DATE,
         "digest": model.digest,
         "details": _DETAILS | {"families": []},
-        "capabilities": ["completion", "tools"] if "tools" in model.features else ["completion"],
+        "capabilities": ["completion"]
+        + ["tools"] * ("tools" in model.features)
+        + ["thinking"] * thinks(model),
         "model_info": {"general.architecture": model.engine, f"{model.engine}.context_length": model.context},
     }
 

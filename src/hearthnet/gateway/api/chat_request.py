@@ -5,18 +5,17 @@ from dataclasses import replace
 
 from hearthnet.gateway.api.content import MAX_ITEMS, NO_PICTURES, read_content
 from hearthnet.gateway.api.conversation import SPEAKERS, Answered, Conversation, read_call
-from hearthnet.gateway.api.fields import Fields
+from hearthnet.gateway.api.fields import Fields, agreed
 from hearthnet.gateway.api.parameters import (
     MAX_N,
     ParsedRequest,
-    agreed,
-    read_effort,
     read_fields,
     read_format,
     read_limit,
     read_logprobs,
     read_request,
 )
+from hearthnet.gateway.api.thinking import read_thinking
 from hearthnet.gateway.api.ties import Tie, choose_tie
 from hearthnet.gateway.api.tools import read_tool_choice
 from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_CALL, IN_A_MESSAGE, IN_A_RESULT
@@ -37,13 +36,14 @@ def parse_chat(text: bytes | str) -> ParsedRequest:
         choice = read_tool_choice(body)
     body.refuse({"functions": (), "function_call": ("none",)}, "Use 'tools' and 'tool_choice'.")
     body.refuse({"modalities": (["text"],), "audio": ()})
-    messages = body.peek("messages")
+    sent = body.peek("messages")
+    messages = read_messages(body).complete(body, "messages")
     parsed = read_request(
         body,
-        read_messages(body).complete(body, "messages"),
+        messages,
         max_tokens=read_limit(body, "max_completion_tokens", "max_tokens"),
         schema=read_format(body.child("response_format")),
-        thinking=read_thinking(body),
+        thinking=read_thinking(body, messages),
         choice=choice,
         n=body.integer("n", 1, MAX_N) or 1,
         logprobs=read_logprobs(body),
@@ -51,30 +51,13 @@ def parse_chat(text: bytes | str) -> ParsedRequest:
     # vLLM's clients spell out what the last message's role says already.
     continues = parsed.request.continues
     body.refuse({"continue_final_message": (continues,), "add_generation_prompt": (not continues,)})
-    if continues and isinstance(messages, list):
-        last = Fields(messages[-1], f"messages[{len(messages) - 1}]")
+    if continues and isinstance(sent, list):
+        last = Fields(sent[-1], f"messages[{len(sent) - 1}]")
         for name in "prefix", "partial":
             if last.peek(name) is False:
                 raise last.error(name, "is false, but a final assistant message is always continued.")
     body.finish(IN_A_BODY)
     return parsed
-
-
-def read_thinking(body: Fields) -> bool | None:
-    template = body.child("chat_template_kwargs")
-    # Ollama's switch is an effort, or true or false.
-    read_think = read_effort if isinstance(body.peek("think"), str) else _read_switch
-    spellings = {
-        "reasoning_effort": read_effort(body, "reasoning_effort"),
-        "think": read_think(body, "think"),
-        template.param("enable_thinking"): _read_switch(template, "enable_thinking"),
-    }
-    template.finish()
-    return agreed(spellings)
-
-
-def _read_switch(fields: Fields, name: str) -> bool | None:
-    return None if fields.peek(name) is None else fields.flag(name)
 
 
 def read_messages(body: Fields, sparse: bool = False) -> Conversation:
@@ -94,6 +77,7 @@ def _rounds(body: Fields) -> Iterator[list[tuple[Fields, list[Fields]]]]:
     items: list[tuple[Fields, list[Fields]]] = []
     answered = False
     for item in body.children("messages", MAX_ITEMS):
+        item.fold("role")  # As Ollama does.
         calls = list(item.children("tool_calls", MAX_ITEMS)) if item.peek("role") == "assistant" else []
         if calls and answered:
             yield items

@@ -59,7 +59,8 @@ class Collector:
 
     @property
     def thought(self) -> str:
-        return str(self.thinking)
+        """As far as the client wants to see it."""
+        return str(self.thinking) if self._parsed.show_thoughts else ""
 
     @property
     def text(self) -> str:

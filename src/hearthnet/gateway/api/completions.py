@@ -15,6 +15,7 @@ from hearthnet.gateway.api.parameters import (
     read_request,
 )
 from hearthnet.gateway.api.reply import Json
+from hearthnet.gateway.api.thinking import Thinking
 from hearthnet.gateway.api.tools import ToolChoice
 from hearthnet.gateway.api.unused import IN_A_BODY
 from hearthnet.gateway.logprobs import Scored
@@ -40,7 +41,7 @@ def parse_completion(text: bytes | str) -> tuple[ParsedRequest, bool]:
         first,
         max_tokens=read_limit(body, "max_tokens"),
         schema="",
-        thinking=None,
+        thinking=Thinking(),
         choice=ToolChoice(),
         n=n,
         more_prompts=others,

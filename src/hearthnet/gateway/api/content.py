@@ -2,6 +2,7 @@
 
 import base64
 
+from hearthnet.gateway.api import pdfs
 from hearthnet.gateway.api.fields import Fields, harmless, wrong_type
 from hearthnet.gateway.api.unused import IN_A_PART
 from hearthnet.models.request import MAX_MESSAGES
@@ -11,7 +12,9 @@ MAX_ITEMS = MAX_MESSAGES
 
 # These begin with Anthropic's words, on which Claude Code drops the file. Otherwise it sends it for ever.
 NO_PICTURES = "Could not process image: models here read only text. Remove it."
-_NO_FILES = "Could not process PDF or other file: models here read only text in UTF-8. Send its text."
+_NO_FILES = (
+    f"{pdfs.REFUSAL} or other file: only a PDF or text in UTF-8 is read, and only if it is in the request."
+)
 
 _PICTURES = ("image", "image_url", "input_image")
 _TEXT_OF_PART = {"text": "text", "input_text": "text", "output_text": "text", "refusal": "refusal"}
@@ -62,8 +65,10 @@ def _decode(file: Fields, name: str) -> str:
     """Base64, bare or as a data URL. Clients label files loosely, so only the bytes say what is text."""
     try:
         data = base64.b64decode("".join(file.text(name).split(";base64,", 1)[-1].split()), validate=True)
-        if not data.startswith(b"%PDF-") and b"\0" not in data:
+        if data.startswith(pdfs.MAGIC):
+            return pdfs.FOUND.get().text(file.param(name), data)
+        if b"\0" not in data:
             return data.decode("utf-8-sig")
     except ValueError:
         pass
-    raise file.error(name, f"is no text in base64. {_NO_FILES}", "unsupported_value")
+    raise file.error(name, f"is no text or PDF in base64. {_NO_FILES}", "unsupported_value")

@@ -8,7 +8,7 @@ import msgspec
 
 from hearthnet.gateway.api.fields import Fields, checked_text, harmless
 from hearthnet.gateway.api.reply import Json
-from hearthnet.models.embedding import DIMENSIONS, NAME, NAMES, Embeddings
+from hearthnet.models.embedding import DIMENSIONS, NAME, Embeddings
 from hearthnet.models.request import RequestError
 
 # OpenAI's limit too.
@@ -35,8 +35,8 @@ _FORMATS = {"float": _as_numbers, "base64": _as_base64}
 
 
 class EmbeddingRequests:
-    def __init__(self, resolve: Callable[[str], str], proxy: str) -> None:
-        self._resolve = resolve
+    def __init__(self, embeds: Callable[[str], bool], proxy: str) -> None:
+        self._embeds = embeds
         self._embed = Embeddings(proxy).embed
 
     async def openai(self, fields: Fields) -> Json:
@@ -68,7 +68,7 @@ class EmbeddingRequests:
 
     def _model(self, fields: Fields) -> str:
         model = fields.name("model")
-        if not {model.lower(), self._resolve(model)} & NAMES:
+        if not self._embeds(model):
             message = f"The only embedding model is {NAME}, which runs on this machine."
             raise RequestError(message, "model", "model_not_found")
         return model

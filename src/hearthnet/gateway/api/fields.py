@@ -2,10 +2,13 @@
 
 import json
 from collections.abc import Collection, Iterator, Mapping
-from typing import Any
+from itertools import pairwise
+from typing import Any, TypeVar
 
 from hearthnet.models.numbers import LongNumber, dump, read_number
 from hearthnet.models.request import RequestError
+
+T = TypeVar("T")
 
 # The deepest schema or arguments, which hosts and jurors walk recursively. Real ones nest about ten deep.
 MAX_NESTING = 64
@@ -69,6 +72,17 @@ def compact(value: Any, param: str, exact: bool = False) -> str:
     except ValueError:
         raise RequestError(f"'{param}' holds NaN or an infinity, which JSON does not allow.", param) from None
     return checked_text(dump(value, separators=(",", ":"), ensure_ascii=False) if long else text, param)
+
+
+def agreed(spellings: Mapping[str, T | None]) -> T | None:
+    """The value of a parameter that has several names. None stands for a name that was not sent."""
+    given = [(name, value) for name, value in spellings.items() if value is not None]
+    for (earlier, wanted), (name, value) in pairwise(given):
+        if value != wanted:
+            raise RequestError(
+                f"'{name}' differs from '{earlier}', which sets the same. Send only one.", name
+            )
+    return given[0][1] if given else None
 
 
 def wrong_type(param: str, expected: str) -> RequestError:
@@ -179,6 +193,11 @@ class Fields:
         if not isinstance(value, dict):
             raise wrong_type(self.param(name), "a JSON Schema object")
         return compact(value, self.param(name))
+
+    def fold(self, name: str) -> None:
+        """Read this word in any case."""
+        if isinstance(word := self.peek(name), str):
+            self._unread[name] = word.lower()
 
     def lift(self, name: str) -> None:
         """Read the fields of this object as if they stood beside it."""

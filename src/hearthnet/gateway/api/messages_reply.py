@@ -39,7 +39,7 @@ class MessagesReply(Reply):
 
     def whole(self, answers: Sequence[Collector], completion: Completion) -> Json:
         [answer] = answers
-        said = {"thinking": answer.thought if self.parsed.show_thoughts else "", "text": answer.text}
+        said = {"thinking": answer.thought, "text": answer.text}
         content = [_prose(kind, text) for kind, text in said.items() if text]
         if signature := self._unshown(answer):
             content.insert(0, _prose("thinking", "") | {"signature": signature})
@@ -55,7 +55,7 @@ class MessagesReply(Reply):
         return named_event("message_start", message=self._message())
 
     def thought(self, text: str, index: int) -> bytes:
-        return self._say("thinking", text) if self.parsed.show_thoughts else b""
+        return self._say("thinking", text)
 
     def delta(self, text: str, index: int, tokens: Sequence[Scored] = ()) -> bytes:
         return self._say("text", text)
@@ -83,8 +83,8 @@ class MessagesReply(Reply):
 
     def _unshown(self, answer: Collector) -> str:
         """A signature, by which the client brings a call's thought back without displaying it."""
-        needed = answer.calls and answer.thought and not self.parsed.show_thoughts
-        return UNSHOWN + answer.thought if needed else ""
+        thought = answer.calls and not self.parsed.show_thoughts and str(answer.thinking)
+        return UNSHOWN + thought if thought else ""
 
     def _say(self, kind: str, text: str) -> bytes:
         opening = b"" if kind in self._blocks else self._begin(_prose(kind, ""))

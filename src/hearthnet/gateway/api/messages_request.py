@@ -8,12 +8,10 @@ from hearthnet.gateway.api.content import MAX_ITEMS, read_content, read_part
 from hearthnet.gateway.api.conversation import SPEAKERS, Conversation, read_call
 from hearthnet.gateway.api.fields import Fields, harmless
 from hearthnet.gateway.api.parameters import ParsedRequest, read_fields, read_format, read_limit, read_request
+from hearthnet.gateway.api.thinking import read_thinking
 from hearthnet.gateway.api.tools import ToolChoice
 from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_MESSAGE, IN_A_RESULT
-from hearthnet.models.request import MAX_ANSWER_TOKENS, Message
-
-# An open model has only its whole thoughts to show.
-_DISPLAYS = ("summarized", "updates", "titles", "omitted")
+from hearthnet.models.request import Message
 
 # A thought that is not to be displayed travels in its block's signature, after this.
 UNSHOWN = "thought:"
@@ -41,9 +39,6 @@ def parse_messages(text: bytes | str) -> ParsedRequest:
     schema = read_format(output.child("format")) or read_format(body.child("output_format"))
     output.finish(harmless("effort"))
     messages = conversation.complete(body, "messages")
-    thinking = body.child("thinking")
-    shown = thinking.choice("display", _DISPLAYS, default="summarized") != "omitted"
-    budget = thinking.integer("budget_tokens", -1, 2**63 - 1)
     # A limit of 0 only fills the cache. A host must write a token, which is not shown.
     warming = body.peek("max_tokens") == 0 and body.integer("max_tokens", 0, 0) == 0
     parsed = read_request(
@@ -51,7 +46,7 @@ def parse_messages(text: bytes | str) -> ParsedRequest:
         messages,
         max_tokens=1 if warming else read_limit(body, "max_tokens"),
         schema=schema,
-        thinking=_read_thinking(thinking, messages[-1]),
+        thinking=read_thinking(body, messages),
         choice=_read_tool_choice(body.child("tool_choice")),
         stop_field="stop_sequences",
     )
@@ -62,17 +57,7 @@ def parse_messages(text: bytes | str) -> ParsedRequest:
             raise edit.error("type", "is not supported. Shorten the messages yourself.", "unsupported_value")
     management.finish()
     body.finish(IN_A_BODY)
-    # No answer is long enough to use up a larger budget.
-    limited = parsed.request.thinking and budget is not None and 0 <= budget < MAX_ANSWER_TOKENS
-    request = structs.replace(parsed.request, thinking_budget=budget if limited else None)
-    return replace(parsed, request=request, queries=(request,), show_thoughts=shown, warming=warming)
-
-
-def _read_thinking(thinking: Fields, last: Message) -> bool | None:
-    choices = {"enabled": True, "adaptive": True, "disabled": False, "between_tools": last.role == "tool"}
-    wanted = None if thinking.peek("type") is None else choices[thinking.choice("type", choices)]
-    thinking.finish(harmless("block_binding"))
-    return wanted
+    return replace(parsed, warming=warming)
 
 
 def _for_one_turn(item: Fields) -> bool:

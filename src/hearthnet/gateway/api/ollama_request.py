@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from hearthnet.gateway.api.chat_request import read_messages, read_thinking
+from hearthnet.gateway.api.chat_request import read_messages
 from hearthnet.gateway.api.content import NO_PICTURES
 from hearthnet.gateway.api.fields import Fields, harmless
 from hearthnet.gateway.api.parameters import (
@@ -13,6 +13,7 @@ from hearthnet.gateway.api.parameters import (
     read_logprobs,
     read_request,
 )
+from hearthnet.gateway.api.thinking import read_thinking
 from hearthnet.gateway.api.tools import read_tool_choice
 from hearthnet.gateway.api.unused import IN_A_BODY
 from hearthnet.models.request import ANY_OBJECT, Message
@@ -33,7 +34,7 @@ def parse_ollama(text: bytes | str, read: Callable[[Fields], tuple[Message, ...]
         (Message("system", system),) * bool(system or not messages) + messages,
         max_tokens=read_limit(body, "max_tokens", "max_completion_tokens", "max_output_tokens"),
         schema=schema,
-        thinking=read_thinking(body),
+        thinking=read_thinking(body, messages),
         choice=read_tool_choice(body),
         raw=raw and bool(messages),
         logprobs=read_logprobs(body),

@@ -2,14 +2,13 @@
 
 import dataclasses
 import secrets
-from collections.abc import Mapping, Sequence
-from itertools import pairwise
-from typing import TypeVar
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from hearthnet.gateway.api.fields import Fields, checked_text, compact, harmless, load, wrong_type
+from hearthnet.gateway.api.fields import Fields, agreed, checked_text, compact, harmless, load, wrong_type
 from hearthnet.gateway.api.misfits import refuse_unreadable
+from hearthnet.gateway.api.thinking import Thinking
 from hearthnet.gateway.api.tools import ToolChoice, read_tools
 from hearthnet.gateway.api.unused import NEVER_EMPTY
 from hearthnet.ledger.records import Model
@@ -24,11 +23,8 @@ from hearthnet.models.request import (
     MAX_TOP_K,
     Message,
     Request,
-    RequestError,
 )
 from hearthnet.models.sampling import Settings, defaults_of, with_settings
-
-T = TypeVar("T")
 
 # Local servers' words for no limit, and for the rest of the context.
 _NO_LIMIT = (-1, -2)
@@ -36,8 +32,6 @@ _NO_LIMIT = (-1, -2)
 # Each choice is a query of its own. LangChain sends its prompts 20 at a time.
 MAX_N = 16
 MAX_QUERIES = 128
-
-_EFFORTS = ("none", "minimal", "low", "medium", "high", "xhigh", "max")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -74,7 +68,7 @@ def read_request(
     *,
     max_tokens: int | None,
     schema: str,
-    thinking: bool | None,
+    thinking: Thinking,
     choice: ToolChoice,
     stop_field: str = "stop",
     n: int = 1,
@@ -96,14 +90,16 @@ def read_request(
         tools=tools,
         must_call=choice.required,
         schema=schema,
-        thinking=thinking,
+        thinking=thinking.wanted,
+        thinking_budget=thinking.budget,
         one_call=bool(tools) and (choice.named or not choice.parallel),
         raw=raw,
         logprobs=logprobs,
     )
     request = with_settings(request, settings)
-    stream_options = body.child("stream_options")
-    include_usage = stream_options.flag("include_usage")
+    stream_options, usage = body.child("stream_options"), body.child("usage")
+    include_usage = stream_options.flag("include_usage") | usage.flag("include")  # The last is OpenRouter's.
+    usage.finish()
     stream_options.finish(harmless("include_obfuscation continuous_usage_stats"))
     prompts = messages, *more_prompts
     queries = tuple(
@@ -118,6 +114,7 @@ def read_request(
         include_usage,
         choice.parallel,
         namespaces,
+        thinking.shown,
         settings=settings,
         any_seed=seed in (None, -1),
     )
@@ -157,17 +154,6 @@ def read_fields(text: bytes | str, honoured: str = "") -> Fields:
     return body
 
 
-def agreed(spellings: Mapping[str, T | None]) -> T | None:
-    """The value of a parameter that has several names. None stands for a name that was not sent."""
-    given = [(name, value) for name, value in spellings.items() if value is not None]
-    for (earlier, wanted), (name, value) in pairwise(given):
-        if value != wanted:
-            raise RequestError(
-                f"'{name}' differs from '{earlier}', which sets the same. Send only one.", name
-            )
-    return given[0][1] if given else None
-
-
 def read_limit(body: Fields, *names: str) -> int | None:
     """The answer's limit, by any of `names` or those of local servers. The context may end it sooner."""
     limits = {}
@@ -185,11 +171,6 @@ def read_logprobs(body: Fields) -> int | None:
     if top and not wanted:
         raise body.error("top_logprobs", "needs 'logprobs' to be true.")
     return top if wanted else None
-
-
-def read_effort(fields: Fields, name: str) -> bool | None:
-    """Whether the model is to think. Open models have no degrees of it."""
-    return None if fields.peek(name) is None else fields.choice(name, _EFFORTS) not in ("none", "minimal")
 
 
 def read_format(form: Fields) -> str:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
+from hearthnet.gateway.api.pdfs import FOUND, Found, Pdfs
 from hearthnet.models.request import Request, texts, too_large
 from hearthnet.models.sharing import Caching
 from hearthnet.routing.prompt import Prompt
@@ -27,9 +28,18 @@ class Reader:
 
     def __init__(self) -> None:
         self._turn = asyncio.Lock()
+        self.pdfs = Pdfs()
 
     async def read(self, parse: Callable[[bytes], T], body: bytes) -> T:
-        return parse(body) if body.count(b",") < MANY_VALUES else await self._aside(partial(parse, body))
+        token, work = FOUND.set(found := Found()), partial(parse, body)
+        try:
+            parsed = work() if body.count(b",") < MANY_VALUES else await self._aside(work)
+            if not found.files:
+                return parsed
+            found.texts = await self.pdfs.texts(found.files)
+            return await self._aside(work)
+        finally:
+            FOUND.reset(token)
 
     async def outline(self, request: Request, cache: Caching) -> Prompt | None:
         """None if the core can do that quickly by itself, or will refuse the request."""

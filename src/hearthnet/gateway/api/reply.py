@@ -72,7 +72,8 @@ class Reply(ABC):
         events = []
         for index, answer in enumerate(answers):
             if answer.thinking.waiting:
-                events.append(self.thought(answer.thinking.take(most), index))
+                thought = answer.thinking.take(most)
+                events.append(self.thought(thought, index) if self.parsed.show_thoughts else b"")
             elif answer.saying.waiting:
                 text, tokens = answer.take(most)
                 events.append(self.delta(text, index, tokens))

@@ -9,7 +9,6 @@ from hearthnet.gateway.api.conversation import SPEAKERS, Conversation, Step, rea
 from hearthnet.gateway.api.fields import Fields, compact, harmless, wrong_type
 from hearthnet.gateway.api.parameters import (
     ParsedRequest,
-    read_effort,
     read_fields,
     read_format,
     read_limit,
@@ -17,6 +16,7 @@ from hearthnet.gateway.api.parameters import (
 )
 from hearthnet.gateway.api.reply import Json
 from hearthnet.gateway.api.responses_memory import KEEP_HOURS, ResponseCache, StoredResponse
+from hearthnet.gateway.api.thinking import read_thinking
 from hearthnet.gateway.api.tools import read_tool_choice
 from hearthnet.gateway.api.unused import IN_A_BODY, IN_A_MESSAGE, IN_A_RESULT
 from hearthnet.gateway.refusals import DISPROVED
@@ -59,10 +59,6 @@ def parse_responses(text: bytes | str, cache: ResponseCache) -> ResponsesRequest
     body.refuse({"conversation": (), "prompt": ()}, "Send the text in 'input' and 'instructions'.")
     body.refuse({"background": (False,), "truncation": ("disabled",), "context_management": ()})
 
-    reasoning = body.child("reasoning")
-    thinking = read_effort(reasoning, "effort")
-    reasoning.finish(harmless("summary generate_summary context"))
-
     # All values but one ask for more about things that never occur here, such as reasoning and searches.
     included = body.take("include") or []
     if not isinstance(included, list):
@@ -76,12 +72,13 @@ def parse_responses(text: bytes | str, cache: ResponseCache) -> ResponsesRequest
 
     conversation = Conversation()
     used = _read_previous(body, cache, conversation) | _read_input(body, cache, conversation)
+    messages = conversation.complete(body, "input", body.text("instructions", ""))
     parsed = read_request(
         body,
-        conversation.complete(body, "input", body.text("instructions", "")),
+        messages,
         max_tokens=read_limit(body, "max_output_tokens"),
         schema=schema,
-        thinking=thinking,
+        thinking=read_thinking(body, messages),
         choice=read_tool_choice(body),
         logprobs=top if top or "message.output_text.logprobs" in included else None,
     )

@@ -1,11 +1,12 @@
 """The gateway's last few queries, in memory only, so that the user can see what became of them."""
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
 from hearthnet.gateway.api.reply import provenance
-from hearthnet.gateway.outcome import AuditState, Completion, Failure, Trace
+from hearthnet.gateway.outcome import AuditState, Completion, Failure, Handle, State, Trace
 from hearthnet.models.request import Request
 
 # Queries to remember: enough for an agent's run to outlast its audits. Each takes a kilobyte or so.
@@ -20,6 +21,15 @@ MAX_REQUESTS = 10
 # The characters shown of a reply's id. All would let a reader continue another client's conversation.
 ID_TAIL = 8
 
+_DOING = {
+    State.QUEUED: "waiting for a host",
+    State.ROUTING: "looking for a host",
+    State.ASKING: "asking a host",
+    State.STREAMING: "answering",
+    State.CHECKING: "checking the answer",
+    State.COMPLETED: "sending the answer",
+}
+
 
 @dataclass(slots=True)
 class RecentQuery:
@@ -29,13 +39,20 @@ class RecentQuery:
     model: str
     request: Request | None
     trace: Trace
-    running: bool = True
+    tag: str
+    """Its client's name for it. A reply's id comes only with the first text."""
+    progress: Callable[[], str] | None
+    """While it runs."""
     ending: Completion | Failure | None = None
 
     def end(self, ending: Completion | Failure | None) -> None:
         """None means that the client went away."""
-        self.running = False
+        self.progress = None
         self.ending = ending
+
+    @property
+    def running(self) -> bool:
+        return self.progress is not None
 
     @property
     def doubted(self) -> bool:
@@ -63,22 +80,35 @@ class RecentQuery:
                 return facts | {"state": "complete"} | provenance(self.ending)
             case Failure(code=code):  # Its message may quote the request.
                 return facts | {"state": "failed", "code": code}
-        return facts | {"state": "running" if self.running else "cancelled"}
+        return facts | (
+            {"state": "running", "progress": self.progress()} if self.progress else {"state": "cancelled"}
+        )
 
 
 class RecentQueries:
-    def __init__(self, keep_requests: bool) -> None:
+    def __init__(self, keep_requests: bool, now: Callable[[], float]) -> None:
+        self._now = now
         self._keep_requests = keep_requests
         self.queries: deque[RecentQuery] = deque(maxlen=MAX_QUERIES)
         """The newest comes first."""
         self._doubted: deque[RecentQuery] = deque()
 
-    def find(self, reply_id: str) -> RecentQuery | None:
-        return next((each for each in (*self.queries, *self._doubted) if reply_id.endswith(each.id)), None)
+    def find(self, name: str) -> RecentQuery | None:
+        """By its reply's id, or its tag."""
+        kept = *self.queries, *self._doubted
+        return next((each for each in kept if name.endswith(each.id) or name == each.tag), None)
 
-    def begin(self, id: str, time: int, request: Request, trace: Trace) -> RecentQuery:
+    def begin(self, id: str, time: int, request: Request, handle: Handle, tag: str) -> RecentQuery:
+        arrived = self._now() - handle.trace.steps[0].seconds
+        kept = request if self._keep_requests else None
         query = RecentQuery(
-            id[-ID_TAIL:], time, request.model, request if self._keep_requests else None, trace
+            id[-ID_TAIL:],
+            time,
+            request.model,
+            kept,
+            handle.trace,
+            tag,
+            lambda: _progress(handle, self._now() - arrived),
         )
         if len(self.queries) == MAX_QUERIES and self.queries[-1].doubted:
             self._keep(self.queries[-1])
@@ -92,3 +122,11 @@ class RecentQueries:
         if len(self._doubted) == MAX_DOUBTED:
             self._doubted.remove(next((each for each in self._doubted if not each.doubted), self._doubted[0]))
         self._doubted.append(query)
+
+
+def _progress(handle: Handle, seconds: float) -> str:
+    if not (claim := handle.claim()):
+        return f"{_DOING.get(handle.trace.steps[-1].state, 'ending')}: {seconds:.0f} s"
+    expects = "expects" if seconds <= claim.seconds else "expected"
+    said = f"the host {expects} {claim.seconds:.0f} s for {claim.tokens:,} tokens"
+    return f"reading the prompt: {seconds:.0f} s; {said}"

@@ -87,7 +87,7 @@ def calibrate(source: str, name: str, context: int | None, answers: int, jobs: i
         context, bits = min(context or DEFAULT_CONTEXT, network.trained_context), network.bits
         sampling = _recommended_sampling(network)
     habits = [form.feature] if form else []
-    habits += [marks.feature] if marks != COMMON_MARKS else []
+    habits += [marks.feature] if marks != COMMON_MARKS or marks.closing in plain.template else []
     habits += [sampling.feature] if sampling != Sampling() else []
     habits += [WRAPS] if RESPONSE + END_RESPONSE in vocabulary.template else []
     model = Model(

@@ -6,6 +6,9 @@ import { drawList } from "./list.js";
 import { takePlace } from "./places.js";
 import { LONGEST_SHOWN, draw, openEditor, sendOnEnter } from "./turn.js";
 
+const PROGRESS_MS = 1000;
+const LONGEST_PROMPT = 1 << 20;
+
 // The chat that is shown. It is listed once it has any text.
 let chat = keeping.blank();
 // What this tab showed before a reload, until the gateway has given it or the user has chosen another.
@@ -118,9 +121,14 @@ function changed() {
   chat = keeping.blank();
 }
 
+// A failure's first words come before the end, if there is no room for both.
 function showEnd() {
+  const [scroller, failure] = [$("scroller"), $("turns").querySelector(".failed:last-child > .warning")];
   followingEnd = true;
-  $("scroller").scrollTop = $("scroller").scrollHeight;
+  scroller.scrollTop = scroller.scrollHeight;
+  if (!failure) return;
+  scroller.parentElement.scrollTop = 0;
+  scroller.scrollTop -= Math.max(0, scroller.getBoundingClientRect().top - failure.getBoundingClientRect().top);
 }
 
 // The end stays in view, whatever grows or shrinks, until the user scrolls away from it.
@@ -172,6 +180,42 @@ function messagesFor(question) {
   return [...(system.trim() ? [{ role: "system", content: system }] : []), ...history, { role: "user", content: question }];
 }
 
+// Until its text begins, the gateway says what an answer is waiting for.
+async function followProgress(turn, tag) {
+  const waiting = () => turn.state === "running" && !turn.text;
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, PROGRESS_MS));
+    if (!waiting()) return void delete turn.progress;
+    turn.progress = (await getJson(`hearthnet/queries/${tag}`).catch(() => null))?.progress;
+    draw(turn);
+  }
+}
+
+// A file's text goes into the message, where the user sees all that will be sent.
+async function attach(file) {
+  tell(`Reading ${file.name}…`);
+  try {
+    const bytes = await file.arrayBuffer();
+    const isPdf = (await file.slice(0, 5).text()) === "%PDF-";
+    const text = isPdf ? (await (await call("hearthnet/text", { method: "POST", body: bytes })).json()).text : plainText(bytes);
+    $("prompt").value = `${file.name}\n${text}\n\n${$("prompt").value}`;
+    changed();
+    tell("");
+  } catch (error) {
+    tell(`${file.name} was not attached. ${error.message}`);
+  }
+  $("prompt").focus();
+}
+
+function plainText(bytes) {
+  if (bytes.byteLength > LONGEST_PROMPT) throw new Error("It is no PDF, and is longer than a prompt may be.");
+  try {
+    return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+  } catch {
+    throw new Error("It is neither a PDF nor text in UTF-8.");
+  }
+}
+
 async function answer(turn, refresh) {
   const controller = new AbortController();
   const { signal } = controller;
@@ -179,16 +223,19 @@ async function answer(turn, refresh) {
   setRunning(controller);
   leaving = false;
   let leavePlace = null;
+  const tag = crypto.getRandomValues(new Uint32Array(4)).join("-");
   try {
     leavePlace = await takePlace(signal, (queued) => draw(Object.assign(turn, { queued })));
     await Promise.race([refresh(), stopped]); // An earlier answer may have been disproved a moment ago.
     await findBans(signal); // The gateway waits for an outage to end, and then names it.
+    followProgress(turn, tag);
     const reply = await call("v1/chat/completions", {
       method: "POST",
       signal,
       headers: {
         "Content-Type": "application/json",
         "Hearthnet-Hold": "calls", // This page shows links and images as text, and loads none.
+        "Hearthnet-Tag": tag,
         ...($("audit").checked && { "Hearthnet-Audit": "always" }),
       },
       body: JSON.stringify({
@@ -295,6 +342,11 @@ export function startChat(refresh) {
     ask($("prompt").value);
   });
   sendOnEnter($("prompt"));
+  $("attach").addEventListener("click", () => $("file").click());
+  $("file").addEventListener("change", ({ target }) => {
+    for (const file of target.files) attach(file);
+    target.value = "";
+  });
   for (const box of ["system", "prompt"]) $(box).addEventListener("input", changed);
   addEventListener("keydown", ({ key, isComposing }) => {
     const taken = isComposing || document.querySelector("dialog[open]");

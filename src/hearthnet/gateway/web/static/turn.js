@@ -41,7 +41,7 @@ export function draw(turn) {
   warning.className = `warning ${["stopped", "interrupted"].includes(turn.state) ? "wary" : "bad"}`;
   const words = turn.state === "failed" ? `This answer failed. ${turn.reason}` : (WARNINGS[turn.state] ?? "");
   if (warning.textContent !== words) warning.textContent = words;
-  show(facts, turn.state === "running" ? [badge("", turn.queued ? "waiting for other tabs' answers…" : "answering…")] : badges(turn));
+  show(facts, turn.state === "running" ? [badge("", turn.queued ? "waiting for other tabs' answers…" : (!turn.text && turn.progress) || "answering…")] : badges(turn));
   return element;
 }
 

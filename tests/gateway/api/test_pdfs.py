@@ -1,0 +1,165 @@
+"""A PDF reaches the model as its text, with what is left out marked, or is refused by name."""
+
+import json
+import subprocess
+import threading
+import zlib
+from base64 import b64encode
+from concurrent.futures import ThreadPoolExecutor
+
+import anthropic
+import pytest
+
+from hearthnet.gateway.api import pdfs
+from hearthnet.gateway.api.pdf_text import MAX_PAGES
+from tests.gateway.api.front import MODEL
+
+pytestmark = pytest.mark.real
+
+SCAN, LOGO = b"/Scan Do", b"/Logo Do"
+
+
+def says(text, font="Plain"):
+    return f"BT /{font} 9 Tf 20 400 Td ({text}) Tj ET ".encode("cp1252")
+
+
+def _stream(data, entries=b""):
+    packed = zlib.compress(data)
+    return b"<<%s /Filter /FlateDecode /Length %d>>\nstream\n%s\nendstream" % (entries, len(packed), packed)
+
+
+def pdf(*pages, notes=b"", catalog=b"", trailer=b""):
+    """Each page is what it draws. Object 4 is a filled field."""
+    grey = b"/Subtype /Image /ColorSpace /DeviceGray /BitsPerComponent 8 /Width %d /Height %d"
+    kids = b" ".join(b"%d 0 R" % (8 + 2 * at) for at in range(len(pages)))
+    objects = [
+        b"<</Type /Catalog /Pages 2 0 R %s>>" % catalog,
+        b"<</Type /Pages /Count %d /Kids [%s] /MediaBox [0 0 600 800]>>" % (len(pages), kids),
+        b"<</Font <</Plain <</Subtype /Type1 /BaseFont /Helvetica /Encoding /WinAnsiEncoding>>"
+        b" /Nameless 7 0 R>> /XObject <</Scan 5 0 R /Logo 6 0 R>>>>",
+        b"<</Subtype /Widget /FT /Tx /T (Town) /V (Oslo) /Rect [0 0 99 20]>>",
+        _stream(bytes(1000 * 1000), grey % (1000, 1000)),
+        _stream(bytes(100), grey % (10, 10)),
+        b"<</Subtype /Type0 /Encoding /Identity-H /DescendantFonts [<</Subtype /CIDFontType2>>]>>",
+    ]
+    for drawn in pages:
+        page = b"<</Type /Page /Parent 2 0 R /Resources 3 0 R /Contents %d 0 R /Annots [%s]>>"
+        objects += page % (len(objects) + 2, notes), _stream(drawn)
+    file, table = b"%PDF-1.7\n", b"xref\n0 %d\n0000000000 65535 f \n" % (len(objects) + 1)
+    for number, each in enumerate(objects, 1):
+        table += b"%010d 00000 n \n" % len(file)
+        file += b"%d 0 obj\n%s\nendobj\n" % (number, each)
+    end = b"trailer <</Size %d /Root 1 0 R %s>>\nstartxref\n%d\n%%%%EOF\n"
+    return file + table + end % (len(objects) + 1, trailer, len(file))
+
+
+def asked(*files):
+    sources = (
+        {"type": "base64", "media_type": "application/pdf", "data": b64encode(each).decode()}
+        for each in files
+    )
+    content = [{"type": "document", "source": source} for source in sources]
+    return {"model": MODEL, "max_tokens": 9, "messages": [{"role": "user", "content": content}]}
+
+
+def read(front, *files):
+    front.anthropic().messages.create(**asked(*files))
+    return front.gateway.queries[-1].request.messages[0].content
+
+
+@pytest.fixture
+def children(monkeypatch):
+    started, start = [], subprocess.Popen
+    monkeypatch.setattr(
+        subprocess, "Popen", lambda *args, **more: started.append(start(*args, **more)) or started[-1]
+    )
+    return started
+
+
+def test_each_api_s_form_gives_the_same_text_from_one_reading(front, children):
+    file, text = (
+        pdf(says("Porten er grønn."), b"", says("Slutt")),
+        "[Page 1]\nPorten er grønn.\n\n[Page 2]\n\n[Page 3]\nSlutt",
+    )
+    assert read(front, file) == text
+    named = {"filename": "a.pdf", "file_data": f"data:application/pdf;base64,{b64encode(file).decode()}"}
+    turn = {"role": "user", "content": [{"type": "file", "file": named}]}
+    front.client().chat.completions.create(model=MODEL, messages=[turn])
+    front.client().responses.create(model=MODEL, input=[turn | {"content": [{"type": "input_file"} | named]}])
+    assert [each.request.messages[0].content for each in front.gateway.queries[1:]] == [f"a.pdf\n{text}"] * 2
+    assert json.load(front.send("/hearthnet/text", file)) == {"text": text}
+    assert len([each for each in children if "-Pm" in each.args]) == 1
+
+
+def test_entries_and_comments_are_read_and_pictures_are_marked(front):
+    notes = b"4 0 R <</Subtype /Text /Contents (Too dear) /Rect [0 0 9 9]>>"
+    file = pdf(says("Town:") + LOGO, notes=notes, catalog=b"/AcroForm <</Fields [4 0 R]>>")
+    assert (
+        read(front, file)
+        == "[Page 1]\nTown:\n[Field Town: Oslo]\n[Comment: Too dear]\n[Pictures are left out]"
+    )
+
+
+LOCK = b"/ID [(a) (a)] /Encrypt <</Filter /Standard /V 1 /R 2 /P -4 /O (%s) /U (%s)>>" % (
+    b"o" * 32,
+    b"u" * 32,
+)
+UNREADABLE = {
+    "scanned": (pdf(says("Typed"), SCAN), "page 2 is a scan"),
+    "stamped": (pdf(says("Scanned by a phone") + SCAN), "page 1 is a scan"),
+    "outlined": (pdf(says("Typed"), b"0 0 9 9 re f " * 50), "page 2 is a scan"),
+    "nameless": (pdf(says("abcdefgh", "Nameless")), "fonts of page 1"),
+    "blank": (pdf(b""), "no text"),
+    "encrypted": (pdf(says("Secret"), trailer=LOCK), "encrypted"),
+    "cut": (pdf(says("One"), says("Two"))[:-200], "cut off"),
+    "junk": (b"%PDF-1.7 junk %%EOF", "damaged"),
+    "many": (pdf(*[says("a")] * (MAX_PAGES + 1)), f"at most {MAX_PAGES}"),
+}
+
+
+@pytest.mark.parametrize("kind", UNREADABLE)
+def test_a_file_whose_text_cannot_be_had_is_refused_by_name(front, kind):
+    file, why = UNREADABLE[kind]
+    with pytest.raises(anthropic.BadRequestError, match=rf"Could not process PDF .*content\[1\].*{why}"):
+        read(front, pdf(says("Fine")), file)
+    assert not front.gateway.queries
+
+
+def test_text_is_bounded_in_one_file_and_over_all(front, monkeypatch):
+    monkeypatch.setattr(pdfs, "MAX_REQUEST_BYTES", 100)
+    page = says("word " * 12)
+    with pytest.raises(anthropic.BadRequestError, match="by page 2, its text is longer"):
+        read(front, pdf(page, page, page))
+    with pytest.raises(anthropic.BadRequestError, match="with it, the files"):
+        read(front, pdf(page), pdf(page))
+
+
+def slow():
+    """Its pages share one drawing, which takes long and leaves nothing."""
+    file = pdf(says("a") + b"q Q " * 2_000_000, *[b""] * 400)
+    for at in range(1, 401):
+        file = file.replace(
+            b"/Contents %d 0 R" % (9 + 2 * at), b"/Contents %0*d 0 R" % (len(str(9 + 2 * at)), 9)
+        )
+    return file
+
+
+def test_a_file_that_takes_too_long_is_refused(front, monkeypatch):
+    monkeypatch.setattr(pdfs, "MAX_SECONDS", 1)
+    with pytest.raises(anthropic.BadRequestError, match="too much time"):
+        read(front, slow())
+
+
+@pytest.mark.parametrize(("headers", "status"), [({"Hearthnet_Deadline": "2"}, 504), ({}, 503)])
+def test_a_reading_holds_up_no_other_query_and_ends_with_its_request(
+    front, children, monkeypatch, headers, status
+):
+    monkeypatch.setattr(pdfs, "PATIENCE_SECONDS", 3)
+    with ThreadPoolExecutor() as pool:
+        reply = pool.submit(front.send, "/v1/messages", asked(slow()), **headers)
+        while not children and not reply.done():
+            threading.Event().wait(0.01)
+        assert front.chat(messages=[{"role": "user", "content": "a"}] * 9000).status == 200
+        assert children[0].poll() is None
+        assert reply.result().status == status
+    assert children[0].wait(2) == -9

@@ -78,5 +78,6 @@ thing to mend. The block that turns an epoch takes 0.5 s, and has 238 KB of effe
 
 The story `ledger-sabotage` has a third of the seats lead with two blocks, false heads, pieces of no one body or of the
 wrong size, and none. Their own pieces come first, and are junk, another seat's, or cut. Every honest leader's block must
-still get every honest vote. It catches four new mutants. Every other story cuts all blocks into pieces in every second
-hundred of seeds, so twins, lost disks and recoveries meet the new path too.
+still get every honest vote. It catches four new mutants. The other stories can cut all blocks into pieces, so twins, lost
+disks and recoveries meet the new path too. We first had them do so in every second hundred of seeds. That replaced seed
+196, which shows the mutant `lost-disks-vouch`, and no other of 2,000 did. So it is an option now.

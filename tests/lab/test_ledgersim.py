@@ -24,15 +24,15 @@ RARE = (
 )
 
 
-def judged(story, seed):
-    return judge(History([catalog.play(story, seed)]))
+def judged(story, seed, **options):
+    return judge(History([catalog.play(story, seed, **options)]))
 
 
-def events_of(story, seeds):
+def events_of(story, seeds, **options):
     """What happened in these runs, of which none may break a promise."""
     events = Counter()
     for seed in seeds:
-        results = judged(f"ledger-{story}", seed)
+        results = judged(f"ledger-{story}", seed, **options)
         assert [each.examples for each in results.values() if each.violations] == [], f"seed {seed}"
         events.update(results["referee"].figures)
     return events
@@ -61,13 +61,13 @@ def test_no_story_forks_the_ledger_or_hands_it_over(story):
 
 
 def test_twins_and_lost_disks_fork_nothing_when_every_block_goes_in_pieces():
-    events = events_of("storm", range(100, 136))
+    events = events_of("coded-storm", range(100, 136))
     assert all(events[name] > 5 for name in ("verdicts", "hand-overs", "twins", "old disks"))
 
 
 @pytest.mark.parametrize("story", ["lopsided", "restores", "ruins", "recovery", "partings", "absence"])
 def test_restarts_and_recoveries_hold_when_every_block_goes_in_pieces(story):
-    assert events_of(story, range(100, 104))["verdicts"]
+    assert events_of(story, range(100, 104), coded=True)["verdicts"]
 
 
 def test_a_campaign_plays_every_story():

@@ -5,6 +5,7 @@ takes a seed and options. Both give a history, which the same checks judge.
 """
 
 from collections.abc import Callable
+from functools import partial
 
 from hearthnet.lab import changes, scenes, search
 from hearthnet.lab.events import UNPLANNED, Event, Planned, Refereed
@@ -19,7 +20,8 @@ SCENARIOS = {"random": search.draw, **scenes.SCENARIOS, **changes.SCENARIOS}
 # With each, how many of a hundred seeds of `ledger` go to it. The long ones get fewer.
 LEDGER: dict[str, tuple[Callable[[int], list[Event]], int]] = {
     "storm": (storm.Storm.play, 15),
-    "sabotage": (saboteurs.Sabotage.play, 2),
+    "sabotage": (partial(saboteurs.Sabotage.play, coded=True), 2),
+    "coded-storm": (partial(storm.Storm.play, coded=True), 2),
     "lopsided": (storm.Lopsided.play, 3),
     "restores": (restores.Restores.play, 6),
     "ruins": (restores.Ruins.play, 4),
@@ -27,7 +29,7 @@ LEDGER: dict[str, tuple[Callable[[int], list[Event]], int]] = {
     "replays": (restores.Replays.play, 1),
     "partings": (recoveries.Partings.play, 2),
     "stragglers": (restores.Stragglers.play, 2),
-    "life": (life.weeks, 12),
+    "life": (life.weeks, 10),
     "absence": (stories.Absence.play, 12),
     "recovery": (recoveries.Rescue.play, 8),
     "lopsided-recovery": (recoveries.LopsidedRescue.play, 2),

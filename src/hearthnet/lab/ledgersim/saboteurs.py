@@ -59,7 +59,6 @@ class Sabotage(Story):
 
     sizes = ((4, 4), (7, 7), (10, 10), (13, 13))
     present = False
-    coded = True
     losses = latenesses = (0,)
 
     def rage(self) -> None:

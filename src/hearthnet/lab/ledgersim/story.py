@@ -47,8 +47,6 @@ class Story(Cluster, ABC):
     hosts = HOSTS
     hosts_run = False
     present = True
-    coded = False
-    """Whether even small blocks are cut into pieces. In every other hundred of seeds they always are."""
     losses: Sequence[float] = (0, 0, 0.02)
     latenesses: Sequence[float] = (0, 0.03)
     """The shares of messages that are lost and late are drawn from these."""
@@ -82,9 +80,10 @@ class Story(Cluster, ABC):
             node.machine.skew = self.random.uniform(-HONEST_SKEW_SECONDS, HONEST_SKEW_SECONDS)
 
     @classmethod
-    def play(cls, seed: int) -> list[Event]:
+    def play(cls, seed: int, coded: bool = False) -> list[Event]:
+        """With `coded`, even these small blocks are cut into pieces."""
         story = cls(seed)
-        with patch.object(pieces, "SPARE_BYTES", 0) if cls.coded or seed // 100 % 2 else nullcontext():
+        with patch.object(pieces, "SPARE_BYTES", 0) if coded else nullcontext():
             story.rage()
             story.end()
             return story.calm()

@@ -4,8 +4,8 @@
 
 Both are killed and started again, three times. The other seats say that they have restarted too, so the real
 one must ask witnesses. Relays answer for their hosts 0.1 s later. The last time, only half of the hosts are
-up. Blocks go on once the seat stops asking, as they would if all seats were like it. No other node's key
-changes.
+up. Blocks go on at the seat's first vote. That comes late, since it first waits for a leader that is not
+played. No other node's key changes.
 """
 
 import asyncio
@@ -20,9 +20,8 @@ from urllib.request import urlopen
 import uvloop
 from stage import Stage, main
 
-from hearthnet.ledger.consensus.member import ROLL_SECONDS
 from hearthnet.ledger.consensus.witnesses import HOSTS_ASKED
-from hearthnet.ledger.follow.messages import MESSAGES, Inquiry, Present, RollCall, Testimony
+from hearthnet.ledger.follow.messages import MESSAGES, Inquiry, Present, Proposal, RollCall, Testimony, Vote
 from hearthnet.ledger.follow.witness import testimony_subject, vouch
 
 SHARES_UP = (1, 1, 0.5)
@@ -43,6 +42,8 @@ class Outage(Stage):
         await self.running.wait()
 
     def on_ledger(self, link, message):
+        if isinstance(message, Vote | Proposal):
+            self.marks.setdefault("first_vote", time.monotonic())
         if self.running.is_set() or not isinstance(message, RollCall | Inquiry):
             super().on_ledger(link, message)
             return
@@ -90,14 +91,14 @@ class Outage(Stage):
         self.running.clear()
         await asyncio.sleep(5)  # The seat has the last block.
         await self.kill()
-        self.guests, self.marks, self.counts = defaultdict(list), {}, Counter()
+        self.guests, self.counts = defaultdict(list), Counter()
         for host in self.chain.roster.hosts():
             for door in host.doors if host.id in self.crowd.keys and host.id[0] < 256 * share else ():
                 self.guests[door].append(host)
         await asyncio.sleep(0 if self.quick else 20)  # Longer than a lease.
-        began = time.monotonic()
+        began, self.marks = time.monotonic(), {}
         await self.start()
-        while time.monotonic() < self.marks.get("last_inquiry", time.monotonic()) + 3 * ROLL_SECONDS:
+        while "first_vote" not in self.marks:
             await asyncio.sleep(0.05)
         self.running.set()
         await self.ready(0)

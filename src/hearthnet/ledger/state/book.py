@@ -94,7 +94,7 @@ class Book:
         image, tables, registers = first_state(genesis)
         self.roster = Roster(genesis, image)
         self._tables, self._registers = Tables(*map(dict, astuple(tables))), registers
-        self._reindex()
+        self._built: Index | None = None
 
     def priority(self, transaction: bytes) -> Priority | None:
         """None if it would have no effect now. A join that only waits for its ration would have one."""
@@ -211,7 +211,9 @@ class Book:
         return self._finish(draft, (), tuple(gone), halted=True)
 
     def apply(self, plan: Plan) -> None:
-        index = self._index
+        if (index := self._built) is None:
+            self._write(plan)
+            return
         names = set(plan.writes.accounts)
         for change in plan.changes:
             if isinstance(change, Listed):
@@ -225,10 +227,9 @@ class Book:
             index.fleets[node.operator].discard(node.id)
             if not index.fleets[node.operator]:
                 del index.fleets[node.operator]
-        self.roster.apply(plan.changes)
-        self._registers = plan.writes.apply(self._tables, self._registers)
+        self._write(plan)
         index.juries.clear()
-        self._add_to_index(names)
+        self._add_to_index(index, names)
 
     def dump(self) -> tuple[bytes, bytes]:
         """The roster, and the rest."""
@@ -242,16 +243,24 @@ class Book:
             raise PeerError("a dump without an epoch")
         self.roster.restore(image)
         self._tables, self._registers = replace(dump.tables, reports={}, peaks={}), dump.registers
-        self._reindex()
+        self._built = None
 
-    def _reindex(self) -> None:
-        self._index = Index()
-        self._add_to_index(self._tables.accounts)
+    @property
+    def _index(self) -> Index:
+        """Built when it is first needed, since keeping it up would be most of a restart's replay."""
+        if self._built is None:
+            self._built = Index()
+            self._add_to_index(self._built, self._tables.accounts)
+        return self._built
 
-    def _add_to_index(self, names: Iterable[bytes]) -> None:
+    def _write(self, plan: Plan) -> None:
+        self.roster.apply(plan.changes)
+        self._registers = plan.writes.apply(self._tables, self._registers)
+
+    def _add_to_index(self, index: Index, names: Iterable[bytes]) -> None:
         for node in self._known(names):
-            self._index.add(node, self._tables.accounts[node.id])
-            self._index.fleets[node.operator].add(node.id)
+            index.add(node, self._tables.accounts[node.id])
+            index.fleets[node.operator].add(node.id)
 
     def _known(self, names: Iterable[bytes]) -> list[Node]:
         accounts = self._tables.accounts

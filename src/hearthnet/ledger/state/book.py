@@ -121,7 +121,7 @@ class Book:
 
     def record(self, node: bytes) -> Node | None:
         """Listed or away."""
-        return self._draft(self._registers.time).record(node)
+        return next(iter(self._known([node])), None)
 
     @property
     def after_long_halt(self) -> int:
@@ -147,10 +147,9 @@ class Book:
 
     def bars(self, node: bytes, operator: bytes | None) -> bool:
         """Whether this node has been dropped, or is new and would be turned away for its operator."""
-        draft = self._draft(self._registers.time)
-        if record := draft.record(node):
+        if record := self.record(node):
             return record.standing is Standing.DROPPED
-        return operator is not None and operator in draft.barred
+        return operator is not None and operator in self._tables.barred
 
     def open_calls(self) -> dict[bytes, int]:
         """When each called host was called."""

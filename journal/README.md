@@ -127,6 +127,8 @@ A page whose design has been replaced says so in its first line. All testers wer
 | [Seats by tree](seats-by-tree.md) | A large tree is limited, by lasting lots, and small trees' seats repeat to balance it |
 | [Single seats](single-seats.md) | That limit gives way to the bound on colluders, and no seat repeats |
 | [The committee at night](the-committee-at-night.md) | Keep the list of relays long enough for a safe draw of 151 |
+| [Nights at ten times](nights-at-ten-times.md) | The committee grows to 253 seats, so that 3,000 relays outlast a night with 60% up |
+| [The roster at ten times](the-roster-at-ten-times.md) | Compress changes by column, fetch a snapshot from all links, and ask witnesses in proportion |
 | [Executing blocks](blocks-run-on-a-draft.md) | Run each on a copy-on-write draft |
 | [Who executes](only-voters-execute.md) | Only the committee, and other relays apply its certified writes |
 | [Blocks in pieces](blocks-in-pieces.md) | Each seat passes on one coded piece, and other relays feed each other in levels |

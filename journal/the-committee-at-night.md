@@ -1,5 +1,7 @@
 # The committee at night
 
+The committee now [grows to 253 seats](nights-at-ten-times.md), which replaces the figures here for over 318 relays.
+
 **Problem.** Colluders are 15% of the peak and never sleep. The list of relays could shrink until they were just under a third of it, and a lot of 151 then
 [gave them a third](bugs/colluders-hold-a-third-at-night.md) in up to a quarter of the epochs. The aim is once in a million.
 

@@ -9,9 +9,9 @@ crowded 2.1 GHz Xeon. "Before" is `06cc766c` with sorted slots. Its bulletin hel
 
 | MB a day, from one epoch's blocks | Before | Now | The least |
 |---|---|---|---|
-| Widened texts | 54 | GROWN | About 5, at 11 bits each |
+| Widened texts | 54 | 8 | About 5, at 11 bits each |
 | Sealing keys | 25 | 20 | 19 |
-| Doors | 11 | 5 | 4 |
+| Doors | 11 | 4 | 4 |
 | Newcomers, calls and verdicts | 17 | 13 | 6 |
 | Heads and certificates | 9 | 9 | 6 |
 
@@ -22,7 +22,7 @@ The first column is scaled from part of an epoch, and the last is computed.
 | None | 115.8 |
 | zlib on each page. Not built | Its changes would shrink by a third |
 | **Changes sorted into columns and byte planes, and then zlib. A widening leaves out its new width** | 59.9 |
-| **A widening names its text by rank, in two bytes and not four** | IDLE |
+| **A widening names its text by rank, in two bytes and not four** | 58.7, while tests ran beside it. Its pages alone come to 53.9 |
 
 We first stopped at the third row, since part of an epoch with the smaller bulletin had promised 50. A separate Huffman table for each column gained nothing, at 10 KB a page.
 
@@ -50,7 +50,7 @@ The first row ran in turn with the last two. A first token came 0.2 s later. A n
 - The first page of hand-overs announces the snapshot. That is only a relay's word, so those parts count as no progress until a certified manifest names them.
 - Hand-overs stay with one link only while it brings full pages. Always using the idlest link, as we first wrote, would have let an entry drip one every 2 s.
 
-**What stands in the way.** Those runs came 130 to 230 blocks after a snapshot, and so large a network takes one every 512. SWEEP
+**What stands in the way.** Those runs came 130 to 230 blocks after a snapshot, and so large a network takes one every 512. On a busier machine it took 3.5 s after 6 blocks, 4.4 after 317 and **5.6 after 503**, so the aim of 4 s is met about half of the time.
 The blocks since then come page by page, and each page makes the gateway write its record of 30,000 operators again. It is then short of CPU, and not of bytes.
 
 ## Witnesses
@@ -78,7 +78,7 @@ We had expected the round trips to be the limit. It was the seat's CPU: it asked
 for 14 s, and would have frozen any seat that a resting gateway asked. At the peak it is about 1.3 s (computed), and may be why [service returned after 15.2 s](large-runs.md) there. `status` did the same at any time, for 11 s. It now draws 1,000 juries at most.
 
 **What stands in the way.** The crowd keeps its sealing keys, but a node that restarts must publish a new one, and a block holds 256 KB. A restarted relay now sends a renewal of about 150 bytes, where it sent its application.
-So 3,000 relays take two blocks and not six (computed). If all 30,000 hosts restart too, they take about 45 blocks, and most have stale keys for the first half minute or more (computed). A host must still apply, since that frees its doors to call it.
+So 3,000 relays take two blocks and not seven (computed). If all 30,000 hosts restart too, they take about 47 blocks, and most have stale keys for the first half minute or more (computed). A host must still apply, since that frees its doors to call it.
 The seat also needed 5.5 s to start, and replays up to 512 blocks, where these runs had 110 to 170.
 
 ## Dead relays

@@ -81,6 +81,7 @@ def weigh(request, answer, tellers):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--model", type=options.model, default="smollm2-135m")
+    parser.add_argument("--weights", default="")
     parser.add_argument("--kinds", nargs="+", default=list(KINDS), choices=KINDS)
     parser.add_argument("--quick", action="store_true")
     for name, default in {"requests": 100, "threads": 1, "seed": 1}.items():
@@ -90,7 +91,7 @@ if __name__ == "__main__":
         args.kinds, args.requests = ["usual"], 1
     model, driver, lot = args.model, Driver(), Random(args.seed)
     settings = EngineSettings(streams=1, threads=args.threads, cache_tokens=8192)
-    parts = driver, model, find_weights(model), settings
+    parts = driver, model, find_weights(model, args.weights), settings
     with closing(Llama(*parts)) as host, closing(Llama(*parts)) as juror:
         vars(host.loading.batcher)["_slice_tokens"] = lambda *_: 60
         vars(juror.loading.batcher)["_slice_tokens"] = lambda *_: 128

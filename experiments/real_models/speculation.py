@@ -61,6 +61,8 @@ def ask(kind):
         function = random.choice(FUNCTIONS)
         edit = random.choice(EDITS).format(function.__code__.co_varnames[0])
         text = f"```python\n{inspect.getsource(function)}```\n{edit}. Reply with only the whole new code."
+    elif kind == "summary":  # It copies a little, which is the hardest to guess.
+        text = f"```python\n{inspect.getsource(random.choice(FUNCTIONS))}```\nExplain this in prose."
     else:
         text = random.choice(FORMS).format(random.choice(TOPICS))
     heat, tokens = (0.0, args.tokens) if kind == "edit" else (0.8, args.tokens // 2)
@@ -143,7 +145,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--logprobs", type=int, nargs="+", default=[], help="also ask the last address for these"
     )
-    parser.add_argument("--kinds", nargs="+", default=["edit", "prose"])
+    parser.add_argument("--kinds", nargs="+", default=["edit", "prose"], choices=["edit", "prose", "summary"])
     parser.add_argument("--quick", action="store_true")
     for name, default in {"threads": 4, "repeats": 3, "prompts": 2, "tokens": 192, "seed": 0}.items():
         parser.add_argument(f"--{name}", type=int, default=default)

@@ -1,3 +1,75 @@
 # Logprobs
 
-**Problem.** Classifiers and evaluations ask for them, and a host could make them up.
+**Problem.** Classifiers and evaluations ask for `logprobs`, and were refused. A host could make them up at no cost, and a candidate's text is one more place for a link.
+
+## Decisions
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Which distribution | The model's own, before penalties, masks and temperature | The one that is drawn from. Its cut-offs are as noisy as the logits, so an honest error there could be endless |
+| How a number travels | Minus the logprob, as the bits of a half-precision float | Fixed steps, which round a nearly certain token to 0, or a float, which can be NaN or positive. The gateway refuses other bits, since jurors couldn't decode them, and their host would never be judged |
+| A candidate's text | As a token's: from the vocabulary, or padded to the longest until the gateway has that | Waiting for the vocabulary, which is one more state of a query, and a fetch that must not be linked to the prompt |
+| How a wrong one counts | As its token's spread, so all grades and excuses apply as they are | A tolerance of its own. `Model` is hashed, so every model would need calibrating and a vote again |
+| How they are held | The reply asks for the tokens of the text that it is about to send | Passing them through the renderer, the translator and the hold-back, each of which delays or drops text |
+
+The text is a copy of what the model wrote, from the end of any thought to the first call. So the gateway finds its start once, and then counts characters. Prose after a call has no logprobs, and neither has a thought.
+
+Without the vocabulary, a candidate's text is the host's word. One that has a trigger then holds the answer. Doing that always would hold many honest answers for a candidate such as `</`, and no token of a vocabulary is an address.
+
+An answer is cut at 65,536 logprobs, about 1 MB, because a transcript must reach a juror beside a request of 1 MiB.
+
+**A query without them** has the same frames and does no more work in the model. Its request has one more byte, and so has each token of its transcript. `omit_defaults` was meant to save that, but msgspec 0.23 writes all of an array's fields.
+
+**A query with 20** costs its host 0.3 ms a token at a vocabulary of 49,152, and 0.8 ms at 128,256. Through OpenAI's client, SmolLM2-135M wrote [3 to 10% slower](speculation.md#figures) with them.
+
+## What a nat should count for
+
+Honest answers with 20 candidates were written four at a time, and read by a juror in one pass. All figures are from one busy Xeon.
+
+| | Tokens | The fingerprint's spread: median, most | The token's own error in nats: median, most | The worst candidate's: median, 99th percentile, most |
+|---|---|---|---|---|
+| SmolLM2-135M | 3,757 | 0.09, 0.23 | 0.01, 0.49 | 0.19, 0.53, 1.20 |
+| SmolLM2-360M | 1,864 | 0.07, 0.19 | 0.01, 0.40 | 0.17, 0.49, 0.75 |
+| Granite 3.3 2B | 988 | 0.05, 0.20 | 0.01, 0.55 | 0.20, 0.67, 1.41 |
+
+| The worst answer's share of either tolerance for spread, if a nat counts for | 0 | 1/8 | **1/4** | 1/3 | 1/2 | 1 |
+|---|---|---|---|---|---|---|
+| SmolLM2-135M | 0.70 | 0.70 | **0.72** | 0.78 | 1.04 | 2.07 |
+| SmolLM2-360M | 0.67 | 0.67 | **0.68** | 0.74 | 1.09 | 2.18 |
+| Granite 3.3 2B | 0.58 | 0.58 | **0.64** | 0.80 | 1.20 | 2.40 |
+
+A quarter of a nat is weak where it matters most: 99% told as 50% is only 0.7 nats. So the error in the chance counts too, if it is more.
+
+## Honest and false ones
+
+`experiments/real_models/logprobs.py` used other seeds, and both rules. Usual answers have up to 1, 8 or 64 tokens, and 20 candidates.
+
+| Honest answers that pass, and the worst one's share of a tolerance | Without logprobs | With them |
+|---|---|---|
+| SmolLM2-135M, usual | 100 of 100, 0.65 | 100, 0.66 |
+| ... short crafted requests | 99 of 100, 1.18 | 99, 1.18 |
+| ... after a run of 1,900 words | 13 of 24, 8.25 | 13, 8.25 |
+| SmolLM2-360M, usual | 40 of 40, 0.84 | 40, 0.84 |
+| ... short crafted requests | 39 of 40, 1.58 | 39, 1.58 |
+| Granite 3.3 2B, usual | 12 of 12, 0.57 | 12, 0.76 |
+| Granite 3.1 1B-A400M, usual, with provisional tolerances | 24 of 24, 0.43 | 24, 0.43 |
+
+The rest were doubts, with or without. Granite 3.3 has the least room left, and no other kind of machine has been tried.
+
+| Pass / doubt or slip / drift or fail | SmolLM2-135M | SmolLM2-360M | Granite 3.3 2B | Granite 1B-A400M |
+|---|---|---|---|---|
+| `invent`: the token first, and a nat between ranks | 0 / 59 / 41 | 0 / 28 / 12 | 0 / 8 / 4 | 0 / 17 / 7 |
+| All 2 nats too low | 23 / 42 / 35 | 0 / 30 / 10 | 0 / 8 / 4 | 14 / 10 / 0 |
+| 1 nat | 31 / 64 / 5 | 10 / 24 / 6 | 1 / 7 / 4 | 23 / 1 / 0 |
+| Half a nat | 73 / 27 / 0 | 18 / 21 / 1 | 4 / 5 / 3 | 24 / 0 / 0 |
+| A quarter | 99 / 1 / 0 | 39 / 1 / 0 | 6 / 6 / 0 | 24 / 0 / 0 |
+
+No invented answer passes, but only one of 24 or more different tokens can suspend or drop its host, as with fingerprints.
+
+## Limits
+
+- **Probes ask for none,** so a host that lies only in short answers' logprobs passes those that its doubts bring. If some probes asked, too few jurors would see the lie. If all did, a cheat would need only to be honest whenever
+  logprobs are asked for. That is the limit of any cheat that answers probes honestly.
+- **A one-token answer,** as a classifier asks for, can be about 2 nats off and pass.
+- **Before a gateway has the vocabulary,** a token with 20 candidates takes up to 5.5 KB. A new path can then catch up on only 44 tokens, and past that another host continues the answer.
+- The prompt's logprobs, which lm-eval's multiple choice needs, are still refused.

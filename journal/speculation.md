@@ -1,3 +1,68 @@
 # Speculation
 
-**Problem.** A lone stream reads all the weights for each token.
+**Problem.** A lone stream reads all the weights for each token, and most of an edit of code is already in its prompt. The seed fixes each token, so a guess can be read in the same pass, and stands if it is the token that is then drawn.
+Nothing changes on the wire or for jurors. A prototype with a fixed draft of 7 after a match of 3 wrote an edit 1.5 to 1.6 times as fast on SmolLM3-3B.
+
+All figures are from four cores of a Xeon whose other cores were busy, with no repacked weights, since [its AMX build](an-engine-that-dies.md) crashes with them. That holds for llama-server too.
+
+## The limit
+
+| A pass of so many tokens, in steps | A step | 2 | 4 | 5 | 8 | 16 | 32 |
+|---|---|---|---|---|---|---|---|
+| SmolLM2-360M | 38 ms | 1.6 | 2.1 | 2.7 | 3.4 | 6.1 | 11.3 |
+| Granite 3.3 2B | 109 ms | 1.4 | 1.9 | 3.3 | 4.1 | 6.9 | 13.1 |
+| SmolLM3-3B | 116 ms | 1.5 | 2.1 | 2.8 | 3.6 | 7.1 | 13.3 |
+
+So on this CPU a guess is not free, but costs over a third of a step. Perfect drafts would gain 2.3 to 2.8 times, and wrong ones lose. Five tokens cost much more than four, so only powers of two are used, each with a learnt cost.
+
+## The design
+
+- **Guess every token, and read few.** A guess that isn't read is still seen to be right or wrong, so each answer learns its chances by the length of the match at no cost. The pass that promises the most tokens a second is taken,
+  if that beats a step by a tenth. Guessing takes 24 µs a token in a context of 900, and 63 µs in one of 32,000.
+- **The search is `str.find`,** on a character for each token. No index is needed. Of equal matches, it takes the first after the place that was last copied, since an edit goes on from there.
+- **Each row goes through `Task.see`,** as a step's does. So masks, penalties, stops, budgets, marks and logprobs have no code for drafts. Wrong cells are trimmed before the pool hears of them.
+- **Only a task that has the model to itself drafts.** With a guess at a third of a step, a second stream would pay for the first's. It could also time the other's drafts. A busy host runs the same steps as before, and makes no guesses.
+- **A draft's pass takes at most 0.6 s, or five steps.** A prompt that arrives meanwhile waits for it, as it would for a slice.
+- **A rigid pool reads no draft.** Going back would take a copy of the recurrent state for each pass. That was not tried.
+
+## Figures
+
+From `experiments/real_models/speculation.py`: three runs, taken in turn, on seeds that nothing was tuned on. Edits are greedy, of functions from Python's library. The prompt's reading is left out.
+
+| Tokens a second | No drafts | **Drafts** | llama-server | with `--spec-default` | `ngram-simple` | ... matching 3, drafting 15 |
+|---|---|---|---|---|---|---|
+| SmolLM3-3B, edits | 6.8, 7.2, 7.7 | **12.3, 12.5, 17.8** | 3.9, 6.7, 4.8 | 9.0, 8.2, 12.2 | 12.2, 10.8, 17.2 | 11.6, 12.4, 7.2 |
+| ... prose | 8.2, 7.5, 7.2 | **8.4, 6.7, 6.0** | 7.8, 8.0, 5.3 | 8.6, 8.0, 5.7 | 6.7, 8.0, 5.9 | 7.3, 7.5, 6.5 |
+| SmolLM2-360M, edits | 30, 26, 24 | **65, 65, 57** | 16, 27, 26 | 36, 71, 68 | 60, 67, 73 | 81, 60, 67 |
+| ... prose | 34, 31, 34 | **35, 31, 31** | 41, 32, 17 | 40, 37, 16 | 38, 34, 15 | 39, 32, 11 |
+
+Edits gain 1.75 to 2.46 times. That is about level with the server's best drafting: a little ahead on the 3B, and up to a quarter behind on the 360M.
+
+The machine's noise is far over 3%: SmolLM3's prose read no draft at all, and still differs by 17%. So the script also compares each answer with its own plain steps, counting all guessing as a cost.
+
+| Times the rate of its own plain steps | Answers | Worst | Best |
+|---|---|---|---|
+| Prose on SmolLM3-3B | 3 | 0.999 | 1.000 |
+| ... on SmolLM2-360M | 6 | 0.985 | 0.998 |
+| ... on SmolLM2-135M, with one thread | 6 | 0.990 | 0.998 |
+| Explaining code, which copies a little, on the same | 6 | 0.998 | 1.046 |
+
+Through OpenAI's client, on two test networks of SmolLM2-135M with two threads a host, from the first text to the ending:
+
+| Tokens a second | `06cc766c` | With drafts | And 20 [logprobs](logprobs.md) |
+|---|---|---|---|
+| Edits | 38, 40, 52 | 60, 75, 106 | 55, 68, 101 |
+| Prose | 54, 54, 56 | 55, 55, 56 | 53, 52, 52 |
+
+Two of the six edits were marked, and waited 2 s for jurors on each network. That is in the figures.
+
+## What stands in the way
+
+The arithmetic of a pass: edits are within 1.5 times of the first table's limit, and the rest is the tokens that an edit changes. Not tried: repacked weights, a GPU, passes of 32 or more, and a small model as the drafter.
+On a GPU a guess should cost next to nothing, so longer drafts, and drafts for several streams, may pay there.
+
+## What it costs elsewhere
+
+- An answer's pace now depends on its text. Relays see that in frames 0.4 s apart, and [the threat model](../docs/threat-model.md#privacy) says so. How much it tells was not measured.
+- Which passes a host makes depends on its timing, and each length of pass rounds otherwise. So one seed can give other texts on one idle host, as it already could on a busy one.
+- The manual said that [a cheat at near ties](bugs/forgery-that-looks-like-noise.md) saves no work. It can now keep a guess that an honest host would drop.

@@ -51,12 +51,12 @@ A quarter of a nat is weak where it matters most: 99% told as 50% is only 0.7 na
 | ... after a run of 1,900 words | 13 of 24, 8.25 | 13, 8.25 |
 | SmolLM2-360M, usual | 40 of 40, 0.84 | 40, 0.84 |
 | ... short crafted requests | 39 of 40, 1.58 | 39, 1.58 |
-| Granite 3.3 2B, usual | 12 of 12, 0.57 | 12, 0.76 |
+| Granite 3.3 2B, usual | 48 of 48, 0.57 | 48, 0.76 |
 | Granite 3.1 1B-A400M, usual, with provisional tolerances | 24 of 24, 0.43 | 24, 0.43 |
 
 The rest were doubts, with or without. Granite 3.3 has the least room left, and no other kind of machine has been tried.
 
-| Pass / doubt or slip / drift or fail | SmolLM2-135M | SmolLM2-360M | Granite 3.3 2B | Granite 1B-A400M |
+| Pass / doubt or slip / drift or fail | SmolLM2-135M | SmolLM2-360M | Granite 3.3 2B, its first 12 | Granite 1B-A400M |
 |---|---|---|---|---|
 | `invent`: the token first, and a nat between ranks | 0 / 59 / 41 | 0 / 28 / 12 | 0 / 8 / 4 | 0 / 17 / 7 |
 | All 2 nats too low | 23 / 42 / 35 | 0 / 30 / 10 | 0 / 8 / 4 | 14 / 10 / 0 |

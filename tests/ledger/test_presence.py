@@ -125,3 +125,11 @@ def test_a_restarted_relay_states_its_application_again_only_if_it_has_moved(mov
     listed = rig.relays[1].ledger.roster.nodes
     assert rig.world.run_until(lambda: listed[key.id].sealing_key == keys.public, 10)
     assert listed[key.id].address == stated.address and type(decode_transaction(sent[0]).body) is kind
+
+
+def test_a_relay_that_restarts_under_another_operator_is_not_listed_as_present():
+    rig, key = Rig(4).start().run(5), key_of("relay", 0)
+    relay, keys = rig.relays[0], SealingKeys(rig.relays[0].machine.random)
+    Presence(relay.machine, relay.ledger, key, keys, replace(application_of(key), operator=HOST.id))
+    listed = rig.relays[1].ledger.roster.nodes
+    assert not rig.world.run_until(lambda: listed[key.id].sealing_key == keys.public, 10)

@@ -153,7 +153,8 @@ class Presence:
     def _announce(self, node: Node | None) -> None:
         """A relay can restate only its address. After a power cut, renewals take a third as many blocks."""
         time, key, stated = self._ledger.time, self._keys.public, self._application
-        known = node and (self._joined or (node.role is Role.RELAY and node.address == stated.address))
+        listed_as = node and (node.role, node.operator, node.address)
+        known = (node and self._joined) or listed_as == (Role.RELAY, stated.operator, stated.address)
         self._insist(Renew(time, key) if known else Join(time, key, stated))
 
     def _insist(self, body: Body) -> None:
